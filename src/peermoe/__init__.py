@@ -1,0 +1,1 @@
+"""Federated mixture-of-experts training in which experts merge between peers."""

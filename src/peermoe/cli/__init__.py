@@ -1,0 +1,1 @@
+"""The peermoe command, one module per command group."""

@@ -1,0 +1,1 @@
+"""Ledger records, rules and replication."""

@@ -1,0 +1,71 @@
+"""The interface between the coordinator and a matching strategy."""
+
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass
+from typing import Protocol
+
+import msgspec
+
+from peermoe.model.protocol import HeldOutScore, Signature
+
+
+@dataclass(frozen=True)
+class Cohorts:
+    """The ledger's cohorts. A clinic without an assignment is on the expert's root lineage, whose
+    number equals the expert's index. A root lineage is never closed; any other closes once it is empty.
+    """
+
+    # expert -> open lineage -> the round in which it was created
+    lineages: Mapping[int, Mapping[int, int]]
+    # clinic -> expert -> lineage, for non-root lineages only
+    assignments: Mapping[str, Mapping[int, int]]
+
+    def get_lineage(self, clinic: str, expert: int) -> int:
+        return self.assignments.get(clinic, {}).get(expert, expert)
+
+
+@dataclass(frozen=True)
+class MatchRequest:
+    """What a clinic reports after the round's merges."""
+
+    include_signatures: bool = False
+    # expert -> lineages whose heads the clinic fetches and scores on held-out notes
+    candidates: Mapping[int, Sequence[int]] | None = None
+
+
+class MatchReport(msgspec.Struct, frozen=True, array_like=True):
+    signatures: dict[int, Signature] = {}
+    # expert -> lineage -> score. A head that could not be fetched is absent.
+    scores: dict[int, dict[int, HeldOutScore]] = {}
+
+
+@dataclass(frozen=True)
+class Split:
+    """Move `clinics`, all on `source`, to a new lineage that starts from the head of `source`."""
+
+    expert: int
+    source: int
+    clinics: Sequence[str]
+
+
+@dataclass(frozen=True)
+class Move:
+    """Move `clinics` to the open lineage `destination`. Moving all members is a rejoin."""
+
+    expert: int
+    destination: int
+    clinics: Sequence[str]
+
+
+class Matcher(Protocol):
+    """A pure state machine. Its state is lost in a coordinator restart, and any report may be missing."""
+
+    def create_requests(
+        self, round_number: int, cohorts: Cohorts, usage: Mapping[str, Mapping[int, int]]
+    ) -> dict[str, MatchRequest]:
+        """`usage` maps each live clinic to its routed note count per expert. Absent clinics do nothing."""
+
+    def decide_changes(
+        self, round_number: int, cohorts: Cohorts, reports: Mapping[str, MatchReport]
+    ) -> list[Split | Move]:
+        """Called once after every round. The changes are committed, in order, before the next round."""

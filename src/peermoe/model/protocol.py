@@ -1,0 +1,143 @@
+"""The interface between a model and the network, which sees only named float32 arrays."""
+
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from dataclasses import dataclass
+from typing import Final, Protocol
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+Vector = NDArray[np.float32]
+Tensors = Mapping[str, Vector]
+Shapes = dict[str, tuple[int, ...]]
+
+# Returns an expert's read-only weights, and blocks while they are fetched from peers.
+ExpertLoader = Callable[[int], Tensors]
+
+# The index under which the shared parts are versioned beside the experts.
+SHARED: Final = -1
+
+
+class ModelSpec(msgspec.Struct, frozen=True, kw_only=True):
+    """What all nodes of a network must agree on. It is data: no code travels with it."""
+
+    name: str
+    labels: tuple[str, ...]
+    expert_count: int
+    expert_shapes: Shapes
+    shared_shapes: Shapes
+    # True if every clinic can compute the initial weights; otherwise they spread through peers.
+    seeded: bool = True
+    seed: int = 0
+    experts_per_round: int = 8
+    options: dict[str, float | int | str | bool] = {}
+
+
+class Signature(msgspec.Struct, frozen=True, array_like=True):
+    """How one clinic uses one expert. `proxy` and `residual` are packed little-endian float16."""
+
+    note_count: int
+    proxy: bytes
+    residual: bytes
+
+
+class HeldOutScore(msgspec.Struct, frozen=True, array_like=True):
+    """Summed loss of one set of expert weights on a clinic's held-out notes for that expert."""
+
+    note_count: int
+    loss_sum: float
+
+
+@dataclass(frozen=True)
+class ExpertUpdate:
+    expert: int
+    delta: Tensors
+    example_count: int
+
+
+@dataclass(frozen=True)
+class SharedUpdate:
+    """Input to the `SharedAggregator`: at most twice the size of the shared parts, plus 4 KiB."""
+
+    tensors: Tensors
+    example_count: int
+
+
+class RoutedBatch(Protocol):
+    @property
+    def experts(self) -> Sequence[Sequence[int]]:
+        """For each text, the experts that its prediction reads."""
+
+
+class Trainer(Protocol):
+    """One clinic's notes and personal parts.
+
+    `route_texts` and `predict_batch` may run concurrently with any method; all other methods are called
+    from one thread. Weights passed in are read-only. The same `shared` object is passed until the shared
+    version changes, so its identity is a valid cache key.
+    """
+
+    def set_notes(self, texts: Sequence[str], label_indices: Sequence[int]) -> None:
+        """Replace the training notes. Called at start and whenever the exports change."""
+
+    def count_usage(self, shared: Tensors) -> dict[int, int]:
+        """Return the routed note count of every expert that this clinic uses."""
+
+    def select_experts(self, round_number: int, shared: Tensors) -> dict[int, int]:
+        """Return the example count of each expert to train in this round, without side effects."""
+
+    def train_experts(
+        self, round_number: int, shared: Tensors, experts: Sequence[int], load_expert: ExpertLoader
+    ) -> Iterator[ExpertUpdate]:
+        """Yield deltas in the order of `experts`. Each is uploaded while the next one trains."""
+
+    def train_shared(
+        self, round_number: int, shared: Tensors, load_expert: ExpertLoader
+    ) -> SharedUpdate | None:
+        """Return an update of the shared parts. Called after `train_experts`, on sampled clinics only."""
+
+    def personalise_model(self, round_number: int, shared: Tensors, load_expert: ExpertLoader) -> None:
+        """Refit the personal parts after a round's merges, or after a restart."""
+
+    def compute_signatures(self, shared: Tensors, load_expert: ExpertLoader) -> dict[int, Signature]:
+        """Return the matching signature of each expert with enough notes."""
+
+    def score_expert(self, expert: int, shared: Tensors, weights: Tensors) -> HeldOutScore:
+        """Score `weights`, which may belong to another cohort, on held-out notes."""
+
+    def route_texts(self, texts: Sequence[str], shared: Tensors) -> RoutedBatch: ...
+
+    def predict_batch(self, batch: RoutedBatch, shared: Tensors, experts: Mapping[int, Tensors]) -> Vector:
+        """Return probabilities of shape (texts, labels), including the personal parts."""
+
+    def export_personal(self) -> Tensors:
+        """Return the personal parts, for a local export only."""
+
+    def import_personal(self, tensors: Tensors) -> None:
+        """Restore the result of `export_personal`, for offline prediction."""
+
+
+class SharedAggregator(Protocol):
+    """Runs on the coordinator. Any state that it keeps, such as momentum, is lost in a restart."""
+
+    def get_sample_size(self, round_number: int, shared: Tensors) -> int:
+        """Return how many clinics should send an update. With 0 the shared parts stay unchanged."""
+
+    def aggregate_updates(
+        self, round_number: int, shared: Tensors, updates: Sequence[SharedUpdate]
+    ) -> Tensors:
+        """Return the next shared weights. Updates are finite, but their shapes are not yet validated."""
+
+
+class Model(Protocol):
+    @property
+    def spec(self) -> ModelSpec: ...
+
+    def create_initial_weights(self, expert: int) -> Tensors | None:
+        """Return version 0 of `expert` (or `SHARED`), or None if it must come from a peer.
+
+        With `spec.seeded` the result must be bit-identical on every machine and NumPy release.
+        """
+
+    def create_trainer(self, clinic: str) -> Trainer: ...

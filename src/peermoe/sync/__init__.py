@@ -1,0 +1,1 @@
+"""Encodings, merge plans, reduction and blob transfer."""
