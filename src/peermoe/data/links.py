@@ -1,17 +1,32 @@
 """Each clinic's network link: the standard profiles and the `links.csv` file."""
 
 import csv
+import re
 from collections.abc import Mapping
 from dataclasses import dataclass, replace
 from pathlib import Path
 
 import numpy as np
 
+from peermoe.data.table import iterate_rows, read_text
 from peermoe.errors import InputError
 
 LINK_COLUMNS = ("clinic", "uplink_mbps", "downlink_mbps", "inbound")
 # Five inbound clinics let a network make progress through one failure.
 MINIMUM_INBOUND_COUNT = 5
+
+_BOOLEANS = {
+    "true": True,
+    "yes": True,
+    "y": True,
+    "1": True,
+    "false": False,
+    "no": False,
+    "n": False,
+    "0": False,
+}
+# Three digits after a comma may be a fraction or a thousands group, so that form is refused.
+_RATE_PATTERN = re.compile(r"\d{1,9}(\.\d*|,\d{1,2})?|\.\d+")
 
 
 @dataclass(frozen=True)
@@ -49,6 +64,32 @@ def assign_links(profile: str, clinic_count: int, seed: int) -> list[Link]:
     links = [link for link, count in zip(tiers, counts, strict=True) for _ in range(count)]
     links[:MINIMUM_INBOUND_COUNT] = [replace(link, inbound=True) for link in links[:MINIMUM_INBOUND_COUNT]]
     return [links[index] for index in np.random.default_rng(seed).permutation(clinic_count)]
+
+
+def _parse_rate(location: str, column: str, value: str) -> float:
+    if not _RATE_PATTERN.fullmatch(value) or not (rate := float(value.replace(",", "."))):
+        raise InputError(
+            f"{location}: {column} is {value[:40]!r}; expected a positive number such as 1000 or 2.5, "
+            "without a unit or thousands separator"
+        )
+    return rate
+
+
+def read_links(path: Path) -> dict[str, Link]:
+    links: dict[str, Link] = {}
+    rows = iterate_rows(path, read_text(path, "utf-8"), LINK_COLUMNS)
+    for row_number, (clinic, uplink, downlink, inbound) in rows:
+        location = f"{path}, row {row_number}"
+        if not clinic or clinic in links:
+            raise InputError(f"{location}: the clinic name {clinic[:80]!r} is empty or listed twice")
+        if inbound.lower() not in _BOOLEANS:
+            raise InputError(f"{location}: inbound is {inbound[:40]!r}; expected true or false")
+        links[clinic] = Link(
+            _parse_rate(location, "uplink_mbps", uplink),
+            _parse_rate(location, "downlink_mbps", downlink),
+            _BOOLEANS[inbound.lower()],
+        )
+    return links
 
 
 def write_links(links: Mapping[str, Link], path: Path) -> None:

@@ -1,0 +1,69 @@
+"""`peermoe data`: generate synthetic clinics, and check real exports."""
+
+from collections import Counter
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from peermoe.data.exports import check_exports
+from peermoe.data.generate import LABELS, SCENARIOS, generate_clinics, write_data_directory
+from peermoe.data.links import LINK_PROFILES, read_links
+from peermoe.data.notes import NoteFormat, Notes, read_notes
+
+app = typer.Typer(help="Generate synthetic notes, and check exports.", no_args_is_help=True)
+
+
+@app.command("generate")
+def generate_data(
+    output: Annotated[Path, typer.Option(help="A new or empty directory.")],
+    scenario: Annotated[str, typer.Option(help=f"One of: {', '.join(SCENARIOS)}.")] = "skew",
+    clinics: Annotated[int, typer.Option(help="The number of clinics.")] = 24,
+    seed: Annotated[int, typer.Option(help="The same seed gives the same files.")] = 0,
+    link_profile: Annotated[str, typer.Option(help=f"One of: {', '.join(LINK_PROFILES)}.")] = "reference",
+) -> None:
+    """Write a data directory of synthetic triage notes."""
+    generated = generate_clinics(scenario, clinics, seed, link_profile)
+    write_data_directory(generated, output)
+    train_count = sum(len(clinic.train_texts) for clinic in generated)
+    test_count = sum(len(clinic.test_texts) for clinic in generated)
+    typer.echo(
+        f"Wrote {clinics} clinics with {train_count:,} training and {test_count:,} test notes to {output}"
+    )
+
+
+def _describe_notes(notes: Notes, labels: list[str]) -> str:
+    counts = sorted(Counter(notes.label_indices).items())
+    distribution = ", ".join(f"{labels[index]}: {count}" for index, count in counts)
+    return f"{len(notes.texts)} notes ({distribution}), {notes.skipped_row_count} rows skipped"
+
+
+@app.command("check")
+def check_data(
+    path: Annotated[Path, typer.Argument(help="An export file, a clinic's directory or a data directory.")],
+    text_column: Annotated[
+        list[str] | None, typer.Option(help="Repeat to join several columns.", show_default="text")
+    ] = None,
+    label_column: Annotated[str, typer.Option(help="The column that holds the label.")] = "label",
+    labels: Annotated[str, typer.Option(help="The label set, comma-separated.")] = ",".join(LABELS),
+    encoding: Annotated[str, typer.Option(help="The files' character encoding.")] = "utf-8",
+) -> None:
+    """Read exports as a clinic would, and print their counts. No note is printed."""
+    note_format = NoteFormat(tuple(text_column or ["text"]), label_column, encoding)
+    label_set = [label.strip() for label in labels.split(",")]
+    if not path.is_dir():
+        typer.echo(_describe_notes(read_notes(path, label_set, note_format), label_set))
+        return
+    # A clinic's own directory may have subdirectories too, but a data directory has no exports of its own.
+    has_exports = any(file.name != "links.csv" for file in path.glob("[!.]*.[cCtT][sS][vV]"))
+    clinic_directories = (
+        [] if has_exports else sorted(child for child in path.glob("[!.]*") if child.is_dir())
+    )
+    for directory in clinic_directories or [path]:
+        snapshot = check_exports(directory, label_set, note_format)
+        typer.echo(f"{directory} train: {_describe_notes(snapshot.train, label_set)}")
+        if snapshot.test:
+            typer.echo(f"{directory} test: {_describe_notes(snapshot.test, label_set)}")
+    if (links_path := path / "links.csv").exists():
+        links = read_links(links_path).values()
+        typer.echo(f"{links_path}: {len(links)} clinics, {sum(link.inbound for link in links)} inbound")
