@@ -1,0 +1,121 @@
+"""Node configuration files (TOML). Relative paths are resolved against the file's directory."""
+
+from pathlib import Path
+from typing import Annotated, Any, Literal, TypeVar
+
+import msgspec
+from msgspec import Meta
+
+from peermoe.data.notes import NoteFormat
+from peermoe.errors import InputError
+
+Positive = Annotated[float, Meta(gt=0)]
+NonNegative = Annotated[float, Meta(ge=0)]
+Address = Annotated[str, Meta(pattern=r"^[^\s:]+:\d{1,5}$")]
+
+
+class Section(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    pass
+
+
+class Credentials(Section, frozen=True, kw_only=True):
+    ca_file: Path
+    certificate_file: Path
+    key_file: Path
+
+
+class ApiConfig(Section, frozen=True, kw_only=True):
+    """The plain-HTTP API, which always binds to 127.0.0.1."""
+
+    port: Annotated[int, Meta(ge=1, le=65535)]
+    token_file: Path
+
+
+class LinkConfig(Section, frozen=True, kw_only=True):
+    """The rates guide holder placement. With `enforce` they are also the node's bandwidth cap."""
+
+    uplink_mbps: Positive = 100.0
+    downlink_mbps: Positive = 100.0
+    enforce: bool = False
+    # Delay added to every frame sent, to emulate distance in benchmarks.
+    latency_ms: NonNegative = 0.0
+
+
+class RoundConfig(Section, frozen=True, kw_only=True):
+    interval_s: NonNegative = 3600.0
+    # When lineages seal at the latest. By default derived from the model size and the slowest link.
+    deadline_s: Positive | None = None
+    # Training stops after `limit` rounds under the same `run` label, counted across restarts.
+    limit: Annotated[int, Meta(ge=0)] | None = None
+    run: str = ""
+    # The first round of a run waits for this many clinics, for at most `start_timeout_s`.
+    minimum_clinics: Annotated[int, Meta(ge=3)] = 3
+    start_timeout_s: NonNegative = 120.0
+    matching: str | None = None
+    # How the partial sums of a large cohort are combined; see journal/reduction.md.
+    reduction: Literal["tree", "striped"] = "tree"
+
+
+class EnrolmentConfig(Section, frozen=True, kw_only=True):
+    listen_address: Address
+    ca_key_file: Path
+    certificate_lifetime_days: Positive = 90.0
+
+
+class NodeConfig(Section, frozen=True, kw_only=True):
+    format_version: Literal[1] = 1
+    state_directory: Path
+    genesis_file: Path
+    credentials: Credentials
+    api: ApiConfig
+    link: LinkConfig = LinkConfig()
+    pid_file: Path | None = None
+    # Enables the /v1/faults endpoints, which cut off or crash this node. For disposable clusters only.
+    fault_injection: bool = False
+
+
+class CoordinatorConfig(NodeConfig, frozen=True, kw_only=True):
+    listen_address: Address
+    link: LinkConfig = LinkConfig(uplink_mbps=2000.0, downlink_mbps=2000.0)
+    rounds: RoundConfig = RoundConfig()
+    enrolment: EnrolmentConfig | None = None
+
+
+class ClinicConfig(NodeConfig, frozen=True, kw_only=True):
+    """The clinic's name is the common name of its certificate."""
+
+    # The coordinator, then its standbys.
+    coordinator_addresses: Annotated[list[Address], Meta(min_length=1)]
+    # None makes the clinic outbound-only.
+    listen_address: Address | None = None
+    # What peers dial, if it differs from `listen_address`.
+    advertised_address: Address | None = None
+    # The local IP address of outgoing connections.
+    source_host: str | None = None
+    data_directory: Path | None = None
+    notes: NoteFormat = msgspec.field(default_factory=NoteFormat)
+    train: bool = True
+    # "package.module:function" or "file.py:function", for a model that is not part of peermoe.
+    model_factory: str | None = None
+    upload_slots: Annotated[int, Meta(ge=2)] = 64
+    disk_limit_mb: Positive | None = None
+    # Present if this node is also a ledger witness.
+    witness: Credentials | None = None
+
+
+ConfigT = TypeVar("ConfigT", bound=NodeConfig)
+
+
+def load_config(path: Path, config_type: type[ConfigT]) -> ConfigT:
+    def resolve_path(_: type, value: Any) -> Path:
+        return path.absolute().parent / value
+
+    try:
+        return msgspec.toml.decode(path.read_bytes(), type=config_type, dec_hook=resolve_path)
+    except (OSError, UnicodeDecodeError, msgspec.MsgspecError) as error:
+        raise InputError(f"cannot load the configuration {path}: {error}") from error
+
+
+def split_address(address: str) -> tuple[str, int]:
+    host, _, port = address.rpartition(":")
+    return host, int(port)

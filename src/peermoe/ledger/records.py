@@ -1,0 +1,184 @@
+"""The ledger's record types. A record's sequence is its position in the log, starting at 1."""
+
+from pathlib import Path
+from typing import Any, Final, Literal
+
+import msgspec
+
+from peermoe.errors import InputError
+from peermoe.model.protocol import SHARED, ModelSpec
+
+# A contribution's base may be at most this many merges behind the head of its lineage.
+MAX_STALENESS: Final = 8
+
+
+class _Record(msgspec.Struct, frozen=True, kw_only=True, tag_field="type"):
+    pass
+
+
+class NetworkCreated(_Record, frozen=True, kw_only=True, tag="network_created"):
+    """The genesis record. Every node has a copy beside its configuration."""
+
+    format_version: Literal[1] = 1
+    network: str
+    model: ModelSpec
+    encoding: str
+    # witness name -> key fingerprint
+    witnesses: dict[str, str]
+    # expert (or SHARED) -> digest of version 0
+    initial_digests: dict[int, str]
+    # How many merges behind each head stay held for rollback, at most MAX_STALENESS.
+    retained_versions: int = MAX_STALENESS
+
+
+class EpochStarted(_Record, frozen=True, kw_only=True, tag="epoch_started"):
+    epoch: int
+
+
+class NodeEnrolled(_Record, frozen=True, kw_only=True, tag="node_enrolled"):
+    name: str
+    role: str
+    key: str
+    invitation: str
+
+
+class NodeRevoked(_Record, frozen=True, kw_only=True, tag="node_revoked"):
+    name: str
+    role: str
+    keys: tuple[str, ...]
+    reason: str
+    retired_contributions: tuple[str, ...] = ()
+
+
+class ClinicJoined(_Record, frozen=True, kw_only=True, tag="clinic_joined"):
+    clinic: str
+    key: str
+
+
+class RoundOpened(_Record, frozen=True, kw_only=True, tag="round_opened"):
+    round: int
+    opened_at: float
+    run: str
+    training: bool
+
+
+class RoundClosed(_Record, frozen=True, kw_only=True, tag="round_closed"):
+    round: int
+
+
+class ContributionSaved(_Record, frozen=True, kw_only=True, tag="contribution_saved"):
+    contribution_id: str
+    clinic: str
+    expert: int
+    lineage: int
+    base_version: int
+    base_digest: str
+    digest: str
+    holders: tuple[str, ...]
+    example_count: int
+    norm: float
+
+
+class MergedContribution(msgspec.Struct, frozen=True, gc=False):
+    contribution_id: str
+    coefficient: float
+
+
+class VersionCommitted(_Record, frozen=True, kw_only=True, tag="version_committed"):
+    """A merge, a new shared version, or an empty version with its parent's digest."""
+
+    expert: int
+    lineage: int
+    version: int
+    parent_version: int
+    digest: str
+    round: int
+    holders: tuple[str, ...]
+    contributions: tuple[MergedContribution, ...] = ()
+    step_digest: str | None = None
+    # The rounding error that the next step adds back.
+    remainder_digest: str | None = None
+
+
+class VersionRolledBack(_Record, frozen=True, kw_only=True, tag="version_rolled_back"):
+    expert: int
+    lineage: int
+    version: int
+    parent_version: int
+    restored_version: int
+    digest: str
+    round: int
+    holders: tuple[str, ...]
+    retired_contributions: tuple[str, ...]
+
+
+class HoldersChanged(_Record, frozen=True, kw_only=True, tag="holders_changed"):
+    """New holders of a contribution, or else of the head `version` of `lineage`."""
+
+    expert: int
+    lineage: int
+    digest: str
+    holders: tuple[str, ...]
+    contribution_id: str | None = None
+    version: int | None = None
+    # True if every copy of the head's remainder was destroyed, which takes two failures.
+    remainder_lost: bool = False
+
+
+class LineageSplit(_Record, frozen=True, kw_only=True, tag="lineage_split"):
+    expert: int
+    lineage: int
+    source: int
+    round: int
+
+
+class ClinicsMoved(_Record, frozen=True, kw_only=True, tag="clinics_moved"):
+    expert: int
+    lineage: int
+    clinics: tuple[str, ...]
+
+
+class LineageClosed(_Record, frozen=True, kw_only=True, tag="lineage_closed"):
+    expert: int
+    lineage: int
+
+
+Record = (
+    NetworkCreated
+    | EpochStarted
+    | NodeEnrolled
+    | NodeRevoked
+    | ClinicJoined
+    | RoundOpened
+    | RoundClosed
+    | ContributionSaved
+    | VersionCommitted
+    | VersionRolledBack
+    | HoldersChanged
+    | LineageSplit
+    | ClinicsMoved
+    | LineageClosed
+)
+
+
+def format_contribution_id(clinic: str, expert: int, base_version: int) -> str:
+    return f"{clinic}:{expert}:{base_version}"
+
+
+def format_expert(expert: int) -> int | str:
+    return "shared" if expert == SHARED else expert
+
+
+def format_record(sequence: int, record: Record) -> dict[str, Any]:
+    """Return the record as the HTTP API shows it."""
+    fields: dict[str, Any] = {"sequence": sequence, **msgspec.to_builtins(record)}
+    if "expert" in fields:
+        fields["expert"] = format_expert(fields["expert"])
+    return fields
+
+
+def load_genesis(path: Path) -> NetworkCreated:
+    try:
+        return msgspec.json.decode(path.read_bytes(), type=NetworkCreated)
+    except (OSError, msgspec.MsgspecError) as error:
+        raise InputError(f"cannot load the genesis record {path}: {error}") from error

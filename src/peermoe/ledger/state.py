@@ -1,0 +1,343 @@
+"""The ledger's deterministic state machine. `apply_record` rejects a record before changing anything."""
+
+from collections.abc import Sequence
+
+import msgspec
+
+from peermoe.errors import RefusalError
+from peermoe.ledger import records
+from peermoe.ledger.records import MAX_STALENESS, Record, format_contribution_id
+from peermoe.model.protocol import SHARED
+
+
+class RuleViolationError(Exception):
+    """A record breaks a ledger rule."""
+
+
+class Version(msgspec.Struct, kw_only=True):
+    number: int
+    digest: str
+    sequence: int
+    round: int = 0
+    # Merges since version 0 along this ancestry. Empty versions do not count.
+    merge_count: int = 0
+    holders: tuple[str, ...] = ()
+    parent_digest: str | None = None
+    step_digest: str | None = None
+    remainder_digest: str | None = None
+    # Clinics with a saved contribution on this base.
+    authors: set[str] = set()
+
+
+class Pending(msgspec.Struct, gc=False):
+    """A saved contribution that is not yet merged."""
+
+    record: records.ContributionSaved
+    sequence: int
+    holders: tuple[str, ...]
+    base_merge_count: int
+
+
+class Lineage(msgspec.Struct, kw_only=True):
+    expert: int
+    # Version numbers, oldest first, back to MAX_STALENESS merges behind the head.
+    ancestry: list[int]
+    created_round: int = 0
+    # No lower version is a valid base. Raised by a rollback.
+    min_base_version: int = 0
+    merged_round: int = 0
+    # Clinics whose contribution on the parent entered the latest merge.
+    merged_authors: set[str] = set()
+    pending: dict[str, Pending] = {}
+
+
+class LedgerState(msgspec.Struct, kw_only=True):
+    """Lineages 0 to expert_count - 1, and SHARED, are the roots of the experts with the same index."""
+
+    genesis: records.NetworkCreated
+    sequence: int = 1
+    epoch: int = 0
+    round: records.RoundOpened | None = None
+    is_round_open: bool = False
+    run_round_count: int = 0
+    # role -> name -> unrevoked key fingerprints
+    keys: dict[str, dict[str, set[str]]] = {}
+    revoked_keys: set[str] = set()
+    used_invitations: set[str] = set()
+    joined_sequences: dict[str, int] = {}
+    lineages: dict[int, Lineage] = {}
+    next_lineage: int = 0
+    # expert -> number -> version, for every version in an open lineage's ancestry
+    versions: dict[int, dict[int, Version]] = {}
+    last_numbers: dict[int, int] = {}
+    # clinic -> expert -> lineage, for non-root lineages only
+    assignments: dict[str, dict[int, int]] = {}
+
+    @property
+    def round_number(self) -> int:
+        return self.round.round if self.round else 0
+
+    def get_lineage(self, clinic: str, expert: int) -> int:
+        assigned = self.assignments.get(clinic)
+        return assigned.get(expert, expert) if assigned else expert
+
+    def get_head(self, lineage: int) -> Version:
+        chain = self.lineages[lineage]
+        return self.versions[chain.expert][chain.ancestry[-1]]
+
+    def list_retained(self, lineage: int) -> list[Version]:
+        """Return the versions of `lineage` that a rollback may restore, oldest first."""
+        chain = self.lineages[lineage]
+        oldest = self.get_head(lineage).merge_count - self.genesis.retained_versions
+        versions = (self.versions[chain.expert][number] for number in chain.ancestry)
+        return [version for version in versions if version.merge_count >= oldest]
+
+    def list_lineages(self, expert: int) -> list[int]:
+        return [lineage for lineage, chain in self.lineages.items() if chain.expert == expert]
+
+    def find_pending(self, clinic: str, expert: int, base_version: int) -> Pending | None:
+        contribution_id = format_contribution_id(clinic, expert, base_version)
+        # It is on another lineage only if the clinic moved after the save.
+        if pending := self.lineages[self.get_lineage(clinic, expert)].pending.get(contribution_id):
+            return pending
+        if clinic not in self.assignments:
+            return None
+        found = (self.lineages[other].pending.get(contribution_id) for other in self.list_lineages(expert))
+        return next(filter(None, found), None)
+
+    def is_identity_used(self, clinic: str, expert: int, base_version: int) -> bool | None:
+        """Return None if the base has left the state, so that only the history can tell."""
+        if base := self.versions[expert].get(base_version):
+            return clinic in base.authors
+        return None if 0 <= base_version <= self.last_numbers[expert] else False
+
+    def check_base(self, lineage: int, base_version: int, base_digest: str) -> Version:
+        """Return the base of a new contribution, or raise the RefusalError that its author receives."""
+        chain = self.lineages[lineage]
+        base = self.versions[chain.expert].get(base_version)
+        oldest = max(chain.ancestry[0], chain.min_base_version)
+        if base and base.digest == base_digest and base_version >= oldest and base_version in chain.ancestry:
+            return base
+        subject = f"version {base_version} of expert {chain.expert}"
+        if not 0 <= base_version <= self.last_numbers[chain.expert]:
+            raise RefusalError("unknown_base", f"{subject} is not in the ledger")
+        if base and base.digest != base_digest:
+            raise RefusalError("forked_base", f"{subject} has digest {base.digest}, not {base_digest}")
+        if base_version < oldest:
+            raise RefusalError("stale_base", f"{subject} is older than the oldest valid base, {oldest}")
+        raise RefusalError("forked_base", f"{subject} is not an ancestor of lineage {lineage}")
+
+    def apply_record(self, record: Record) -> int:
+        """Apply `record` and return its sequence. Raises RuleViolationError."""
+        match record:
+            case records.ContributionSaved():
+                self._save_contribution(record)
+            case records.VersionCommitted():
+                self._commit_version(record)
+            case records.VersionRolledBack():
+                self._roll_back_version(record)
+            case records.HoldersChanged():
+                self._change_holders(record)
+            case records.LineageSplit():
+                self._split_lineage(record)
+            case records.ClinicsMoved():
+                self._move_clinics(record)
+            case records.LineageClosed():
+                self._close_lineage(record)
+            case records.ClinicJoined():
+                self._add_key("clinic", record.clinic, record.key)
+                self.joined_sequences[record.clinic] = self.sequence + 1
+            case records.NodeEnrolled():
+                _require(record.invitation not in self.used_invitations, "the invitation is used", record)
+                self._add_key(record.role, record.name, record.key)
+                self.used_invitations.add(record.invitation)
+            case records.NodeRevoked():
+                self._revoke_node(record)
+            case records.RoundOpened():
+                is_next = not self.is_round_open and record.round == self.round_number + 1
+                _require(is_next, "the round is out of order", record)
+                is_same_run = self.round is not None and self.round.run == record.run
+                self.run_round_count = self.run_round_count + 1 if is_same_run else 1
+                self.round, self.is_round_open = record, True
+            case records.RoundClosed():
+                _require(self.is_round_open and record.round == self.round_number, "not open", record)
+                self.is_round_open = False
+            case records.EpochStarted():
+                _require(record.epoch > self.epoch, f"the epoch is not above {self.epoch}", record)
+                self.epoch = record.epoch
+            case records.NetworkCreated():
+                _require(False, "the network already exists", record)
+        self.sequence += 1
+        return self.sequence
+
+    def _add_key(self, role: str, name: str, key: str) -> None:
+        _require(key not in self.revoked_keys, "the key is revoked", name)
+        self.keys.setdefault(role, {}).setdefault(name, set()).add(key)
+
+    def _revoke_node(self, record: records.NodeRevoked) -> None:
+        self.keys.get(record.role, {}).pop(record.name, None)
+        self.revoked_keys.update(record.keys)
+        if record.role == "clinic":
+            self.joined_sequences.pop(record.name, None)
+        for chain in self.lineages.values():
+            for contribution_id in record.retired_contributions:
+                chain.pending.pop(contribution_id, None)
+
+    def _get_chain(self, expert: int, lineage: int) -> Lineage:
+        chain = self.lineages.get(lineage)
+        if chain is None or chain.expert != expert:
+            raise RuleViolationError(f"lineage {lineage} is not an open lineage of expert {expert}")
+        return chain
+
+    def _check_holders(self, holders: Sequence[str], author: str | None, record: Record) -> None:
+        is_valid = len(set(holders)) == len(holders) >= 2 and author not in holders
+        _require(is_valid, "two distinct holders other than the author are required", record)
+        _require(all(map(self.joined_sequences.__contains__, holders)), "a holder is not a member", record)
+
+    def _save_contribution(self, record: records.ContributionSaved) -> None:
+        chain = self._get_chain(record.expert, record.lineage)
+        identity = format_contribution_id(record.clinic, record.expert, record.base_version)
+        _require(record.contribution_id == identity and record.expert != SHARED, "bad identity", record)
+        _require(record.clinic in self.joined_sequences, "the author is not a member", record)
+        _require(self.get_lineage(record.clinic, record.expert) == record.lineage, "wrong lineage", record)
+        self._check_holders(record.holders, record.clinic, record)
+        try:
+            base = self.check_base(record.lineage, record.base_version, record.base_digest)
+        except RefusalError as error:
+            raise RuleViolationError(f"{error}: {record}") from error
+        _require(record.clinic not in base.authors, "the identity is already used", record)
+        base.authors.add(record.clinic)
+        chain.pending[identity] = Pending(record, self.sequence + 1, record.holders, base.merge_count)
+
+    def _check_successor(self, record: records.VersionCommitted | records.VersionRolledBack) -> Version:
+        """The compare-and-swap: return the parent if it is still the head."""
+        self._get_chain(record.expert, record.lineage)
+        head = self.get_head(record.lineage)
+        _require(record.parent_version == head.number, f"the head is version {head.number}", record)
+        _require(record.version == self.last_numbers[record.expert] + 1, "bad version number", record)
+        self._check_holders(record.holders, None, record)
+        return head
+
+    def _commit_version(self, record: records.VersionCommitted) -> None:
+        parent = self._check_successor(record)
+        chain = self.lineages[record.lineage]
+        merged_ids = {entry.contribution_id for entry in record.contributions}
+        _require(len(merged_ids) == len(record.contributions), "a contribution is listed twice", record)
+        _require(merged_ids <= chain.pending.keys(), "a contribution is not saved and unmerged", record)
+        _require(all(0 < entry.coefficient <= 1 for entry in record.contributions), "bad coefficient", record)
+        is_merge = bool(merged_ids) or record.expert == SHARED
+        _require(is_merge or record.digest == parent.digest, "an empty version changes the digest", record)
+        version = self._append_version(record, parent.merge_count + is_merge)
+        version.remainder_digest = record.remainder_digest
+        if is_merge:
+            version.parent_digest, version.step_digest = parent.digest, record.step_digest
+            merged = [chain.pending.pop(contribution_id) for contribution_id in merged_ids]
+            chain.merged_round = record.round
+            chain.merged_authors = {
+                entry.record.clinic for entry in merged if entry.base_merge_count == parent.merge_count
+            }
+        else:
+            version.parent_digest, version.step_digest = parent.parent_digest, parent.step_digest
+
+    def _roll_back_version(self, record: records.VersionRolledBack) -> None:
+        parent = self._check_successor(record)
+        chain = self.lineages[record.lineage]
+        retained = {(version.number, version.digest) for version in self.list_retained(record.lineage)}
+        _require((record.restored_version, record.digest) in retained, "the version is not retained", record)
+        _require(set(record.retired_contributions) == chain.pending.keys(), "unlisted retirement", record)
+        chain.pending.clear()
+        chain.min_base_version = record.version
+        self._append_version(record, parent.merge_count + 1)
+
+    def _append_version(
+        self, record: records.VersionCommitted | records.VersionRolledBack, merge_count: int
+    ) -> Version:
+        versions = self.versions[record.expert]
+        version = versions[record.version] = Version(
+            number=record.version,
+            digest=record.digest,
+            sequence=self.sequence + 1,
+            round=record.round,
+            merge_count=merge_count,
+            holders=record.holders,
+        )
+        self.last_numbers[record.expert] = record.version
+        chain = self.lineages[record.lineage]
+        chain.ancestry = [
+            number
+            for number in (*chain.ancestry, record.version)
+            if versions[number].merge_count >= merge_count - MAX_STALENESS
+        ]
+        self._prune_versions(record.expert)
+        return version
+
+    def _prune_versions(self, expert: int) -> None:
+        in_use = {
+            number for lineage in self.list_lineages(expert) for number in self.lineages[lineage].ancestry
+        }
+        for number in self.versions[expert].keys() - in_use:
+            del self.versions[expert][number]
+
+    def _change_holders(self, record: records.HoldersChanged) -> None:
+        chain = self._get_chain(record.expert, record.lineage)
+        if record.contribution_id is not None:
+            _require(record.contribution_id in chain.pending, "the contribution is not pending", record)
+            pending = chain.pending[record.contribution_id]
+            self._check_holders(record.holders, pending.record.clinic, record)
+            pending.holders = record.holders
+            return
+        head = self.get_head(record.lineage)
+        _require((record.version, record.digest) == (head.number, head.digest), "not the head", record)
+        self._check_holders(record.holders, None, record)
+        head.holders = record.holders
+        if record.remainder_lost:
+            head.remainder_digest = None
+
+    def _split_lineage(self, record: records.LineageSplit) -> None:
+        source = self._get_chain(record.expert, record.source)
+        _require(record.lineage == self.next_lineage and record.expert != SHARED, "bad lineage", record)
+        self.next_lineage += 1
+        self.lineages[record.lineage] = Lineage(
+            expert=record.expert,
+            ancestry=list(source.ancestry),
+            created_round=record.round,
+            min_base_version=source.min_base_version,
+        )
+
+    def _move_clinics(self, record: records.ClinicsMoved) -> None:
+        self._get_chain(record.expert, record.lineage)
+        head = self.get_head(record.lineage)
+        # This keeps the version numbers that a moved clinic serves rising.
+        _require(head.sequence == self.sequence, "a move must follow a version on its destination", record)
+        for clinic in record.clinics:
+            # An emptied entry stays, which tells find_pending that the clinic has moved.
+            assigned = self.assignments.setdefault(clinic, {})
+            assigned[record.expert] = record.lineage
+            if record.lineage == record.expert:
+                del assigned[record.expert]
+
+    def _close_lineage(self, record: records.LineageClosed) -> None:
+        chain = self._get_chain(record.expert, record.lineage)
+        has_member = record.lineage == record.expert or any(
+            assigned.get(record.expert) == record.lineage for assigned in self.assignments.values()
+        )
+        _require(not has_member and not chain.pending, "the lineage is not empty and drained", record)
+        del self.lineages[record.lineage]
+        self._prune_versions(record.expert)
+
+
+def create_state(genesis: records.NetworkCreated) -> LedgerState:
+    digests = genesis.initial_digests
+    return LedgerState(
+        genesis=genesis,
+        keys={"witness": {name: {key} for name, key in genesis.witnesses.items()}},
+        lineages={expert: Lineage(expert=expert, ancestry=[0]) for expert in digests},
+        next_lineage=genesis.model.expert_count,
+        versions={expert: {0: Version(number=0, digest=digests[expert], sequence=1)} for expert in digests},
+        last_numbers=dict.fromkeys(digests, 0),
+    )
+
+
+def _require(condition: bool, rule: str, subject: object) -> None:
+    if not condition:
+        raise RuleViolationError(f"{rule}: {str(subject)[:500]}")

@@ -1,0 +1,1 @@
+"""Messages between the coordinator and clinics, and the reports of the HTTP API."""

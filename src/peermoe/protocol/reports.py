@@ -1,0 +1,113 @@
+"""What the coordinator's HTTP API reports about rounds and the fleet."""
+
+import msgspec
+
+
+class ClinicResult(msgspec.Struct, kw_only=True, gc=False):
+    """One clinic's part in a round. A clinic that never answered the round has no result."""
+
+    # The experts that it set out to contribute to, and how many of those contributions were merged.
+    contribution_count: int = 0
+    included_count: int = 0
+    # Seconds from the round's opening until it served every merge of those experts; None if it never did.
+    done_s: float | None = None
+    # Seconds from the round's opening until its last contribution was saved.
+    saved_s: float | None = None
+    accuracy: float | None = None
+    # Bytes sent to peers, and bytes of background refresh received, since its previous report.
+    upload_bytes: int = 0
+    refresh_bytes: int = 0
+    # The most rounds since any expert that it serves was last brought to its head.
+    max_staleness: int = 0
+    peak_upload_slots: int = 0
+
+
+class LineageResult(msgspec.Struct, kw_only=True):
+    expert: int | str
+    lineage: int
+    expected_count: int = 0
+    merged_count: int = 0
+    sealed_s: float | None = None
+    committed_s: float | None = None
+    version: int | None = None
+    # Why the lineage did not merge in this round.
+    deferral: str | None = None
+    # contribution id -> the factor by which its norm was clipped
+    clipped: dict[str, float] = {}
+
+
+class RoundResult(msgspec.Struct, kw_only=True):
+    round: int
+    opened_at: float  # Unix time
+    duration_s: float
+    training: bool
+    # Bytes on the coordinator's sockets, with TLS and TCP/IP headers, since the previous round closed.
+    server_bytes: int = 0
+    coordinator_cpu_s: float = 0.0
+    clinics: dict[str, ClinicResult] = {}
+    lineages: list[LineageResult] = []
+
+
+class Status(msgspec.Struct, kw_only=True):
+    """GET /v1/status"""
+
+    round: int
+    epoch: int
+    server_bytes: int
+    # "waiting" (for clinics or the next round), "saving", "merging", "serving", "closing" or "finished"
+    phase: str
+    # Why no round is open, or why the ledger cannot commit; empty otherwise.
+    detail: str
+    sequence: int
+    # The rounds that this process has closed, or found closed, under the configured run label.
+    run_round_count: int
+    round_opened_at: float | None
+    round_deadline_s: float
+    clinic_count: int
+    live_clinic_count: int
+    live_inbound_count: int
+    connected_witnesses: list[str]
+    witness_count: int
+    expected_contribution_count: int
+    saved_contribution_count: int
+    unmerged_contribution_count: int
+    under_replicated_count: int
+    full_model_exchange_bytes: int
+    allowance_bytes: int
+
+
+class ClinicView(msgspec.Struct, kw_only=True):
+    name: str
+    # "live", "unresponsive" (paused or cut off), "disconnected", "never_connected" or "leaving"
+    state: str
+    absent_s: float | None
+    inbound: bool
+    uplink_mbps: float | None
+    downlink_mbps: float | None
+    held_blob_count: int
+    # The clinic's most recent failure or refusal, such as a bad export or a full disk.
+    last_problem: str | None
+    last_problem_round: int | None
+
+
+class LineageView(msgspec.Struct, kw_only=True):
+    expert: int | str
+    lineage: int
+    version: int
+    digest: str
+    holders: tuple[str, ...]
+    user_count: int
+    unmerged_count: int
+    # The earliest round that `rollback` can restore on this lineage.
+    oldest_retained_round: int
+
+
+class FleetView(msgspec.Struct, kw_only=True):
+    """GET /v1/fleet"""
+
+    clinics: list[ClinicView]
+    lineages: list[LineageView]
+    # Contribution ids and heads ("expert 3, version 7") with fewer than two confirmed holders.
+    under_replicated: list[str]
+    # refusal or failure code -> count since the coordinator started
+    problem_counts: dict[str, int]

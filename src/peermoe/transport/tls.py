@@ -1,0 +1,53 @@
+"""Mutual TLS 1.3. The certificate's subject is the node's identity; host names play no part."""
+
+import ssl
+from pathlib import Path
+from typing import Any, NamedTuple
+
+from cryptography import x509
+from cryptography.x509.oid import NameOID
+
+from peermoe.errors import InputError
+
+COORDINATOR_ROLE = "coordinator"
+CLINIC_ROLE = "clinic"
+WITNESS_ROLE = "witness"
+
+
+class Identity(NamedTuple):
+    """The subject's common name, organisational unit, and serial number (the key's fingerprint)."""
+
+    name: str
+    role: str
+    key: str
+
+
+def create_context(ca_file: Path, certificate_file: Path, key_file: Path, *, is_server: bool) -> ssl.SSLContext:
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER if is_server else ssl.PROTOCOL_TLS_CLIENT)
+    context.minimum_version = ssl.TLSVersion.TLSv1_3
+    context.check_hostname = False
+    context.verify_mode = ssl.CERT_REQUIRED
+    if is_server:
+        # Sessions are never resumed, so tickets would only cost bytes.
+        context.num_tickets = 0
+    try:
+        context.load_verify_locations(ca_file)
+        context.load_cert_chain(certificate_file, key_file)
+    except OSError as error:
+        raise InputError(f"cannot load {certificate_file}, {key_file} and {ca_file}: {error}") from error
+    return context
+
+
+def parse_peer_identity(certificate: dict[str, Any]) -> Identity:
+    """`certificate` is the verified result of `SSLObject.getpeercert`."""
+    subject = dict(attribute for name in certificate["subject"] for attribute in name)
+    return Identity(*(subject.get(key, "") for key in ("commonName", "organizationalUnitName", "serialNumber")))
+
+
+def load_identity(certificate_file: Path) -> Identity:
+    try:
+        subject = x509.load_pem_x509_certificate(certificate_file.read_bytes()).subject
+        oids = (NameOID.COMMON_NAME, NameOID.ORGANIZATIONAL_UNIT_NAME, NameOID.SERIAL_NUMBER)
+        return Identity(*(str(subject.get_attributes_for_oid(oid)[0].value) for oid in oids))
+    except (OSError, ValueError, IndexError) as error:
+        raise InputError(f"{certificate_file} is not a peermoe node certificate: {error}") from error
