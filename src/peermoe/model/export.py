@@ -1,0 +1,104 @@
+"""One safetensors file that holds a whole model, and prediction from it without a network."""
+
+import functools
+from collections.abc import Mapping, Sequence
+from pathlib import Path
+from typing import Any, Final
+
+import msgspec
+import numpy as np
+import safetensors
+import safetensors.numpy
+
+from peermoe.errors import InputError
+from peermoe.model.protocol import SHARED, ModelSpec, Shapes, Tensors, Vector
+from peermoe.model.registry import load_model
+
+FORMAT_VERSION: Final = 1
+_BATCH_LENGTH: Final = 4096
+_PERSONAL_PREFIX: Final = "personal."
+
+
+def _get_prefix(expert: int) -> str:
+    return "shared." if expert == SHARED else f"experts.{expert}."
+
+
+def write_model_file(
+    spec: ModelSpec,
+    shared: Tensors,
+    experts: Mapping[int, Tensors],
+    personal: Tensors | None = None,
+    versions: Mapping[int, int] | None = None,
+) -> bytes:
+    """Return the file's content. `versions` maps experts, and `SHARED`, to their version numbers."""
+    groups = {_get_prefix(expert): tensors for expert, tensors in {SHARED: shared, **experts}.items()}
+    groups[_PERSONAL_PREFIX] = personal or {}
+    # safetensors ignores strides, so every array must be contiguous.
+    tensors = {
+        prefix + name: np.asarray(tensor, np.float32, order="C")
+        for prefix, group in groups.items()
+        for name, tensor in group.items()
+    }
+    metadata = {
+        "peermoe_format_version": str(FORMAT_VERSION),
+        "spec": msgspec.json.encode(spec).decode(),
+        "versions": msgspec.json.encode(dict(versions or {})).decode(),
+    }
+    return safetensors.numpy.save(tensors, metadata)
+
+
+class OfflineModel:
+    """An exported model. An expert is read from the file when a text is first routed to it."""
+
+    def __init__(self, path: Path, factory: str | None = None) -> None:
+        self._path = path
+        try:
+            self._file: Any = safetensors.safe_open(path, "numpy")
+            metadata = self._file.metadata() or {}
+            if (format_version := metadata.get("peermoe_format_version")) != str(FORMAT_VERSION):
+                raise InputError(
+                    f"{path} is not a peermoe export of format version {FORMAT_VERSION} "
+                    f"(its peermoe_format_version is {format_version or 'absent'})"
+                )
+            self.spec = msgspec.json.decode(metadata.get("spec", ""), type=ModelSpec)
+            self.versions = msgspec.json.decode(metadata.get("versions", ""), type=dict[int, int])
+        except (OSError, safetensors.SafetensorError, msgspec.DecodeError) as error:
+            raise InputError(f"cannot read model file {path}: {error}") from None
+        self._trainer = load_model(self.spec, factory).create_trainer("offline")
+        if personal := self._read_group(_PERSONAL_PREFIX):
+            self._trainer.import_personal(personal)
+        self._load_weights = functools.cache(self._read_weights)
+        self._shared = self._load_weights(SHARED)
+
+    def predict_probabilities(self, texts: Sequence[str]) -> Vector:
+        """Return probabilities of shape (texts, `spec.labels`)."""
+        probabilities = np.empty((len(texts), len(self.spec.labels)), np.float32)
+        for start in range(0, len(texts), _BATCH_LENGTH):
+            rows = slice(start, start + _BATCH_LENGTH)
+            batch = self._trainer.route_texts(texts[rows], self._shared)
+            experts = {expert: self._load_weights(expert) for expert in set[int]().union(*batch.experts)}
+            probabilities[rows] = self._trainer.predict_batch(batch, self._shared, experts)
+        return probabilities
+
+    def _read_group(self, prefix: str) -> dict[str, Vector]:
+        names = self._file.keys()
+        return {
+            name.removeprefix(prefix): self._file.get_tensor(name)
+            for name in names
+            if name.startswith(prefix)
+        }
+
+    def _read_weights(self, expert: int) -> Tensors:
+        tensors = self._read_group(_get_prefix(expert))
+        shapes: Shapes = {name: tensor.shape for name, tensor in tensors.items()}
+        expected_shapes = self.spec.shared_shapes if expert == SHARED else self.spec.expert_shapes
+        if shapes != expected_shapes:
+            raise InputError(
+                f"model file {self._path} has the tensors {shapes} under {_get_prefix(expert)!r}, "
+                f"expected {expected_shapes}"
+            )
+        return tensors
+
+
+def load_offline_model(path: Path, factory: str | None = None) -> OfflineModel:
+    return OfflineModel(path, factory)

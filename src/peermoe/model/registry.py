@@ -1,0 +1,132 @@
+"""Resolves a model name or a local factory to its spec, its `Model` and its aggregator."""
+
+import functools
+import importlib
+import importlib.machinery
+import sys
+import types
+from collections.abc import Mapping, Sequence
+from pathlib import Path
+from typing import Final
+
+import msgspec
+
+from peermoe.errors import InputError
+from peermoe.model import builtin, synthetic
+from peermoe.model.mean_aggregator import MeanAggregator
+from peermoe.model.protocol import Model, ModelSpec, SharedAggregator
+
+BUILTIN_MODEL: Final = "builtin"
+SYNTHETIC_MODEL: Final = synthetic.MODEL_NAME
+PACKAGED_MODELS: Final = (BUILTIN_MODEL, SYNTHETIC_MODEL)
+
+
+def create_spec(
+    model: str,
+    labels: Sequence[str],
+    expert_bytes: int | None = None,
+    seed: int = 0,
+    options: Mapping[str, object] | None = None,
+) -> ModelSpec:
+    """`model` is a packaged model's name, `package.module:function` or `file.py:function`.
+
+    Such a factory function takes the labels and returns a `Model`.
+    """
+    if model == BUILTIN_MODEL:
+        return builtin.create_spec(labels, expert_bytes, seed, options)
+    if model == SYNTHETIC_MODEL:
+        return synthetic.create_spec(labels, expert_bytes, seed, options)
+    if expert_bytes is not None or options:
+        raise InputError(
+            f"model {model!r} is custom, so only its own code can set its expert size and options"
+        )
+    spec = _call_factory(model, tuple(labels)).spec
+    if tuple(spec.labels) != tuple(labels):
+        raise InputError(f"model {model!r} has labels {list(spec.labels)}, expected {list(labels)}")
+    return spec
+
+
+def load_model(spec: ModelSpec, factory: str | None = None) -> Model:
+    """`factory` runs code, so it must come from local configuration and never from a message or a spec."""
+    if factory and factory not in PACKAGED_MODELS:
+        model = _call_factory(factory, tuple(spec.labels))
+    elif spec.name not in PACKAGED_MODELS:
+        raise InputError(
+            f"model {spec.name!r} is custom; name its factory as package.module:function or file.py:function"
+        )
+    else:
+        return builtin.create_model(spec) if spec.name == BUILTIN_MODEL else synthetic.SyntheticModel(spec)
+    if mismatch := describe_spec_mismatch(spec, model.spec):
+        raise InputError(f"model {factory!r} is not the expected model: {mismatch}")
+    return model
+
+
+def create_aggregator(spec: ModelSpec) -> SharedAggregator:
+    """Needs no custom code, so a coordinator never imports a model's framework."""
+    return builtin.create_aggregator(spec) if spec.name == BUILTIN_MODEL else MeanAggregator(spec)
+
+
+def describe_spec_mismatch(expected: ModelSpec, actual: ModelSpec) -> str | None:
+    """Name the first field that differs, with both values. Return None if the specs are equal."""
+    # The round trip makes lists and tuples equal.
+    expected_fields, actual_fields = (
+        msgspec.json.decode(msgspec.json.encode(spec)) for spec in (expected, actual)
+    )
+    return _describe_difference("", expected_fields, actual_fields)
+
+
+def _describe_difference(field: str, expected: object, actual: object) -> str | None:
+    if isinstance(expected, dict) and isinstance(actual, dict):
+        for key in expected | actual:
+            name = f"{field}[{key[:100]!r}]" if field else key
+            if difference := _describe_difference(name, expected.get(key), actual.get(key)):
+                return difference
+    if expected == actual:
+        return None
+    actual_text, expected_text = (
+        "absent" if value is None else repr(value)[:200] for value in (actual, expected)
+    )
+    return f"{field} is {actual_text}, expected {expected_text}"
+
+
+def resolve_factory(model: str, base_directory: Path) -> str:
+    """Make a `file.py:function` absolute, so that a node finds it from any working directory."""
+    source, _, function = model.rpartition(":")
+    return f"{(base_directory / source).resolve()}:{function}" if source.endswith(".py") else model
+
+
+@functools.cache
+def _load_namespace(source: str) -> Mapping[str, object]:
+    if not source.endswith(".py"):
+        return vars(importlib.import_module(source))
+    path = Path(source).resolve()
+    # As when Python runs a script, the file can import its siblings.
+    sys.path.append(str(path.parent))
+    name = f"peermoe_model_{path.stem}"
+    module = sys.modules[name] = types.ModuleType(name)
+    module.__file__ = str(path)
+    importlib.machinery.SourceFileLoader(name, str(path)).exec_module(module)
+    return vars(module)
+
+
+def _call_factory(factory: str, labels: tuple[str, ...]) -> Model:
+    source, _, function_name = factory.rpartition(":")
+    if not source or not function_name:
+        raise InputError(
+            f"unknown model {factory!r}; expected {', '.join(PACKAGED_MODELS)}, "
+            "package.module:function or file.py:function"
+        )
+    try:
+        function = _load_namespace(source).get(function_name)
+        if not callable(function):
+            raise InputError(f"cannot load model {factory!r}: {source} has no function {function_name!r}")
+        model: Model = function(labels)
+    except InputError:
+        raise
+    except Exception as error:
+        raise InputError(f"cannot load model {factory!r}: {type(error).__name__}: {error}") from error
+    if not isinstance(getattr(model, "spec", None), ModelSpec):
+        raise InputError(f"model factory {factory!r} returned a {type(model).__name__}, expected a Model")
+    if model.spec.name in PACKAGED_MODELS:
+        raise InputError(f"model factory {factory!r} uses the reserved model name {model.spec.name!r}")
+    return model
