@@ -1,0 +1,115 @@
+"""The matching strategies: signatures propose cohorts, and held-out notes confirm them."""
+
+import hashlib
+from collections.abc import Mapping
+from dataclasses import dataclass
+from typing import Final
+
+import numpy as np
+from numpy.typing import NDArray
+
+from peermoe.errors import InputError
+from peermoe.matching.confirmation import SplitConfirmation
+from peermoe.matching.mixture import Mixture, partition_groups
+from peermoe.matching.protocol import Cohorts, Matcher, MatchReport, MatchRequest, Move, Split
+from peermoe.matching.reconcile import reconcile_partition
+from peermoe.matching.signatures import SignatureField, SignatureTable, stack_signatures
+from peermoe.model.protocol import ModelSpec
+
+_FIRST_SIGNATURE_ROUND: Final = 6
+_INTERVAL: Final = 4
+# Chi-square statistics. Separating two groups takes more evidence than keeping them separate.
+_SPLIT_THRESHOLD: Final = 14.0
+_JOIN_THRESHOLD: Final = 7.0
+# With fewer of the live clinics reporting, a fit could dissolve a group whose members are absent.
+_MIN_REPORTING_FRACTION: Final = 0.5
+
+
+@dataclass(frozen=True)
+class _Strategy:
+    field: SignatureField | None
+    confirms_splits: bool = True
+    shuffles_clinics: bool = False
+
+
+_STRATEGIES: Final = {
+    "residual": _Strategy("residual"),
+    "residual-unconfirmed": _Strategy("residual", confirms_splits=False),
+    "usage": _Strategy(None, confirms_splits=False),
+    "proxy": _Strategy("proxy"),
+    "random": _Strategy("residual", confirms_splits=False, shuffles_clinics=True),
+}
+STRATEGIES: Final = tuple(_STRATEGIES)
+DEFAULT_STRATEGY: Final = "residual"
+
+
+class SignatureMatcher:
+    """Refits the groups from scratch and reconciles the ledger's cohorts with them, so a restart is safe."""
+
+    def __init__(self, strategy: _Strategy, expert_count: int) -> None:
+        self._strategy = strategy
+        self._expert_count = expert_count
+        self._confirmation = SplitConfirmation()
+        self._live_clinic_count = 0
+
+    def create_requests(
+        self, round_number: int, cohorts: Cohorts, usage: Mapping[str, Mapping[int, int]]
+    ) -> dict[str, MatchRequest]:
+        self._live_clinic_count = len(usage)
+        if self._strategy.field is None or round_number < _FIRST_SIGNATURE_ROUND:
+            return {}
+        phase = (round_number - _FIRST_SIGNATURE_ROUND) % _INTERVAL
+        if phase == 0:
+            return dict.fromkeys(usage, MatchRequest(include_signatures=True))
+        if phase == _INTERVAL - 1 and self._strategy.confirms_splits:
+            candidates = self._confirmation.select_candidates(round_number, cohorts, usage)
+            return {clinic: MatchRequest(candidates=values) for clinic, values in candidates.items()}
+        return {}
+
+    def decide_changes(
+        self, round_number: int, cohorts: Cohorts, reports: Mapping[str, MatchReport]
+    ) -> list[Split | Move]:
+        if self._strategy.field is None:
+            return []
+        if rejoins := self._confirmation.decide_rejoins(round_number, cohorts, reports):
+            return list(rejoins)
+        table = stack_signatures(reports, self._strategy.field, self._expert_count)
+        if table is None or len(table.clinics) < _MIN_REPORTING_FRACTION * self._live_clinic_count:
+            return []
+        return self._regroup_clinics(round_number, cohorts, table)
+
+    def _regroup_clinics(
+        self, round_number: int, cohorts: Cohorts, table: SignatureTable
+    ) -> list[Split | Move]:
+        mixture = Mixture(table)
+        groups = mixture.find_groups()
+        memberships = np.eye(groups.max() + 1, dtype=np.float32)[groups]
+        sums, totals = mixture.compute_group_sums(memberships)
+        user_counts = memberships.T @ (table.weights > 0)
+        clinics = table.clinics
+        if self._strategy.shuffles_clinics:
+            clinics = sorted(clinics, key=lambda clinic: hashlib.sha256(clinic.encode()).digest())
+        changes = []
+        for expert in np.flatnonzero(table.weights.any(axis=0)).tolist():
+            lineages = {clinic: cohorts.get_lineage(clinic, expert) for clinic in clinics}
+            thresholds = _compute_thresholds(memberships, np.array(list(lineages.values())))
+            parts = partition_groups(sums[:, expert], totals[:, expert], thresholds)
+            parts.sort(key=lambda part: -user_counts[part, expert].sum())
+            barred = self._confirmation.get_barred_clinics(expert, round_number)
+            members = [[clinics[row] for row in np.flatnonzero(np.isin(groups, part))] for part in parts]
+            members = [[clinic for clinic in part if clinic not in barred] for part in members]
+            changes += reconcile_partition(expert, members, lineages)
+        return changes
+
+
+def _compute_thresholds(memberships: NDArray[np.float32], lineages: NDArray[np.intp]) -> NDArray[np.float32]:
+    """Return the threshold for each pair of groups, by whether they mostly share a lineage now."""
+    main_lineages = (memberships.T @ (lineages[:, None] == np.unique(lineages))).argmax(axis=1)
+    is_shared = main_lineages[:, None] == main_lineages
+    return np.where(is_shared, _SPLIT_THRESHOLD, _JOIN_THRESHOLD).astype(np.float32)
+
+
+def create_matcher(strategy: str, spec: ModelSpec) -> Matcher:
+    if strategy not in _STRATEGIES:
+        raise InputError(f"unknown matching strategy {strategy!r}; choose one of {', '.join(STRATEGIES)}")
+    return SignatureMatcher(_STRATEGIES[strategy], spec.expert_count)

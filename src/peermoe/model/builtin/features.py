@@ -1,0 +1,162 @@
+"""Turns texts into hashed features: words, bigrams, negated words and binned numbers."""
+
+import re
+import zlib
+from collections.abc import Sequence
+from dataclasses import dataclass
+from typing import Final
+
+import numpy as np
+from numpy.typing import NDArray
+
+from peermoe.model.builtin.spec import Options
+
+Indices = NDArray[np.intp]
+Hashes = NDArray[np.uint32]
+
+# 0xFF never occurs in UTF-8, so no text can contain the separator.
+_SEPARATOR: Final = b"\xff"
+_TOKEN_PATTERN: Final = re.compile(rb"[a-z\x80-\xfe][a-z\x80-\xfe']*|\d{1,9}(?:\.\d{1,3})?|[.,;\n\xff]")
+_NEGATION_CUES: Final = (b"no", b"not", b"denies", b"denied", b"without", b"neg", b"negative", b"nil")
+_NEGATION_SCOPE: Final = 4
+# Relative bin widths. The finest separates 37.0 from 38.2, and the coarsest 60 from 80.
+_BIN_WIDTHS: Final = np.array([0.03, 0.09, 0.27])
+_BIN_OFFSETS: Final = np.array([0.0, 0.5, 0.25])
+_MULTIPLIER: Final = np.uint32(0x9E3779B1)
+
+_WORD, _NUMBER, _PUNCTUATION, _START = range(4)
+_KINDS: Final = np.full(256, _WORD, np.uint8)
+_KINDS[list(b"0123456789")] = _NUMBER
+_KINDS[list(b".,;\n")] = _PUNCTUATION
+_KINDS[_SEPARATOR[0]] = _START
+_CUE_HASHES: Final = np.array([zlib.crc32(cue) for cue in _NEGATION_CUES], np.uint32)
+
+
+@dataclass(frozen=True)
+class HashRows:
+    """One row of hashes per note. Every row starts with hash 0, the bias, so none is empty."""
+
+    hashes: Hashes
+    offsets: Indices
+
+    @property
+    def row_count(self) -> int:
+        return len(self.offsets) - 1
+
+    @property
+    def lengths(self) -> Indices:
+        return self.offsets[1:] - self.offsets[:-1]
+
+    def select_rows(self, rows: Indices) -> "HashRows":
+        lengths = self.lengths[rows]
+        offsets = compute_offsets(lengths)
+        positions = np.arange(offsets[-1]) + np.repeat(self.offsets[rows] - offsets[:-1], lengths)
+        return HashRows(self.hashes[positions], offsets)
+
+    def slice_rows(self, start: int, stop: int) -> "HashRows":
+        offsets = self.offsets[start : stop + 1]
+        return HashRows(self.hashes[offsets[0] : offsets[-1]], offsets - offsets[0])
+
+    def get_buckets(self, bucket_count: int, shift: int = 0) -> Indices:
+        """Map 16 bits of each hash, from bit `shift`, to a bucket. Only the bias maps to bucket 0."""
+        bits = (self.hashes >> np.uint32(shift)) & np.uint32(0xFFFF)
+        buckets = (bits * np.uint32(bucket_count - 1) >> np.uint32(16)) + (self.hashes != 0)
+        return np.asarray(buckets, np.intp)
+
+    def compute_sketch(self, dimension: int, weights: NDArray[np.float32] | float) -> NDArray[np.float32]:
+        """Return each row's signed count sketch, with unit length unless it is zero."""
+        columns = np.repeat(np.arange(self.row_count) * dimension, self.lengths)
+        columns += (self.hashes >> np.uint32(17)) % np.uint32(dimension)
+        signs = ((self.hashes >> np.uint32(15)) & np.uint32(2)).astype(np.float32) - 1
+        sketch = np.zeros((self.row_count, dimension), np.float32)
+        np.add.at(sketch.reshape(-1), columns, signs * weights)
+        return normalise_rows(sketch)
+
+
+@dataclass(frozen=True)
+class Features:
+    """`terms` feeds the classifier. `words`, the words that are not negated, feeds the gate."""
+
+    terms: HashRows
+    words: HashRows
+
+
+def compute_offsets(lengths: Indices) -> Indices:
+    offsets = np.zeros(len(lengths) + 1, np.intp)
+    np.cumsum(lengths, out=offsets[1:])
+    return offsets
+
+
+def normalise_rows(matrix: NDArray[np.float32]) -> NDArray[np.float32]:
+    """Scale the rows of `matrix` to unit length, in place."""
+    matrix /= np.maximum(np.sqrt(np.einsum("ij,ij->i", matrix, matrix)), 1e-12)[:, None]
+    return matrix
+
+
+def extract_features(texts: Sequence[str], options: Options) -> Features:
+    # Chunks bound the memory of the token list.
+    chunks = [_extract_chunk(texts[start : start + 256], options) for start in range(0, len(texts), 256)]
+    return Features(
+        _concatenate_rows([chunk.terms for chunk in chunks]),
+        _concatenate_rows([chunk.words for chunk in chunks]),
+    )
+
+
+def _concatenate_rows(parts: Sequence[HashRows]) -> HashRows:
+    if len(parts) == 1:
+        return parts[0]
+    return HashRows(
+        np.concatenate([np.zeros(0, np.uint32), *(part.hashes for part in parts)]),
+        compute_offsets(np.concatenate([np.zeros(0, np.intp), *(part.lengths for part in parts)])),
+    )
+
+
+def _combine_hashes(first: Hashes, second: Hashes | np.uint32) -> Hashes:
+    mixed = (first * _MULTIPLIER + second) * _MULTIPLIER
+    mixed ^= mixed >> np.uint32(15)
+    mixed *= _MULTIPLIER
+    return mixed ^ (mixed >> np.uint32(16))
+
+
+def _extract_chunk(texts: Sequence[str], options: Options) -> Features:
+    encoded = (text.casefold().encode(errors="replace") for text in texts)
+    tokens = _TOKEN_PATTERN.findall(_SEPARATOR + _SEPARATOR.join(encoded))
+    hashes = np.fromiter(map(zlib.crc32, tokens), np.uint32, len(tokens))
+    kinds = _KINDS[np.frombuffer(bytes([token[0] for token in tokens]), np.uint8)]
+    positions = np.arange(len(tokens))
+    is_start = kinds == _START
+    is_word = kinds == _WORD if options.numbers else kinds <= _NUMBER
+
+    is_negated = np.zeros(len(tokens), bool)
+    if options.negation:
+        is_cue = (hashes[:, None] == _CUE_HASHES).any(axis=1)
+        boundaries = np.maximum.accumulate(positions * (is_cue | (kinds != _WORD)))
+        is_negated = is_cue[boundaries] & (positions - boundaries <= _NEGATION_SCOPE)
+
+    # One row per token, with zero in the columns that do not apply to it.
+    terms = np.zeros((len(tokens), len(_BIN_WIDTHS) + 1), np.uint32)
+    words = _combine_hashes(hashes, is_negated.astype(np.uint32))
+    terms[:, 0] = words * is_word
+    if options.bigrams:
+        terms[1:, 1] = _combine_hashes(words[:-1], words[1:]) * (is_word[:-1] & is_word[1:])
+    if options.numbers:
+        rows = np.flatnonzero(kinds == _NUMBER)
+        values = np.array([float(tokens[row]) for row in rows.tolist()])
+        bins = (np.log1p(values)[:, None] / _BIN_WIDTHS + _BIN_OFFSETS).astype(np.uint32)
+        bins = bins * np.uint32(len(_BIN_WIDTHS)) + np.arange(len(_BIN_WIDTHS), dtype=np.uint32)
+        # The distance to the preceding word separates the two values of "BP 120/80".
+        previous = np.maximum.accumulate(positions * (kinds != _NUMBER))[rows]
+        contexts = _combine_hashes(hashes[previous], (rows - previous + 1).astype(np.uint32))
+        terms[rows, :-1] = _combine_hashes(contexts[:, None], bins)
+        # The following word is often a unit, as in "3 days".
+        following = np.minimum(rows + 1, len(tokens) - 1)
+        terms[rows, -1] = _combine_hashes(~hashes[following], bins[:, -1]) * is_word[following]
+
+    is_term = terms != 0
+    is_term[:, 0] |= is_start
+    is_gate_word = (is_word & ~is_negated) | is_start
+    return Features(_split_rows(terms[is_term]), _split_rows(terms[is_gate_word, 0]))
+
+
+def _split_rows(hashes: Hashes) -> HashRows:
+    return HashRows(hashes, np.append(np.flatnonzero(hashes == 0), len(hashes)))

@@ -1,0 +1,120 @@
+"""Regularised multinomial logistic regression by nonlinear conjugate gradients.
+
+Logits have shape (labels, notes) and weights (labels, columns), so that the long axis is contiguous.
+"""
+
+from dataclasses import dataclass
+from typing import Final, Protocol
+
+import numpy as np
+
+from peermoe.model.builtin.features import Indices
+from peermoe.model.protocol import Vector
+
+# The line search trusts its quadratic model up to this root-mean-square change of a logit.
+_MAX_LOGIT_STEP: Final = 1.5
+
+
+class Design(Protocol):
+    """A linear map from weights to logits."""
+
+    def multiply_weights(self, weights: Vector) -> Vector: ...
+
+    def multiply_residuals(self, residuals: Vector) -> Vector: ...
+
+
+@dataclass(frozen=True)
+class SparseDesign:
+    """A matrix of ones in compressed sparse row form. No row may be empty."""
+
+    columns: Indices
+    offsets: Indices
+    column_count: int
+
+    def multiply_weights(self, weights: Vector) -> Vector:
+        logits = np.empty((len(weights), len(self.offsets) - 1), np.float32)
+        for label_weights, label_logits in zip(weights, logits, strict=True):
+            np.add.reduceat(
+                label_weights.take(self.columns, mode="clip"), self.offsets[:-1], out=label_logits
+            )
+        return logits
+
+    def multiply_residuals(self, residuals: Vector) -> Vector:
+        lengths = np.diff(self.offsets)
+        gradient = np.empty((len(residuals), self.column_count), np.float32)
+        for label_residuals, label_gradient in zip(residuals.astype(np.float64), gradient, strict=True):
+            label_gradient[:] = np.bincount(self.columns, label_residuals.repeat(lengths), self.column_count)
+        return gradient
+
+    def count_columns(self) -> Vector:
+        return np.bincount(self.columns, minlength=self.column_count).astype(np.float32)
+
+
+def compact_design(design: SparseDesign) -> tuple[SparseDesign, Indices]:
+    """Drop the empty columns. Return the result and the original index of each remaining column."""
+    is_used = np.zeros(design.column_count, bool)
+    is_used[design.columns] = True
+    used = np.flatnonzero(is_used)
+    compact_indices = np.empty(design.column_count, np.intp)
+    compact_indices[used] = np.arange(len(used))
+    return SparseDesign(compact_indices[design.columns], design.offsets, len(used)), used
+
+
+def compute_probabilities(logits: Vector) -> Vector:
+    probabilities: Vector = np.exp(logits - logits.max(axis=0))
+    probabilities /= probabilities.sum(axis=0)
+    return probabilities
+
+
+def compute_residuals(probabilities: Vector, labels: Indices) -> Vector:
+    residuals = probabilities.copy()
+    residuals[labels, np.arange(len(labels))] -= 1
+    return residuals
+
+
+def compute_losses(logits: Vector, labels: Indices) -> Vector:
+    centred = logits - logits.max(axis=0)
+    losses: Vector = np.log(np.exp(centred).sum(axis=0)) - centred[labels, np.arange(len(labels))]
+    return losses
+
+
+def solve_logistic(
+    design: Design,
+    logits: Vector,
+    labels: Indices,
+    precisions: Vector | np.float32,
+    curvatures: Vector | np.float32,
+    iteration_count: int,
+) -> Vector:
+    """Minimise sum(loss(logits + design x delta)) + sum(precisions x delta^2) / 2 over delta.
+
+    `curvatures` estimates the diagonal of the loss's Hessian, for preconditioning. `logits` is updated.
+    """
+    inverse_diagonal = 1 / (precisions + curvatures)
+    probabilities = compute_probabilities(logits)
+    gradient = design.multiply_residuals(compute_residuals(probabilities, labels))
+    delta = np.zeros_like(gradient)
+    preconditioned = gradient * inverse_diagonal
+    direction = -preconditioned
+    for iteration in range(1, iteration_count + 1):
+        change = design.multiply_weights(direction)
+        variances = (probabilities * np.square(change - (probabilities * change).sum(axis=0))).sum()
+        curvature = float(variances) + float(np.vdot(direction * precisions, direction))
+        if not curvature > 1e-20:
+            break
+        limit = _MAX_LOGIT_STEP / max(float(np.sqrt(np.square(change).mean())), 1e-20)
+        step = min(max(-float(np.vdot(gradient, direction)) / curvature, -limit), limit)
+        delta += step * direction
+        logits += step * change
+        if iteration == iteration_count:
+            break
+        previous_norm = float(np.vdot(gradient, preconditioned))
+        probabilities = compute_probabilities(logits)
+        gradient = design.multiply_residuals(compute_residuals(probabilities, labels))
+        gradient += precisions * delta
+        overlap = float(np.vdot(gradient, preconditioned))
+        preconditioned = gradient * inverse_diagonal
+        # Polak-Ribiere, restarted when the coefficient is negative.
+        direction *= max(0.0, float(np.vdot(gradient, preconditioned)) - overlap) / max(previous_norm, 1e-20)
+        direction -= preconditioned
+    return delta

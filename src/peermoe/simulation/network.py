@@ -1,0 +1,263 @@
+"""The steps of a real round, without sockets, durability or time."""
+
+from collections import Counter, defaultdict
+from collections.abc import Callable, Mapping, Sequence
+from dataclasses import dataclass, field
+from typing import Final
+
+import numpy as np
+
+from peermoe.matching.protocol import Cohorts, Matcher, MatchReport, MatchRequest, Move, Split
+from peermoe.model.layout import ModelLayout
+from peermoe.model.protocol import (
+    SHARED,
+    ExpertLoader,
+    HeldOutScore,
+    Model,
+    SharedAggregator,
+    SharedUpdate,
+    Tensors,
+    Trainer,
+    Vector,
+)
+from peermoe.sync.codec import DEFAULT_ENCODING, ENCODINGS, Buffer, get_encoding
+from peermoe.sync.merge_rule import Coefficient, MergeInput, compute_coefficients
+from peermoe.sync.step import apply_step, encode_step
+
+_REFRESH_INTERVAL: Final = 7
+_HOLDER_COUNT: Final = 2
+
+
+@dataclass(frozen=True)
+class Settings:
+    encoding: str = DEFAULT_ENCODING
+    seed: int = 0
+    # Each round, this fraction of the clinics is paused. Half miss the round, and half deliver late.
+    paused_fraction: float = 0.0
+    # clinic -> factor on its deltas, to test the merge rule
+    delta_scales: Mapping[str, float] = field(default_factory=dict)
+    merge_rule: Callable[[Sequence[MergeInput]], list[Coefficient]] = compute_coefficients
+
+
+@dataclass(frozen=True)
+class _Version:
+    file: Buffer
+    tensors: Tensors
+    remainder: Buffer | None = None
+    merge_count: int = 0
+
+
+@dataclass(frozen=True)
+class _Contribution:
+    clinic: str
+    blob: Buffer
+    example_count: int
+    round_number: int
+
+
+class SimulatedNetwork:
+    def __init__(
+        self, model: Model, aggregator: SharedAggregator, matcher: Matcher, settings: Settings | None = None
+    ) -> None:
+        self.model, self.aggregator, self.matcher = model, aggregator, matcher
+        self.settings = settings or Settings()
+        self.round_number = 0
+        self.trainers: dict[str, Trainer] = {}
+        self.assignments: dict[str, dict[int, int]] = {}
+        self.change_counts: Counter[str] = Counter()
+        self.clip_counts: Counter[str] = Counter()
+        # Payload bytes only. `peer_bytes` includes the second copy of each contribution.
+        self.peer_bytes = 0
+        self.server_bytes = 0
+        self._layout = ModelLayout(model.spec)
+        self._encoding = get_encoding(self.settings.encoding)
+        self._blob_size = self._encoding.get_size(self._layout.expert.element_count)
+        self._generator = np.random.default_rng(self.settings.seed)
+        self.shared = self._create_version(SHARED).tensors
+        experts = range(model.spec.expert_count)
+        self.lineages = {expert: {expert: 0} for expert in experts}
+        self._heads = {expert: self._create_version(expert) for expert in experts}
+        self._served: dict[str, dict[int, _Version]] = {}
+        self._late: dict[int, list[_Contribution]] = {}
+
+    @property
+    def cohorts(self) -> Cohorts:
+        return Cohorts(self.lineages, self.assignments)
+
+    def add_clinic(self, clinic: str, texts: Sequence[str], label_indices: Sequence[int]) -> None:
+        """Adding a clinic again restarts its trainer with new notes."""
+        self.trainers[clinic] = self.model.create_trainer(clinic)
+        self.trainers[clinic].set_notes(texts, label_indices)
+        self.assignments.setdefault(clinic, {})
+        self._served.setdefault(clinic, {})
+
+    def run_round(self, is_last: bool = False) -> None:
+        self.round_number += 1
+        draws = dict(zip(self.trainers, self._generator.random(len(self.trainers)), strict=True))
+        live = [clinic for clinic, draw in draws.items() if draw >= self.settings.paused_fraction]
+        late = [clinic for clinic, draw in draws.items() if draw < self.settings.paused_fraction / 2]
+        usage = {clinic: self.trainers[clinic].count_usage(self.shared) for clinic in live}
+        requests = self.matcher.create_requests(self.round_number, self.cohorts, usage)
+
+        contributions = self._train_experts(live, self._late)
+        self._late = self._train_experts(late, {})
+        self._update_shared(live)
+        for lineage, entries in contributions.items():
+            self._merge_contributions(lineage, entries)
+        contributed = {
+            (entry.clinic, lineage) for lineage, entries in contributions.items() for entry in entries
+        }
+
+        reports = {}
+        for index, clinic in enumerate(self.trainers):
+            if clinic not in usage and not is_last:
+                continue
+            for expert in self._served[clinic]:
+                is_due = is_last or (self.round_number + index + expert) % _REFRESH_INTERVAL == 0
+                if is_due or (clinic, self.assignments[clinic].get(expert, expert)) in contributed:
+                    self._refresh_expert(clinic, expert)
+            self.trainers[clinic].personalise_model(
+                self.round_number, self.shared, self._create_loader(clinic)
+            )
+            if clinic in requests:
+                reports[clinic] = self._create_report(clinic, requests[clinic])
+        for change in self.matcher.decide_changes(self.round_number, self.cohorts, reports):
+            self._apply_change(change)
+
+    def predict_texts(self, clinic: str, texts: Sequence[str]) -> Vector:
+        """Return the probabilities that `clinic` serves now. Does not alter the network."""
+        served, assignments = self._served[clinic], self.assignments[clinic]
+        experts = {e: (served.get(e) or self._heads[assignments.get(e, e)]).tensors for e in self.lineages}
+        trainer = self.trainers[clinic]
+        return trainer.predict_batch(trainer.route_texts(texts, self.shared), self.shared, experts)
+
+    def export_experts(self) -> dict[int, Tensors]:
+        """Return the head of each expert's largest lineage, by members that use the expert."""
+        sizes = Counter(
+            self.assignments[clinic].get(expert, expert)
+            for clinic, trainer in self.trainers.items()
+            for expert in trainer.count_usage(self.shared)
+        )
+        return {
+            expert: self._heads[max(lineages, key=lambda lineage: sizes[lineage])].tensors
+            for expert, lineages in self.lineages.items()
+        }
+
+    def _create_version(self, expert: int) -> _Version:
+        tensors = self.model.create_initial_weights(expert)
+        if tensors is None:
+            raise ValueError(f"model {self.model.spec.name!r} has no initial weights for expert {expert}")
+        layout = self._layout.get_layout(expert)
+        file = layout.build_file(tensors)
+        return _Version(file, layout.view_tensors(file))
+
+    def _create_loader(self, clinic: str) -> ExpertLoader:
+        def load_expert(expert: int) -> Tensors:
+            if expert not in self._served[clinic]:
+                self._refresh_expert(clinic, expert)
+            return self._served[clinic][expert].tensors
+
+        return load_expert
+
+    def _refresh_expert(self, clinic: str, expert: int) -> None:
+        head = self._heads[self.assignments[clinic].get(expert, expert)]
+        served = self._served[clinic].get(expert)
+        step_count = head.merge_count - (served.merge_count if served else 0)
+        self.peer_bytes += min(step_count * self._blob_size, self._layout.expert.file_size)
+        self._served[clinic][expert] = head
+
+    def _train_experts(
+        self, clinics: Sequence[str], carried: Mapping[int, list[_Contribution]]
+    ) -> dict[int, list[_Contribution]]:
+        contributions = defaultdict(list, carried)
+        for clinic in clinics:
+            trainer = self.trainers[clinic]
+            experts = sorted(trainer.select_experts(self.round_number, self.shared))
+            for expert in experts:
+                self._refresh_expert(clinic, expert)
+            loader = self._create_loader(clinic)
+            for update in trainer.train_experts(self.round_number, self.shared, experts, loader):
+                vector = self._layout.expert.flatten_tensors(update.delta)
+                vector *= self.settings.delta_scales.get(clinic, 1.0)
+                blob = self._encoding.encode_vector(vector)
+                lineage = self.assignments[clinic].get(update.expert, update.expert)
+                contributions[lineage].append(
+                    _Contribution(clinic, blob, update.example_count, self.round_number)
+                )
+                self.peer_bytes += _HOLDER_COUNT * self._blob_size
+        return contributions
+
+    def _update_shared(self, live: Sequence[str]) -> None:
+        sample_size = min(self.aggregator.get_sample_size(self.round_number, self.shared), len(live))
+        updates = []
+        for index in self._generator.choice(len(live), sample_size, replace=False):
+            clinic = live[index]
+            update = self.trainers[clinic].train_shared(
+                self.round_number, self.shared, self._create_loader(clinic)
+            )
+            if update is not None:
+                scale = np.float32(self.settings.delta_scales.get(clinic, 1.0))
+                tensors = update.tensors if scale == 1 else {k: scale * v for k, v in update.tensors.items()}
+                updates.append(SharedUpdate(tensors, update.example_count))
+                self.server_bytes += ENCODINGS["float32"].get_size(sum(t.size for t in tensors.values()))
+        if updates:
+            layout = self._layout.shared
+            tensors = self.aggregator.aggregate_updates(self.round_number, self.shared, updates)
+            self.shared = layout.view_tensors(layout.build_file(tensors))
+            self.server_bytes += _HOLDER_COUNT * layout.file_size
+            self.peer_bytes += len(self.trainers) * layout.file_size
+
+    def _merge_contributions(self, lineage: int, entries: Sequence[_Contribution]) -> None:
+        layout, parent = self._layout.expert, self._heads[lineage]
+        deltas = [self._encoding.decode_blob(entry.blob, layout.element_count) for entry in entries]
+        inputs = [
+            MergeInput(
+                entry.example_count, float(np.linalg.norm(delta)), self.round_number - entry.round_number
+            )
+            for entry, delta in zip(entries, deltas, strict=True)
+        ]
+        total = np.zeros(layout.element_count, np.float32)
+        for entry, delta, coefficient in zip(entries, deltas, self.settings.merge_rule(inputs), strict=True):
+            total += np.float32(coefficient.value) * delta
+            self.clip_counts[entry.clinic] += coefficient.clip_factor < 1
+        step, remainder = encode_step(self._encoding, total, parent.remainder)
+        file = apply_step(self._encoding, layout, parent.file, step)
+        self._heads[lineage] = _Version(file, layout.view_tensors(file), remainder, parent.merge_count + 1)
+
+    def _create_report(self, clinic: str, request: MatchRequest) -> MatchReport:
+        trainer = self.trainers[clinic]
+        loader = self._create_loader(clinic)
+        signatures = trainer.compute_signatures(self.shared, loader) if request.include_signatures else {}
+        scores: dict[int, dict[int, HeldOutScore]] = defaultdict(dict)
+        for expert, lineages in (request.candidates or {}).items():
+            for lineage in lineages:
+                head = self._heads[lineage]
+                scores[expert][lineage] = trainer.score_expert(expert, self.shared, head.tensors)
+                if head is not self._served[clinic].get(expert):
+                    self.peer_bytes += self._layout.expert.file_size
+        return MatchReport(signatures, dict(scores))
+
+    def _apply_change(self, change: Split | Move) -> None:
+        """Raises ValueError on a change that the ledger would refuse."""
+        expert, lineages = change.expert, self.lineages[change.expert]
+        sources = {self.assignments[clinic].get(expert, expert) for clinic in change.clinics}
+        if isinstance(change, Split):
+            if sources != {change.source}:
+                raise ValueError(f"{change} names clinics on lineages {sources}")
+            destination = len(self._heads)
+            lineages[destination] = self.round_number
+            parent = self._heads[change.source]
+            self._heads[destination] = _Version(parent.file, parent.tensors, None, parent.merge_count)
+        elif (destination := change.destination) not in lineages or not sources or destination in sources:
+            raise ValueError(f"{change} names a closed lineage, no clinic, or a clinic that is already on it")
+        self.change_counts[type(change).__name__.lower()] += 1
+        for clinic in change.clinics:
+            self.assignments[clinic][expert] = destination
+            if destination == expert:
+                del self.assignments[clinic][expert]
+            if expert in self._served[clinic]:
+                self._served[clinic][expert] = self._heads[destination]
+                self.peer_bytes += self._layout.expert.file_size
+        for source in sources - {expert}:
+            if not any(assignments.get(expert) == source for assignments in self.assignments.values()):
+                del lineages[source]
