@@ -42,7 +42,7 @@ COMPLAINT_TABLE = """
 3; high sugars|hyperglycaemia|BGL reads HI|diabetes out of control; ketones|drowsiness; missed one dose
 3; fever|febrile|high temperature|pyrexia; chemotherapy|rigors; eating normally
 4; cough|chesty cough|bringing up phlegm|URTI symptoms; haemoptysis|rigors; eating normally
-3; wheeze|asthma flare|tight breathing|puffer not helping; silent chest|tripod posture; speaking full sentences
+3; wheeze|asthma flare|tight breathing|puffer failing; silent chest|tripod posture; speaking full sentences
 5; sore throat|painful swallow|tonsillitis|scratchy throat; drooling|trismus; eating normally
 5; earache|ear pain|otalgia|blocked ear; mastoid swelling|discharge; after swimming
 4; red eye|gritty eye|something in eye|eye irritation; vision loss|chemical splash; itch only
