@@ -1,0 +1,6 @@
+"""Adapts a `torch.nn.Module` mixture of experts to the trainer protocol. See docs/pytorch.md."""
+
+from peermoe.model.pytorch.declaration import Declaration
+from peermoe.model.pytorch.model import TorchModel
+
+__all__ = ["Declaration", "TorchModel"]

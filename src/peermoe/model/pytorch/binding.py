@@ -1,0 +1,163 @@
+"""Binds a module's tensors to the shared, expert and personal groups, and copies them as float32."""
+
+import operator
+import re
+from collections import defaultdict
+from collections.abc import Iterator
+from dataclasses import dataclass
+from typing import Final
+
+import numpy as np
+import torch
+
+from peermoe.errors import InputError
+from peermoe.model.protocol import SHARED, Shapes, Tensors, Vector
+from peermoe.model.pytorch.declaration import Declaration
+
+# Groups are numbered like experts.
+PERSONAL: Final = SHARED - 1
+# float32 holds every integer up to this magnitude exactly.
+_MAX_EXACT_INTEGER: Final = 1 << 24
+_FIELDS: Final = ("personal", "experts", "stacked_experts", "shared")
+
+
+@dataclass(frozen=True)
+class Slot:
+    """A tensor of the module, or one expert's row of a stacked tensor."""
+
+    module: torch.nn.Module
+    name: str
+    is_trainable: bool
+    row: int | None = None
+
+    @property
+    def tensor(self) -> torch.Tensor:
+        """Looked up on every use, because `forward` may assign a new tensor to a buffer."""
+        tensor: torch.Tensor = operator.attrgetter(self.name)(self.module)
+        return tensor
+
+    def select_part(self, tensor: torch.Tensor) -> torch.Tensor:
+        return tensor.detach() if self.row is None else tensor.detach()[self.row]
+
+    def get_view(self) -> torch.Tensor:
+        return self.select_part(self.tensor)
+
+
+def convert_tensor(tensor: torch.Tensor) -> Vector:
+    return tensor.detach().to("cpu", torch.float32, copy=True).numpy()
+
+
+def _match_pattern(pattern: str, name: str) -> re.Match[str] | None:
+    return re.fullmatch(re.escape(pattern).replace(r"\*", ".*?").replace(r"\{expert\}", r"(\d+)"), name)
+
+
+def _assign_tensor(
+    declaration: Declaration, module: torch.nn.Module, name: str, tensor: torch.Tensor
+) -> Iterator[tuple[int, str, Slot]]:
+    """Yield the group, the name within the group and the slot of each part of `tensor`."""
+    matches = (
+        (field, match)
+        for field in _FIELDS
+        for pattern in getattr(declaration, field)
+        if (match := _match_pattern(pattern, name))
+    )
+    field, match = next(matches, ("", None))
+    if match is None:
+        raise InputError(f"tensor {name!r} matches no pattern in {', '.join(_FIELDS)}")
+    if tensor.is_complex() or (field == "stacked_experts" and not tensor.ndim):
+        raise InputError(
+            f"tensor {name!r} ({tensor.dtype}, shape {tuple(tensor.shape)}) cannot be in {field}"
+        )
+    if field == "experts":
+        # Without its index, a tensor has the same name in every expert.
+        local_name = name[: match.start(1)] + name[match.end(1) :].removeprefix(".")
+        yield int(match[1]), local_name, Slot(module, name, tensor.requires_grad)
+    elif field == "stacked_experts":
+        yield from ((row, name, Slot(module, name, tensor.requires_grad, row)) for row in range(len(tensor)))
+    else:
+        yield PERSONAL if field == "personal" else SHARED, name, Slot(module, name, tensor.requires_grad)
+
+
+def _group_tensors(declaration: Declaration, module: torch.nn.Module) -> dict[int, dict[str, Slot]]:
+    state = module.state_dict(keep_vars=True)
+    tensors = {name: tensor for name, tensor in state.items() if isinstance(tensor, torch.Tensor)}
+    # A misspelt personal pattern would let a broader one send the tensor to peers.
+    for field in _FIELDS:
+        for pattern in getattr(declaration, field):
+            if not any(_match_pattern(pattern, name) for name in tensors):
+                raise InputError(f"the {field} pattern {pattern!r} matches no tensor of the module")
+    groups: dict[int, dict[str, Slot]] = defaultdict(dict, {SHARED: {}, PERSONAL: {}})
+    first_uses: dict[int, tuple[str, list[int]]] = {}
+    for name, tensor in tensors.items():
+        parts = list(_assign_tensor(declaration, module, name, tensor))
+        indices = [group for group, _, _ in parts]
+        first_name, first_indices = first_uses.setdefault(id(tensor), (name, indices))
+        if indices != first_indices:
+            raise InputError(
+                f"tensors {first_name!r} and {name!r} are tied, but declared in different groups"
+            )
+        if name == first_name:
+            for group, local_name, slot in parts:
+                groups[group][local_name] = slot
+    return dict(groups)
+
+
+class BoundModule:
+    """One instance of the declared module. It is not thread-safe."""
+
+    def __init__(self, declaration: Declaration) -> None:
+        # The seed gives every clinic the same personal tensors and non-persistent buffers.
+        with torch.random.fork_rng(devices=[]):
+            torch.default_generator.manual_seed(declaration.seed)
+            self.module = declaration.create_module().eval()
+        self.groups = _group_tensors(declaration, self.module)
+        self.expert_count = max(self.groups) + 1
+        self._loaded_weights: dict[int, Tensors] = {}
+        if not self.expert_count:
+            raise InputError("no tensor is declared in experts or stacked_experts")
+        for expert in range(self.expert_count):
+            if not self.get_shapes(expert) or self.get_shapes(expert) != self.get_shapes(0):
+                raise InputError(
+                    f"experts must be numbered from 0 and have equal shapes, but expert {expert} has "
+                    f"{self.get_shapes(expert)} and expert 0 has {self.get_shapes(0)}"
+                )
+
+    def get_shapes(self, group: int) -> Shapes:
+        return {name: tuple(slot.get_view().shape) for name, slot in self.groups.get(group, {}).items()}
+
+    def read_weights(self, group: int) -> dict[str, Vector]:
+        weights = {}
+        for name, slot in self.groups[group].items():
+            view = slot.get_view()
+            if not view.is_floating_point() and (view.double().abs() > _MAX_EXACT_INTEGER).any():
+                raise InputError(
+                    f"tensor {name!r} has an integer of magnitude over {_MAX_EXACT_INTEGER}, which float32 "
+                    "cannot hold; register the buffer with persistent=False"
+                )
+            weights[name] = convert_tensor(view)
+        return weights
+
+    def load_weights(self, group: int, weights: Tensors) -> None:
+        """Copy `weights` into the module, unless this same object was the last one loaded."""
+        if self._loaded_weights.get(group) is weights:
+            return
+        for name, slot in self.groups[group].items():
+            view, values = slot.get_view(), torch.tensor(weights[name])
+            # Quantisation can leave a small variance just below zero.
+            if name.endswith("running_var"):
+                values.clamp_(min=0)
+            view.copy_(values if view.is_floating_point() else values.round())
+        self._loaded_weights[group] = weights
+
+    def invalidate_weights(self) -> None:
+        """Call after the module's tensors have been changed in place."""
+        self._loaded_weights.clear()
+
+    def clear_experts(self) -> None:
+        """Set every expert to zeros that take no memory until the expert is loaded."""
+        for tensor in {
+            slot.tensor for expert in range(self.expert_count) for slot in self.groups[expert].values()
+        }:
+            zeros = torch.from_numpy(np.zeros(max(tensor.nbytes, 8), np.uint8)).view(tensor.dtype)
+            tensor.data = zeros[: tensor.numel()].view(tensor.shape).to(tensor.device)
+        self.invalidate_weights()

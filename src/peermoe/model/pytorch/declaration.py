@@ -1,0 +1,60 @@
+"""What the adapter must know about a module."""
+
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+import torch
+
+from peermoe.errors import InputError
+from peermoe.model.mean_aggregator import DEFAULT_SAMPLE_SIZE
+
+# Whatever `encode_texts` returns. The adapter only passes it on.
+Inputs = Any
+
+
+@dataclass(frozen=True, kw_only=True)
+class Declaration:
+    name: str
+    labels: Sequence[str]
+    create_module: Callable[[], torch.nn.Module]
+    encode_texts: Callable[[Sequence[str]], Inputs]
+
+    # Patterns of state_dict names, in which `*` matches any text. Every tensor must match one, so that
+    # none leaves a clinic by default. The first match counts: personal, experts, stacked_experts, shared.
+    personal: Sequence[str] = ()
+    # `{expert}` matches the expert's index.
+    experts: Sequence[str] = ()
+    # Tensors whose first dimension is the expert's index.
+    stacked_experts: Sequence[str] = ()
+    shared: Sequence[str] = ()
+
+    # Returns the indices of the experts that each text reads, with one row per text; negative values are
+    # padding. It must not depend on expert weights. With None, every text reads every expert.
+    route_inputs: Callable[[Any, Inputs], torch.Tensor] | None = None
+    compute_logits: Callable[[Any, Inputs], torch.Tensor] = lambda module, inputs: module(inputs)
+    # Takes the module, inputs and label indices. With None, the loss is the logits' cross-entropy.
+    compute_loss: Callable[[Any, Inputs, torch.Tensor], torch.Tensor] | None = None
+    create_optimizer: Callable[[list[torch.Tensor]], torch.optim.Optimizer] = torch.optim.Adam
+
+    # A safetensors state_dict. Only a clinic that has this file offers the initial weights.
+    checkpoint: Path | str | None = None
+    seed: int = 0
+    batch_size: int = 32
+    epoch_count: int = 1
+    max_note_count: int = 2000
+    experts_per_round: int = 8
+    shared_sample_size: int = DEFAULT_SAMPLE_SIZE
+    thread_count: int = 1
+
+    def __post_init__(self) -> None:
+        for field in ("personal", "experts", "stacked_experts", "shared"):
+            if isinstance(patterns := getattr(self, field), str):
+                raise InputError(f"{field} is the string {patterns!r}; expected a list of patterns")
+        for pattern in self.experts:
+            if pattern.count("{expert}") != 1:
+                raise InputError(f"the experts pattern {pattern!r} must contain {{expert}} exactly once")
+        for field in ("batch_size", "epoch_count", "max_note_count", "experts_per_round", "thread_count"):
+            if (value := getattr(self, field)) < 1:
+                raise InputError(f"{field} is {value}; expected 1 or more")

@@ -1,0 +1,55 @@
+"""The spec, initial weights and trainers of a declared PyTorch module."""
+
+import functools
+from pathlib import Path
+
+import safetensors
+import safetensors.torch
+import torch
+
+from peermoe.errors import InputError
+from peermoe.model.mean_aggregator import SAMPLE_SIZE_OPTION
+from peermoe.model.protocol import SHARED, ModelSpec, Tensors, Trainer
+from peermoe.model.pytorch.binding import BoundModule
+from peermoe.model.pytorch.declaration import Declaration
+from peermoe.model.pytorch.trainer import TorchTrainer
+
+
+class TorchModel:
+    def __init__(self, declaration: Declaration) -> None:
+        self._declaration = declaration
+        # The launcher forks after this point, and an OpenMP thread pool deadlocks in a forked child.
+        torch.set_num_threads(1)
+        module = BoundModule(declaration)
+        self.spec = ModelSpec(
+            name=declaration.name,
+            labels=tuple(declaration.labels),
+            expert_count=module.expert_count,
+            expert_shapes=module.get_shapes(0),
+            shared_shapes=module.get_shapes(SHARED),
+            # PyTorch's initialisers are not bit-reproducible across releases and processors.
+            seeded=False,
+            seed=declaration.seed,
+            experts_per_round=declaration.experts_per_round,
+            options={SAMPLE_SIZE_OPTION: declaration.shared_sample_size},
+        )
+
+    def create_initial_weights(self, expert: int) -> Tensors | None:
+        checkpoint = self._declaration.checkpoint
+        if checkpoint is not None and not Path(checkpoint).exists():
+            return None
+        return self._initial_module.read_weights(expert)
+
+    def create_trainer(self, clinic: str) -> Trainer:
+        torch.set_num_threads(self._declaration.thread_count)
+        return TorchTrainer(self._declaration, clinic)
+
+    @functools.cached_property
+    def _initial_module(self) -> BoundModule:
+        bound = BoundModule(self._declaration)
+        if (checkpoint := self._declaration.checkpoint) is not None:
+            try:
+                safetensors.torch.load_model(bound.module, checkpoint)
+            except (OSError, RuntimeError, safetensors.SafetensorError) as error:
+                raise InputError(f"cannot load safetensors checkpoint {checkpoint}: {error}") from None
+        return bound

@@ -1,0 +1,144 @@
+"""Routes, evaluates and optimises one instance of the module on given weights."""
+
+from collections.abc import Iterable, Mapping
+from typing import Final
+
+import numpy as np
+import torch
+
+from peermoe.errors import InputError
+from peermoe.model.protocol import SHARED, ExpertLoader, Tensors, Vector
+from peermoe.model.pytorch.binding import PERSONAL, BoundModule, Slot, convert_tensor
+from peermoe.model.pytorch.declaration import Declaration, Inputs
+
+Routes = list[list[int]]
+
+# A merge may double the mean delta. Halving keeps a running statistic between its old and new values.
+_BUFFER_DELTA_SCALE: Final = np.float32(0.5)
+
+
+class ModuleRunner(BoundModule):
+    def __init__(self, declaration: Declaration) -> None:
+        super().__init__(declaration)
+        self._declaration = declaration
+        self.module.requires_grad_(False)
+        self.clear_experts()
+
+    def load_common_weights(self, shared: Tensors, personal: Tensors) -> None:
+        self.load_weights(SHARED, shared)
+        self.load_weights(PERSONAL, personal)
+
+    def load_experts(self, routes: Iterable[Iterable[int]], load_expert: ExpertLoader) -> None:
+        for expert in sorted(set[int]().union(*routes)):
+            self.load_weights(expert, load_expert(expert))
+
+    def route_inputs(self, inputs: Inputs, text_count: int) -> Routes:
+        if self._declaration.route_inputs is None:
+            return [list(range(self.expert_count))] * text_count
+        with torch.no_grad():
+            indices = self._declaration.route_inputs(self.module, inputs)
+        if (
+            indices.shape[:1] != (text_count,)
+            or indices.is_floating_point()
+            or indices.max() >= self.expert_count
+        ):
+            raise InputError(
+                f"route_inputs returned {indices.dtype} of shape {tuple(indices.shape)}; expected "
+                f"{text_count} rows of expert indices below {self.expert_count}"
+            )
+        return [
+            sorted({expert for expert in row if expert >= 0})
+            for row in indices.reshape(text_count, -1).tolist()
+        ]
+
+    def compute_log_probabilities(self, inputs: Inputs, text_count: int) -> Vector:
+        with torch.no_grad():
+            logits = self._declaration.compute_logits(self.module, inputs)
+        if logits.shape != (expected_shape := (text_count, len(self._declaration.labels))):
+            raise InputError(f"the logits have shape {tuple(logits.shape)}, expected {expected_shape}")
+        return convert_tensor(logits.float().log_softmax(dim=1))
+
+    def train_groups(
+        self,
+        bases: Mapping[int, Tensors],
+        batches: Iterable[tuple[Inputs, torch.Tensor]],
+        load_expert: ExpertLoader,
+    ) -> dict[int, dict[str, Vector]]:
+        """Train the groups in `bases` and return their new weights. Call `load_common_weights` first."""
+        # The optimiser steps float32 copies, because a small step is lost in rounding to bfloat16.
+        masters: dict[tuple[int, str], tuple[Slot, torch.Tensor]] = {}
+        for group, base in bases.items():
+            self.load_weights(group, base)
+            for name, slot in self.groups[group].items():
+                if slot.is_trainable:
+                    view = slot.get_view()
+                    master = (
+                        view if view.dtype == torch.float32 else torch.tensor(base[name], device=view.device)
+                    )
+                    masters[group, name] = slot, master
+                    slot.tensor.requires_grad_(True)
+        try:
+            self._run_steps(list(masters.values()), batches, _pin_experts(bases, load_expert))
+            results = {group: self.read_weights(group) for group in bases}
+        finally:
+            self.module.eval().requires_grad_(False).zero_grad()
+            self.invalidate_weights()
+        for (group, name), (_, master) in masters.items():
+            results[group][name] = convert_tensor(master)
+        return results
+
+    def compute_delta(self, group: int, base: Tensors, result: Tensors) -> Tensors:
+        delta = {}
+        for name, slot in self.groups[group].items():
+            if slot.is_trainable:
+                delta[name] = np.asarray(result[name] - base[name])
+            elif slot.tensor.is_floating_point():
+                # Comparing with the rounded base gives a frozen bfloat16 tensor a delta of exactly zero.
+                rounded_base = convert_tensor(torch.tensor(base[name]).to(slot.tensor.dtype))
+                delta[name] = np.asarray(_BUFFER_DELTA_SCALE * (result[name] - rounded_base))
+            else:
+                # A mean of indices, masks or counters has no meaning, so they keep their initial values.
+                delta[name] = np.zeros_like(base[name])
+        return delta
+
+    def _run_steps(
+        self,
+        masters: list[tuple[Slot, torch.Tensor]],
+        batches: Iterable[tuple[Inputs, torch.Tensor]],
+        load_expert: ExpertLoader,
+    ) -> None:
+        optimizer = self._declaration.create_optimizer([master for _, master in masters]) if masters else None
+        for inputs, labels in batches:
+            # Training moves the gate, so each batch is routed again. Routing must not update buffers.
+            self.module.eval()
+            self.load_experts(self.route_inputs(inputs, len(labels)), load_expert)
+            self.module.train()
+            loss = self._compute_loss(inputs, labels)
+            if optimizer is None or not loss.requires_grad:
+                continue
+            self.module.zero_grad()
+            torch.autograd.backward(loss)
+            for slot, master in masters:
+                gradient = slot.tensor.grad
+                master.grad = None if gradient is None else slot.select_part(gradient.to_dense()).float()
+            optimizer.step()
+            for slot, master in masters:
+                slot.get_view().copy_(master)
+
+    def _compute_loss(self, inputs: Inputs, labels: torch.Tensor) -> torch.Tensor:
+        if self._declaration.compute_loss:
+            return self._declaration.compute_loss(self.module, inputs, labels)
+        logits = self._declaration.compute_logits(self.module, inputs)
+        return torch.nn.functional.cross_entropy(logits.float(), labels.to(logits.device))
+
+
+def _pin_experts(bases: Mapping[int, Tensors], load_expert: ExpertLoader) -> ExpertLoader:
+    """Return a loader that keeps to one version of each expert, so that no reload undoes a step."""
+    experts = dict(bases)
+
+    def load_pinned_expert(expert: int) -> Tensors:
+        if expert not in experts:
+            experts[expert] = load_expert(expert)
+        return experts[expert]
+
+    return load_pinned_expert

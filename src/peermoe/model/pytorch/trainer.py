@@ -1,0 +1,222 @@
+"""The trainer protocol for a declared PyTorch module."""
+
+import random
+import threading
+import zlib
+from collections import Counter
+from collections.abc import Iterator, Mapping, Sequence
+from dataclasses import dataclass
+from typing import Final
+
+import numpy as np
+import torch
+
+from peermoe.errors import InputError
+from peermoe.model.protocol import (
+    SHARED,
+    ExpertLoader,
+    ExpertUpdate,
+    HeldOutScore,
+    RoutedBatch,
+    SharedUpdate,
+    Signature,
+    Tensors,
+    Vector,
+)
+from peermoe.model.pytorch.binding import PERSONAL
+from peermoe.model.pytorch.declaration import Declaration, Inputs
+from peermoe.model.pytorch.runner import ModuleRunner, Routes
+
+_MIN_NOTE_COUNT: Final = 5
+_HELD_OUT_FRACTION: Final = 0.15
+
+
+@dataclass(frozen=True)
+class _Batch:
+    inputs: Inputs
+    experts: Routes
+    # The personal weights that routed the batch. Newer ones could select experts that were not fetched.
+    personal: Tensors
+
+
+class TorchTrainer:
+    """Predictions use their own instance of the module, so they neither await nor see a training step."""
+
+    def __init__(self, declaration: Declaration, clinic: str) -> None:
+        self._declaration = declaration
+        self._clinic = clinic
+        self._training = ModuleRunner(declaration)
+        self._serving = ModuleRunner(declaration)
+        self._serving_lock = threading.Lock()
+        # Tokenisers are often not thread-safe.
+        self._encoding_lock = threading.Lock()
+        self._initial_personal: Tensors = self._training.read_weights(PERSONAL)
+        # Replaced, never changed in place, because predictions read it concurrently.
+        self._personal = self._initial_personal
+        self._merged_experts: dict[int, Tensors] = {}
+        self.set_notes([], [])
+
+    def set_notes(self, texts: Sequence[str], label_indices: Sequence[int]) -> None:
+        self._texts = texts
+        self._labels = np.array(label_indices, np.int64)
+        # A checksum keeps a note on its side of the split when other notes are appended.
+        checksums = np.array(
+            [zlib.crc32(text.encode(errors="replace"), row) for row, text in enumerate(texts)]
+        )
+        self._is_held_out = checksums < _HELD_OUT_FRACTION * 2**32
+        self._training_rows: list[int] = np.flatnonzero(~self._is_held_out).tolist()
+        self._routing: tuple[Tensors, Tensors, Routes] | None = None
+        self._shared_update: tuple[int, Tensors, SharedUpdate] | None = None
+
+    def count_usage(self, shared: Tensors) -> dict[int, int]:
+        return dict(Counter(expert for route in self._get_routes(shared) for expert in route))
+
+    def select_experts(self, round_number: int, shared: Tensors) -> dict[int, int]:
+        """Sample in proportion to the note counts, so that a rare expert does not starve."""
+        counts = self._count_training_notes(shared)
+        generator = self._create_generator(round_number, "experts")
+        candidates = sorted(expert for expert, count in counts.items() if count >= _MIN_NOTE_COUNT)
+        candidates.sort(key=lambda expert: generator.expovariate(counts[expert]))
+        return {expert: counts[expert] for expert in candidates[: self._declaration.experts_per_round]}
+
+    def train_experts(
+        self, round_number: int, shared: Tensors, experts: Sequence[int], load_expert: ExpertLoader
+    ) -> Iterator[ExpertUpdate]:
+        """The experts and the shared parts train together, because a module's layers depend on each other."""
+        counts = self._count_training_notes(shared)
+        bases = {SHARED: shared} | {expert: load_expert(expert) for expert in experts}
+        results = self._train_groups(round_number, shared, bases, load_expert)
+        shared_delta = self._training.compute_delta(SHARED, shared, results.pop(SHARED))
+        self._shared_update = round_number, shared, SharedUpdate(shared_delta, len(self._training_rows))
+        for expert in experts:
+            delta = self._training.compute_delta(expert, bases[expert], results.pop(expert))
+            yield ExpertUpdate(expert, delta, max(1, counts[expert]))
+
+    def train_shared(
+        self, round_number: int, shared: Tensors, load_expert: ExpertLoader
+    ) -> SharedUpdate | None:
+        if len(self._training_rows) < _MIN_NOTE_COUNT:
+            return None
+        cached = self._shared_update
+        if cached is None or cached[0] != round_number or cached[1] is not shared:
+            list(self.train_experts(round_number, shared, [], load_expert))
+        assert self._shared_update is not None
+        return self._shared_update[2]
+
+    def personalise_model(self, round_number: int, shared: Tensors, load_expert: ExpertLoader) -> None:
+        self._merged_experts = {expert: load_expert(expert) for expert in self.count_usage(shared)}
+        if self._personal:
+            personal = self._train_groups(round_number, shared, {PERSONAL: self._personal}, load_expert)[
+                PERSONAL
+            ]
+            if all(np.isfinite(tensor).all() for tensor in personal.values()):
+                self._personal = personal
+
+    def compute_signatures(self, shared: Tensors, load_expert: ExpertLoader) -> dict[int, Signature]:
+        """Residuals leave out the experts and personal training, so that cohorts stay comparable."""
+        routes = self._get_routes(shared)
+        self._training.clear_experts()
+        self._training.load_common_weights(shared, self._initial_personal)
+        residuals = np.exp(self._compute_log_probabilities(range(len(routes))))
+        residuals[np.arange(len(routes)), self._labels] -= 1
+        sums = np.zeros((self._training.expert_count, residuals.shape[1]))
+        for route, residual in zip(routes, residuals, strict=True):
+            sums[route] += residual
+        return {
+            expert: Signature(count, b"", (sums[expert] / count).astype("<f2").tobytes())
+            for expert, count in self.count_usage(shared).items()
+            if count >= _MIN_NOTE_COUNT
+        }
+
+    def score_expert(self, expert: int, shared: Tensors, weights: Tensors) -> HeldOutScore:
+        routes = self._get_routes(shared)
+        experts = self._merged_experts | {expert: weights}
+        rows = [
+            row
+            for row in np.flatnonzero(self._is_held_out).tolist()
+            if expert in routes[row] and experts.keys() >= set(routes[row])
+        ]
+        self._training.load_common_weights(shared, self._personal)
+        self._training.load_experts((routes[row] for row in rows), experts.__getitem__)
+        log_probabilities = self._compute_log_probabilities(rows)
+        return HeldOutScore(
+            len(rows), -float(log_probabilities[np.arange(len(rows)), self._labels[rows]].sum())
+        )
+
+    def route_texts(self, texts: Sequence[str], shared: Tensors) -> RoutedBatch:
+        personal = self._personal
+        if not texts:
+            return _Batch(None, [], personal)
+        inputs = self._encode_texts(texts)
+        with self._serving_lock:
+            self._serving.load_common_weights(shared, personal)
+            return _Batch(inputs, self._serving.route_inputs(inputs, len(texts)), personal)
+
+    def predict_batch(self, batch: RoutedBatch, shared: Tensors, experts: Mapping[int, Tensors]) -> Vector:
+        assert isinstance(batch, _Batch)
+        if not batch.experts:
+            return np.zeros((0, len(self._declaration.labels)), np.float32)
+        with self._serving_lock:
+            self._serving.load_common_weights(shared, batch.personal)
+            self._serving.load_experts(batch.experts, experts.__getitem__)
+            return np.exp(self._serving.compute_log_probabilities(batch.inputs, len(batch.experts)))
+
+    def export_personal(self) -> Tensors:
+        return self._personal
+
+    def import_personal(self, tensors: Tensors) -> None:
+        shapes = {name: tensor.shape for name, tensor in tensors.items()}
+        if shapes != (expected_shapes := self._training.get_shapes(PERSONAL)):
+            raise InputError(f"the personal tensors are {shapes}, expected {expected_shapes}")
+        self._personal = dict(tensors)
+
+    def _create_generator(self, round_number: int, purpose: str) -> random.Random:
+        return random.Random(f"{self._declaration.seed}/{self._clinic}/{round_number}/{purpose}")
+
+    def _encode_texts(self, texts: Sequence[str]) -> Inputs:
+        with self._encoding_lock:
+            return self._declaration.encode_texts(texts)
+
+    def _iterate_batches(self, rows: Sequence[int]) -> Iterator[tuple[Inputs, torch.Tensor]]:
+        """Batches are of even size, because batch normalisation fails on a remainder of one note."""
+        batch_count = -(-len(rows) // self._declaration.batch_size)
+        for index in range(batch_count):
+            batch = list(rows[index * len(rows) // batch_count : (index + 1) * len(rows) // batch_count])
+            yield self._encode_texts([self._texts[row] for row in batch]), torch.tensor(self._labels[batch])
+
+    def _get_routes(self, shared: Tensors) -> Routes:
+        if self._routing is None or self._routing[0] is not shared or self._routing[1] is not self._personal:
+            self._training.load_common_weights(shared, self._personal)
+            batches = self._iterate_batches(range(len(self._texts)))
+            routes = [
+                route
+                for inputs, labels in batches
+                for route in self._training.route_inputs(inputs, len(labels))
+            ]
+            self._routing = shared, self._personal, routes
+        return self._routing[2]
+
+    def _count_training_notes(self, shared: Tensors) -> Counter[int]:
+        routes = self._get_routes(shared)
+        return Counter(expert for row in self._training_rows for expert in routes[row])
+
+    def _compute_log_probabilities(self, rows: Sequence[int]) -> Vector:
+        parts = [
+            self._training.compute_log_probabilities(inputs, len(labels))
+            for inputs, labels in self._iterate_batches(rows)
+        ]
+        return np.concatenate([np.zeros((0, len(self._declaration.labels)), np.float32), *parts])
+
+    def _train_groups(
+        self, round_number: int, shared: Tensors, bases: Mapping[int, Tensors], load_expert: ExpertLoader
+    ) -> dict[int, dict[str, Vector]]:
+        generator = self._create_generator(round_number, f"rows/{min(bases)}")
+        row_count = min(len(self._training_rows), self._declaration.max_note_count)
+        epoch_count = self._declaration.epoch_count if row_count >= _MIN_NOTE_COUNT else 0
+        epochs = (generator.sample(self._training_rows, row_count) for _ in range(epoch_count))
+        batches = (batch for rows in epochs for batch in self._iterate_batches(rows))
+        self._training.load_common_weights(shared, self._personal)
+        # Seeding dropout makes a retrained contribution identical to the first.
+        with torch.random.fork_rng(devices=[]):
+            torch.default_generator.manual_seed(generator.getrandbits(63))
+            return self._training.train_groups(bases, batches, load_expert)

@@ -1,0 +1,253 @@
+import functools
+import threading
+
+import numpy as np
+import pytest
+
+from peermoe.errors import InputError
+from peermoe.model.layout import ModelLayout
+from peermoe.model.mean_aggregator import MeanAggregator
+from peermoe.model.protocol import SHARED
+
+torch = pytest.importorskip("torch")
+pytorch = pytest.importorskip("peermoe.model.pytorch")
+safetensors_torch = pytest.importorskip("safetensors.torch")
+
+# A text is a number. Its remainder selects the expert, and only that expert can learn its label.
+TEXTS = [str(number % 9) for number in range(180)]
+LABEL_INDICES = [int(int(text) % 3 == int(text) // 3) for text in TEXTS]
+
+
+class Network(torch.nn.Module):
+    def __init__(self):
+        super().__init__()
+        self.embedding = torch.nn.Embedding(3, 8)
+        self.norm = torch.nn.BatchNorm1d(8)
+        self.dropout = torch.nn.Dropout(0.1)
+        self.experts = torch.nn.ModuleList(torch.nn.Linear(8, 2) for _ in range(3))
+        self.gains = torch.nn.Parameter(torch.ones(3, 2))
+        self.frozen = torch.nn.Parameter(torch.ones(()), requires_grad=False)
+        self.offset = torch.nn.Parameter(torch.zeros(2))
+        self.register_buffer("routes", torch.tensor([0, 1, 2, (1 << 24) - 1]))
+        self.register_buffer("mask", torch.tensor([True, False]))
+
+    def route_numbers(self, numbers):
+        return self.routes[numbers % 3]
+
+    def forward(self, numbers):
+        hidden = self.dropout(self.norm(self.embedding(numbers // 3)))
+        outputs = torch.stack([expert(hidden) for expert in self.experts], dim=1) * self.gains
+        return outputs[torch.arange(len(numbers)), self.route_numbers(numbers)] * self.frozen + self.offset
+
+
+def create_model(dtype=torch.float32, **changes):
+    fields = {
+        "name": "test",
+        "labels": ("a", "b"),
+        "create_module": lambda: Network().to(dtype),
+        "encode_texts": lambda texts: torch.tensor([int(text) for text in texts]),
+        "route_inputs": Network.route_numbers,
+        "personal": ["offset"],
+        "experts": ["experts.{expert}.*"],
+        "stacked_experts": ["gains"],
+        "shared": ["embedding.*", "norm.*", "frozen", "routes", "mask"],
+        "create_optimizer": functools.partial(torch.optim.Adam, lr=0.03),
+    }
+    return pytorch.TorchModel(pytorch.Declaration(**fields | changes))
+
+
+class Clinic:
+    """One trainer whose updates are applied directly. Weights pass through read-only files, as on a node."""
+
+    def __init__(self, model, texts=TEXTS, label_indices=LABEL_INDICES):
+        self.layout = ModelLayout(model.spec)
+        self.aggregator = MeanAggregator(model.spec)
+        self.trainer = model.create_trainer("clinic")
+        self.trainer.set_notes(texts, label_indices)
+        self.weights = {}
+        for expert in range(SHARED, model.spec.expert_count):
+            self.store_weights(expert, model.create_initial_weights(expert))
+
+    @property
+    def shared(self):
+        return self.weights[SHARED]
+
+    def store_weights(self, expert, tensors):
+        layout = self.layout.get_layout(expert)
+        self.weights[expert] = layout.view_tensors(layout.build_file(tensors))
+
+    def compute_updates(self, round_number=1):
+        experts = sorted(self.trainer.select_experts(round_number, self.shared))
+        updates = list(self.trainer.train_experts(round_number, self.shared, experts, self.weights.get))
+        return updates, self.trainer.train_shared(round_number, self.shared, self.weights.get)
+
+    def run_rounds(self, round_count):
+        for round_number in range(round_count):
+            updates, shared_update = self.compute_updates(round_number)
+            for update in updates:
+                base = self.weights[update.expert]
+                self.store_weights(update.expert, {name: base[name] + update.delta[name] for name in base})
+            self.store_weights(SHARED, self.aggregator.aggregate_updates(1, self.shared, [shared_update]))
+            self.trainer.personalise_model(round_number, self.shared, self.weights.get)
+
+    def predict_texts(self, texts):
+        batch = self.trainer.route_texts(texts, self.shared)
+        experts = {expert: self.weights[expert] for route in batch.experts for expert in route}
+        return self.trainer.predict_batch(batch, self.shared, experts)
+
+
+def test_spec_follows_the_declaration():
+    spec = create_model().spec
+    assert (spec.expert_count, spec.seeded) == (3, False)
+    assert spec.expert_shapes == {"experts.weight": (2, 8), "experts.bias": (2,), "gains": (2,)}
+    assert spec.shared_shapes["norm.num_batches_tracked"] == ()
+    assert "offset" not in spec.shared_shapes
+
+
+@pytest.mark.parametrize("dtype", [torch.float32, torch.bfloat16])
+@pytest.mark.parametrize("route_inputs", [Network.route_numbers, None])
+def test_training_learns_the_labels(dtype, route_inputs):
+    clinic = Clinic(create_model(dtype, route_inputs=route_inputs))
+    clinic.run_rounds(5)
+    probabilities = clinic.predict_texts(TEXTS[:9])
+    assert probabilities.dtype == np.float32
+    assert probabilities[np.arange(9), LABEL_INDICES[:9]].min() > 0.8
+    assert clinic.trainer.count_usage(clinic.shared) == dict.fromkeys(range(3), 60 if route_inputs else 180)
+    assert clinic.trainer.export_personal()["offset"].any()
+
+
+def test_checkpoint_reaches_another_clinic_exactly(tmp_path):
+    torch.manual_seed(5)
+    original = Network().to(torch.bfloat16).eval()
+    original.norm.num_batches_tracked += 12345
+    safetensors_torch.save_model(original, tmp_path / "model.safetensors")
+    clinic = Clinic(create_model(torch.bfloat16, checkpoint=tmp_path / "model.safetensors"))
+    other_model = create_model(torch.bfloat16, checkpoint=tmp_path / "absent.safetensors")
+    assert other_model.create_initial_weights(0) is None
+    clinic.trainer = other_model.create_trainer("other")
+    expected = original(torch.arange(9)).float().softmax(dim=1).detach().numpy()
+    np.testing.assert_allclose(clinic.predict_texts(TEXTS[:9]), expected, atol=1e-6)
+    assert clinic.shared["norm.num_batches_tracked"] == 12345
+    assert clinic.shared["routes"].tolist() == [0, 1, 2, (1 << 24) - 1]
+
+
+def test_steps_below_bfloat16_resolution_are_kept():
+    clinic = Clinic(
+        create_model(torch.bfloat16, create_optimizer=functools.partial(torch.optim.Adam, lr=1e-5))
+    )
+    updates, _ = clinic.compute_updates()
+    # Near 1, neighbouring bfloat16 values are at least 2**-8 apart.
+    assert all(0 < np.abs(update.delta["gains"]).max() < 1e-4 for update in updates)
+
+
+def test_integer_and_frozen_tensors_have_zero_deltas():
+    clinic = Clinic(create_model(torch.bfloat16))
+    clinic.store_weights(SHARED, {**clinic.shared, "frozen": np.array(1.001, np.float32)})
+    _, update = clinic.compute_updates()
+    unchanged = {name for name, delta in update.tensors.items() if not delta.any()}
+    assert unchanged == {"frozen", "routes", "mask", "norm.num_batches_tracked"}
+
+
+def test_retraining_gives_identical_deltas():
+    clinic = Clinic(create_model())
+    first, second = (clinic.compute_updates()[0] for _ in range(2))
+    np.testing.assert_equal(
+        [dict(update.delta) for update in first], [dict(update.delta) for update in second]
+    )
+
+
+def test_only_routed_experts_are_loaded_and_rare_ones_are_selected():
+    clinic = Clinic(create_model(experts_per_round=1), ["0"] * 90 + ["1"] * 10, [0] * 100)
+    del clinic.weights[2]
+    clinic.run_rounds(1)
+    selections = [list(clinic.trainer.select_experts(index, clinic.shared)) for index in range(100)]
+    assert 3 <= selections.count([1]) <= 25
+    assert selections.count([0]) + selections.count([1]) == 100
+
+
+def test_clinic_without_notes_predicts_and_sends_nothing():
+    clinic = Clinic(create_model(), [], [])
+    assert clinic.compute_updates() == ([], None)
+    clinic.trainer.personalise_model(1, clinic.shared, clinic.weights.get)
+    assert clinic.trainer.compute_signatures(clinic.shared, clinic.weights.get) == {}
+    assert clinic.predict_texts(["1"]).sum() == pytest.approx(1)
+    assert clinic.predict_texts([]).shape == (0, 2)
+
+
+def test_prediction_during_a_training_step_is_unaffected():
+    observed = []
+
+    def compute_loss(module, inputs, labels):
+        thread = threading.Thread(target=lambda: observed.append(clinic.predict_texts(TEXTS[:9])))
+        thread.start()
+        thread.join(60)
+        return torch.nn.functional.cross_entropy(module(inputs), labels)
+
+    clinic = Clinic(create_model(compute_loss=compute_loss))
+    expected = clinic.predict_texts(TEXTS[:9])
+    clinic.compute_updates()
+    np.testing.assert_array_equal(observed, [expected] * 5)
+
+
+def test_signatures_ignore_experts_and_scores_prefer_trained_ones():
+    clinic = Clinic(create_model())
+    initial_weights = dict(clinic.weights)
+    clinic.run_rounds(5)
+    signatures = clinic.trainer.compute_signatures(clinic.shared, clinic.weights.get)
+    assert signatures == clinic.trainer.compute_signatures(clinic.shared, initial_weights.get)
+    assert signatures[1].note_count == 60
+    np.testing.assert_allclose(np.frombuffer(signatures[1].residual, "<f2"), [-1 / 6, 1 / 6], atol=1e-3)
+    trained, initial = (
+        clinic.trainer.score_expert(1, clinic.shared, weights[1])
+        for weights in (clinic.weights, initial_weights)
+    )
+    assert trained.note_count == initial.note_count > 0
+    assert trained.loss_sum < 0.3 * initial.loss_sum
+
+
+def test_personal_parts_round_trip():
+    model = create_model()
+    trained, restored = Clinic(model), Clinic(model)
+    trained.run_rounds(1)
+    restored.weights = trained.weights
+    assert not np.array_equal(restored.predict_texts(TEXTS[:9]), trained.predict_texts(TEXTS[:9]))
+    restored.trainer.import_personal(trained.trainer.export_personal())
+    np.testing.assert_array_equal(restored.predict_texts(TEXTS[:9]), trained.predict_texts(TEXTS[:9]))
+    with pytest.raises(InputError, match="the personal tensors are"):
+        restored.trainer.import_personal({"other": np.zeros(1, np.float32)})
+
+
+def create_modified_module(modify_module):
+    def create_module():
+        modify_module(module := Network())
+        return module
+
+    return {"create_module": create_module}
+
+
+@pytest.mark.parametrize(
+    ("changes", "message"),
+    [
+        ({"personal": []}, "tensor 'offset' matches no pattern"),
+        ({"personal": ["ofset"], "shared": ["*"]}, "the personal pattern 'ofset' matches no tensor"),
+        ({"personal": "offset"}, "expected a list of patterns"),
+        ({"experts": ["experts.*"]}, "must contain {expert}"),
+        ({"experts": [], "stacked_experts": [], "shared": ["*"]}, "no tensor is declared in experts"),
+        ({"personal": ["offset", "experts.1.bias"]}, "expert 1 has"),
+        ({"batch_size": 0}, "batch_size is 0"),
+        ({"checkpoint": __file__}, "cannot load safetensors checkpoint"),
+        ({"labels": ("a", "b", "c")}, r"the logits have shape \(1, 2\), expected \(1, 3\)"),
+        ({"route_inputs": lambda module, numbers: numbers + 3}, "expert indices below 3"),
+        (
+            create_modified_module(lambda module: module.routes.add_(2)),
+            "'routes' has an integer of magnitude",
+        ),
+        (
+            create_modified_module(lambda module: setattr(module, "offset", module.experts[0].bias)),
+            "'offset' and 'experts.0.bias' are tied",
+        ),
+    ],
+)
+def test_invalid_declaration_is_named(changes, message):
+    with pytest.raises(InputError, match=message):
+        Clinic(create_model(**changes)).predict_texts(["1"])
