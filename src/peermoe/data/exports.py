@@ -14,6 +14,8 @@ from peermoe.errors import InputError
 SETTLE_SECONDS = 2.0
 # The same for a file without a final line break, whose writer may have stalled in the middle of a row.
 UNTERMINATED_SETTLE_SECONDS = 30.0
+# A failed file is read again even if it is unchanged, because an I/O error may be transient.
+RETRY_SECONDS = 60.0
 
 
 @dataclass(frozen=True)
@@ -111,7 +113,7 @@ class ExportDirectory:
         return has_changed
 
     def _read_file(self, path: Path, file: _ExportFile, now: float) -> bool:
-        """Return False if the file appears half-written, and schedule the next attempt."""
+        """Return whether the notes or the error changed. A file that appears half-written changes neither."""
         content, rows, error_message = "", [], None
         try:
             content = read_text(path, self._note_format.encoding)
@@ -123,9 +125,11 @@ class ExportDirectory:
         file.read_at = file.changed_at + UNTERMINATED_SETTLE_SECONDS
         if not is_complete and now < file.read_at:
             return False
-        file.read_at, file.error = None, error_message
-        if error_message is None:
-            file.notes = collect_notes(rows)
+        previous_error, file.error = file.error, error_message
+        if error_message:
+            file.read_at = now + RETRY_SECONDS
+            return error_message != previous_error
+        file.read_at, file.notes = None, collect_notes(rows)
         return True
 
 

@@ -25,8 +25,8 @@ _BOOLEANS = {
     "n": False,
     "0": False,
 }
-# Three digits after a comma may be a fraction or a thousands group, so that form is refused.
-_RATE_PATTERN = re.compile(r"\d{1,9}(\.\d*|,\d{1,2})?|\.\d+")
+# 1.000 and 1,000 mean 1 in some locales and 1000 in others, so that form is refused.
+_RATE_PATTERN = re.compile(r"(?![1-9]\d{0,2}[.,]\d{3}$)\+?(\d{1,9}([.,]\d*)?|\.\d+)([eE][+-]?\d{1,2})?")
 
 
 @dataclass(frozen=True)
@@ -70,7 +70,7 @@ def _parse_rate(location: str, column: str, value: str) -> float:
     if not _RATE_PATTERN.fullmatch(value) or not (rate := float(value.replace(",", "."))):
         raise InputError(
             f"{location}: {column} is {value[:40]!r}; expected a positive number such as 1000 or 2.5, "
-            "without a unit or thousands separator"
+            "without a unit, a thousands separator or exactly three decimals"
         )
     return rate
 
@@ -92,10 +92,17 @@ def read_links(path: Path) -> dict[str, Link]:
     return links
 
 
+def _format_rate(rate: float) -> str:
+    text = f"{rate:.10g}"
+    return text if _RATE_PATTERN.fullmatch(text) else f"{rate:.4f}"
+
+
 def write_links(links: Mapping[str, Link], path: Path) -> None:
     with path.open("w", encoding="utf-8", newline="") as file:
         writer = csv.writer(file, lineterminator="\n")
         writer.writerow(LINK_COLUMNS)
         for clinic, link in links.items():
             inbound = str(link.inbound).lower()
-            writer.writerow([clinic, f"{link.uplink_mbps:.10g}", f"{link.downlink_mbps:.10g}", inbound])
+            writer.writerow(
+                [clinic, _format_rate(link.uplink_mbps), _format_rate(link.downlink_mbps), inbound]
+            )

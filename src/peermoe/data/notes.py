@@ -13,10 +13,12 @@ from peermoe.errors import InputError
 
 # How databases, spreadsheets and statistics packages write a missing value.
 _MISSING_VALUES = frozenset(["", "-", "?", ".", "na", "n/a", "#n/a", "<na>", "nan", "none", "null", "\\n"])
-_INTEGER_PATTERN = re.compile(r"\+?0*(\d{1,9})(?:[.,]0*)?")
-# A misplaced cell may hold a name or an identifier, so an error quotes only small numbers, short codes
-# and single lower-case words.
-_QUOTABLE_PATTERN = re.compile(r"-?\d{1,3}([.,]\d{1,2})?|[A-Za-z]{1,3}[ -]?\d|[IVX]{1,4}|[A-Z]|[a-z]{1,12}")
+_NUMBER_PATTERN = re.compile(r"[+-]?\d{1,15}([.,]\d*)?(e[+-]?\d{1,2})?")
+# A misplaced cell may hold a name or an identifier, so an error quotes only small numbers, short codes,
+# single lower-case words and spreadsheet errors.
+_QUOTABLE_PATTERN = re.compile(
+    r"-?\d{1,3}([.,]\d{1,2})?|[A-Za-z]{1,3}[ -]?\d|[IVX]{1,4}|[A-Z]|[a-z]{1,12}|#[A-Z/0]{3,6}[!?]"
+)
 
 
 class NoteFormat(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -40,8 +42,7 @@ class Notes:
 
 def _normalise_label(label: str) -> str:
     label = " ".join(unicodedata.normalize("NFKC", label).casefold().split())
-    integer = _INTEGER_PATTERN.fullmatch(label)
-    return integer[1] if integer else label
+    return f"{float(label.replace(',', '.')):.15g}" if _NUMBER_PATTERN.fullmatch(label) else label
 
 
 def index_labels(labels: Sequence[str]) -> dict[str, int]:

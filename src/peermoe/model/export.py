@@ -3,7 +3,7 @@
 import functools
 from collections.abc import Mapping, Sequence
 from pathlib import Path
-from typing import Any, Final
+from typing import Any, Final, cast
 
 import msgspec
 import numpy as np
@@ -53,7 +53,7 @@ class OfflineModel:
     def __init__(self, path: Path, factory: str | None = None) -> None:
         self._path = path
         try:
-            self._file: Any = safetensors.safe_open(path, "numpy")
+            self._file = cast(Any, safetensors.safe_open(path, "numpy"))
             metadata = self._file.metadata() or {}
             if (format_version := metadata.get("peermoe_format_version")) != str(FORMAT_VERSION):
                 raise InputError(
