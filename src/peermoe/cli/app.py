@@ -1,0 +1,47 @@
+"""Assembles the command line. Only the invoked command's module is imported."""
+
+import pkgutil
+from importlib.metadata import version
+from typing import Annotated, Final
+
+import typer
+
+# command name -> "module:attribute", which is a function or a Typer group
+_COMMANDS: Final = {
+    "demo": "peermoe.cli.demo:run_demo",
+    "data": "peermoe.cli.data:app",
+    "cluster": "peermoe.cli.cluster:app",
+    "benchmark": "peermoe.cli.benchmark:app",
+    "coordinator": "peermoe.cli.coordinator:app",
+    "clinic": "peermoe.cli.clinic:app",
+}
+
+
+def _print_version(is_requested: bool) -> None:
+    if is_requested:
+        typer.echo(f"peermoe {version('peermoe')}")
+        raise typer.Exit
+
+
+def _accept_global_options(
+    _: Annotated[bool, typer.Option("--version", callback=_print_version, help="Print the version.")] = False,
+) -> None:
+    """Federated mixture-of-experts training in which experts merge between peers."""
+
+
+def create_app(invoked_command: str | None) -> typer.Typer:
+    app = typer.Typer(
+        callback=_accept_global_options,
+        no_args_is_help=True,
+        add_completion=False,
+        rich_markup_mode=None,
+        # Typer's tracebacks can show local variables, which may hold notes or keys.
+        pretty_exceptions_enable=False,
+    )
+    for name in [invoked_command] if invoked_command in _COMMANDS else _COMMANDS:
+        command = pkgutil.resolve_name(_COMMANDS[name])
+        if isinstance(command, typer.Typer):
+            app.add_typer(command, name=name)
+        else:
+            app.command(name)(command)
+    return app

@@ -1,0 +1,16 @@
+"""`peermoe clinic`: one clinic process, as deployed."""
+
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from peermoe.clinic.main import run_clinic
+
+app = typer.Typer(help="Run one clinic node.", no_args_is_help=True)
+
+
+@app.command("run")
+def run_node(config: Annotated[Path, typer.Option(help="The node's TOML configuration.")]) -> None:
+    """Run until SIGTERM or SIGINT, and log JSON lines to stderr."""
+    run_clinic(config)

@@ -1,0 +1,84 @@
+"""`peermoe cluster`: a coordinator and many clinics as processes on this machine."""
+
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from peermoe.cli import options
+from peermoe.cli.progress import LinePrinter
+from peermoe.cluster.launcher import run_cluster
+from peermoe.cluster.options import ClusterOptions, list_clinics
+from peermoe.cluster.schedule import load_faults
+from peermoe.errors import InputError
+
+app = typer.Typer(help="Run a whole network on this machine.", no_args_is_help=True)
+
+
+@app.command("up")
+def start_cluster(
+    data: Annotated[Path, typer.Option(help="A directory with one subdirectory per clinic.")],
+    state: Annotated[
+        Path, typer.Option(help="Keys, configuration, logs and state. An existing one resumes.")
+    ],
+    rounds: Annotated[
+        int | None, typer.Option(min=0, help="Write the report and exit after these rounds.")
+    ] = None,
+    keep_running: Annotated[
+        bool, typer.Option("--keep-running", help="Keep serving after --rounds.")
+    ] = False,
+    report: options.ReportOption = None,
+    report_details: options.ReportDetailsOption = False,
+    round_interval: options.RoundIntervalOption = 0,
+    round_deadline: options.RoundDeadlineOption = None,
+    no_train: Annotated[
+        bool, typer.Option("--no-train", help="Take contributions only through the API.")
+    ] = False,
+    model: options.ModelOption = None,
+    model_options: options.ModelOptionsOption = None,
+    expert_size: options.ExpertSizeOption = None,
+    encoding: options.EncodingOption = None,
+    seed: options.SeedOption = None,
+    labels: options.LabelsOption = None,
+    text_column: options.TextColumnOption = None,
+    label_column: options.LabelColumnOption = "label",
+    file_encoding: options.FileEncodingOption = "utf-8",
+    matching: options.MatchingOption = None,
+    reduction: options.ReductionOption = options.Reduction.TREE,
+    shape_links: options.ShapeLinksOption = False,
+    link_scale: options.LinkScaleOption = 1,
+    server_mbps: options.ServerRateOption = 2000,
+    latency_ms: options.LatencyOption = "0:0",
+    paused_fraction: options.PausedFractionOption = 0,
+    faults: options.FaultsOption = None,
+    disk_limit_mb: options.DiskLimitOption = None,
+    api_port: Annotated[
+        int | None,
+        typer.Option(min=1, max=65535, help="The coordinator's API port.", show_default="a free one"),
+    ] = None,
+) -> None:
+    """Start a coordinator and one process per clinic. SIGINT or SIGTERM stops every node."""
+    if state.resolve().is_relative_to(data.resolve()):
+        raise InputError(f"--state {state} is inside --data {data}, where it would be taken for a clinic")
+    cluster_options = ClusterOptions(
+        state_directory=state.resolve(),
+        clinics=list_clinics(data, require_links=shape_links),
+        model_overrides=options.parse_model_overrides(
+            model, model_options, labels, expert_size, encoding, seed
+        ),
+        note_format=options.create_note_format(text_column, label_column, file_encoding),
+        rounds=options.create_round_config(rounds, round_interval, round_deadline, matching, reduction),
+        train=not no_train,
+        shape_links=shape_links,
+        link_scale=link_scale,
+        server_mbps=server_mbps,
+        round_trip_range_ms=options.parse_latency_range(latency_ms),
+        disk_limit_mb=disk_limit_mb,
+        coordinator_api_port=api_port,
+        paused_fraction=paused_fraction,
+        faults=load_faults(faults) if faults else (),
+        keep_running=keep_running,
+        report_file=report,
+        report_details=report_details,
+    )
+    run_cluster(cluster_options, LinePrinter())

@@ -1,0 +1,43 @@
+"""`cluster.json`, which tells outside tools how to reach, signal and restart each node."""
+
+from pathlib import Path
+from typing import Final
+
+import msgspec
+
+from peermoe.enrolment.files import read_file
+from peermoe.errors import InputError
+
+MANIFEST_NAME: Final = "cluster.json"
+
+
+class Node(msgspec.Struct, frozen=True, kw_only=True):
+    name: str
+    api_url: str
+    # The IP address that the node listens on and dials from.
+    address: str
+    pid_file: str
+    state_directory: str
+    command: list[str]
+    config_file: str
+    log_file: str
+    inbound: bool
+    # The name of the witness that this clinic hosts.
+    witness: str | None = None
+
+
+class Manifest(msgspec.Struct, frozen=True, kw_only=True):
+    token: str
+    coordinator: Node
+    clinics: list[Node]
+
+    @property
+    def nodes(self) -> list[Node]:
+        return [self.coordinator, *self.clinics]
+
+
+def load_manifest(path: Path) -> Manifest:
+    try:
+        return msgspec.json.decode(read_file(path), type=Manifest)
+    except msgspec.MsgspecError as error:
+        raise InputError(f"{path} is not a {MANIFEST_NAME} of `cluster up`: {error}") from error

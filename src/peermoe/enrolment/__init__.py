@@ -1,0 +1,1 @@
+"""Certificates, the genesis record and configuration files: what a node needs before its first start."""

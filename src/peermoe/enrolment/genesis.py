@@ -1,0 +1,70 @@
+"""Creates the genesis record, which fixes a network's model, encoding and witnesses."""
+
+from collections.abc import Mapping
+from pathlib import Path
+
+import msgspec
+from blake3 import blake3
+
+from peermoe.data.notes import index_labels
+from peermoe.enrolment.files import replace_file
+from peermoe.errors import InputError
+from peermoe.ledger.records import NetworkCreated, format_expert
+from peermoe.model.layout import ModelLayout
+from peermoe.model.protocol import SHARED, ModelSpec
+from peermoe.model.registry import BUILTIN_MODEL, PACKAGED_MODELS, create_spec, load_model
+from peermoe.sync.codec import DEFAULT_ENCODING, get_encoding
+
+
+class ModelSettings(msgspec.Struct, frozen=True, kw_only=True):
+    """The user's choices from which the genesis record's model and encoding follow."""
+
+    model: str = BUILTIN_MODEL
+    labels: tuple[str, ...] = ("1", "2", "3", "4", "5")
+    expert_bytes: int | None = None
+    seed: int = 0
+    options: dict[str, float | int | str | bool] = {}
+    encoding: str = DEFAULT_ENCODING
+
+    @property
+    def factory(self) -> str | None:
+        return None if self.model in PACKAGED_MODELS else self.model
+
+    def create_spec(self) -> ModelSpec:
+        """Raises InputError for any invalid setting."""
+        index_labels(self.labels)
+        get_encoding(self.encoding)
+        return create_spec(self.model, self.labels, self.expert_bytes, self.seed, self.options)
+
+
+def list_witness_names(clinic_count: int) -> list[str]:
+    return [f"witness-{number}" for number in range(1, (5 if clinic_count >= 5 else 3) + 1)]
+
+
+def compute_initial_digests(spec: ModelSpec, factory: str | None) -> dict[int, str]:
+    model, layout = load_model(spec, factory), ModelLayout(spec)
+    digests = {}
+    for expert in (SHARED, *range(spec.expert_count)):
+        if (tensors := model.create_initial_weights(expert)) is None:
+            raise InputError(
+                f"model {spec.name!r} has no initial weights for expert {format_expert(expert)} on this "
+                "machine; creating a network requires all of them"
+            )
+        digests[expert] = blake3(layout.get_layout(expert).build_file(tensors)).hexdigest()
+    return digests
+
+
+def create_genesis(network: str, settings: ModelSettings, witnesses: Mapping[str, str]) -> NetworkCreated:
+    """`witnesses` maps each witness name to its key fingerprint."""
+    spec = settings.create_spec()
+    return NetworkCreated(
+        network=network,
+        model=spec,
+        encoding=get_encoding(settings.encoding).name,
+        witnesses=dict(witnesses),
+        initial_digests=compute_initial_digests(spec, settings.factory),
+    )
+
+
+def write_genesis(path: Path, genesis: NetworkCreated) -> None:
+    replace_file(path, msgspec.json.format(msgspec.json.encode(genesis)) + b"\n", 0o644)

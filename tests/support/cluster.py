@@ -1,0 +1,199 @@
+"""A real `peermoe cluster up`, controlled as an outside tool would: through cluster.json alone."""
+
+import json
+import os
+import signal
+import subprocess
+from dataclasses import replace
+from pathlib import Path
+
+from peermoe.cluster import processes
+from peermoe.cluster.manifest import load_manifest
+from peermoe.cluster.node_state import copy_state, replace_state
+from peermoe.data.generate import generate_clinics, write_data_directory
+from tests.support.commands import PEERMOE, send_request, wait_until
+
+COORDINATOR = "coordinator"
+
+
+def write_test_data(data_directory, clinic_count, inbound_count=None, scenario="skew", note_limit=200):
+    """The first `inbound_count` clinics (by default all) are inbound."""
+    inbound_count = clinic_count if inbound_count is None else inbound_count
+    clinics = [
+        replace(
+            clinic,
+            train_texts=clinic.train_texts[:note_limit],
+            train_labels=clinic.train_labels[:note_limit],
+            link=replace(clinic.link, inbound=index < inbound_count),
+        )
+        for index, clinic in enumerate(generate_clinics(scenario, clinic_count, seed=0))
+    ]
+    write_data_directory(clinics, data_directory)
+
+
+class LocalCluster:
+    """A context manager. `arguments` go to `cluster up`; nodes are addressed by name.
+
+    Notes are generated with `data_options` (see `write_test_data`) unless `data_directory` is given.
+    """
+
+    def __init__(
+        self, directory, *arguments, clinic_count=6, data_directory=None, faults=None, **data_options
+    ):
+        self.directory = directory
+        self.state_directory = directory / "state"
+        self.data_directory = data_directory or directory / "data"
+        self.manifest_file = self.state_directory / "cluster.json"
+        self.report_file = directory / "report.json"
+        self.output_file = directory / "launcher.log"
+        self.arguments = list(arguments)
+        self.launcher = None
+        self._restarted_processes = []
+        if data_directory is None:
+            write_test_data(self.data_directory, clinic_count, **data_options)
+        if faults is not None:
+            (directory / "faults.json").write_text(json.dumps(faults))
+            self.arguments += ["--faults", directory / "faults.json"]
+
+    def __enter__(self):
+        try:
+            self.start_launcher()
+        except BaseException:
+            self.stop_launcher()
+            raise
+        return self
+
+    def __exit__(self, *_):
+        self.stop_launcher()
+
+    # The launcher
+
+    def start_launcher(self, *arguments):
+        """Start or resume the cluster, with `arguments` instead of the original ones if any are given."""
+        self.manifest_file.unlink(missing_ok=True)
+        self.report_file.unlink(missing_ok=True)
+        paths = ["--data", self.data_directory, "--state", self.state_directory, "--report", self.report_file]
+        command = [*PEERMOE, "cluster", "up", *map(str, [*paths, *(arguments or self.arguments)])]
+        with self.output_file.open("ab") as output:
+            self.launcher = subprocess.Popen(command, stdout=output, stderr=output)
+        self._wait_for_file(self.manifest_file, 120)
+        self.manifest = load_manifest(self.manifest_file)
+        self.nodes = {node.name: node for node in self.manifest.nodes}
+        self.clinic_names = [node.name for node in self.manifest.clinics]
+        self.inbound_names = [node.name for node in self.manifest.clinics if node.inbound]
+        self.witness_host_names = [node.name for node in self.manifest.clinics if node.witness]
+
+    def stop_launcher(self, signal_number=signal.SIGTERM):
+        """Return the launcher's exit code."""
+        self.launcher.send_signal(signal_number)
+        try:
+            return self.launcher.wait(60)
+        finally:
+            for process in (self.launcher, *self._restarted_processes):
+                process.kill()
+                process.wait()
+
+    def wait_for_report(self, timeout_s=180):
+        self._wait_for_file(self.report_file, timeout_s)
+        return json.loads(self.report_file.read_text())
+
+    def _wait_for_file(self, path, timeout_s):
+        wait_until(lambda: self.launcher.poll() is not None or path.exists(), timeout_s, path.name)
+        assert path.exists(), self.output_file.read_text()
+
+    # The HTTP API
+
+    def send_request(self, name, method, path, body=None, timeout_s=60):
+        return send_request(self.nodes[name].api_url, self.manifest.token, method, path, body, timeout_s)
+
+    def get_json(self, name, path):
+        response = self.send_request(name, "GET", path)
+        assert response.status == 200, (response.status, response.body)
+        return response.parse_json()
+
+    def post_json(self, name, path, body=None):
+        response = self.send_request(name, "POST", path, body)
+        assert response.status < 300, (response.status, response.body)
+        return response.parse_json() if response.body else None
+
+    def wait_for_json(self, name, path, predicate=lambda _: True, timeout_s=60):
+        """Return the first 200 answer that satisfies `predicate`."""
+
+        def find_answer():
+            response = self.send_request(name, "GET", path, timeout_s=5)
+            return response.status == 200 and predicate(response.parse_json()) and response
+
+        return wait_until(find_answer, timeout_s, f"{name} {path}").parse_json()
+
+    def wait_for_ready(self, name, timeout_s=60):
+        return self.wait_for_json(name, "/v1/status", timeout_s=timeout_s)
+
+    def wait_for_round(self, round_number, timeout_s=120):
+        """Return the coordinator's status once `round_number` has opened."""
+        return self.wait_for_json(
+            COORDINATOR, "/v1/status", lambda status: status["round"] >= round_number, timeout_s
+        )
+
+    def read_ledger(self, record_type=None):
+        records = []
+        while page := self.get_json(COORDINATOR, f"/v1/ledger?after={len(records)}")["records"]:
+            records += page
+        return [record for record in records if record_type in (None, record["type"])]
+
+    def read_log(self, name):
+        return Path(self.nodes[name].log_file).read_text()
+
+    # Faults
+
+    def get_pid(self, name):
+        return int(Path(self.nodes[name].pid_file).read_text())
+
+    def pause_node(self, name):
+        os.kill(self.get_pid(name), signal.SIGSTOP)
+        processes.wait_for_pause(self.get_pid(name))
+
+    def resume_node(self, name):
+        os.kill(self.get_pid(name), signal.SIGCONT)
+
+    def kill_nodes(self, *names):
+        processes.kill_processes(map(self.get_pid, names))
+
+    def wait_for_exit(self, name, timeout_s=60):
+        assert not processes.wait_for_exit([self.get_pid(name)], timeout_s), f"{name} is still running"
+
+    def partition_node(self, name, scope="all"):
+        """`scope` is "all", "peers", or "none" to heal."""
+        self.post_json(name, "/v1/faults/partition", {"scope": scope})
+
+    def arm_crash(self, name, point):
+        self.post_json(name, "/v1/faults/crash", {"point": point})
+
+    def start_node(self, name, *, wait=True):
+        """Run the stopped node's `command`, and return its process."""
+        with open(self.nodes[name].log_file, "ab") as log:
+            process = subprocess.Popen(self.nodes[name].command, stdout=log, stderr=log)
+        self._restarted_processes.append(process)
+        if wait:
+            self.wait_for_ready(name)
+        return process
+
+    def copy_node_state(self, name):
+        """Return a crash-consistent copy of the running node's state, for `roll_back_node`."""
+        copy_directory = self.directory / f"copy-{name}-{os.urandom(4).hex()}"
+        self.pause_node(name)
+        copy_state(Path(self.nodes[name].state_directory), copy_directory)
+        self.resume_node(name)
+        return copy_directory
+
+    def restart_node(self, name, *, wait=True):
+        self.kill_nodes(name)
+        return self.start_node(name, wait=wait)
+
+    def wipe_node(self, name, *, wait=True):
+        return self.roll_back_node(name, None, wait=wait)
+
+    def roll_back_node(self, name, copy_directory, *, wait=True):
+        """Restart the node on `copy_directory`, which is consumed."""
+        self.kill_nodes(name)
+        replace_state(Path(self.nodes[name].state_directory), copy_directory)
+        return self.start_node(name, wait=wait)
