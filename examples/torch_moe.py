@@ -60,6 +60,13 @@ class TriageMoe(nn.Module):
         return self.head(output) + self.label_bias
 
 
+def compute_loss(module: TriageMoe, terms: Tensor, labels: Tensor) -> Tensor:
+    """Cross-entropy plus a balancing term, without which the gate abandons half of the experts."""
+    mean_weights = module.gate(module.embedding(terms)).float().softmax(dim=1).mean(dim=0)
+    imbalance = EXPERT_COUNT * mean_weights.square().sum()
+    return nn.functional.cross_entropy(module(terms).float(), labels) + 0.1 * imbalance
+
+
 def create_model(labels: Sequence[str]) -> TorchModel:
     return TorchModel(
         Declaration(
@@ -71,6 +78,7 @@ def create_model(labels: Sequence[str]) -> TorchModel:
             shared=["embedding.*", "gate.*", "head.*"],
             experts=["experts.{expert}.*"],
             personal=["label_bias"],
+            compute_loss=compute_loss,
             create_optimizer=functools.partial(torch.optim.Adam, lr=0.01),
             checkpoint=os.environ.get("TRIAGE_MOE_CHECKPOINT"),
         )

@@ -1,0 +1,34 @@
+# The PyTorch adapter
+
+**Problem.** An arbitrary module must fit a protocol that versions each expert separately, loads experts lazily, and
+predicts while it trains.
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| How are tensors declared? | Name patterns that must cover every tensor and each match one | "Everything else is shared" is shorter, but sends a misspelt personal tensor to the coordinator. |
+| How do experts train? | All selected experts and the shared parts in one pass | One pass per expert would overlap training with uploads, but costs up to 8 passes, and with top-2 routing each expert corrects the same error. |
+| bfloat16 | Float32 copies in the optimiser | Stepping bfloat16 directly loses any step under 2^-9 of the weight. Converting the module breaks code that casts inside `forward`. |
+| Integer buffers | Exact in float32, delta zero | A weighted mean of indices is not an index. |
+| Running statistics | Half of the local change | A merge may double the mean delta, which takes a variance that fell from 1 to 0.1 to -0.8. |
+| Concurrent prediction | A second instance of the module | A lock makes predictions wait for a training pass. `functional_call` swaps tensors in the one instance, so it is not thread-safe. |
+| Lazy experts | Untouched zero pages | The meta device saves the brief peak at construction, but fails in any `forward` that touches every expert. |
+| Signatures | Residuals with the experts zeroed | With a cohort's own experts the residuals vanish after a split, so the matcher would rejoin it. |
+
+These rejections are by reasoning, not measurement.
+
+The coordinator aggregates any custom model by a clipped mean, so it needs neither the user's code nor PyTorch. The cost is
+that custom models get no server momentum.
+
+## The example
+
+Measured in one process with plain weighted means: 24 `skew` clinics, seed 1, 3,944 notes, one run each.
+
+| Variant | Accuracy at round 10, 20 (%) | Experts trained in round 20, of 8 |
+|---|---|---|
+| Adam at 0.01 | 50.4, 51.9 | 4 |
+| Adam at 0.004 | 46.7, 50.2 | 4 |
+| Adam at 0.01, a quarter of the terms dropped | 48.8, 49.4 | 4 |
+| Adam at 0.01, balancing loss (kept) | 52.5, 50.2 | 8 |
+
+Accuracy stalls by round 12, which looked like overfitting, but dropping terms did not help. The balancing loss does not
+change accuracy either; it stays because it keeps the gate from collapsing and shows `compute_loss`.

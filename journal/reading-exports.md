@@ -1,0 +1,44 @@
+# Reading exports
+
+**Problem.** Exports come from record systems and spreadsheets, are replaced while a clinic runs, and hold text that must
+not reach a log. A silent misread trains every clinic in the cohort on wrong labels.
+
+## Finding the header
+
+`csv.Sniffer` guesses the delimiter from character frequencies, which free text full of commas defeats. The column names
+are known, so the reader instead tries four delimiters on each of the first 100 lines until one yields all of them. That
+also disposes of title rows and `sep=;` lines. Encodings are not guessed: a wrong guess is a silent misread, so the
+message names the option. pandas was not tried, because every clinic process would carry it.
+
+The parser is strict. The lenient default reads everything after an unbalanced quote as one cell, which drops rows with no
+sign. A row with more cells than the header is refused for the same reason: `temp 38,5,2` would get label 5.
+
+## Errors without notes
+
+An unknown label should be quoted, but after a shift the label cell holds part of a note. Quoting anything short was the
+first idea; `Patient Ann, Quill` then prints a surname. Now only small numbers, short codes and single lower-case words are
+quoted, and nothing is if the text cell holds a valid label (swapped columns). A lower-case surname would still be shown.
+A missing-column error does not list the columns found, since in a file without a header they are a note.
+
+## Half-written files
+
+| Option | Outcome |
+|---|---|
+| Require a rename or a marker file | Exact, but export jobs do not do it. Recommended in the docs, not required. |
+| inotify `CLOSE_WRITE` | Misses writes from other machines on a network share. |
+| Unchanged between two polls | With hourly rounds, delays every file by an hour. |
+| Unchanged for 2 s, or 30 s without a final line break | Chosen. |
+
+A writer that stalls almost always stops inside a row, hence the longer delay. Waiting for ever would refuse typed files,
+which often lack the last line break. An early read repairs itself, since a changed file is read again in full.
+
+## Measurements
+
+177 mechanically altered copies of three files (generated notes, a wide triage table, `links.csv`) were compared with
+their originals. They found one silent misread: the rate `1.000` in a semicolon file was read as 1 Mbps. The first version
+refused only `1,000`, on the wrong guess that a point is always decimal. They also found two needless refusals, of labels
+and rates in exponent form. All three are fixed. A totals row is refused as an unknown label, with its row number.
+
+`read_notes` takes 30, 308 and 2,170 ms for 5,000, 50,000 and 500,000 notes (best of 5, one core of a shared 32-vCPU AMD
+EPYC VM). A bare `csv.reader` is 3 to 5 times faster. The difference is normalisation in Python, and was left, because a
+file is read only when it changes. A poll that finds no change takes 0.02 ms for one file.
