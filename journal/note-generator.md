@@ -8,8 +8,8 @@ the text, a pooled model learns them and matching looks useless.
 
 - Acuity is a rule on things that are in the text: the complaint, warnings that are not negated, and abnormal vitals that
   matter for this complaint. The same warning has different weights under different complaints, and an abnormal vital is
-  a distractor under most. That interaction is the work left for experts. Token soup drawn from per-label distributions,
-  the cheaper option, is solved exactly by a linear model, so it was not built.
+  a distractor under most. That interaction is the work left for experts. Independent words drawn from per-label distributions,
+  the cheaper option, are classified optimally by a linear model, so that was not built.
 - `skew`, `conflict` and `garbage` share their texts for a given seed, because texts and labels use separate random
   streams. A difference between them is then due to labels alone, and the text cannot reveal a group.
 - Conflicting complaints are three of every eight in popularity order. An unstratified choice of 18 would let the share

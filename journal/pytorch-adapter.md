@@ -16,6 +16,11 @@ predicts while it trains.
 
 These rejections are by reasoning, not measurement.
 
+Lazy experts first used `np.zeros`, on the wrong guess that `calloc` returns untouched pages. With 64 experts of 20 MB and
+none loaded, a trainer added 2,443 MiB of resident memory: glibc raises its mmap threshold after a large block is freed,
+then reuses and clears heap memory. Anonymous mappings alone left 1,584 to 2,443 MiB, because the freed blocks stayed in
+the heap. With `malloc_trim` after them it is 1 MiB.
+
 The coordinator aggregates any custom model by a clipped mean, so it needs neither the user's code nor PyTorch. The cost is
 that custom models get no server momentum.
 

@@ -1,5 +1,7 @@
 import functools
+import mmap
 import threading
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -163,6 +165,21 @@ def test_only_routed_experts_are_loaded_and_rare_ones_are_selected():
     selections = [list(clinic.trainer.select_experts(index, clinic.shared)) for index in range(100)]
     assert 3 <= selections.count([1]) <= 25
     assert selections.count([0]) + selections.count([1]) == 100
+
+
+def test_unloaded_experts_take_no_memory():
+    def read_resident_bytes():
+        return int(Path("/proc/self/statm").read_text().split()[1]) * mmap.PAGESIZE
+
+    model = create_model(
+        create_module=lambda: torch.nn.Sequential(*(torch.nn.Linear(1000, 1000) for _ in range(32))),
+        **{"experts": ["{expert}.*"], "personal": [], "stacked_experts": [], "shared": []},
+    )
+    initial_bytes = read_resident_bytes()
+    trainer = model.create_trainer("clinic")
+    # The two instances hold 256 MB when they are constructed.
+    assert read_resident_bytes() - initial_bytes < 30_000_000
+    assert trainer.export_personal() == {}
 
 
 def test_clinic_without_notes_predicts_and_sends_nothing():

@@ -1,5 +1,7 @@
 """Binds a module's tensors to the shared, expert and personal groups, and copies them as float32."""
 
+import ctypes
+import mmap
 import operator
 import re
 from collections import defaultdict
@@ -7,7 +9,6 @@ from collections.abc import Iterator
 from dataclasses import dataclass
 from typing import Final
 
-import numpy as np
 import torch
 
 from peermoe.errors import InputError
@@ -158,6 +159,10 @@ class BoundModule:
         for tensor in {
             slot.tensor for expert in range(self.expert_count) for slot in self.groups[expert].values()
         }:
-            zeros = torch.from_numpy(np.zeros(max(tensor.nbytes, 8), np.uint8)).view(tensor.dtype)
+            # calloc would reuse and touch the memory just freed; a new mapping is always untouched.
+            pages = mmap.mmap(-1, max(tensor.nbytes, mmap.PAGESIZE), mmap.MAP_PRIVATE)
+            zeros = torch.frombuffer(pages, dtype=tensor.dtype)
             tensor.data = zeros[: tensor.numel()].view(tensor.shape).to(tensor.device)
+        # glibc keeps freed blocks of up to 32 MiB in its heap, and they would stay resident.
+        ctypes.CDLL(None).malloc_trim(0)
         self.invalidate_weights()
