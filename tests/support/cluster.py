@@ -31,7 +31,48 @@ def write_test_data(data_directory, clinic_count, inbound_count=None, scenario="
     write_data_directory(clinics, data_directory)
 
 
-class LocalCluster:
+class NodeApis:
+    """Calls to nodes by name, on top of a subclass's `send_request`."""
+
+    def get_json(self, name, path):
+        response = self.send_request(name, "GET", path)
+        assert response.status == 200, (response.status, response.body)
+        return response.parse_json()
+
+    def post_json(self, name, path, body=None):
+        response = self.send_request(name, "POST", path, body)
+        assert response.status < 300, (response.status, response.body)
+        return response.parse_json() if response.body else None
+
+    def wait_for_response(self, name, path, timeout_s=60):
+        wait_until(lambda: self.send_request(name, "GET", path, timeout_s=5).status == 200, timeout_s, name)
+
+    def wait_for_json(self, name, path, predicate=lambda _: True, timeout_s=60):
+        """Return the first 200 answer that satisfies `predicate`."""
+
+        def find_answer():
+            response = self.send_request(name, "GET", path, timeout_s=5)
+            return response.status == 200 and predicate(response.parse_json()) and response
+
+        return wait_until(find_answer, timeout_s, f"{name} {path}").parse_json()
+
+    def wait_for_ready(self, name, timeout_s=60):
+        return self.wait_for_json(name, "/v1/status", timeout_s=timeout_s)
+
+    def wait_for_round(self, round_number, timeout_s=120):
+        """Return the coordinator's status once `round_number` has opened."""
+        return self.wait_for_json(
+            COORDINATOR, "/v1/status", lambda status: status["round"] >= round_number, timeout_s
+        )
+
+    def read_ledger(self, record_type=None, coordinator=COORDINATOR):
+        records = []
+        while page := self.get_json(coordinator, f"/v1/ledger?after={len(records)}")["records"]:
+            records += page
+        return [record for record in records if record_type in (None, record["type"])]
+
+
+class LocalCluster(NodeApis):
     """A context manager. `arguments` go to `cluster up`; nodes are addressed by name.
 
     Notes are generated with `data_options` (see `write_test_data`) unless `data_directory` is given.
@@ -105,40 +146,6 @@ class LocalCluster:
 
     def send_request(self, name, method, path, body=None, timeout_s=60):
         return send_request(self.nodes[name].api_url, self.manifest.token, method, path, body, timeout_s)
-
-    def get_json(self, name, path):
-        response = self.send_request(name, "GET", path)
-        assert response.status == 200, (response.status, response.body)
-        return response.parse_json()
-
-    def post_json(self, name, path, body=None):
-        response = self.send_request(name, "POST", path, body)
-        assert response.status < 300, (response.status, response.body)
-        return response.parse_json() if response.body else None
-
-    def wait_for_json(self, name, path, predicate=lambda _: True, timeout_s=60):
-        """Return the first 200 answer that satisfies `predicate`."""
-
-        def find_answer():
-            response = self.send_request(name, "GET", path, timeout_s=5)
-            return response.status == 200 and predicate(response.parse_json()) and response
-
-        return wait_until(find_answer, timeout_s, f"{name} {path}").parse_json()
-
-    def wait_for_ready(self, name, timeout_s=60):
-        return self.wait_for_json(name, "/v1/status", timeout_s=timeout_s)
-
-    def wait_for_round(self, round_number, timeout_s=120):
-        """Return the coordinator's status once `round_number` has opened."""
-        return self.wait_for_json(
-            COORDINATOR, "/v1/status", lambda status: status["round"] >= round_number, timeout_s
-        )
-
-    def read_ledger(self, record_type=None):
-        records = []
-        while page := self.get_json(COORDINATOR, f"/v1/ledger?after={len(records)}")["records"]:
-            records += page
-        return [record for record in records if record_type in (None, record["type"])]
 
     def read_log(self, name):
         return Path(self.nodes[name].log_file).read_text()

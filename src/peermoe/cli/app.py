@@ -1,10 +1,13 @@
 """Assembles the command line. Only the invoked command's module is imported."""
 
 import pkgutil
+import sys
 from importlib.metadata import version
-from typing import Annotated, Final
+from itertools import pairwise
+from typing import Annotated, Any, Final
 
 import typer
+from typer.core import TyperGroup
 
 # command name -> "module:attribute", which is a function or a Typer group
 _COMMANDS: Final = {
@@ -14,7 +17,21 @@ _COMMANDS: Final = {
     "benchmark": "peermoe.cli.benchmark:app",
     "coordinator": "peermoe.cli.coordinator:app",
     "clinic": "peermoe.cli.clinic:app",
+    "check": "peermoe.cli.check:check_promises",
 }
+
+
+class _RootGroup(TyperGroup):
+    def invoke(self, ctx: Any) -> Any:
+        """Add the refused value to Typer's own messages, which name only the option."""
+        try:
+            return super().invoke(ctx)
+        except typer.BadParameter as error:
+            for argument, following in pairwise([*sys.argv, ""]):
+                option, _, value = argument.partition("=")
+                if error.param and option in error.param.opts and (value or following) not in error.message:
+                    error.message += f" (got {value or following!r})"
+            raise
 
 
 def _print_version(is_requested: bool) -> None:
@@ -31,6 +48,7 @@ def _accept_global_options(
 
 def create_app(invoked_command: str | None) -> typer.Typer:
     app = typer.Typer(
+        cls=_RootGroup,
         callback=_accept_global_options,
         no_args_is_help=True,
         add_completion=False,

@@ -68,7 +68,8 @@ class FaultInjector:
             with self._pause_node(name, "pause"):
                 await asyncio.sleep(duration_s)
             paused_names.remove(name)
-            await asyncio.sleep(duration_s * (1 / duty_cycle - 1))
+            if duty_cycle < 1:
+                await asyncio.sleep(duration_s * (1 / duty_cycle - 1))
 
     async def _apply_fault(self, fault: Fault, first_round_at: float, copy_directory: Path) -> None:
         name, duration_s = fault.target, fault.duration_s or 0

@@ -9,6 +9,7 @@ from pathlib import Path
 from typing import Final
 
 from cryptography import x509
+from cryptography.exceptions import UnsupportedAlgorithm
 from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.hazmat.primitives.asymmetric.types import PublicKeyTypes
@@ -30,12 +31,12 @@ _RESERVED_NAME_PATTERN: Final = re.compile(r"coordinator|server|witness-\d+")
 
 
 def check_clinic_name(name: str) -> None:
-    """A name is also a directory name, a fault target and the first part of a contribution id."""
+    """A name is also a directory name, a fault target a spreadsheet cell and part of a contribution id."""
     is_valid = name.isprintable() and 0 < len(name.encode()) <= _MAX_NAME_BYTES
-    if not is_valid or name.startswith(".") or ":" in name or "/" in name:
+    if not is_valid or not name[0].isalnum() or ":" in name or "/" in name:
         raise InputError(
             f"invalid clinic name {name[:100]!r}; expected 1 to {_MAX_NAME_BYTES} bytes of printable "
-            "characters, without ':', '/' or a leading '.'"
+            "characters that start with a letter or digit, without ':' or '/'"
         )
     if _RESERVED_NAME_PATTERN.fullmatch(name):
         raise InputError(f"the clinic name {name!r} is reserved; choose another")
@@ -78,6 +79,30 @@ def load_certificate(path: Path) -> x509.Certificate:
         return x509.load_pem_x509_certificate(read_file(path))
     except ValueError as error:
         raise InputError(f"{path} is not a PEM certificate") from error
+
+
+def compute_renewal_time(certificate: x509.Certificate) -> float:
+    """Return the Unix time at which half of the lifetime has passed. The other half is slack for outages."""
+    issued_at = certificate.not_valid_before_utc + BACKDATING
+    return (issued_at.timestamp() + certificate.not_valid_after_utc.timestamp()) / 2
+
+
+def create_signing_request(key: PrivateKey) -> bytes:
+    """The request only proves possession of `key`; the authority chooses the subject."""
+    request = x509.CertificateSigningRequestBuilder(x509.Name([])).sign(key, hashes.SHA256())
+    return request.public_bytes(serialization.Encoding.DER)
+
+
+def verify_signing_request(encoded: bytes) -> ec.EllipticCurvePublicKey:
+    """Raises ValueError unless `encoded` is signed by its own P-256 key."""
+    try:
+        request = x509.load_der_x509_csr(encoded)
+        key, is_signed = request.public_key(), request.is_signature_valid
+    except (UnsupportedAlgorithm, x509.InvalidVersion) as error:
+        raise ValueError(str(error)) from error
+    if not (is_signed and isinstance(key, ec.EllipticCurvePublicKey) and key.curve.name == ec.SECP256R1.name):
+        raise ValueError("the request is not signed by a P-256 key")
+    return key
 
 
 def _start_certificate(

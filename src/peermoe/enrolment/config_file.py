@@ -6,8 +6,9 @@ from typing import Any, Final
 import msgspec
 import tomli_w
 
-from peermoe.config import NodeConfig
-from peermoe.enrolment.files import replace_file
+from peermoe.config import NodeConfig, Section
+from peermoe.enrolment.files import read_file, replace_file
+from peermoe.errors import InputError
 
 _COMMENTS: Final = {
     "format_version": "Relative paths start at this file's directory. Changes need a restart.",
@@ -15,6 +16,7 @@ _COMMENTS: Final = {
     "genesis_file": "The network's model, labels and encoding. Identical on every node; do not edit it.",
     "fault_injection": "Lets the local API crash or cut off this node. For disposable clusters only.",
     "coordinator_addresses": "The coordinator, then its standbys.",
+    "enrolment_addresses": "Where this node renews its certificates.",
     "listen_address": "Where other nodes connect. A clinic without it is outbound-only.",
     "advertised_address": "What peers dial, if it differs from listen_address (port forwarding, 0.0.0.0).",
     "source_host": "The local IP address of outgoing connections.",
@@ -50,14 +52,34 @@ def _render_entry(key: str, value: Any) -> str:
     return comment + tomli_w.dumps({key: value})
 
 
+def _convert_to_builtins(section: Section, base_directory: Path) -> dict[str, Any]:
+    """Paths inside `base_directory` become relative, so that the directory can be moved."""
+
+    def encode_path(path: Path) -> str:
+        return str(path.relative_to(base_directory) if path.is_relative_to(base_directory) else path)
+
+    return dict(msgspec.to_builtins(section, enc_hook=encode_path))
+
+
+def check_config(config: NodeConfig) -> None:
+    """Apply the constraints that msgspec checks only when it decodes."""
+    try:
+        msgspec.convert(
+            _convert_to_builtins(config, Path()), type(config), dec_hook=lambda _, text: Path(text)
+        )
+    except msgspec.ValidationError as error:
+        raise InputError(f"invalid configuration: {error}") from error
+
+
 def write_config(path: Path, config: NodeConfig) -> None:
-    """Paths inside the file's directory are written as relative ones, so that the directory can be moved."""
-
-    def encode_path(value: Path) -> str:
-        return str(value.relative_to(path.parent) if value.is_relative_to(path.parent) else value)
-
-    fields = msgspec.to_builtins(config, enc_hook=encode_path)
+    fields = _convert_to_builtins(config, path.parent)
     # In TOML, plain keys must precede all tables.
     keys = sorted(fields, key=lambda key: isinstance(fields[key], dict))
     entries = filter(None, (_render_entry(key, fields[key]) for key in keys))
     replace_file(path, "\n".join(entries).encode(), 0o644)
+
+
+def append_table(path: Path, key: str, section: Section) -> None:
+    """Appending keeps the operator's own edits and comments."""
+    entry = _render_entry(key, _convert_to_builtins(section, path.parent))
+    replace_file(path, read_file(path) + f"\n{entry}".encode(), 0o644)

@@ -1,0 +1,82 @@
+"""Invitation tokens. They are authenticated, not stored, so a standby accepts them too."""
+
+import base64
+import hmac
+import secrets
+import time
+from datetime import UTC, datetime
+from typing import Final
+
+import msgspec
+from cryptography.hazmat.primitives.serialization import Encoding
+
+from peermoe.config import Address
+from peermoe.enrolment.authority import Authority
+from peermoe.errors import RefusalError
+
+_PREFIX: Final = "peermoe1_"
+_TAG_LENGTH: Final = 16
+
+
+class Invitation(msgspec.Struct, frozen=True, array_like=True):
+    identifier: str
+    clinic: str
+    # The witness that this clinic will also host.
+    witness: str | None
+    expires_at: int
+    enrolment_addresses: list[Address]
+    # In DER. `join` trusts only this authority.
+    ca_certificate: bytes
+
+
+def format_time(unix_time: float) -> str:
+    return f"{datetime.fromtimestamp(unix_time, UTC):%Y-%m-%d %H:%M} UTC"
+
+
+def create_invitation(
+    authority: Authority, clinic: str, witness: str | None, lifetime_s: float, addresses: list[str]
+) -> Invitation:
+    ca_certificate = authority.certificate.public_bytes(Encoding.DER)
+    return Invitation(
+        secrets.token_hex(8), clinic, witness, int(time.time() + lifetime_s), addresses, ca_certificate
+    )
+
+
+def _compute_tag(authority: Authority, payload: bytes) -> bytes:
+    secret = authority.key.private_numbers().private_value.to_bytes(32)
+    key = hmac.digest(secret, b"peermoe invitation key", "sha256")
+    return hmac.digest(key, payload, "sha256")[:_TAG_LENGTH]
+
+
+def encode_token(authority: Authority, invitation: Invitation) -> str:
+    payload = msgspec.msgpack.encode(invitation)
+    return _PREFIX + base64.urlsafe_b64encode(_compute_tag(authority, payload) + payload).decode().rstrip("=")
+
+
+def _split_token(token: str) -> tuple[bytes, bytes, Invitation]:
+    # Mail programs wrap long lines.
+    token = "".join(token.split())
+    try:
+        if not token.startswith(_PREFIX):
+            raise ValueError(f"it does not start with {_PREFIX!r}")
+        content = base64.urlsafe_b64decode(token.removeprefix(_PREFIX) + "==")
+        tag, payload = content[:_TAG_LENGTH], content[_TAG_LENGTH:]
+        return tag, payload, msgspec.msgpack.decode(payload, type=Invitation)
+    except (ValueError, msgspec.MsgspecError, RecursionError) as error:
+        message = f"the token of {len(token)} characters is incomplete or not an invitation: {error}"
+        raise RefusalError("invalid_invitation", message) from error
+
+
+def decode_token(token: str) -> Invitation:
+    """Only the authority can tell whether the result is authentic."""
+    return _split_token(token)[2]
+
+
+def verify_token(authority: Authority, token: str, now: float) -> Invitation:
+    tag, payload, invitation = _split_token(token)
+    if not hmac.compare_digest(tag, _compute_tag(authority, payload)):
+        raise RefusalError("invalid_invitation", "the token was altered, or issued by another network")
+    if now > invitation.expires_at:
+        message = f"the invitation of {invitation.clinic} expired at {format_time(invitation.expires_at)}"
+        raise RefusalError("expired_invitation", message)
+    return invitation
