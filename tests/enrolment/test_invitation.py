@@ -1,6 +1,7 @@
 import time
 
 import pytest
+from cryptography.hazmat.primitives.serialization import Encoding, PublicFormat
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
@@ -70,10 +71,15 @@ def test_a_signing_request_proves_possession():
     key = generate_key()
     request = create_signing_request(key)
     assert verify_signing_request(request) == key.public_key()
-    for index in range(len(request)):
-        damaged = request[:index] + bytes([request[index] ^ 1]) + request[index + 1 :]
+    own_point, other_point = (
+        item.public_key().public_bytes(Encoding.X962, PublicFormat.UncompressedPoint)
+        for item in (key, generate_key())
+    )
+    with pytest.raises(ValueError, match="not signed"):
+        verify_signing_request(request.replace(own_point, other_point))
+    for length in range(len(request)):
         with pytest.raises(ValueError):
-            verify_signing_request(damaged)
+            verify_signing_request(request[:length])
 
 
 @pytest.mark.parametrize("name", ["", "a:b", "../a", "=1+1", "a\nb", "é" * 33, "server", "witness-2"])
