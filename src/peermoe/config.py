@@ -1,7 +1,7 @@
 """Node configuration files (TOML). Relative paths are resolved against the file's directory."""
 
 from pathlib import Path
-from typing import Annotated, Any, Literal, TypeVar
+from typing import Annotated, Literal, TypeVar
 
 import msgspec
 from msgspec import Meta
@@ -107,7 +107,7 @@ ConfigT = TypeVar("ConfigT", bound=NodeConfig)
 
 
 def load_config(path: Path, config_type: type[ConfigT]) -> ConfigT:
-    def resolve_path(_: type, value: Any) -> Path:
+    def resolve_path(_: type, value: str) -> Path:
         return path.absolute().parent / value
 
     try:

@@ -11,3 +11,7 @@ class RefusalError(Exception):
     def __init__(self, code: str, message: str) -> None:
         super().__init__(message)
         self.code = code
+
+
+class FencedError(Exception):
+    """Another coordinator has taken over the ledger, so this process must stop."""

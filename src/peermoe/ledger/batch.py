@@ -43,7 +43,7 @@ def encode_payload(content: Sequence[Record] | LedgerState) -> bytes:
 
 def create_genesis_batch(genesis: NetworkCreated) -> Batch:
     # Level 0 is the same in every zlib release, and every coordinator must derive the same hash.
-    payload = zlib.compress(msgspec.msgpack.encode([genesis], order="deterministic"), 0)
+    payload = zlib.compress(msgspec.msgpack.encode([genesis]), 0)
     return Batch(index=1, epoch=0, previous_hash=b"", last_sequence=1, snapshot_index=1, payload=payload)
 
 

@@ -70,6 +70,8 @@ class LedgerState(msgspec.Struct, kw_only=True):
     # expert -> number -> version, for every version in an open lineage's ancestry
     versions: dict[int, dict[int, Version]] = {}
     last_numbers: dict[int, int] = {}
+    # expert -> the sequence at which a version last left `versions`
+    pruned_sequences: dict[int, int] = {}
     # clinic -> expert -> lineage, for non-root lineages only
     assignments: dict[str, dict[int, int]] = {}
 
@@ -277,6 +279,7 @@ class LedgerState(msgspec.Struct, kw_only=True):
         }
         for number in self.versions[expert].keys() - in_use:
             del self.versions[expert][number]
+            self.pruned_sequences[expert] = self.sequence
 
     def _change_holders(self, record: records.HoldersChanged) -> None:
         chain = self._get_chain(record.expert, record.lineage)

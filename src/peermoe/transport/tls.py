@@ -22,7 +22,9 @@ class Identity(NamedTuple):
     key: str
 
 
-def create_context(ca_file: Path, certificate_file: Path, key_file: Path, *, is_server: bool) -> ssl.SSLContext:
+def create_context(
+    ca_file: Path, certificate_file: Path, key_file: Path, *, is_server: bool
+) -> ssl.SSLContext:
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER if is_server else ssl.PROTOCOL_TLS_CLIENT)
     context.minimum_version = ssl.TLSVersion.TLSv1_3
     context.check_hostname = False
@@ -41,7 +43,9 @@ def create_context(ca_file: Path, certificate_file: Path, key_file: Path, *, is_
 def parse_peer_identity(certificate: dict[str, Any]) -> Identity:
     """`certificate` is the verified result of `SSLObject.getpeercert`."""
     subject = dict(attribute for name in certificate["subject"] for attribute in name)
-    return Identity(*(subject.get(key, "") for key in ("commonName", "organizationalUnitName", "serialNumber")))
+    return Identity(
+        *(subject.get(key, "") for key in ("commonName", "organizationalUnitName", "serialNumber"))
+    )
 
 
 def load_identity(certificate_file: Path) -> Identity:

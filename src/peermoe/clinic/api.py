@@ -1,0 +1,234 @@
+"""The clinic's HTTP API."""
+
+import asyncio
+from typing import Annotated, Literal
+
+import msgspec
+import numpy as np
+import safetensors
+from aiohttp import web
+
+from peermoe.clinic.author import Submission
+from peermoe.clinic.node import ClinicNode
+from peermoe.clinic.prediction import Predictor
+from peermoe.clinic.served_model import ServedVersion
+from peermoe.errors import RefusalError
+from peermoe.ledger.records import format_contribution_id, format_expert
+from peermoe.model.export import write_model_file
+from peermoe.model.protocol import SHARED
+from peermoe.protocol.control import Declaration, ExampleCount, Leave, ListSharedHeads, Receipt, SharedHeads
+from peermoe.storage.blob_store import compute_digest
+from peermoe.sync.messages import Priority
+from peermoe.transport.api_server import ApiServer, create_json_response, decode_body, decode_query, read_body
+
+_MAX_PREDICT_BYTES = 32 << 20
+_MAX_TEXTS = 100_000
+_MAX_TEXT_LENGTH = 100_000
+# A save is answered with 503 once neither its upload nor its commit has progressed for this long.
+_SAVE_TIMEOUT_S = 8.0
+_LEAVE_TIMEOUT_S = 600.0
+
+VersionNumber = Annotated[int, msgspec.Meta(ge=-(1 << 62), le=1 << 62)]
+
+
+class _ReadQuery(msgspec.Struct):
+    min_version: VersionNumber = 0
+
+
+class _ContributionQuery(msgspec.Struct):
+    base_version: VersionNumber
+    base_digest: Annotated[str, msgspec.Meta(max_length=128)]
+    example_count: ExampleCount
+
+
+class _ExportQuery(msgspec.Struct):
+    scope: Literal["shared", "personal"] = "shared"
+
+
+class _PredictBody(msgspec.Struct):
+    texts: Annotated[
+        list[Annotated[str, msgspec.Meta(max_length=_MAX_TEXT_LENGTH)]], msgspec.Meta(max_length=_MAX_TEXTS)
+    ]
+    min_versions: dict[str, VersionNumber] = {}
+
+
+class ClinicApi:
+    def __init__(self, node: ClinicNode) -> None:
+        self._node = node
+        self._context = node.context
+        spec = node.context.genesis.model
+        self._experts = {str(format_expert(expert)): expert for expert in (*range(spec.expert_count), SHARED)}
+        self._predictor = Predictor(node.model, node.training.trainer, spec.labels)
+        self.server = ApiServer(node.config, node.endpoint, self._get_metrics)
+        self.server.application.add_routes(
+            [
+                web.get("/v1/status", self._get_status),
+                web.post("/v1/predict", self._predict_texts),
+                web.get("/v1/experts/{expert}", self._get_expert),
+                web.get("/v1/experts/{expert}/weights", self._get_weights),
+                web.post("/v1/experts/{expert}/contributions", self._save_contribution),
+                web.get("/v1/blobs", self._list_blobs),
+                web.get("/v1/model", self._export_model),
+                web.post("/v1/leave", self._leave_network),
+            ]
+        )
+
+    def _get_metrics(self) -> dict[str, float]:
+        node, context = self._node, self._context
+        return {
+            "round": node.rounds.round_number,
+            "connected": int(context.link.is_welcomed),
+            "served_expert_count": len(node.model.versions.keys() - {SHARED}),
+            "unsaved_contribution_count": len(node.author.submissions),
+            "held_blob_count": len(context.store.sizes),
+            "held_bytes": sum(context.store.sizes.values()),
+            "connection_count": len(node.endpoint.connections),
+            "peak_upload_slots": context.exchange.peak_slot_count,
+            "peer_bytes_total": node.endpoint.count_peer_bytes(),
+            "predicted_notes_total": self._predictor.note_count,
+        }
+
+    def _parse_expert(self, text: str) -> int:
+        if text not in self._experts:
+            last = self._context.genesis.model.expert_count - 1
+            raise RefusalError("unknown_expert", f"expert {text[:40]!r} is not 0 to {last} or 'shared'")
+        return self._experts[text]
+
+    async def _load_requested(self, request: web.Request) -> tuple[int, ServedVersion]:
+        expert = self._parse_expert(request.match_info["expert"])
+        return expert, await self._node.model.load_version(
+            expert, decode_query(request, _ReadQuery).min_version
+        )
+
+    async def _get_status(self, _: web.Request) -> web.Response:
+        self._node.model.check_joined()
+        link = self._context.link
+        detail = "" if link.is_welcomed else link.dialer.last_error
+        return create_json_response({"name": self._context.name, "detail": detail, **self._get_metrics()})
+
+    async def _predict_texts(self, request: web.Request) -> web.Response:
+        body = await decode_body(request, _PredictBody, _MAX_PREDICT_BYTES)
+        min_versions = {self._parse_expert(expert): version for expert, version in body.min_versions.items()}
+        answer = await self._predictor.predict_texts(body.texts, min_versions)
+        return web.Response(body=answer, content_type="application/json")
+
+    async def _get_expert(self, request: web.Request) -> web.Response:
+        expert, served = await self._load_requested(request)
+        return create_json_response(
+            {
+                "expert": format_expert(expert),
+                "lineage": served.lineage,
+                "version": served.version,
+                "digest": served.digest,
+            }
+        )
+
+    async def _get_weights(self, request: web.Request) -> web.Response:
+        _, served = await self._load_requested(request)
+        headers = {"X-Version": str(served.version), "X-Digest": served.digest}
+        return web.Response(body=served.weights, headers=headers, content_type="application/octet-stream")
+
+    async def _list_blobs(self, _: web.Request) -> web.Response:
+        return create_json_response({"blobs": sorted({pin.digest for pin in self._context.store.pins})})
+
+    async def _save_contribution(self, request: web.Request) -> web.Response:
+        context, expert = self._context, self._parse_expert(request.match_info["expert"])
+        if expert == SHARED:
+            raise RefusalError("unknown_expert", "the shared parts take no contributions")
+        query = decode_query(request, _ContributionQuery)
+        body = await read_body(request, 2 * context.layout.expert.file_size + (1 << 20))
+        data = await context.worker.run_sized(len(body), self._encode_delta, body)
+        self._node.model.check_joined()
+        declaration = Declaration(
+            expert, query.base_version, query.base_digest, compute_digest(data), query.example_count
+        )
+        self._node.rounds.follow_expert(expert)
+        waiting = list(self._node.author.submissions)
+        submission = self._node.author.submit_contribution(declaration, data, Priority.UPLOAD)
+        receipt = await self._wait_for_receipt(submission)
+        answer = {
+            "contribution_id": format_contribution_id(context.name, expert, query.base_version),
+            "holders": receipt.holders,
+            "sequence": receipt.sequence,
+        }
+        return create_json_response(answer, 201 if submission.is_new and submission not in waiting else 200)
+
+    def _encode_delta(self, body: bytes) -> memoryview:
+        try:
+            tensors = {}
+            for name, tensor in safetensors.deserialize(body):  # type: ignore[no-untyped-call]
+                if tensor["dtype"] != "F32":
+                    raise ValueError(f"tensor {name!r} has dtype {tensor['dtype']}, expected F32")
+                tensors[name] = np.frombuffer(tensor["data"], np.float32).reshape(tensor["shape"])
+            return self._context.encoding.encode_vector(self._context.layout.expert.flatten_tensors(tensors))
+        except safetensors.SafetensorError as error:
+            raise RefusalError("invalid_delta", f"the body is not a safetensors file: {error}") from error
+        except ValueError as error:
+            raise RefusalError("invalid_delta", str(error)) from error
+
+    async def _wait_for_receipt(self, submission: Submission) -> Receipt:
+        """The submission goes on after a 503, and a retry joins it."""
+        # A retry gets a fresh attempt at once, in case the peers are back.
+        submission.restart_attempts()
+        served_bytes = -1
+        while (
+            submission.outcome is None
+            and not submission.is_blocked
+            and submission.offer.served_bytes > served_bytes
+        ):
+            served_bytes = submission.offer.served_bytes
+            await submission.changed.wait_until(
+                lambda: submission.outcome or submission.is_blocked, _SAVE_TIMEOUT_S
+            )
+        if isinstance(submission.outcome, RefusalError):
+            raise RefusalError(submission.outcome.code, str(submission.outcome))
+        if submission.outcome:
+            return submission.outcome
+        if submission.failed_attempts or (
+            submission.is_new and not submission.is_asking and self._context.link.is_welcomed
+        ):
+            raise RefusalError(
+                "peers_unreachable", "fewer than two peers have stored the contribution; retry later"
+            )
+        raise RefusalError(
+            "coordinator_unreachable", "the coordinator has not confirmed the contribution; retry later"
+        )
+
+    async def _export_model(self, request: web.Request) -> web.Response:
+        node, spec = self._node, self._context.genesis.model
+        if decode_query(request, _ExportQuery).scope == "personal":
+            served = {expert: await node.model.load_head(expert) for expert in self._experts.values()}
+            tensors = {expert: version.tensors for expert, version in served.items()}
+            versions = {expert: version.version for expert, version in served.items()}
+            personal = await node.training.run_trainer(node.training.trainer.export_personal)
+        else:
+            heads = (await self._list_shared_heads()).heads
+            tensors = {head.expert: await node.model.fetch_tensors(head) for head in heads}
+            versions, personal = {head.expert: head.version for head in heads}, None
+        shared = tensors.pop(SHARED)
+        body = await self._context.worker.run_function(
+            write_model_file, spec, shared, tensors, personal, versions
+        )
+        return web.Response(body=body, content_type="application/octet-stream")
+
+    async def _list_shared_heads(self) -> SharedHeads:
+        link = self._context.link
+        try:
+            if link.connection is None:
+                raise ConnectionError(link.dialer.last_error)
+            async with asyncio.timeout(_SAVE_TIMEOUT_S):
+                return await link.connection.call_peer(ListSharedHeads(), SharedHeads, is_watched=False)
+        except OSError as error:
+            raise RefusalError("coordinator_unreachable", f"cannot list the shared model: {error}") from error
+
+    async def _leave_network(self, _: web.Request) -> web.Response:
+        """Answered once the replicas have moved, the contributions are merged and the key is revoked."""
+        node, link = self._node, self._context.link
+        node.model.check_joined()
+        node.is_leaving, node.training.is_enabled = True, False
+        link.send_message(Leave())
+        if not await link.changed.wait_until(lambda: link.is_revoked, _LEAVE_TIMEOUT_S):
+            raise RefusalError(
+                "peers_unreachable", "the clinic's replicas have not all moved yet; ask again later"
+            )
+        return create_json_response({"name": self._context.name, "left": True})

@@ -1,0 +1,138 @@
+"""The clinic's session with the coordinator, redialled for as long as the process runs."""
+
+import asyncio
+import itertools
+import logging
+import math
+import random
+from collections.abc import Callable, Sequence
+
+from peermoe.config import Credentials
+from peermoe.errors import RefusalError
+from peermoe.protocol.control import ClinicMessage, Hello, Problem, Welcome
+from peermoe.runtime.crash_points import CrashPoint, armed_points, reach_crash_point
+from peermoe.runtime.tasks import Signal
+from peermoe.transport import tls
+from peermoe.transport.connection import Connection
+from peermoe.transport.endpoint import Endpoint
+from peermoe.transport.liveness import TICK_S
+
+logger = logging.getLogger(__name__)
+
+_REDIAL_S = 0.3
+# A refusal needs an operator, so it is retried rarely, which also spares the coordinator's allowance.
+_REFUSED_REDIAL_S = 30.0
+_SILENCE_TIMEOUT_S = 5.0
+_STANDBY_WELCOME_TIMEOUT_S = 10.0
+# Reports that arise within this time share one frame.
+_BATCH_DELAY_S = 0.005
+
+
+class CoordinatorDialer:
+    """Dials coordinators and notices silent ones, for the clinic's session and for a witness."""
+
+    def __init__(self, endpoint: Endpoint) -> None:
+        # The coordinator probes an idle clinic this often, so only a longer silence is suspicious.
+        self.probe_interval_s = 4.0
+        self.last_error = "not connected yet"
+        self._endpoint = endpoint
+
+    async def dial_coordinator(
+        self, address: str, credentials: Credentials | None = None
+    ) -> Connection | None:
+        """Return None, after a pause, if `address` is not an accepting coordinator."""
+        try:
+            connection = await self._endpoint.dial_node(address, credentials)
+        except (OSError, OverflowError, RefusalError) as error:
+            await self.pause_after_error(address, error)
+            return None
+        if connection.identity.role == tls.COORDINATOR_ROLE:
+            return connection
+        connection.abort()
+        await self.pause_after_error(
+            address, RefusalError("forbidden", "the node there is not a coordinator")
+        )
+        return None
+
+    async def pause_after_error(self, address: str, error: Exception) -> None:
+        message = f"{address}: {error or type(error).__name__}"
+        is_refusal = isinstance(error, RefusalError)
+        if message != self.last_error:
+            logger.log(logging.ERROR if is_refusal else logging.INFO, "no coordinator at %s", message)
+        self.last_error = message
+        await asyncio.sleep((_REFUSED_REDIAL_S if is_refusal else _REDIAL_S) * random.uniform(0.5, 1.5))
+
+    async def wait_for_disconnect(self, connection: Connection) -> None:
+        loop = asyncio.get_running_loop()
+        while not connection.closed.done():
+            probe_after_s = 1.25 * self.probe_interval_s
+            quiet_s = connection.lease.renewed_at + probe_after_s - loop.time()
+            await asyncio.wait([connection.closed], timeout=max(quiet_s, TICK_S))
+            connection.probe_if_silent(loop.time(), probe_after_s)
+            if connection.lease.unanswered_s > _SILENCE_TIMEOUT_S:
+                connection.abort()
+
+
+class CoordinatorLink:
+    def __init__(self, dialer: CoordinatorDialer, addresses: Sequence[str]) -> None:
+        self.dialer = dialer
+        self.connection: Connection | None = None
+        self.joined_sequence: int | None = None
+        self.is_revoked = False
+        self.is_welcomed = False
+        self.changed = Signal()
+        self._addresses = addresses
+        self._loop = asyncio.get_running_loop()
+        self._queue: list[ClinicMessage] = []
+        self._flush_due_at = math.inf
+
+    async def maintain_session(self, create_hello: Callable[[], Hello]) -> None:
+        for address in itertools.cycle(self._addresses):
+            connection = self.connection = await self.dialer.dial_coordinator(address)
+            if connection is None:
+                continue
+            self._queue = []
+            connection.send_notification([create_hello()])
+            self._loop.call_later(_STANDBY_WELCOME_TIMEOUT_S, self._leave_if_unwelcomed, connection)
+            await self.dialer.wait_for_disconnect(connection)
+            self.connection, self.is_welcomed = None, False
+            self.is_revoked = getattr(connection.close_reason, "code", None) == "revoked"
+            self.changed.notify_waiters()
+            await self.dialer.pause_after_error(address, connection.close_reason)
+
+    def handle_welcome(self, welcome: Welcome) -> None:
+        self.joined_sequence, self.is_welcomed = welcome.joined_sequence, True
+        self.dialer.probe_interval_s = welcome.probe_interval_s
+        self.changed.notify_waiters()
+        self._flush_messages()
+
+    def try_standby(self) -> None:
+        if self.connection and len(self._addresses) > 1:
+            self.connection.abort()
+
+    def send_message(self, message: ClinicMessage, delay_s: float = _BATCH_DELAY_S) -> None:
+        """Send within `delay_s`. Without a connection it is dropped; senders repeat on Welcome."""
+        if self.connection is None:
+            return
+        self._queue.append(message)
+        if self._loop.time() + delay_s < self._flush_due_at:
+            self._flush_due_at = self._loop.time() + delay_s
+            self._loop.call_later(delay_s, self._flush_messages)
+
+    def report_problem(self, code: str, message: str) -> None:
+        logger.warning("%s: %s", code, message)
+        self.send_message(Problem(code, message[:500]))
+
+    def reach_point_after_send(self, point: CrashPoint) -> None:
+        if point in armed_points:
+            self._loop.call_later(4 * _BATCH_DELAY_S, reach_crash_point, point)
+
+    def _leave_if_unwelcomed(self, connection: Connection) -> None:
+        if self.connection is connection and not self.is_welcomed:
+            self.try_standby()
+
+    def _flush_messages(self) -> None:
+        self._flush_due_at = math.inf
+        if self.connection and self.is_welcomed and self._queue:
+            messages, self._queue = self._queue, []
+            self.connection.send_notification(messages)

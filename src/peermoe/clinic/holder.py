@@ -1,0 +1,124 @@
+"""Holds blobs for other nodes: verify, fsync, report, and stream on to the next holder."""
+
+import asyncio
+import logging
+
+import msgspec
+
+from peermoe.clinic.context import ClinicContext
+from peermoe.errors import RefusalError
+from peermoe.protocol.control import Held, Lost, Replicate
+from peermoe.runtime.crash_points import reach_crash_point
+from peermoe.storage.blob_store import Entry, Pin, compute_digest
+from peermoe.sync.download import Source, Transfer
+from peermoe.sync.exchange import Offer
+from peermoe.sync.messages import OfferedBlob, Priority, Store, Stored
+from peermoe.sync.upload import place_blobs
+from peermoe.transport.connection import Connection
+
+logger = logging.getLogger(__name__)
+
+# A partial blob is kept this long after its sender fails, so that the author can resume the upload here.
+_RESUME_WINDOW_S = 3.0
+
+
+class Holder:
+    def __init__(self, context: ClinicContext) -> None:
+        self._context = context
+        self._replicating: set[Pin] = set()
+        context.store.on_lost = lambda pins: context.link.send_message(Lost(pins))
+
+    def list_held(self) -> list[Held]:
+        """A held contribution's metadata is its norm; that of this clinic's own is its declaration."""
+        return [
+            Held(pin, msgspec.msgpack.decode(metadata) if pin.clinic not in ("", self._context.name) else 0.0)
+            for pin, metadata in self._context.store.pins.items()
+        ]
+
+    async def hold_blobs(self, entries: list[Entry]) -> None:
+        try:
+            await self._context.store.put_blobs(entries)
+        except RefusalError as error:
+            self._context.link.report_problem(error.code, str(error))
+            raise
+
+    async def serve_store(self, connection: Connection, request: Store) -> Stored:
+        # The sender's failure must not end the transfer, which another sender may already have joined.
+        result = await asyncio.shield(
+            self._context.tasks.start_task(self._store_and_forward(connection, request))
+        )
+        if isinstance(result, RefusalError):
+            raise result
+        return result
+
+    async def replicate_blobs(self, message: Replicate) -> None:
+        if message.pins[0] in self._replicating:
+            return
+        self._replicating.add(message.pins[0])
+        try:
+            offers = {}
+            for pin in message.pins:
+                data = await self._context.exchange.read_local(pin.digest)
+                if data is None:
+                    return
+                offers[pin] = Offer(Transfer(pin.digest, len(data), Priority.REPAIR, data), Priority.REPAIR)
+            await place_blobs(self._context.exchange, offers, message.candidates, message.holder_count)
+        finally:
+            self._replicating.remove(message.pins[0])
+
+    async def _store_and_forward(self, connection: Connection, request: Store) -> Stored | RefusalError:
+        context, forwarding = self._context, None
+        try:
+            offers = {
+                blob.pin: Offer(self._receive_blob(connection, blob, request.priority), request.priority)
+                for blob in request.blobs
+            }
+            if not offers:
+                raise RefusalError("bad_request", "the request has no blobs")
+            forwarding = asyncio.ensure_future(
+                place_blobs(context.exchange, offers, request.candidates, request.forward_count)
+            )
+            reports, entries = [], []
+            for pin, offer in offers.items():
+                data = await offer.transfer.wait_for_data()
+                reports.append(Held(pin, await self._measure_contribution(data) if pin.clinic else 0.0))
+                entries.append(Entry(pin, data, msgspec.msgpack.encode(reports[-1].norm)))
+            reach_crash_point("holder.before_fsync")
+            await self.hold_blobs(entries)
+            reach_crash_point("holder.after_fsync")
+            for report in reports:
+                context.link.send_message(report)
+            context.link.reach_point_after_send("holder.after_report")
+            return Stored([context.name, *await forwarding])
+        except RefusalError as error:
+            return error
+        finally:
+            if forwarding:
+                forwarding.cancel()
+
+    def _receive_blob(self, connection: Connection, blob: OfferedBlob, priority: int) -> Transfer:
+        context, pin = self._context, blob.pin
+        if pin.expert not in context.genesis.initial_digests or pin.clinic == context.name:
+            raise RefusalError("bad_request", f"{context.name} cannot hold {pin}")
+        if pin.clinic and blob.size != context.step_size:
+            raise RefusalError(
+                "invalid_delta", f"a contribution has {context.step_size} bytes, not {blob.size}"
+            )
+        if blob.content is None:
+            sources = [Source(connection, None)]
+            return context.exchange.start_transfer(pin.digest, blob.size, sources, priority, _RESUME_WINDOW_S)
+        if len(blob.content) != blob.size or compute_digest(blob.content) != pin.digest:
+            raise RefusalError("bad_request", f"the content does not have digest {pin.digest}")
+        transfer = Transfer(pin.digest, blob.size, priority, blob.content)
+        context.exchange.cache_transfer(transfer)
+        return transfer
+
+    async def _measure_contribution(self, data: memoryview) -> float:
+        context, element_count = self._context, self._context.layout.expert.element_count
+        try:
+            return await context.worker.run_sized(
+                4 * element_count, context.encoding.measure_norm, data, element_count
+            )
+        except ValueError as error:
+            context.link.report_problem("invalid_delta", str(error))
+            raise RefusalError("invalid_delta", str(error)) from error

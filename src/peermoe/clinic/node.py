@@ -1,0 +1,217 @@
+"""Assembles a clinic, and routes each incoming message to the part that handles it."""
+
+from collections.abc import Coroutine
+from typing import Any
+
+import msgspec
+
+from peermoe.clinic.author import Author
+from peermoe.clinic.context import ClinicContext
+from peermoe.clinic.coordinator_link import CoordinatorDialer, CoordinatorLink
+from peermoe.clinic.holder import Holder
+from peermoe.clinic.merge_root import execute_plan
+from peermoe.clinic.rounds import RoundRunner
+from peermoe.clinic.served_model import ServedModel
+from peermoe.clinic.training import Training
+from peermoe.clinic.version_fetcher import VersionFetcher
+from peermoe.clinic.witness_link import WitnessLink
+from peermoe.config import ClinicConfig
+from peermoe.data.exports import ExportDirectory
+from peermoe.errors import InputError, RefusalError
+from peermoe.ledger.records import load_genesis
+from peermoe.ledger.witness import WitnessRequest
+from peermoe.model.layout import ModelLayout
+from peermoe.model.protocol import SHARED
+from peermoe.model.registry import load_model
+from peermoe.protocol import control
+from peermoe.runtime.tasks import TaskOwner, Worker
+from peermoe.storage.blob_store import BlobStore, compute_digest
+from peermoe.sync.codec import get_encoding
+from peermoe.sync.exchange import BlobExchange
+from peermoe.sync.messages import Fetch, Reduce, Store
+from peermoe.sync.reducer import Reducer
+from peermoe.transport import tls
+from peermoe.transport.connection import Connection, Response
+from peermoe.transport.endpoint import Endpoint
+
+_PEER_REQUEST_DECODER = msgspec.msgpack.Decoder(Fetch | Store | Reduce)
+_COORDINATOR_REQUEST_DECODER = msgspec.msgpack.Decoder(Fetch | Store | WitnessRequest)
+_MESSAGES_DECODER = msgspec.msgpack.Decoder(list[control.CoordinatorMessage])
+
+_WORKER_NICENESS = 2
+_CACHED_EXPERT_COUNT = 4
+_MIN_CACHE_BYTES = 8 << 20
+
+
+class ClinicNode:
+    def __init__(self, config: ClinicConfig, tasks: TaskOwner) -> None:
+        self.config = config
+        genesis = load_genesis(config.genesis_file)
+        self.endpoint = Endpoint(genesis.network, config.credentials, config.link, tasks, config.source_host)
+        if self.endpoint.identity.role != tls.CLINIC_ROLE:
+            raise InputError(f"{config.credentials.certificate_file} is not a clinic's certificate")
+        name, layout = self.endpoint.identity.name, ModelLayout(genesis.model)
+        self._definition = load_model(genesis.model, config.model_factory)
+        self._initial_experts = {digest: expert for expert, digest in genesis.initial_digests.items()}
+        worker = Worker("blobs", 2, _WORKER_NICENESS)
+        store = BlobStore(config.state_directory, config.disk_limit_mb and config.disk_limit_mb * 1e6, tasks)
+        exchange = BlobExchange(
+            self.endpoint,
+            tasks,
+            worker,
+            self._read_local_blob,
+            max_blob_bytes=max(layout.expert.file_size, layout.shared.file_size) + 4096,
+            cache_bytes=max(_CACHED_EXPERT_COUNT * layout.expert.file_size, _MIN_CACHE_BYTES)
+            if config.listen_address
+            else 0,
+            slot_count=config.upload_slots,
+        )
+        link = CoordinatorLink(CoordinatorDialer(self.endpoint), config.coordinator_addresses)
+        encoding = get_encoding(genesis.encoding)
+        self.context = context = ClinicContext(
+            name, genesis, layout, encoding, tasks, worker, store, exchange, link
+        )
+        fetcher = VersionFetcher(context, config.state_directory)
+        self.model = ServedModel(context, fetcher)
+        self.holder = Holder(context)
+        self.author = Author(context, self.holder)
+        self.reducer = Reducer(exchange, encoding, layout.expert.element_count, tasks, worker)
+        exports = (
+            None
+            if config.data_directory is None
+            else ExportDirectory(config.data_directory, genesis.model.labels, config.notes)
+        )
+        self.training = Training(
+            context, self.model, self._definition.create_trainer(name), exports, config.train
+        )
+        self.rounds = RoundRunner(context, self.model, fetcher, self.training, self.author)
+        self.witness = config.witness and WitnessLink(
+            config.state_directory, config.witness, config.coordinator_addresses, link.dialer, tasks
+        )
+        self.is_leaving = False
+        self.endpoint.handlers = {
+            tls.CLINIC_ROLE: _PeerHandler(self),
+            tls.COORDINATOR_ROLE: _CoordinatorHandler(self),
+        }
+        if config.listen_address:
+            self.endpoint.start_listening(config.listen_address)
+        tasks.start_service(self._join_network())
+
+    def handle_message(self, message: control.CoordinatorMessage) -> None:
+        context = self.context
+        match message:
+            case control.Head():
+                self.model.handle_head(message)
+            case control.Receipt() | control.Holders() | control.Refusal():
+                self.author.handle_answer(message)
+            case control.Release():
+                context.store.release_pins(message.pins)
+            case control.RoundOpen() | control.Assignment() | control.RoundClosing():
+                self.rounds.handle_message(message)
+            case control.Merge():
+                context.tasks.start_task(execute_plan(context, self.reducer, self.holder, message.plan))
+            case control.HeadsSent():
+                self.model.handle_heads_sent(message.request_id)
+            case control.Replicate():
+                context.tasks.start_task(self.holder.replicate_blobs(message))
+            case control.KeysRevoked():
+                self.endpoint.revoke_keys(set(message.keys))
+            case control.LedgerUnavailable():
+                context.link.try_standby()
+            case control.Welcome():
+                self.endpoint.revoke_keys(set(message.revoked_keys))
+                context.link.handle_welcome(message)
+                self.model.handle_welcome(message)
+                self.rounds.handle_welcome()
+                self.author.repeat_declarations()
+                if self.is_leaving:
+                    context.link.send_message(control.Leave())
+
+    def is_shared_blob(self, digest: str) -> bool:
+        served = self.model.versions.get(SHARED)
+        return (
+            digest in (self.rounds.shared_update_digest, served and served.digest)
+            or self._initial_experts.get(digest) == SHARED
+            or any(pin.expert == SHARED and pin.digest == digest for pin in self.context.store.pins)
+        )
+
+    async def _join_network(self) -> None:
+        config, context = self.config, self.context
+        has_initial_weights = context.genesis.model.seeded or bool(
+            await self._read_local_blob(context.genesis.initial_digests[SHARED])
+        )
+        await self.training.reload_notes()
+        await self.author.resume_submissions()
+        await context.link.maintain_session(
+            lambda: control.Hello(
+                context.link.joined_sequence,
+                config.listen_address and (config.advertised_address or config.listen_address),
+                config.link.uplink_mbps,
+                config.link.downlink_mbps,
+                context.genesis.model,
+                has_initial_weights,
+                self.holder.list_held(),
+            )
+        )
+
+    async def _read_local_blob(self, digest: str) -> bytes | memoryview | None:
+        data = self.model.find_weights(digest) or await self.context.store.read_blob(digest)
+        if data is None and digest in self._initial_experts:
+            size = self.context.layout.get_layout(self._initial_experts[digest]).file_size
+            return await self.context.worker.run_sized(size, self._create_initial_weights, digest)
+        return data
+
+    def _create_initial_weights(self, digest: str) -> memoryview | None:
+        expert = self._initial_experts[digest]
+        tensors = self._definition.create_initial_weights(expert)
+        weights = self.context.layout.get_layout(expert).build_file(tensors) if tensors is not None else None
+        return weights if weights and compute_digest(weights) == digest else None
+
+
+class _PeerHandler:
+    max_frame_bytes = 4 << 20
+
+    def __init__(self, node: ClinicNode) -> None:
+        self._node = node
+
+    def handle_request(self, connection: Connection, body: bytes) -> Response | Coroutine[Any, Any, Response]:
+        node, request = self._node, _PEER_REQUEST_DECODER.decode(body)
+        if node.context.link.joined_sequence is None:
+            # Until then this process does not know which keys are revoked.
+            raise RefusalError("catching_up", f"{node.context.name} has not joined yet")
+        if isinstance(request, Fetch):
+            return node.context.exchange.serve_fetch(connection, request)
+        if isinstance(request, Store):
+            return node.holder.serve_store(connection, request)
+        return node.reducer.serve_reduce(request)
+
+    def handle_notification(self, connection: Connection, body: bytes) -> None:
+        raise RefusalError("forbidden", "a peer may not send notifications")
+
+
+class _CoordinatorHandler:
+    """Refuses to move anything but the shared parts to or from the coordinator."""
+
+    max_frame_bytes = 128 << 20
+
+    def __init__(self, node: ClinicNode) -> None:
+        self._node = node
+
+    def handle_request(self, connection: Connection, body: bytes) -> Response | Coroutine[Any, Any, Response]:
+        node, request = self._node, _COORDINATOR_REQUEST_DECODER.decode(body)
+        if isinstance(request, Fetch):
+            if node.is_shared_blob(request.digest):
+                return node.context.exchange.serve_fetch(connection, request)
+        elif isinstance(request, Store):
+            if all(blob.pin.expert == SHARED for blob in request.blobs):
+                return node.holder.serve_store(connection, request)
+        elif node.witness:
+            return node.witness.serve_request(connection, request)
+        raise RefusalError(
+            "forbidden", f"{node.context.name} does not serve this {type(request).__name__} request"
+        )
+
+    def handle_notification(self, connection: Connection, body: bytes) -> None:
+        if connection is self._node.context.link.connection:
+            for message in _MESSAGES_DECODER.decode(body):
+                self._node.handle_message(message)

@@ -1,0 +1,200 @@
+"""The versions that this clinic serves. Each only ever rises, and is swapped in one assignment."""
+
+import asyncio
+import itertools
+from collections import Counter
+from collections.abc import Callable, Iterable
+from typing import NamedTuple
+
+from peermoe.clinic.context import ClinicContext
+from peermoe.clinic.version_fetcher import VersionFetcher, Weights
+from peermoe.errors import RefusalError
+from peermoe.ledger.records import format_expert
+from peermoe.model.protocol import SHARED, Tensors
+from peermoe.protocol.control import Head, RequestHeads, Served, Welcome
+from peermoe.runtime.tasks import Signal
+from peermoe.sync.messages import Priority
+
+_HEADS_TIMEOUT_S = 5.0
+_RETRY_S = 0.25
+# A download is given up after this many failures in a row; the next head or request starts it again.
+_MAX_FAILURES = 4
+
+
+class ServedVersion(NamedTuple):
+    lineage: int
+    version: int
+    digest: str
+    weights: Weights
+    tensors: Tensors
+
+
+class ServedModel:
+    """An expert takes memory only once something has asked for it."""
+
+    def __init__(self, context: ClinicContext, fetcher: VersionFetcher) -> None:
+        self.versions: dict[int, ServedVersion] = {}
+        self.heads: dict[int, Head] = {}
+        # The heads when this process joined. Its disk may be old, so it serves nothing below them.
+        self.floors: dict[int, int] | None = None
+        # Experts whose heads are downloaded ahead of background refresh.
+        self.priorities: dict[int, int] = {}
+        self.on_failure: Callable[[int], None] = lambda _: None
+        self._context = context
+        self._fetcher = fetcher
+        self._requested = {SHARED}
+        self._waiter_counts: Counter[int] = Counter()
+        self._syncs: dict[int, asyncio.Task[None]] = {}
+        self._request_ids = itertools.count()
+        self._unanswered: dict[int, RequestHeads] = {}
+        self._changed = Signal()
+
+    def handle_welcome(self, welcome: Welcome) -> None:
+        if self.floors is None:
+            self.floors = welcome.floors
+        for expert, served in self.versions.items():
+            self._context.link.send_message(Served(expert, served.version))
+        for request in self._unanswered.values():
+            self._context.link.send_message(request)
+
+    def handle_head(self, head: Head) -> None:
+        known = self.heads.get(head.expert)
+        if head.expert not in self._requested or self.floors is None:
+            return
+        if head.version >= max(known.version if known else 0, self.floors[head.expert]):
+            self.heads[head.expert] = head
+            self._fetcher.remember_step(head)
+            self._start_sync(head.expert)
+
+    def handle_heads_sent(self, request_id: int) -> None:
+        self._unanswered.pop(request_id, None)
+        self._changed.notify_waiters()
+
+    def subscribe_experts(self, experts: Iterable[int]) -> dict[int, int]:
+        """Accept heads of `experts` from now on. Return the versions to report as known."""
+        self._requested.update(experts := list(experts))
+        # An expert whose download has failed needs its head again, for the new sources.
+        return {
+            expert: self.heads[expert].version if self.is_current(expert) or expert in self._syncs else -1
+            for expert in experts
+        }
+
+    def check_joined(self) -> None:
+        if self.floors is None:
+            raise RefusalError(
+                "catching_up", f"this clinic has not joined yet ({self._context.link.dialer.last_error})"
+            )
+
+    def is_current(self, expert: int) -> bool:
+        served = self.versions.get(expert)
+        return served is not None and served.version == self.heads[expert].version
+
+    def find_weights(self, digest: str) -> Weights | None:
+        return next((served.weights for served in self.versions.values() if served.digest == digest), None)
+
+    async def request_heads(self, known_versions: dict[int, int]) -> bool:
+        """Return whether the coordinator answered."""
+        request = RequestHeads(next(self._request_ids), known_versions)
+        self._unanswered[request.request_id] = request
+        self._context.link.send_message(request, 0.0)
+        try:
+            return await self._changed.wait_until(
+                lambda: request.request_id not in self._unanswered, _HEADS_TIMEOUT_S
+            )
+        finally:
+            self._unanswered.pop(request.request_id, None)
+
+    async def load_head(self, expert: int) -> ServedVersion:
+        """Return the newest version that this clinic has heard of."""
+        return await self.load_version(expert, self.heads[expert].version if expert in self.heads else 0)
+
+    async def load_version(self, expert: int, min_version: int = 0) -> ServedVersion:
+        """Return the served version, first fetching one if there is none at `min_version` or above."""
+        self.check_joined()
+        self._waiter_counts[expert] += 1
+        try:
+            while (served := self.versions.get(expert)) is None or served.version < min_version:
+                await self._advance_version(expert, min_version)
+        finally:
+            self._waiter_counts[expert] -= 1
+        return served
+
+    async def fetch_tensors(self, head: Head) -> Tensors:
+        """Return the weights of any lineage's head, without serving them."""
+        layout = self._context.layout.get_layout(head.expert)
+        weights = await self._context.exchange.fetch_blob(
+            head.digest, layout.file_size, head.sources, Priority.FOREGROUND
+        )
+        return layout.view_tensors(weights)
+
+    async def _advance_version(self, expert: int, min_version: int) -> None:
+        subject = f"expert {format_expert(expert)}"
+        if expert not in self.heads or self.heads[expert].version < min_version:
+            is_answered = await self.request_heads(self.subscribe_experts([expert]))
+            if expert not in self.heads or (self.heads[expert].version < min_version and not is_answered):
+                raise RefusalError(
+                    "catching_up", f"the coordinator does not answer with the head of {subject}"
+                )
+            if (version := self.heads[expert].version) < min_version:
+                raise RefusalError(
+                    "catching_up", f"{subject} is at version {version} here, below {min_version}"
+                )
+        self._start_sync(expert)
+        self._fetcher.raise_priority(expert, self._get_priority(expert))
+        if sync := self._syncs.get(expert):
+            before = self.versions.get(expert)
+            await self._changed.wait_until(
+                lambda: self._syncs.get(expert) is not sync or self.versions.get(expert) is not before
+            )
+            if self.versions.get(expert) is before:
+                raise RefusalError(
+                    "catching_up", f"no peer delivers version {self.heads[expert].version} of {subject}"
+                )
+
+    def _get_priority(self, expert: int) -> int:
+        is_awaited = expert == SHARED or self._waiter_counts[expert] > 0
+        return Priority.FOREGROUND if is_awaited else self.priorities.get(expert, Priority.REFRESH)
+
+    def _start_sync(self, expert: int) -> None:
+        if expert not in self._syncs and not self.is_current(expert):
+            self._syncs[expert] = self._context.tasks.start_task(self._sync_expert(expert))
+
+    async def _sync_expert(self, expert: int) -> None:
+        failure_count = 0
+        try:
+            while not self.is_current(expert):
+                head, served = self.heads[expert], self.versions.get(expert)
+                try:
+                    current = (served.digest, served.weights) if served else None
+                    weights = await self._fetcher.fetch_weights(
+                        head, current, lambda: self._get_priority(expert)
+                    )
+                except RefusalError as error:
+                    failure_count += 1
+                    if failure_count == _MAX_FAILURES:
+                        self._context.link.report_problem(
+                            "download_failed", f"expert {format_expert(expert)}: {error}"
+                        )
+                        self.on_failure(expert)
+                        return
+                    await asyncio.sleep(_RETRY_S * (failure_count - 1))
+                    await self.request_heads({expert: -1})
+                else:
+                    failure_count = 0
+                    self._swap_version(head, weights)
+        finally:
+            del self._syncs[expert]
+            self._changed.notify_waiters()
+
+    def _swap_version(self, head: Head, weights: Weights) -> None:
+        served = self.versions.get(head.expert)
+        is_unchanged = served is not None and served.digest == head.digest
+        layout = self._context.layout.get_layout(head.expert)
+        tensors = served.tensors if served and is_unchanged else layout.view_tensors(weights)
+        self.versions[head.expert] = ServedVersion(head.lineage, head.version, head.digest, weights, tensors)
+        # Only the report of a round's merge is urgent, and only once no other is being fetched.
+        is_urgent = head.expert in self.priorities and self._syncs.keys() & self.priorities.keys() == {
+            head.expert
+        }
+        self._context.link.send_message(Served(head.expert, head.version), 0.0 if is_urgent else 1.0)
+        self._changed.notify_waiters()

@@ -1,0 +1,56 @@
+"""Runs a ledger witness inside a clinic process, with one connection to every configured coordinator."""
+
+import sqlite3
+from pathlib import Path
+
+from peermoe.clinic.coordinator_link import CoordinatorDialer
+from peermoe.config import Credentials
+from peermoe.errors import RefusalError
+from peermoe.ledger.log import LOG_SCHEMA
+from peermoe.ledger.witness import Append, Witness, WitnessReply, WitnessRequest
+from peermoe.runtime.tasks import TaskOwner, Worker
+from peermoe.storage.database import open_database
+from peermoe.transport.connection import Connection
+
+
+class WitnessLink:
+    def __init__(
+        self,
+        directory: Path,
+        credentials: Credentials,
+        addresses: list[str],
+        dialer: CoordinatorDialer,
+        tasks: TaskOwner,
+    ) -> None:
+        self._witness = Witness(open_database(directory / "witness.sqlite", LOG_SCHEMA, is_durable=True))
+        self._credentials = credentials
+        self._dialer = dialer
+        self._worker = Worker("witness")
+        self._connections: set[Connection] = set()
+        self._leader: tuple[Connection, int] | None = None
+        for address in addresses:
+            tasks.start_service(self._maintain_connection(address))
+
+    async def serve_request(self, connection: Connection, request: WitnessRequest) -> WitnessReply:
+        if connection not in self._connections:
+            raise RefusalError("forbidden", "this connection does not belong to the witness")
+        try:
+            reply = await self._worker.run_function(self._witness.handle_request, request)
+        except sqlite3.OperationalError as error:
+            raise RefusalError("disk_full", f"the witness cannot write its log: {error}") from error
+        if self._leader and self._leader[0] is not connection and self._leader[1] < reply.promised_epoch:
+            # An idle coordinator would not notice the takeover; on reconnecting it asks, and is refused.
+            self._leader[0].abort()
+            self._leader = None
+        if isinstance(request, Append) and reply.is_accepted:
+            self._leader = connection, request.epoch
+        return reply
+
+    async def _maintain_connection(self, address: str) -> None:
+        while True:
+            if connection := await self._dialer.dial_coordinator(address, self._credentials):
+                self._connections.add(connection)
+                connection.send_notification(None)
+                await self._dialer.wait_for_disconnect(connection)
+                self._connections.remove(connection)
+                await self._dialer.pause_after_error(address, connection.close_reason)

@@ -1,0 +1,148 @@
+"""The coordinator's HTTP API."""
+
+import asyncio
+import contextlib
+from typing import Annotated
+
+import msgspec
+from aiohttp import web
+
+from peermoe.coordinator.core.operations import roll_back_model
+from peermoe.coordinator.core.views import describe_fleet
+from peermoe.coordinator.service import CoordinatorService
+from peermoe.errors import RefusalError
+from peermoe.ledger.records import format_record
+from peermoe.protocol.reports import Status
+from peermoe.transport.api_server import ApiServer, create_json_response, decode_body, decode_query
+
+_PAGE_BYTES = 256 << 10
+_ROLLBACK_ATTEMPTS = 120
+_ROLLBACK_RETRY_S = 0.5
+# A commit that takes longer than this is reported as an outage.
+_SLOW_COMMIT_S = 2.0
+
+
+class _Page(msgspec.Struct):
+    after: Annotated[int, msgspec.Meta(ge=0, le=1 << 62)] = 0
+
+
+class _Revocation(msgspec.Struct):
+    name: str
+
+
+class _Rollback(msgspec.Struct):
+    round: int
+
+
+class CoordinatorApi:
+    def __init__(self, service: CoordinatorService) -> None:
+        self._service = service
+        self.server = ApiServer(service.config, service.endpoint, self._get_metrics)
+        self.server.application.add_routes(
+            [
+                web.get("/v1/status", self._get_status),
+                web.get("/v1/ledger", self._get_records),
+                web.get("/v1/ledger/batches", self._get_batches),
+                web.get("/v1/rounds", self._get_rounds),
+                web.get("/v1/fleet", self._get_fleet),
+                web.post("/v1/revocations", self._revoke_node),
+                web.post("/v1/rollbacks", self._roll_back_model),
+            ]
+        )
+
+    def _build_status(self) -> Status:
+        service = self._service
+        machine = service.get_machine()
+        state, scheduler, budget = machine.state, machine.scheduler, machine.get_budget()
+        live = machine.fleet.list_live()
+        expected_count, saved_count = scheduler.round.count_contributions() if scheduler.round else (0, 0)
+        is_stuck = machine.fleet.now - (service.commit_started_at or machine.fleet.now) > _SLOW_COMMIT_S
+        return Status(
+            **service.progress._asdict(),
+            epoch=state.epoch,
+            server_bytes=service.meter.count_bytes(),
+            detail=service.ledger.describe_wait() if is_stuck else scheduler.detail,
+            round_opened_at=scheduler.round.record.opened_at if scheduler.round else None,
+            round_deadline_s=scheduler.deadline_s,
+            clinic_count=len(state.keys.get("clinic", ())),
+            live_clinic_count=len(live),
+            live_inbound_count=sum(member.peer is not None for member in live),
+            connected_witnesses=sorted(service.ledger.connections),
+            witness_count=len(state.genesis.witnesses),
+            expected_contribution_count=expected_count,
+            saved_contribution_count=saved_count,
+            unmerged_contribution_count=sum(len(chain.pending) for chain in state.lineages.values()),
+            under_replicated_count=len(machine.repairer.under_replicated),
+            full_model_exchange_bytes=budget.full_exchange_bytes,
+            allowance_bytes=budget.allowance_bytes,
+        )
+
+    def _get_metrics(self) -> dict[str, float]:
+        metrics: dict[str, float] = {"server_bytes_total": self._service.meter.count_bytes(), "ready": 0}
+        with contextlib.suppress(RefusalError):
+            status = self._build_status()
+            fields = msgspec.structs.asdict(status)
+            metrics |= {name: value for name, value in fields.items() if isinstance(value, int | float)}
+            del metrics["server_bytes"]
+            metrics |= {"ready": 1, "connected_witness_count": len(status.connected_witnesses)}
+            metrics["problems_total"] = self._service.get_machine().fleet.problem_counts.total()
+        if self._service.results:
+            result = self._service.results[-1]
+            metrics["last_round_duration_seconds"] = result.duration_s
+            metrics["last_round_server_bytes"] = result.server_bytes
+            metrics["last_round_peer_bytes"] = sum(clinic.upload_bytes for clinic in result.clinics.values())
+        return metrics
+
+    async def _get_status(self, _: web.Request) -> web.Response:
+        return create_json_response(self._build_status())
+
+    async def _get_records(self, request: web.Request) -> web.Response:
+        after = decode_query(request, _Page).after
+        self._service.get_machine()
+        records = await self._service.archive.read_records(after, _PAGE_BYTES)
+        return create_json_response({"records": [format_record(*pair) for pair in records]})
+
+    async def _get_batches(self, request: web.Request) -> web.Response:
+        """The hash chain itself, as MessagePack: the batches after the index `after`."""
+        after = decode_query(request, _Page).after
+        self._service.get_machine()
+        batches = await self._service.archive.read_batches(after + 1, 4 * _PAGE_BYTES)
+        return web.Response(body=msgspec.msgpack.encode(batches), content_type="application/msgpack")
+
+    async def _get_rounds(self, request: web.Request) -> web.Response:
+        after = decode_query(request, _Page).after
+        return create_json_response(
+            {"rounds": [result for result in self._service.results if result.round > after]}
+        )
+
+    async def _get_fleet(self, _: web.Request) -> web.Response:
+        view = describe_fleet(self._service.get_machine())
+        try:
+            async with asyncio.timeout(_SLOW_COMMIT_S):
+                await self._service.wait_for_commit()
+        except (TimeoutError, RefusalError):
+            # The clinics' states still help to diagnose the outage; uncommitted heads must not be shown.
+            view.lineages = []
+        return create_json_response(view)
+
+    async def _revoke_node(self, request: web.Request) -> web.Response:
+        name = (await decode_body(request, _Revocation)).name
+        record = self._service.get_machine().revoke_node(name, "revoked")
+        await self._service.wait_for_commit()
+        return create_json_response(record)
+
+    async def _roll_back_model(self, request: web.Request) -> web.Response:
+        round_number = (await decode_body(request, _Rollback)).round
+        for _ in range(_ROLLBACK_ATTEMPTS):
+            machine = self._service.get_machine()
+            records = roll_back_model(machine.context, machine.repairer, round_number)
+            if records is not None:
+                first_sequence = machine.state.sequence - len(records) + 1
+                await self._service.wait_for_commit()
+                return create_json_response(
+                    {"records": [format_record(*pair) for pair in enumerate(records, first_sequence)]}
+                )
+            await asyncio.sleep(_ROLLBACK_RETRY_S)
+        raise RefusalError(
+            "peers_unreachable", f"a version of round {round_number} has fewer than two reachable holders"
+        )

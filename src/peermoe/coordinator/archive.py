@@ -1,0 +1,157 @@
+"""The coordinator's copy of the committed ledger. It serves reads, and may be lost at any time."""
+
+import asyncio
+import logging
+import sqlite3
+from collections.abc import Iterable, Sequence
+from pathlib import Path
+
+from peermoe.errors import InputError, RefusalError
+from peermoe.ledger.batch import Batch, is_chained
+from peermoe.ledger.log import LOG_SCHEMA, BatchLog
+from peermoe.ledger.records import ContributionSaved, Record
+from peermoe.runtime.tasks import TaskOwner, Worker
+from peermoe.storage.database import open_database
+
+logger = logging.getLogger(__name__)
+
+_SCHEMA = f"""{LOG_SCHEMA};
+CREATE TABLE identities (
+    expert INTEGER, base_version INTEGER, clinic TEXT, sequence INTEGER,
+    PRIMARY KEY (expert, base_version, clinic)
+) WITHOUT ROWID;
+CREATE TABLE network (genesis_hash BLOB)
+"""
+_WRITE_PERIOD_S = 0.5
+_UNLIMITED_BYTES = 1 << 62
+
+NumberedRecords = Sequence[tuple[int, Record]]
+
+
+class Archive:
+    def __init__(self, directory: Path, genesis: Batch, tasks: TaskOwner) -> None:
+        path = directory / "ledger.sqlite"
+        self._database = open_database(path, _SCHEMA, is_durable=False)
+        with self._database:
+            self._database.execute(
+                "INSERT INTO network SELECT ? WHERE NOT EXISTS (SELECT * FROM network)",
+                (genesis.compute_hash(),),
+            )
+        if self._database.execute("SELECT * FROM network").fetchone() != (genesis.compute_hash(),):
+            raise InputError(f"{path} belongs to another network than the configured genesis file")
+        # The event loop's own connection, for lookups that must answer within a state machine step.
+        self._lookup_database = open_database(path, _SCHEMA, is_durable=False)
+        self._genesis = genesis
+        self._log = BatchLog(self._database)
+        self._worker = Worker("archive")
+        self._unwritten: list[tuple[Batch, NumberedRecords, bool]] = []
+        self._write_lock = asyncio.Lock()
+        self._written_sequence = 0
+        # The history before this batch is still to be copied from the witnesses.
+        self.first_index = self._log.get_first_index()
+        tasks.start_service(self._write_periodically())
+
+    async def read_tail(self) -> list[Batch]:
+        """Return the stored batches from the last snapshot on, or just the genesis batch."""
+        await self._write_batches()
+        return await self._worker.run_function(self._read_tail)
+
+    def add_batch(self, batch: Batch, records: NumberedRecords, *, starts_at_snapshot: bool = False) -> None:
+        self._unwritten.append((batch, records, starts_at_snapshot))
+
+    async def prepend_history(self, batches: Sequence[Batch]) -> None:
+        await self._worker.run_function(self._prepend_history, batches)
+
+    async def read_batches(self, index: int, max_bytes: int, *, is_backward: bool = False) -> list[Batch]:
+        await self._write_batches()
+        if index < self.first_index:
+            raise _create_incomplete_error()
+        batches = await self._worker.run_function(
+            self._log.read_batches, index, max_bytes, is_backward=is_backward
+        )
+        return [batch for batch in batches if batch.index >= self.first_index]
+
+    async def read_records(self, after_sequence: int, max_bytes: int) -> list[tuple[int, Record]]:
+        await self._write_batches()
+        return await self._worker.run_function(self._read_records, after_sequence, max_bytes)
+
+    def lookup_identity(self, contribution_id: str, horizon: int) -> tuple[int, ContributionSaved] | None:
+        clinic, expert, base_version = contribution_id.rsplit(":", 2)
+        # Read before the query, so that a concurrent write cannot make an absence look certain.
+        is_complete = self._written_sequence >= horizon and self.first_index == 1
+        query = "SELECT sequence FROM identities WHERE expert = ? AND base_version = ? AND clinic = ?"
+        log = BatchLog(self._lookup_database)
+        for (sequence,) in self._lookup_database.execute(query, (expert, base_version, clinic)).fetchall():
+            (batch,) = log.read_batches(log.find_batch_after(sequence - 1) or 1, 0)
+            record = dict(batch.decode_records()).get(sequence)
+            if isinstance(record, ContributionSaved) and record.contribution_id == contribution_id:
+                return sequence, record
+        for _, records, _ in self._unwritten:
+            for sequence, record in records:
+                if isinstance(record, ContributionSaved) and record.contribution_id == contribution_id:
+                    return sequence, record
+        if not is_complete:
+            raise _create_incomplete_error()
+        return None
+
+    def _read_tail(self) -> list[Batch]:
+        position = self._log.get_position()
+        tail = self._log.read_batches(position.snapshot_index, _UNLIMITED_BYTES)
+        is_valid = tail and tail[0].index == position.snapshot_index and is_chained(tail)
+        return tail if is_valid and tail[-1].compute_hash() == position.last_hash else [self._genesis]
+
+    def _read_records(self, after_sequence: int, max_bytes: int) -> list[tuple[int, Record]]:
+        index = self._log.find_batch_after(after_sequence)
+        if index is None:
+            return []
+        # The first stored batch may be a snapshot, or follow a gap.
+        batches = self._log.read_batches(index, max_bytes) if index >= self.first_index else []
+        records = [pair for batch in batches for pair in batch.decode_records() if pair[0] > after_sequence]
+        if not records or records[0][0] != after_sequence + 1:
+            raise _create_incomplete_error()
+        return records
+
+    async def _write_periodically(self) -> None:
+        while True:
+            await asyncio.sleep(_WRITE_PERIOD_S)
+            try:
+                await self._write_batches()
+            except RefusalError as error:
+                logger.error("%s", error)
+
+    async def _write_batches(self) -> None:
+        async with self._write_lock:
+            if entries := list(self._unwritten):
+                try:
+                    await self._worker.run_function(self._store_batches, entries)
+                except sqlite3.OperationalError as error:
+                    raise RefusalError(
+                        "disk_full", f"cannot write the ledger's local copy: {error}"
+                    ) from error
+                del self._unwritten[: len(entries)]
+
+    def _store_batches(self, entries: list[tuple[Batch, NumberedRecords, bool]]) -> None:
+        with self._database:
+            for batch, records, starts_at_snapshot in entries:
+                self._log.extend_chain([batch], starts_at_snapshot=starts_at_snapshot)
+                self._index_identities(records)
+        self.first_index = self._log.get_first_index()
+        self._written_sequence = entries[-1][0].last_sequence
+
+    def _prepend_history(self, batches: Sequence[Batch]) -> None:
+        with self._database:
+            for batch in self._log.prepend_history(batches):
+                self._index_identities(batch.decode_records())
+        self.first_index = self._log.get_first_index()
+
+    def _index_identities(self, records: Iterable[tuple[int, Record]]) -> None:
+        rows = [
+            (record.expert, record.base_version, record.clinic, sequence)
+            for sequence, record in records
+            if isinstance(record, ContributionSaved)
+        ]
+        self._database.executemany("INSERT OR REPLACE INTO identities VALUES (?, ?, ?, ?)", rows)
+
+
+def _create_incomplete_error() -> RefusalError:
+    return RefusalError("catching_up", "the coordinator is still copying this part of the ledger's history")

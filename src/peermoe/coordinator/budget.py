@@ -1,0 +1,91 @@
+"""Divides the coordinator's byte allowance, and derives a round's deadline. Pure functions."""
+
+from typing import NamedTuple
+
+from peermoe.config import RoundConfig
+from peermoe.errors import InputError
+from peermoe.ledger.records import NetworkCreated
+from peermoe.model.layout import ModelLayout
+from peermoe.sync.codec import get_encoding
+
+ALLOWANCE_SHARE = 0.1
+
+# Upper estimates of IP-level bytes, ledger replication included; see journal/byte-allowance.md.
+_CLINIC_BYTES = 12_000
+_CONTRIBUTION_BYTES = 4_000
+_MERGE_BYTES = 10_000
+_PROBE_BYTES = 330
+
+_MIN_URGENT_PROBE_S = 0.4
+_MIN_IDLE_PROBE_S = 4.0
+_MAX_IDLE_PROBE_S = 600.0
+_MIN_SHARED_SAMPLE = 2
+
+
+class Budget(NamedTuple):
+    full_exchange_bytes: int
+    allowance_bytes: int
+    # What is left of the allowance after the bytes that commits need.
+    spare_bytes: int
+    urgent_probe_s: float
+    idle_probe_s: float
+    max_shared_sample: int
+    backfill_bytes: int
+
+
+def compute_deadline(genesis: NetworkCreated, rounds: RoundConfig, slowest_uplink_mbps: float) -> float:
+    if rounds.deadline_s:
+        return rounds.deadline_s
+    element_count = ModelLayout(genesis.model).expert.element_count
+    upload_bytes = genesis.model.experts_per_round * get_encoding(genesis.encoding).get_size(element_count)
+    upload_s = upload_bytes / (slowest_uplink_mbps * 125_000)
+    training_s = 30 + 3 * (4 * element_count / 1e6)
+    return max(training_s + 2 * upload_s, rounds.interval_s / 2)
+
+
+def compute_budget(
+    genesis: NetworkCreated, clinic_count: int, interval_s: float, deadline_s: float
+) -> Budget:
+    layout = ModelLayout(genesis.model)
+    full_exchange_bytes = 2 * clinic_count * layout.model_bytes
+    allowance = int(ALLOWANCE_SHARE * full_exchange_bytes)
+    contribution_count = clinic_count * min(genesis.model.experts_per_round, genesis.model.expert_count)
+    reserved = (
+        clinic_count * _CLINIC_BYTES
+        + contribution_count * _CONTRIBUTION_BYTES
+        + min(contribution_count, genesis.model.expert_count) * _MERGE_BYTES
+        # The shared parts go to two holders, and come back from one after a restart.
+        + 3 * layout.shared.file_size
+    )
+    spare = allowance - reserved
+    probe_count = max(spare, 1) / max(clinic_count, 1) / _PROBE_BYTES
+    return Budget(
+        full_exchange_bytes,
+        allowance,
+        spare,
+        urgent_probe_s=max(_MIN_URGENT_PROBE_S, deadline_s / (0.3 * probe_count)),
+        idle_probe_s=max(_MIN_IDLE_PROBE_S, max(interval_s, deadline_s) / (0.15 * probe_count)),
+        max_shared_sample=int(0.4 * spare / get_max_shared_update_bytes(layout)),
+        backfill_bytes=int(0.1 * spare),
+    )
+
+
+def get_max_shared_update_bytes(layout: ModelLayout) -> int:
+    return 2 * layout.shared.file_size + 4096
+
+
+def check_budget(genesis: NetworkCreated, clinic_count: int, rounds: RoundConfig) -> None:
+    deadline_s = compute_deadline(genesis, rounds, slowest_uplink_mbps=10.0)
+    budget = compute_budget(genesis, clinic_count, rounds.interval_s, deadline_s)
+    if budget.max_shared_sample < _MIN_SHARED_SAMPLE:
+        cause = "the protocol's messages and the shared parts"
+        remedy = "a larger expert size or more clinics"
+    elif budget.idle_probe_s > _MAX_IDLE_PROBE_S or budget.urgent_probe_s > deadline_s / 4:
+        cause = f"the heartbeats of a round interval of {rounds.interval_s:g} s"
+        remedy = "a larger expert size or a shorter interval"
+    else:
+        return
+    raise InputError(
+        f"{cause} do not fit in the coordinator's allowance of {budget.allowance_bytes} bytes a round "
+        f"({ALLOWANCE_SHARE:.0%} of full-model exchange for {clinic_count} clinics); use {remedy}"
+    )

@@ -1,0 +1,80 @@
+"""Commits a matcher's splits and moves. It runs between rounds, when no merge is in flight."""
+
+from collections import Counter, defaultdict
+from collections.abc import Sequence
+
+from peermoe.coordinator.core.context import Context
+from peermoe.ledger.records import ClinicsMoved, LineageClosed, LineageSplit, VersionCommitted
+from peermoe.ledger.state import LedgerState
+from peermoe.matching.protocol import Cohorts, Move, Split
+from peermoe.model.protocol import SHARED
+
+
+def describe_cohorts(state: LedgerState) -> Cohorts:
+    lineages: dict[int, dict[int, int]] = defaultdict(dict)
+    for lineage, chain in state.lineages.items():
+        if chain.expert != SHARED:
+            lineages[chain.expert][lineage] = chain.created_round
+    return Cohorts(dict(lineages), state.assignments)
+
+
+def count_users(context: Context) -> Counter[int]:
+    """Return, per lineage, the number of members that route notes to its expert."""
+    return Counter(
+        context.state.get_lineage(member.name, expert)
+        for member in context.fleet.members.values()
+        for expert in member.usage.keys() | member.followed
+    )
+
+
+def apply_changes(context: Context, changes: Sequence[Split | Move]) -> None:
+    state = context.state
+    for change in changes:
+        _apply_change(context, change)
+    populated = {lineage for assigned in state.assignments.values() for lineage in assigned.values()}
+    for lineage, chain in list(state.lineages.items()):
+        if lineage != chain.expert and lineage not in populated and not chain.pending:
+            context.outbox.append_record(LineageClosed(expert=chain.expert, lineage=lineage))
+            context.holdings.release_obsolete_pins(chain.expert)
+
+
+def _apply_change(context: Context, change: Split | Move) -> None:
+    """A change whose head lacks two confirmed holders is dropped; the matcher sees that and may repeat it."""
+    state, expert = context.state, change.expert
+    is_split = isinstance(change, Split)
+    lineage = change.source if isinstance(change, Split) else change.destination
+    if lineage not in state.lineages or state.lineages[lineage].expert != expert:
+        return
+    clinics = [
+        clinic for clinic in change.clinics if (state.get_lineage(clinic, expert) == lineage) == is_split
+    ]
+    head = state.get_head(lineage)
+    confirmed = context.holdings.find_version_holders(expert, head.digest, head.remainder_digest)
+    holders = sorted(
+        confirmed, key=lambda name: (not context.fleet.is_live(name), name not in head.holders, name)
+    )
+    if not clinics or len(holders) < 2:
+        return
+    if is_split:
+        record = LineageSplit(
+            expert=expert, lineage=state.next_lineage, source=lineage, round=state.round_number
+        )
+        context.outbox.append_record(record)
+        lineage = record.lineage
+    for clinic in clinics:
+        context.placement.leave_group(clinic, state.get_lineage(clinic, expert))
+    context.outbox.append_record(
+        VersionCommitted(
+            expert=expert,
+            lineage=lineage,
+            version=state.last_numbers[expert] + 1,
+            parent_version=head.number,
+            digest=head.digest,
+            round=state.round_number,
+            holders=tuple(holders[:2]),
+            # The rounding error belongs to contributions of the source, and must be added back only there.
+            remainder_digest=None if is_split else head.remainder_digest,
+        )
+    )
+    context.outbox.append_record(ClinicsMoved(expert=expert, lineage=lineage, clinics=tuple(clinics)))
+    context.heads.publish_head(lineage, clinics)

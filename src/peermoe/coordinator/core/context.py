@@ -1,0 +1,18 @@
+"""The state that the coordinator's rules share."""
+
+from peermoe.coordinator.core.fleet import Fleet
+from peermoe.coordinator.core.heads import HeadPublisher
+from peermoe.coordinator.core.holdings import Holdings
+from peermoe.coordinator.core.outbox import Outbox
+from peermoe.coordinator.core.placement import Placement
+from peermoe.ledger.state import LedgerState
+
+
+class Context:
+    def __init__(self, state: LedgerState, now: float) -> None:
+        self.state = state
+        self.outbox = Outbox(state)
+        self.fleet = Fleet(now)
+        self.holdings = Holdings(self.outbox, self.fleet)
+        self.placement = Placement(self.fleet)
+        self.heads = HeadPublisher(self.outbox, self.fleet, self.holdings, self.placement)

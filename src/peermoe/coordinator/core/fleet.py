@@ -1,0 +1,94 @@
+"""What the coordinator knows about each clinic in this epoch. None of it is in the ledger."""
+
+import math
+from collections import Counter
+from collections.abc import Iterable
+from dataclasses import dataclass, field
+
+from peermoe.protocol.control import Hello
+from peermoe.transport.endpoint import Peer
+
+_DISK_FULL_BACKOFF_S = 30.0
+
+
+@dataclass(slots=True, eq=False)
+class Member:
+    name: str
+    # None for an outbound-only clinic.
+    peer: Peer | None = None
+    uplink_mbps: float = 0.0
+    downlink_mbps: float = 0.0
+    has_initial_weights: bool = False
+    is_connected: bool = False
+    # Connected, and its lease has not expired.
+    is_live: bool = False
+    is_leaving: bool = False
+    absent_since: float = 0.0
+    disk_full_until: float = -math.inf
+    # From its latest Intent.
+    intent_round: int = 0
+    example_counts: dict[int, int] = field(default_factory=dict)
+    usage: dict[int, int] = field(default_factory=dict)
+    followed: set[int] = field(default_factory=set)
+    served_versions: dict[int, int] = field(default_factory=dict)
+    last_problem: tuple[int, str] | None = None
+
+    @property
+    def bandwidth_mbps(self) -> float:
+        return min(self.uplink_mbps, self.downlink_mbps)
+
+
+class Fleet:
+    def __init__(self, now: float) -> None:
+        self.now = now
+        self.started_at = now
+        self.last_connected_at = now
+        self.members: dict[str, Member] = {}
+        self.problem_counts: Counter[str] = Counter()
+
+    def connect_member(self, name: str, hello: Hello) -> Member:
+        member = self.members.setdefault(name, Member(name, absent_since=self.now))
+        member.peer = Peer(name, hello.address) if hello.address else None
+        member.uplink_mbps, member.downlink_mbps = hello.uplink_mbps, hello.downlink_mbps
+        member.has_initial_weights = hello.has_initial_weights
+        member.is_connected = True
+        if hello.joined_sequence is None:
+            member.served_versions.clear()
+            member.is_leaving = False
+        self.last_connected_at = self.now
+        return member
+
+    def is_live(self, name: str) -> bool:
+        member = self.members.get(name)
+        return member is not None and member.is_live
+
+    def can_hold(self, name: str) -> bool:
+        member = self.members.get(name)
+        return (
+            member is not None
+            and member.is_live
+            and member.peer is not None
+            and not member.is_leaving
+            and member.disk_full_until < self.now
+        )
+
+    def get_absence_s(self, name: str) -> float:
+        member = self.members.get(name)
+        if member is None:
+            return self.now - self.started_at
+        return 0.0 if member.is_live else self.now - member.absent_since
+
+    def list_peers(self, names: Iterable[str]) -> list[Peer]:
+        members = (self.members.get(name) for name in names)
+        return [member.peer for member in members if member and member.peer]
+
+    def list_live(self) -> list[Member]:
+        return [member for member in self.members.values() if member.is_live]
+
+    def record_problem(self, member: Member, round_number: int, code: str, message: str) -> None:
+        # The limit keeps a faulty clinic from growing the table with invented codes.
+        is_counted = code in self.problem_counts or len(self.problem_counts) < 100
+        self.problem_counts[code if is_counted else "other"] += 1
+        member.last_problem = (round_number, f"{code}: {message}")
+        if code == "disk_full":
+            member.disk_full_until = self.now + _DISK_FULL_BACKOFF_S

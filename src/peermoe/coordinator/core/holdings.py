@@ -1,0 +1,109 @@
+"""Which clinic has reported which pin, and when a pin may be released."""
+
+from collections import defaultdict
+from collections.abc import Iterable
+
+from peermoe.coordinator.core.fleet import Fleet
+from peermoe.coordinator.core.outbox import Outbox
+from peermoe.ledger.state import Version
+from peermoe.protocol.control import Release
+from peermoe.storage.blob_store import Pin
+
+
+class Holdings:
+    """A pin is released only on a ledger fact that no later record can undo.
+
+    So a release is right even if it arrives late, or comes from a coordinator that has been superseded.
+    """
+
+    def __init__(self, outbox: Outbox, fleet: Fleet) -> None:
+        self._outbox = outbox
+        self._state = outbox.state
+        self._fleet = fleet
+        # expert -> pin -> clinic -> reported norm
+        self._contributions: dict[int, dict[Pin, dict[str, float]]] = defaultdict(dict)
+        self._versions: dict[int, dict[Pin, dict[str, float]]] = defaultdict(dict)
+        self.pins_by_clinic: dict[str, set[Pin]] = defaultdict(set)
+
+    def add_report(self, clinic: str, pin: Pin, norm: float) -> None:
+        if self._is_obsolete(pin):
+            self._outbox.send_message(clinic, Release([pin]))
+            return
+        self._get_table(pin).setdefault(pin, {})[clinic] = norm
+        self.pins_by_clinic[clinic].add(pin)
+
+    def remove_reports(self, clinic: str, pins: Iterable[Pin]) -> None:
+        for pin in self.pins_by_clinic[clinic].intersection(pins):
+            self.pins_by_clinic[clinic].remove(pin)
+            table = self._get_table(pin)
+            del table[pin][clinic]
+            if not table[pin]:
+                del table[pin]
+
+    def forget_clinic(self, clinic: str) -> None:
+        self.remove_reports(clinic, self.pins_by_clinic[clinic])
+
+    def get_reports(self, pin: Pin) -> dict[str, float]:
+        return self._get_table(pin).get(pin, {})
+
+    def list_contribution_holders(self, pin: Pin) -> list[str]:
+        """Return the live inbound peers, other than the author, that hold the contribution."""
+        members = self._fleet.members
+        return [
+            name
+            for name in self.get_reports(pin)
+            if name != pin.clinic and members[name].is_live and members[name].peer
+        ]
+
+    def find_digest_holders(self, expert: int, digest: str) -> set[str]:
+        """Return the clinics, live or not, that reported a version's blob with this digest."""
+        return {
+            name
+            for pin, reports in self._versions[expert].items()
+            if pin.digest == digest
+            for name in reports
+        }
+
+    def find_version_holders(self, expert: int, digest: str, remainder_digest: str | None) -> set[str]:
+        holders = self.find_digest_holders(expert, digest)
+        return holders & self.find_digest_holders(expert, remainder_digest) if remainder_digest else holders
+
+    def list_head_holders(self, expert: int, head: Version) -> list[str]:
+        """Return the live inbound peers that could merge on `head`, its holders of record first."""
+        names = self.find_version_holders(expert, head.digest, head.remainder_digest)
+        members = self._fleet.members
+        live = [name for name in names if members[name].is_live and members[name].peer]
+        return sorted(live, key=lambda name: (name not in head.holders, name))
+
+    def release_obsolete_pins(self, expert: int) -> None:
+        released: dict[str, list[Pin]] = defaultdict(list)
+        for table in (self._contributions[expert], self._versions[expert]):
+            for pin in [pin for pin in table if self._is_obsolete(pin)]:
+                for clinic in table.pop(pin):
+                    self.pins_by_clinic[clinic].remove(pin)
+                    released[clinic].append(pin)
+        for clinic, pins in released.items():
+            self._outbox.send_message(clinic, Release(pins))
+
+    def _get_table(self, pin: Pin) -> dict[Pin, dict[str, float]]:
+        return (self._contributions if pin.clinic else self._versions)[pin.expert]
+
+    def _is_obsolete(self, pin: Pin) -> bool:
+        state = self._state
+        if pin.clinic:
+            if state.is_identity_used(pin.clinic, pin.expert, pin.base_version) is False:
+                return False
+            pending = state.find_pending(pin.clinic, pin.expert, pin.base_version)
+            return pending is None or pending.record.digest != pin.digest
+        if pin.base_version > state.last_numbers[pin.expert] or pin.lineage >= state.next_lineage:
+            return False
+        if pin.lineage in state.lineages and state.get_head(pin.lineage).number <= pin.base_version:
+            return False
+        return not any(
+            pin.digest == state.get_head(lineage).remainder_digest
+            or any(
+                pin.digest in (version.digest, version.step_digest)
+                for version in state.list_retained(lineage)
+            )
+            for lineage in state.list_lineages(pin.expert)
+        )

@@ -1,0 +1,46 @@
+"""Collects records, and the messages that may be sent once those records are committed."""
+
+from collections import defaultdict
+from typing import NamedTuple
+
+from peermoe.ledger.records import Record
+from peermoe.ledger.state import LedgerState
+from peermoe.protocol.control import CoordinatorMessage
+
+
+class Output(NamedTuple):
+    records: list[Record]
+    # If true, a batch must commit before `messages` are sent, even an empty one.
+    needs_commit: bool
+    messages: dict[str, list[CoordinatorMessage]]
+
+
+class Outbox:
+    """`state` runs ahead of the committed log. Nothing derived from it leaves before the log catches up."""
+
+    def __init__(self, state: LedgerState) -> None:
+        self.state = state
+        self._records: list[Record] = []
+        self._needs_commit = False
+        self._messages: dict[str, list[CoordinatorMessage]] = defaultdict(list)
+
+    def append_record(self, record: Record) -> int:
+        sequence = self.state.apply_record(record)
+        self._records.append(record)
+        self._needs_commit = True
+        return sequence
+
+    def send_message(self, clinic: str, message: CoordinatorMessage) -> None:
+        self._messages[clinic].append(message)
+
+    def require_commit(self) -> None:
+        """Prove that no other coordinator has taken over, before an answer that claims an absence."""
+        self._needs_commit = True
+
+    def discard_messages(self, clinic: str) -> None:
+        self._messages.pop(clinic, None)
+
+    def take_output(self) -> Output:
+        output = Output(self._records, self._needs_commit, self._messages)
+        self._records, self._needs_commit, self._messages = [], False, defaultdict(list)
+        return output

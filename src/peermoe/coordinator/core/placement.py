@@ -1,0 +1,160 @@
+"""Chooses holders by bandwidth, and routes downloads back along the upload paths.
+
+The members of a lineage form groups. A group uploads to one pair of holders, which sums it and later relays
+the step to it, so a round needs no connection that the previous round did not have.
+"""
+
+import heapq
+import zlib
+from collections import Counter, defaultdict
+from collections.abc import Collection
+from dataclasses import dataclass, field
+
+from peermoe.coordinator.core.fleet import Fleet
+from peermoe.sync.messages import Sources
+from peermoe.transport.endpoint import Peer
+
+GROUP_SIZE = 24
+
+# Two holders and two spares: three remain when one of them is the author.
+_CANDIDATE_COUNT = 4
+_RELAY_FAN_OUT = 12
+
+
+@dataclass(slots=True, eq=False)
+class _Group:
+    index: int
+    candidates: list[str] = field(default_factory=list)
+    members: set[str] = field(default_factory=set)
+
+
+class Placement:
+    def __init__(self, fleet: Fleet) -> None:
+        self._fleet = fleet
+        # holder -> the number of groups in which it is one of the first two candidates
+        self.loads: Counter[str] = Counter()
+        self._groups: dict[int, list[_Group]] = defaultdict(list)
+        self._memberships: dict[tuple[str, int], _Group] = {}
+        self._heap: list[tuple[float, int, str]] = []
+        self._is_heap_stale = True
+
+    def invalidate_ranking(self) -> None:
+        self._is_heap_stale = True
+
+    def choose_peers(self, count: int, excluded: Collection[str]) -> list[str]:
+        """Return up to `count` peers that can hold, least loaded for their bandwidth first."""
+        if self._is_heap_stale or len(self._heap) > 4 * len(self._fleet.members):
+            self._heap = sorted(
+                self._rank_peer(name) for name, member in self._fleet.members.items() if member.peer
+            )
+            self._is_heap_stale = False
+        chosen: list[str] = []
+        popped = set()
+        while self._heap and len(chosen) < count:
+            entry = heapq.heappop(self._heap)
+            name = entry[2]
+            if entry == self._rank_peer(name) and entry not in popped:
+                popped.add(entry)
+                if name not in excluded and self._fleet.can_hold(name):
+                    chosen.append(name)
+        for entry in popped:
+            heapq.heappush(self._heap, entry)
+        return chosen
+
+    def rank_holders(self, clinic: str, lineage: int) -> list[Peer]:
+        """Add the clinic to a group of the lineage, and return the holders for its contribution."""
+        candidates = self._refresh_candidates(self.join_group(clinic, lineage))
+        return self._fleet.list_peers(name for name in candidates if name != clinic)
+
+    def join_group(self, clinic: str, lineage: int) -> _Group:
+        if group := self._memberships.get((clinic, lineage)):
+            return group
+        groups = self._groups[lineage]
+        group = next((group for group in reversed(groups) if len(group.members) < GROUP_SIZE), None)
+        if group is None:
+            groups.append(group := _Group(len(groups)))
+        group.members.add(clinic)
+        self._memberships[clinic, lineage] = group
+        return group
+
+    def leave_group(self, clinic: str, lineage: int) -> None:
+        if group := self._memberships.pop((clinic, lineage), None):
+            group.members.remove(clinic)
+            groups = self._groups[lineage]
+            while groups and not groups[-1].members:
+                self._set_candidates(groups.pop(), [])
+
+    def list_first_holders(self, lineage: int) -> list[str]:
+        groups = self._groups[lineage]
+        return self._refresh_candidates(groups[0])[:2] if groups else []
+
+    def create_router(self, lineage: int, holders: list[str]) -> "Router":
+        relays = [self._refresh_candidates(group)[:1] for group in self._groups[lineage]]
+        return Router(self._fleet, self._memberships, lineage, relays, holders)
+
+    def _rank_peer(self, name: str) -> tuple[float, int, str]:
+        # The checksum breaks ties, so that the first names do not collect every role.
+        load = (self.loads[name] + 1) / self._fleet.members[name].bandwidth_mbps
+        return load, zlib.crc32(name.encode()), name
+
+    def _refresh_candidates(self, group: _Group) -> list[str]:
+        usable = [name for name in group.candidates if self._fleet.can_hold(name)]
+        if len(usable) < _CANDIDATE_COUNT:
+            # A lost holder is replaced by the least loaded peer, which is rarely the old spare.
+            kept = [name for name in group.candidates[:2] if name in usable]
+            self._set_candidates(group, kept + self.choose_peers(_CANDIDATE_COUNT - len(kept), kept))
+        return group.candidates
+
+    def _set_candidates(self, group: _Group, candidates: list[str]) -> None:
+        changed = set(group.candidates[:2]) ^ set(candidates[:2])
+        self.loads.subtract(group.candidates[:2])
+        self.loads.update(candidates[:2])
+        group.candidates = candidates
+        for name in changed:
+            heapq.heappush(self._heap, self._rank_peer(name))
+
+
+class Router:
+    """The download paths to one version: a tree over the groups' first holders, rooted at its holders."""
+
+    def __init__(
+        self,
+        fleet: Fleet,
+        memberships: dict[tuple[str, int], _Group],
+        lineage: int,
+        relays: list[list[str]],
+        holders: list[str],
+    ) -> None:
+        self._fleet = fleet
+        self._memberships = memberships
+        self._lineage = lineage
+        self._relays = relays
+        self._holders = holders
+        # A peer that relays for several groups takes the position of the first, which rules out cycles.
+        self._positions = {name: index for index in reversed(range(len(relays))) for name in relays[index]}
+        self._sources: dict[int, Sources] = {}
+
+    def get_sources(self, clinic: str) -> Sources:
+        index = self._positions.get(clinic)
+        if index is None:
+            group = self._memberships.get((clinic, self._lineage))
+            is_known = group is not None and group.index < len(self._relays)
+            index = (
+                group.index if group and is_known else zlib.crc32(clinic.encode()) % (len(self._relays) or 2)
+            )
+        if index not in self._sources:
+            self._sources[index] = self._build_sources(index)
+        return self._sources[index]
+
+    def _build_sources(self, index: int) -> Sources:
+        offset = index % len(self._holders) if self._holders else 0
+        holders = self._holders[offset:] + self._holders[:offset]
+        path = []
+        while holders and 0 <= index < len(self._relays) and self._relays[index]:
+            (relay,) = self._relays[index]
+            if relay in holders:
+                holders.insert(0, holders.pop(holders.index(relay)))
+                break
+            path.append(relay)
+            index = self._positions[relay] // _RELAY_FAN_OUT - 1
+        return Sources(tuple(self._fleet.list_peers(path)), tuple(self._fleet.list_peers(holders)))

@@ -1,0 +1,247 @@
+"""Opens and closes rounds, and collects the clinics' reports in between."""
+
+import random
+from collections import Counter
+from dataclasses import dataclass, field
+
+from peermoe.config import RoundConfig
+from peermoe.coordinator.budget import compute_deadline
+from peermoe.coordinator.core.cohorts import apply_changes, describe_cohorts
+from peermoe.coordinator.core.context import Context
+from peermoe.coordinator.core.fleet import Member
+from peermoe.coordinator.core.merges import MergeOutcome, MergeTracker
+from peermoe.coordinator.core.round import Round
+from peermoe.ledger.records import RoundClosed, RoundOpened
+from peermoe.matching.protocol import Matcher, MatchReport, MatchRequest, Move, Split
+from peermoe.model.protocol import SHARED
+from peermoe.protocol.control import Finished, RoundClosing, RoundOpen
+from peermoe.protocol.reports import RoundResult
+
+MIN_INBOUND_CLINICS = 3
+
+# A round in which nobody trains takes no time, so such rounds start at most this often.
+_MIN_IDLE_PERIOD_S = 1.0
+# After a restart, the coordinator goes on once no clinic has reconnected for this long.
+_RECONNECT_QUIET_S = 1.0
+
+
+@dataclass
+class _Closing:
+    deadline: float
+    unfinished: set[str]
+    reports: dict[str, MatchReport] = field(default_factory=dict)
+
+
+class Scheduler:
+    """The driver supplies the slow steps: the shared parts, and the matcher's decision.
+
+    It sets `shared_sample_size` before a round opens, clears `shared_sample` when the shared parts are
+    done, and calls `close_round` once `match_reports` is not None.
+    """
+
+    def __init__(
+        self, context: Context, config: RoundConfig, matcher: Matcher, wall_clock_offset: float
+    ) -> None:
+        self.merges = MergeTracker(context, config.reduction, self._handle_outcome)
+        self.round: Round | None = None
+        self.detail = ""
+        self.deadline_s = compute_deadline(context.state.genesis, config, slowest_uplink_mbps=100.0)
+        self.shared_sample_size: int | None = 0
+        self.shared_sample: set[str] = set()
+        self.match_reports: dict[str, MatchReport] | None = None
+        self._context = context
+        self._state = context.state
+        self._fleet = context.fleet
+        self._config = config
+        self._matcher = matcher
+        self._wall_clock_offset = wall_clock_offset
+        self._has_started = False
+        self._closing: _Closing | None = None
+        self._deferral_counts: Counter[int] = Counter()
+        self._upload_order = list(range(self._state.genesis.model.expert_count))
+        self._next_open_at = self._fleet.now
+        if self._is_same_run() and self._state.round:
+            # The minimum guards against a wall clock that was set back.
+            opened_at = min(self._state.round.opened_at - wall_clock_offset, self._fleet.now)
+            self._next_open_at = opened_at + config.interval_s
+
+    def count_run_rounds(self) -> int:
+        """Return the number of closed rounds under the configured run label."""
+        return self._state.run_round_count - self._state.is_round_open if self._is_same_run() else 0
+
+    def has_training_left(self) -> bool:
+        return self._config.limit is None or self.count_run_rounds() < self._config.limit
+
+    def get_phase(self) -> str:
+        if self._has_started and not self.has_training_left():
+            return "finished"
+        if self.round is None:
+            return "waiting"
+        return "closing" if self._closing else self.round.get_phase()
+
+    def list_urgent_clinics(self) -> set[str]:
+        """Return the clinics whose failure must be noticed quickly."""
+        if self.round is None:
+            return set()
+        if self._closing:
+            return self._closing.unfinished
+        is_serving = self.round.get_phase() == "serving"
+        blocking = {clinic for clinic in self._fleet.members if self.round.is_blocking(clinic, is_serving)}
+        return blocking.union(+self._context.placement.loads, self.merges.list_roots(), self.shared_sample)
+
+    def greet_member(self, member: Member) -> None:
+        if self.round and not self._closing:
+            self._send_round_open(self.round, member.name)
+        elif self._closing or (self._state.round and not self._state.is_round_open):
+            # Between rounds, a returning clinic still refreshes its experts and its personal parts.
+            self._context.outbox.send_message(member.name, RoundClosing(self._state.round_number, True, 0.0))
+            if self._closing:
+                self._closing.unfinished.discard(member.name)
+
+    def handle_finished(self, clinic: str, message: Finished) -> None:
+        if self.round is None or self._closing is None or message.round != self.round.number:
+            return
+        self._closing.unfinished.discard(clinic)
+        self._closing.reports[clinic] = message.match_report
+        if participant := self.round.participants.get(clinic):
+            result = participant.result
+            result.accuracy, result.upload_bytes = message.accuracy, message.upload_bytes
+            result.refresh_bytes, result.max_staleness = message.refresh_bytes, message.max_staleness
+            result.peak_upload_slots = message.peak_upload_slots
+
+    def advance_round(self) -> None:
+        if self.round is None:
+            self.detail = self._explain_wait()
+            if not self.detail:
+                self._open_round()
+        elif self._closing is None:
+            self.merges.advance_merges()
+            self.round.advance_lineages()
+            is_shared_done = not self.shared_sample or self._fleet.now >= self.round.merge_deadline
+            if is_shared_done and self.round.is_served():
+                self._start_closing(self.round)
+        elif self.match_reports is None:
+            is_overdue = self._fleet.now >= self._closing.deadline
+            if is_overdue or not any(map(self.round.is_awaited, self._closing.unfinished)):
+                self.match_reports = dict(self._closing.reports)
+
+    def close_round(self, changes: list[Split | Move]) -> RoundResult:
+        assert self.round
+        result = self.round.build_result()
+        apply_changes(self._context, changes)
+        self._context.outbox.append_record(RoundClosed(round=self.round.number))
+        popularity = Counter(
+            expert for member in self._fleet.members.values() for expert in member.example_counts
+        )
+        # Large cohorts take longest to reduce and to distribute, so they go first.
+        self._upload_order.sort(key=lambda expert: -popularity[expert])
+        self._next_open_at = self.round.opened_at + self._get_period_s(self.round)
+        self.round = self._closing = self.match_reports = None
+        return result
+
+    def _is_same_run(self) -> bool:
+        return self._state.round is not None and self._state.round.run == self._config.run
+
+    def _get_period_s(self, current: Round) -> float:
+        if not current.record.training:
+            return _MIN_IDLE_PERIOD_S
+        has_trained = any(self._fleet.members[clinic].example_counts for clinic in current.participants)
+        return max(self._config.interval_s, 0.0 if has_trained else _MIN_IDLE_PERIOD_S)
+
+    def _explain_wait(self) -> str:
+        """Return why no round can open now, or an empty string."""
+        if not self._has_started and (reason := self._explain_start_wait()):
+            return reason
+        self._has_started = True
+        if self._state.is_round_open:
+            return ""
+        if not self.has_training_left():
+            is_due = self._fleet.now >= self._next_open_at
+            if not (is_due and any(map(self.merges.list_mergeable, self._state.lineages))):
+                return f"the limit of {self._config.limit} rounds is reached"
+        elif self._fleet.now < self._next_open_at:
+            return f"the next round opens in {self._next_open_at - self._fleet.now:.0f} s"
+        elif self.shared_sample_size is None:
+            return "loading the shared parts"
+        return ""
+
+    def _explain_start_wait(self) -> str:
+        fleet = self._fleet
+        connected = [member for member in fleet.members.values() if member.is_connected]
+        inbound_count = sum(member.peer is not None for member in connected)
+        if inbound_count < MIN_INBOUND_CLINICS and self._state.round is None:
+            return (
+                f"{inbound_count} of the {MIN_INBOUND_CLINICS} inbound clinics needed to start are connected"
+            )
+        is_expired = fleet.now - fleet.started_at >= self._config.start_timeout_s
+        if not self._is_same_run() and len(connected) < self._config.minimum_clinics and not is_expired:
+            return f"{len(connected)} of {self._config.minimum_clinics} clinics are connected"
+        is_quiet = connected and fleet.now - fleet.last_connected_at >= _RECONNECT_QUIET_S
+        if len(connected) < len(self._state.joined_sequences) and not is_quiet and not is_expired:
+            return f"{len(connected)} of {len(self._state.joined_sequences)} clinics have reconnected"
+        return ""
+
+    def _open_round(self) -> None:
+        live = self._fleet.list_live()
+        slowest_mbps = min((member.uplink_mbps for member in live), default=100.0)
+        self.deadline_s = compute_deadline(self._state.genesis, self._config, slowest_mbps)
+        if self._state.is_round_open and not self._is_same_run():
+            self._context.outbox.append_record(RoundClosed(round=self._state.round_number))
+            return
+        if not self._state.is_round_open:
+            self._context.outbox.append_record(
+                RoundOpened(
+                    round=self._state.round_number + 1,
+                    opened_at=self._fleet.now + self._wall_clock_offset,
+                    run=self._config.run,
+                    training=self.has_training_left(),
+                )
+            )
+        record = self._state.round
+        assert record
+        opened_at = min(record.opened_at - self._wall_clock_offset, self._fleet.now)
+        self.round = Round(
+            self._context, self.merges, record, opened_at, self.deadline_s, self._deferral_counts
+        )
+        self.shared_sample = set()
+        if record.training and self._state.lineages[SHARED].merged_round != record.round:
+            names = sorted(member.name for member in live)
+            size = min(self.shared_sample_size or 0, len(names))
+            self.shared_sample = set(random.Random(record.round).sample(names, size))
+        for member in self._fleet.members.values():
+            if member.is_connected:
+                self._send_round_open(self.round, member.name)
+
+    def _send_round_open(self, current: Round, clinic: str) -> None:
+        order = list(self._upload_order) if current.record.training else []
+        message = RoundOpen(current.number, current.record.training, order, clinic in self.shared_sample)
+        self._context.outbox.send_message(clinic, message)
+
+    def _start_closing(self, current: Round) -> None:
+        self.shared_sample = set()
+        usage = {member.name: member.usage for member in self._fleet.list_live()}
+        cohorts = describe_cohorts(self._state)
+        requests = (
+            self._matcher.create_requests(current.number, cohorts, usage) if current.record.training else {}
+        )
+        is_last = self._config.limit is not None and self._state.run_round_count >= self._config.limit
+        period_s = self._get_period_s(current)
+        idle_s = current.opened_at + period_s - self._fleet.now
+        refreshes_all = is_last or idle_s > 0 or period_s == _MIN_IDLE_PERIOD_S
+        connected = {name for name, member in self._fleet.members.items() if member.is_connected}
+        for clinic in sorted(connected):
+            request = requests.get(clinic, MatchRequest())
+            candidates = [
+                self._context.heads.describe_head(clinic, lineage)
+                for lineages in (request.candidates or {}).values()
+                for lineage in lineages
+            ]
+            message = RoundClosing(
+                current.number, refreshes_all, idle_s, request.include_signatures, candidates
+            )
+            self._context.outbox.send_message(clinic, message)
+        self._closing = _Closing(self._fleet.now + self.deadline_s / 2, connected)
+
+    def _handle_outcome(self, outcome: MergeOutcome) -> None:
+        assert self.round
+        self.round.handle_outcome(outcome)

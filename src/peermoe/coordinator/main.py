@@ -1,0 +1,22 @@
+"""Entry point of the coordinator process."""
+
+import gc
+from pathlib import Path
+
+from peermoe.config import CoordinatorConfig, load_config
+from peermoe.coordinator.api import CoordinatorApi
+from peermoe.coordinator.service import CoordinatorService
+from peermoe.runtime.process import run_node
+from peermoe.runtime.tasks import TaskOwner
+
+
+def run_coordinator(config_path: Path) -> None:
+    """Run until SIGTERM or SIGINT. Raises InputError, or FencedError if a standby takes over."""
+    config = load_config(config_path, CoordinatorConfig)
+    # A round allocates many small objects without cycles; the default threshold would rescan them often.
+    gc.set_threshold(20_000)
+
+    async def start_node(tasks: TaskOwner) -> None:
+        await CoordinatorApi(CoordinatorService(config, tasks)).server.start_serving(tasks)
+
+    run_node(config, start_node)

@@ -1,0 +1,269 @@
+"""The coordinator process: it commits the state machine's records, and only then sends its messages."""
+
+import asyncio
+import logging
+import time
+from collections import deque
+from collections.abc import Coroutine
+from typing import Any, NamedTuple
+
+from peermoe.config import CoordinatorConfig
+from peermoe.coordinator.archive import Archive
+from peermoe.coordinator.budget import check_budget
+from peermoe.coordinator.core.cohorts import describe_cohorts
+from peermoe.coordinator.core.machine import CoordinatorMachine
+from peermoe.coordinator.core.outbox import Output
+from peermoe.coordinator.ledger_driver import LedgerDriver
+from peermoe.coordinator.sessions import Sessions
+from peermoe.errors import InputError, RefusalError
+from peermoe.ledger.batch import create_genesis_batch
+from peermoe.ledger.records import (
+    ContributionSaved,
+    NodeRevoked,
+    Record,
+    RoundOpened,
+    VersionCommitted,
+    load_genesis,
+)
+from peermoe.matching import DEFAULT_STRATEGY, create_matcher
+from peermoe.protocol.control import LedgerUnavailable, Merge
+from peermoe.protocol.reports import RoundResult
+from peermoe.runtime.crash_points import CrashPoint, armed_points, reach_crash_point
+from peermoe.runtime.tasks import Signal, TaskOwner, Worker
+from peermoe.transport import tls
+from peermoe.transport.connection import Connection, Response
+from peermoe.transport.endpoint import Endpoint
+from peermoe.transport.meter import ByteMeter
+
+logger = logging.getLogger(__name__)
+
+# Group commit: the pause between flushes grows with the fleet, to bound the cost per record.
+_FLUSH_PAUSE_S_PER_CLINIC = 0.00002
+_MIN_FLUSH_PAUSE_S, _MAX_FLUSH_PAUSE_S = 0.003, 0.1
+_OUTAGE_NOTICE_S = 10.0
+_COMMIT_TIMEOUT_S = 10.0
+_SUPERSEDED_RESTART_S = 15.0
+_RESULT_COUNT = 64
+
+
+class Progress(NamedTuple):
+    """The part of the state that the API shows, as of the last commit."""
+
+    round: int = 0
+    sequence: int = 0
+    run_round_count: int = 0
+    phase: str = "waiting"
+
+
+class CoordinatorService:
+    """Also the connection handler for the clinic role, which it passes on to the current epoch."""
+
+    max_frame_bytes = 8 << 20
+
+    def __init__(self, config: CoordinatorConfig, tasks: TaskOwner) -> None:
+        self.config = config
+        self.genesis = load_genesis(config.genesis_file)
+        check_budget(self.genesis, config.rounds.minimum_clinics, config.rounds)
+        self._matcher = create_matcher(config.rounds.matching or DEFAULT_STRATEGY, self.genesis.model)
+        self.endpoint = Endpoint(self.genesis.network, config.credentials, config.link, tasks, None, 256)
+        if self.endpoint.identity.role != tls.COORDINATOR_ROLE:
+            raise InputError(f"{config.credentials.certificate_file} is not a coordinator's certificate")
+        self.meter = ByteMeter()
+        self.archive = Archive(config.state_directory, create_genesis_batch(self.genesis), tasks)
+        self.ledger = LedgerDriver(self.genesis, self.archive, self.endpoint, tasks)
+        self.results: deque[RoundResult] = deque(maxlen=_RESULT_COUNT)
+        self.progress = Progress()
+        self.commit_started_at: float | None = None
+        self._tasks = tasks
+        self._loop = asyncio.get_running_loop()
+        self._worker = Worker("coordinator", 2)
+        self._epoch: tuple[CoordinatorMachine, Sessions] | None = None
+        self._early_frames: dict[Connection, bytes] = {}
+        self._closed_result: RoundResult | None = None
+        self._reported_bytes, self._reported_cpu_s = 0, 0.0
+        self._taken_count = self._committed_count = 0
+        self._committed = Signal()
+        self.endpoint.handlers = {tls.CLINIC_ROLE: self, tls.WITNESS_ROLE: self.ledger}
+        self.endpoint.start_listening(config.listen_address, self.meter)
+        tasks.start_service(self._run_epochs())
+
+    def get_machine(self) -> CoordinatorMachine:
+        """Its state runs ahead of the ledger: call `wait_for_commit` before showing anything read from it."""
+        if self._epoch is None:
+            raise RefusalError("catching_up", self.ledger.describe_wait())
+        self._epoch[0].set_time(self._loop.time())
+        return self._epoch[0]
+
+    async def commit_record(self, record: Record) -> int:
+        """Return the record's sequence once it is committed. Raises RuleViolationError or RefusalError."""
+        sequence = self.get_machine().context.outbox.append_record(record)
+        await self.wait_for_commit()
+        return sequence
+
+    async def wait_for_commit(self) -> None:
+        """Wait until everything applied so far is committed. A RefusalError leaves the outcome unknown."""
+        epoch, count = self._epoch, self._taken_count + 1
+        is_committed = await self._committed.wait_until(
+            lambda: self._committed_count >= count, _COMMIT_TIMEOUT_S
+        )
+        if not is_committed or epoch is None or epoch is not self._epoch:
+            raise RefusalError("ledger_unavailable", self.ledger.describe_wait())
+
+    def handle_request(self, connection: Connection, body: bytes) -> Response | Coroutine[Any, Any, Response]:
+        if self._epoch is None:
+            raise RefusalError("catching_up", self.ledger.describe_wait())
+        return self._epoch[1].handle_request(connection, body)
+
+    def handle_notification(self, connection: Connection, body: bytes) -> None:
+        if self._epoch:
+            self._epoch[1].handle_notification(connection, body)
+        elif connection not in self._early_frames:
+            # A clinic sends nothing after its Hello until it is welcomed.
+            self._early_frames[connection] = body
+            connection.closed.add_done_callback(lambda _: self._early_frames.pop(connection, None))
+
+    async def _run_epochs(self) -> None:
+        while True:
+            state = await self.ledger.start_epoch()
+            logger.info("epoch %d starts at sequence %d", state.epoch, state.sequence)
+            now = self._loop.time()
+            machine = CoordinatorMachine(
+                state, self.config.rounds, self._matcher, self.archive.lookup_identity, now, time.time() - now
+            )
+            epoch_tasks = TaskOwner()
+            sessions = Sessions(machine, self.endpoint, epoch_tasks, self._worker)
+            self._epoch, self._closed_result = (machine, sessions), None
+            self.progress = _describe_progress(machine)
+            for connection, body in list(self._early_frames.items()):
+                connection.redeliver_notification(body)
+            self._early_frames.clear()
+            epoch_tasks.start_service(self._flush_outputs(machine, sessions, epoch_tasks))
+            epoch_tasks.start_service(self._close_rounds(machine, sessions))
+            epoch_tasks.start_service(self._announce_outages(sessions))
+            epoch_tasks.start_service(self.ledger.copy_history(self._get_history_quota))
+            try:
+                await epoch_tasks.stopped
+            finally:
+                self._epoch = None
+                await epoch_tasks.cancel_tasks()
+                sessions.close_sessions()
+
+    async def _flush_outputs(
+        self, machine: CoordinatorMachine, sessions: Sessions, epoch_tasks: TaskOwner
+    ) -> None:
+        superseded_at = None
+        while await sessions.has_input.wait():
+            sessions.has_input.clear()
+            machine.set_time(started_at := self._loop.time())
+            output = machine.take_output()
+            self._taken_count += 1
+            deliveries, progress = sessions.address_messages(output.messages), _describe_progress(machine)
+            result, self._closed_result = self._closed_result, None
+            if output.needs_commit:
+                await self._commit_output(machine, output)
+                # A majority still answers, so the higher epoch is not that of a coordinator taking over.
+                superseded_at = (
+                    (superseded_at or started_at) if self.ledger.is_superseded_by_minority else None
+                )
+            for connection, messages in deliveries:
+                connection.send_notification(messages)
+            if armed_points and any(isinstance(m, Merge) for _, messages in deliveries for m in messages):
+                await asyncio.sleep(0.01)
+                reach_crash_point("coordinator.after_plan")
+            if result:
+                self._publish_result(result)
+            self.progress, self._committed_count = progress, self._taken_count
+            self._committed.notify_waiters()
+            sessions.flushed.notify_waiters()
+            if output.needs_commit and superseded_at and started_at - superseded_at > _SUPERSEDED_RESTART_S:
+                epoch_tasks.stop_node()
+            pause_s = min(
+                max(len(sessions.connections) * _FLUSH_PAUSE_S_PER_CLINIC, _MIN_FLUSH_PAUSE_S),
+                _MAX_FLUSH_PAUSE_S,
+            )
+            await asyncio.sleep(max(0.001, started_at + pause_s - self._loop.time()))
+
+    async def _commit_output(self, machine: CoordinatorMachine, output: Output) -> None:
+        _reach_record_points(
+            output.records, "coordinator.before_save_commit", "coordinator.before_version_commit"
+        )
+        self.commit_started_at = self._loop.time()
+        await self.ledger.commit_records(output.records, machine.state)
+        self.commit_started_at = None
+        _reach_record_points(
+            output.records, "coordinator.after_save_commit", "coordinator.after_version_commit"
+        )
+        if armed_points and any(isinstance(record, RoundOpened) for record in output.records):
+            reach_crash_point("coordinator.after_round_opened")
+        for record in output.records:
+            if isinstance(record, NodeRevoked):
+                self.endpoint.revoke_keys(set(record.keys))
+
+    async def _close_rounds(self, machine: CoordinatorMachine, sessions: Sessions) -> None:
+        scheduler = machine.scheduler
+        while await sessions.flushed.wait_until(lambda: scheduler.match_reports is not None):
+            assert scheduler.round and scheduler.match_reports is not None
+            changes = []
+            if scheduler.round.record.training:
+                arguments = (scheduler.round.number, describe_cohorts(machine.state), scheduler.match_reports)
+                try:
+                    changes = await self._worker.run_function(self._matcher.decide_changes, *arguments)
+                except Exception:
+                    logger.exception("the cohorts stay unchanged after round %d", scheduler.round.number)
+            self._closed_result = scheduler.close_round(changes)
+            sessions.has_input.set()
+
+    def _publish_result(self, result: RoundResult) -> None:
+        total_bytes, total_cpu_s = self.meter.count_bytes(), time.process_time()
+        result.server_bytes = total_bytes - self._reported_bytes
+        result.coordinator_cpu_s = round(total_cpu_s - self._reported_cpu_s, 3)
+        self._reported_bytes, self._reported_cpu_s = total_bytes, total_cpu_s
+        self.results.append(result)
+        logger.info(
+            "round %d closed after %.2f s, %d server bytes",
+            result.round,
+            result.duration_s,
+            result.server_bytes,
+        )
+
+    async def _announce_outages(self, sessions: Sessions) -> None:
+        notified_for = None
+        while True:
+            await asyncio.sleep(1.0)
+            started_at = self.commit_started_at
+            if (
+                started_at
+                and started_at != notified_for
+                and self._loop.time() - started_at > _OUTAGE_NOTICE_S
+            ):
+                notified_for = started_at
+                logger.warning("the ledger cannot commit: %s", self.ledger.describe_wait())
+                for connection in sessions.connections.values():
+                    connection.send_notification([LedgerUnavailable()])
+
+    def _get_history_quota(self) -> tuple[object, int]:
+        machine = self.get_machine()
+        # Outside a round nothing is charged to a round's allowance, so the quota renews with time too.
+        period = (
+            machine.state.round_number,
+            self._loop.time() // max(machine.scheduler.deadline_s, self.config.rounds.interval_s),
+        )
+        return period, machine.get_budget().backfill_bytes
+
+
+def _describe_progress(machine: CoordinatorMachine) -> Progress:
+    scheduler = machine.scheduler
+    return Progress(
+        machine.state.round_number,
+        machine.state.sequence,
+        scheduler.count_run_rounds(),
+        scheduler.get_phase(),
+    )
+
+
+def _reach_record_points(records: list[Record], save_point: CrashPoint, version_point: CrashPoint) -> None:
+    for record in records if armed_points else ():
+        if isinstance(record, ContributionSaved):
+            reach_crash_point(save_point)
+        elif isinstance(record, VersionCommitted) and record.contributions:
+            reach_crash_point(version_point)

@@ -1,0 +1,134 @@
+"""Connects clinics' connections to the coordinator's state machine, for one epoch."""
+
+import asyncio
+from collections.abc import Coroutine, Mapping
+from typing import Any
+
+import msgspec
+
+from peermoe.coordinator.budget import get_max_shared_update_bytes
+from peermoe.coordinator.core.machine import CoordinatorMachine
+from peermoe.coordinator.core.views import list_shared_heads
+from peermoe.coordinator.shared_reducer import SharedReducer
+from peermoe.errors import RefusalError
+from peermoe.model.layout import ModelLayout
+from peermoe.model.protocol import SHARED
+from peermoe.protocol import control
+from peermoe.runtime.tasks import Signal, TaskOwner, Worker
+from peermoe.sync.exchange import BlobExchange
+from peermoe.sync.messages import Fetch
+from peermoe.transport.connection import Connection, Response
+from peermoe.transport.endpoint import Endpoint
+from peermoe.transport.liveness import TICK_S
+
+_MESSAGES_DECODER = msgspec.msgpack.Decoder(list[control.ClinicMessage])
+_REQUEST_DECODER = msgspec.msgpack.Decoder(Fetch | control.ListSharedHeads)
+# A session that has been silent this long is closed, which frees the messages queued for it.
+_SESSION_TIMEOUT_S = 120.0
+
+
+class Sessions:
+    def __init__(
+        self, machine: CoordinatorMachine, endpoint: Endpoint, tasks: TaskOwner, worker: Worker
+    ) -> None:
+        self.connections: dict[str, Connection] = {}
+        self.has_input = asyncio.Event()
+        # Notified after each commit.
+        self.flushed = Signal()
+        self._machine = machine
+        self._endpoint = endpoint
+        self._loop = asyncio.get_running_loop()
+        # This exchange has no local blobs, and only the shared reducer starts transfers on it or offers any.
+        self._exchange = BlobExchange(
+            endpoint,
+            tasks,
+            worker,
+            _read_nothing,
+            max_blob_bytes=get_max_shared_update_bytes(ModelLayout(machine.state.genesis.model)),
+            cache_bytes=0,
+            slot_count=0,
+        )
+        self._shared = SharedReducer(machine, self.connections, self._exchange, worker, self.flushed)
+        tasks.start_service(self._shared.run_rounds())
+        tasks.start_service(self._renew_leases())
+
+    def handle_request(self, connection: Connection, body: bytes) -> Response | Coroutine[Any, Any, Response]:
+        request = _REQUEST_DECODER.decode(body)
+        if self.connections.get(connection.identity.name) is not connection:
+            raise RefusalError("catching_up", "the clinic has no session")
+        if isinstance(request, Fetch):
+            return self._exchange.serve_fetch(connection, msgspec.structs.replace(request, upstream=None))
+        return self._list_committed_heads(connection.identity.name)
+
+    def handle_notification(self, connection: Connection, body: bytes) -> None:
+        name, machine = connection.identity.name, self._machine
+        machine.set_time(self._loop.time())
+        self.has_input.set()
+        for message in _MESSAGES_DECODER.decode(body):
+            if isinstance(message, control.Hello):
+                self._open_session(connection, message)
+            elif self.connections.get(name) is not connection:
+                raise RefusalError("bad_request", "the first message must be Hello")
+            elif isinstance(message, control.SharedOffer):
+                self._shared.handle_offer(name, message, message.round)
+            elif isinstance(message, control.Withdraw) and message.expert == SHARED:
+                self._shared.handle_offer(name, None, message.round)
+            else:
+                machine.set_liveness(name, True)
+                machine.handle_message(name, message)
+
+    def address_messages(
+        self, messages: Mapping[str, list[control.CoordinatorMessage]]
+    ) -> list[tuple[Connection, list[control.CoordinatorMessage]]]:
+        """Bind messages to the current sessions, so that none reaches a later process of the same clinic."""
+        return [
+            (self.connections[name], batch) for name, batch in messages.items() if name in self.connections
+        ]
+
+    def close_sessions(self) -> None:
+        for connection in list(self.connections.values()):
+            connection.abort()
+
+    async def _list_committed_heads(self, name: str) -> control.SharedHeads:
+        heads = list_shared_heads(self._machine, name)
+        # The first flush may have begun before the heads were read.
+        for _ in range(2):
+            await self.flushed.wait_for_change()
+        return heads
+
+    def _open_session(self, connection: Connection, hello: control.Hello) -> None:
+        name = connection.identity.name
+        self._machine.connect_clinic(name, connection.identity.key, hello)
+        previous, self.connections[name] = self.connections.get(name), connection
+        if previous and previous is not connection:
+            previous.abort()
+        connection.closed.add_done_callback(lambda _: self._close_session(name, connection))
+
+    def _close_session(self, name: str, connection: Connection) -> None:
+        if self.connections.get(name) is connection:
+            del self.connections[name]
+            self._machine.set_time(self._loop.time())
+            self._machine.disconnect_clinic(name)
+
+    async def _renew_leases(self) -> None:
+        machine, members = self._machine, self._machine.fleet.members
+        while True:
+            await asyncio.sleep(TICK_S)
+            now, budget = self._loop.time(), machine.get_budget()
+            machine.set_time(now)
+            urgent = machine.scheduler.list_urgent_clinics()
+            timeout_s = self._endpoint.link.estimator.compute_timeout()
+            for name, connection in self.connections.items():
+                connection.probe_if_silent(
+                    now, budget.urgent_probe_s if name in urgent else budget.idle_probe_s
+                )
+                unanswered_s = connection.lease.unanswered_s
+                if (unanswered_s <= timeout_s) != members[name].is_live:
+                    machine.set_liveness(name, unanswered_s <= timeout_s)
+                elif unanswered_s > _SESSION_TIMEOUT_S:
+                    connection.abort()
+            self.has_input.set()
+
+
+async def _read_nothing(_: str) -> None:
+    return None

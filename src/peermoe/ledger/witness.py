@@ -1,0 +1,85 @@
+"""The witness's side of ledger replication. Every reply follows the fsync of what it acknowledges."""
+
+import sqlite3
+
+import msgspec
+
+from peermoe.ledger.batch import Batch, is_chained
+from peermoe.ledger.log import BatchLog, LogPosition
+
+
+class _Request(msgspec.Struct, frozen=True, array_like=True, tag=True):
+    pass
+
+
+class Promise(_Request, frozen=True):
+    """Promise `epoch` if it is strictly the highest. Epoch 0 only asks for the witness's position."""
+
+    epoch: int
+    nonce: str
+
+
+class Append(_Request, frozen=True):
+    epoch: int
+    batches: list[Batch]
+    starts_at_snapshot: bool
+
+
+class ReadBatches(_Request, frozen=True):
+    index: int
+    max_bytes: int
+    is_backward: bool = False
+
+
+class PrependHistory(_Request, frozen=True):
+    batches: list[Batch]
+
+
+WitnessRequest = Promise | Append | ReadBatches | PrependHistory
+
+
+class WitnessReply(msgspec.Struct, frozen=True, array_like=True):
+    is_accepted: bool
+    promised_epoch: int
+    position: LogPosition
+    batches: list[Batch] = []
+
+
+class Witness:
+    def __init__(self, database: sqlite3.Connection) -> None:
+        self._database = database
+        self._log = BatchLog(database)
+
+    def handle_request(self, request: WitnessRequest) -> WitnessReply:
+        with self._database:
+            epoch, nonce = self._database.execute(
+                "SELECT promised_epoch, promise_nonce FROM log_state"
+            ).fetchone()
+            is_accepted, batches = True, []
+            match request:
+                case Promise():
+                    is_accepted = request.epoch > epoch or (request.epoch, request.nonce) == (epoch, nonce)
+                    if request.epoch > epoch:
+                        epoch = self._store_promise(request.epoch, request.nonce)
+                case Append():
+                    if request.epoch > epoch:
+                        epoch = self._store_promise(request.epoch, "")
+                    is_accepted = (
+                        request.epoch == epoch
+                        and bool(request.batches)
+                        and is_chained(request.batches)
+                        and self._log.extend_chain(
+                            request.batches, starts_at_snapshot=request.starts_at_snapshot
+                        )
+                    )
+                case ReadBatches():
+                    batches = self._log.read_batches(
+                        request.index, request.max_bytes, is_backward=request.is_backward
+                    )
+                case PrependHistory():
+                    is_accepted = bool(self._log.prepend_history(request.batches))
+            return WitnessReply(is_accepted, epoch, self._log.get_position(), batches)
+
+    def _store_promise(self, epoch: int, nonce: str) -> int:
+        self._database.execute("UPDATE log_state SET promised_epoch = ?, promise_nonce = ?", (epoch, nonce))
+        return epoch

@@ -1,0 +1,283 @@
+"""Messages between a clinic and the coordinator. A notification frame carries a list of them.
+
+None of them has a field for expert bytes. After a reconnection the clinic repeats whatever is unanswered.
+"""
+
+from typing import Annotated
+
+import msgspec
+from msgspec import Meta
+
+from peermoe.config import Address
+from peermoe.matching.protocol import MatchReport
+from peermoe.model.protocol import ModelSpec
+from peermoe.storage.blob_store import Digest, Pin
+from peermoe.sync.messages import Count, Sources
+from peermoe.sync.plan import MergePlan
+from peermoe.transport.endpoint import Peer
+
+MAX_EXAMPLE_COUNT = 10**9
+
+ExampleCount = Annotated[int, Meta(ge=1, le=MAX_EXAMPLE_COUNT)]
+Rate = Annotated[float, Meta(gt=0, le=1e7)]
+ShortText = Annotated[str, Meta(max_length=500)]
+
+
+class _Message(msgspec.Struct, frozen=True, array_like=True, tag=True):
+    pass
+
+
+# From a clinic to the coordinator.
+
+
+class Held(_Message, frozen=True, gc=False):
+    """The sender has verified and fsynced the blob. `norm` is a contribution's L2 norm."""
+
+    pin: Pin
+    norm: Annotated[float, Meta(ge=0, le=1e30)] = 0.0
+
+
+class Hello(_Message, frozen=True):
+    """The first message on a connection. `joined_sequence` is None until this process has joined."""
+
+    joined_sequence: int | None
+    address: Address | None
+    uplink_mbps: Rate
+    downlink_mbps: Rate
+    model: ModelSpec
+    has_initial_weights: bool
+    held: list[Held]
+
+
+class Lost(_Message, frozen=True):
+    pins: list[Pin]
+
+
+class Declaration(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    expert: int
+    base_version: int
+    base_digest: ShortText
+    digest: Digest
+    example_count: ExampleCount
+
+    def get_pin(self, clinic: str) -> Pin:
+        return Pin(self.expert, self.base_version, self.digest, clinic)
+
+
+class Declare(_Message, frozen=True, gc=False):
+    """Without `is_fsynced` this only checks the identity and the base, and cannot lead to a save."""
+
+    declaration: Declaration
+    is_fsynced: bool
+    needs_holders: bool
+
+
+class Intent(_Message, frozen=True):
+    round: int
+    example_counts: dict[int, ExampleCount]
+    # Experts whose merges the clinic wants at once, besides those in `example_counts`.
+    followed: list[int]
+    # expert -> newest known version. The answer includes each head that is newer.
+    known_versions: dict[int, int]
+    # None if unchanged since the last Intent on this connection.
+    usage: dict[int, Count] | None
+
+
+class Withdraw(_Message, frozen=True):
+    """The round must not wait for the clinic's contribution, or with `is_serving` for it to serve a merge."""
+
+    round: int
+    expert: int
+    is_serving: bool = False
+
+
+class Problem(_Message, frozen=True):
+    code: Annotated[str, Meta(max_length=40)]
+    message: ShortText
+
+
+class RequestHeads(_Message, frozen=True):
+    """Answered with each head that is newer than the known version, and then `HeadsSent`."""
+
+    request_id: int
+    known_versions: dict[int, int]
+
+
+class Served(_Message, frozen=True, gc=False):
+    expert: int
+    version: int
+
+
+class MergeResult(msgspec.Struct, frozen=True, array_like=True):
+    digest: Digest
+    step_digest: Digest
+    remainder_digest: Digest | None
+
+
+class Merged(_Message, frozen=True):
+    plan_hash: bytes
+    result: MergeResult
+
+
+class MergeFailed(_Message, frozen=True):
+    plan_hash: bytes
+    reason: ShortText
+    unavailable_contribution: ShortText | None
+
+
+class SharedOffer(_Message, frozen=True):
+    """An update of the shared parts, which the coordinator pulls."""
+
+    round: int
+    base_version: int
+    digest: Digest
+    size: Count
+    example_count: ExampleCount
+
+
+class Finished(_Message, frozen=True):
+    round: int
+    accuracy: float | None
+    upload_bytes: Count
+    refresh_bytes: Count
+    max_staleness: Count
+    peak_upload_slots: Count
+    match_report: MatchReport
+
+
+class Leave(_Message, frozen=True):
+    pass
+
+
+ClinicMessage = (
+    Hello
+    | Held
+    | Lost
+    | Declare
+    | Intent
+    | Withdraw
+    | Problem
+    | RequestHeads
+    | Served
+    | Merged
+    | MergeFailed
+    | SharedOffer
+    | Finished
+    | Leave
+)
+
+
+class ListSharedHeads(_Message, frozen=True):
+    """A call, answered with `SharedHeads`."""
+
+
+# From the coordinator to a clinic. Each is sent only after the records before it are committed.
+
+
+class Welcome(_Message, frozen=True):
+    joined_sequence: int
+    # expert -> the head's number on the clinic's lineage
+    floors: dict[int, int]
+    revoked_keys: list[str]
+    probe_interval_s: float
+
+
+class KeysRevoked(_Message, frozen=True):
+    keys: tuple[str, ...]
+
+
+class LedgerUnavailable(_Message, frozen=True):
+    """This coordinator cannot commit; a clinic that knows a standby tries that."""
+
+
+class Head(_Message, frozen=True, gc=False):
+    expert: int
+    lineage: int
+    version: int
+    digest: Digest
+    parent_digest: Digest | None
+    step_digest: Digest | None
+    sources: Sources
+
+
+class HeadsSent(_Message, frozen=True):
+    request_id: int
+
+
+class SharedHeads(msgspec.Struct, frozen=True, array_like=True):
+    """The shared model: the shared parts and each expert's largest lineage."""
+
+    heads: list[Head]
+
+
+class RoundOpen(_Message, frozen=True):
+    round: int
+    is_training: bool
+    # All clinics upload their experts in this order.
+    upload_order: list[int]
+    trains_shared: bool
+
+
+class Assignment(_Message, frozen=True):
+    """Ranked holders of each expert to train. One that has sealed, or whose identity is used, is absent."""
+
+    round: int
+    holders: dict[int, list[Peer]]
+
+
+class Holders(_Message, frozen=True):
+    declaration: Declaration
+    candidates: list[Peer]
+
+
+class Receipt(_Message, frozen=True, gc=False):
+    pin: Pin
+    holders: tuple[str, ...]
+    sequence: int
+
+
+class Refusal(_Message, frozen=True):
+    declaration: Declaration
+    code: str
+    message: str
+
+
+class Release(_Message, frozen=True):
+    pins: list[Pin]
+
+
+class Merge(_Message, frozen=True):
+    plan: MergePlan
+
+
+class Replicate(_Message, frozen=True):
+    pins: list[Pin]
+    candidates: list[Peer]
+    holder_count: int
+
+
+class RoundClosing(_Message, frozen=True):
+    round: int
+    # True if no training round follows at once, so that every served expert can be refreshed.
+    refreshes_all: bool
+    idle_s: float
+    include_signatures: bool = False
+    candidates: list[Head] = []
+
+
+CoordinatorMessage = (
+    Welcome
+    | KeysRevoked
+    | LedgerUnavailable
+    | Head
+    | HeadsSent
+    | RoundOpen
+    | Assignment
+    | Holders
+    | Receipt
+    | Refusal
+    | Release
+    | Merge
+    | Replicate
+    | RoundClosing
+)

@@ -1,0 +1,1 @@
+"""Process plumbing shared by the coordinator and the clinic."""

@@ -1,0 +1,73 @@
+"""Runs one node as a process: state lock, pid file, JSON logs, signals and the event loop."""
+
+import asyncio
+import fcntl
+import json
+import logging
+import os
+import resource
+import signal
+import sys
+from collections.abc import Awaitable, Callable
+
+import uvloop
+
+from peermoe.config import NodeConfig
+from peermoe.errors import InputError
+from peermoe.runtime.tasks import TaskOwner
+
+
+class _JsonFormatter(logging.Formatter):
+    def format(self, record: logging.LogRecord) -> str:
+        fields = {
+            "time": round(record.created, 3),
+            "level": record.levelname.lower(),
+            "logger": record.name,
+            "message": record.getMessage(),
+        }
+        if record.exc_info:
+            fields["traceback"] = self.formatException(record.exc_info)
+        return json.dumps(fields)
+
+
+def run_node(config: NodeConfig, start_node: Callable[[TaskOwner], Awaitable[None]]) -> None:
+    """Call `start_node`, then run its tasks until SIGTERM, SIGINT or the failure of a service."""
+    handler = logging.StreamHandler()
+    handler.setFormatter(_JsonFormatter())
+    logging.basicConfig(level=os.environ.get("PEERMOE_LOG_LEVEL", "INFO"), handlers=[handler], force=True)
+    _, descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
+    # The event loop reacquires the GIL after every system call, and waits this long behind a training thread.
+    sys.setswitchinterval(0.0005)
+    lock = _lock_state_directory(config)
+    try:
+        uvloop.run(_serve_until_stopped(start_node))
+    finally:
+        os.close(lock)
+
+
+def _lock_state_directory(config: NodeConfig) -> int:
+    try:
+        config.state_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+        lock = os.open(config.state_directory, os.O_RDONLY)
+        fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        if config.pid_file:
+            temporary = config.pid_file.with_suffix(".new")
+            temporary.write_text(f"{os.getpid()}\n")
+            temporary.replace(config.pid_file)
+    except BlockingIOError as error:
+        raise InputError(f"another process is using the state directory {config.state_directory}") from error
+    except OSError as error:
+        raise InputError(f"cannot prepare the state directory {config.state_directory}: {error}") from error
+    return lock
+
+
+async def _serve_until_stopped(start_node: Callable[[TaskOwner], Awaitable[None]]) -> None:
+    tasks = TaskOwner()
+    for signal_number in (signal.SIGTERM, signal.SIGINT):
+        asyncio.get_running_loop().add_signal_handler(signal_number, tasks.stop_node)
+    try:
+        await start_node(tasks)
+        await tasks.stopped
+    finally:
+        await tasks.cancel_tasks()

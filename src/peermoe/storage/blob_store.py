@@ -1,0 +1,211 @@
+"""Durable, content-addressed blobs, kept for as long as a pin names them."""
+
+import asyncio
+import logging
+import os
+import shutil
+import sqlite3
+from collections.abc import Callable, Iterable, Sequence
+from pathlib import Path
+from typing import Annotated, NamedTuple
+
+import msgspec
+from blake3 import blake3
+
+from peermoe.errors import RefusalError
+from peermoe.runtime.tasks import Signal, TaskOwner, Worker
+from peermoe.storage.database import open_database, sync_directory
+
+logger = logging.getLogger(__name__)
+
+Digest = Annotated[str, msgspec.Meta(min_length=64, max_length=64)]
+
+_SCHEMA = """
+CREATE TABLE pins (pin BLOB PRIMARY KEY, metadata BLOB) WITHOUT ROWID;
+CREATE TABLE blobs (digest TEXT PRIMARY KEY, size INTEGER, content BLOB)
+"""
+# Smaller blobs live in the database, so that a group of them costs one fsync.
+_MAX_INLINE_BYTES = 48 << 10
+# Left free so that releases and the witness's log can still be written.
+_RESERVED_BYTES = 16 << 20
+_MIN_SCRUB_PERIOD_S = 30.0
+_SCRUB_BYTES_PER_S = 2 << 20
+
+
+class Pin(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """Why a blob is held: as a contribution of `clinic`, or as a part of a version on `lineage`.
+
+    A version's `base_version` is the head at the time of pinning: the merge's parent, or the repaired head.
+    """
+
+    expert: int
+    base_version: int
+    digest: Digest
+    clinic: str = ""
+    lineage: int = 0
+
+
+class Entry(NamedTuple):
+    pin: Pin
+    data: bytes | memoryview
+    metadata: bytes = b""
+
+
+def compute_digest(data: bytes | memoryview) -> str:
+    return blake3(data).hexdigest()
+
+
+class BlobStore:
+    """`pins` and `sizes` list only what has been fsynced. Concurrent writes share one commit."""
+
+    def __init__(self, directory: Path, limit_bytes: float | None, tasks: TaskOwner) -> None:
+        self.pins: dict[Pin, bytes] = {}
+        self.sizes: dict[str, int] = {}
+        self.on_lost: Callable[[list[Pin]], None] = lambda _: None
+        self._directory = directory / "blobs"
+        self._directory.mkdir(exist_ok=True)
+        self._limit_bytes = limit_bytes
+        self._database = open_database(directory / "blobs.sqlite", _SCHEMA, is_durable=True)
+        self._writer = Worker("blob-writer")
+        self._reader = Worker("blob-reader", 2)
+        self._puts: list[tuple[Sequence[Entry], asyncio.Future[RefusalError | None]]] = []
+        self._releases: set[Pin] = set()
+        self._queued = Signal()
+        self._load_verified_blobs()
+        tasks.start_service(self._commit_writes())
+        tasks.start_service(self._scrub_blobs())
+
+    async def put_blobs(self, entries: Sequence[Entry]) -> None:
+        """Return once `entries` are fsynced. Raises RefusalError if the disk is full or failing."""
+        result = asyncio.get_running_loop().create_future()
+        self._puts.append((entries, result))
+        self._queued.notify_waiters()
+        if error := await asyncio.shield(result):
+            raise error
+
+    def release_pins(self, pins: Iterable[Pin]) -> None:
+        for pin in pins:
+            if self.pins.pop(pin, None) is not None:
+                self._releases.add(pin)
+        self._queued.notify_waiters()
+
+    async def read_blob(self, digest: str) -> bytes | None:
+        """Return the verified blob. A corrupt one is dropped and reported through `on_lost`."""
+        size = self.sizes.get(digest)
+        if size is None:
+            return None
+        worker = self._writer if size <= _MAX_INLINE_BYTES else self._reader
+        data = await worker.run_function(self._read_verified, digest, size)
+        if data is None and (lost := [pin for pin in self.pins if pin.digest == digest]):
+            logger.error("blob %s is corrupt or missing", digest)
+            self.release_pins(lost)
+            self.on_lost(lost)
+        return data
+
+    def _read_verified(self, digest: str, size: int) -> bytes | None:
+        try:
+            if size > _MAX_INLINE_BYTES:
+                data = (self._directory / digest).read_bytes()
+            else:
+                query = "SELECT content FROM blobs WHERE digest = ?"
+                (data,) = self._database.execute(query, (digest,)).fetchone() or (b"",)
+        except (OSError, sqlite3.Error):
+            return None
+        return data if isinstance(data, bytes) and compute_digest(data) == digest else None
+
+    def _load_verified_blobs(self) -> None:
+        stored = dict(self._database.execute("SELECT digest, size FROM blobs"))
+        self.sizes = {digest: size for digest, size in stored.items() if self._read_verified(digest, size)}
+        with self._database:
+            for key, metadata in self._database.execute("SELECT pin, metadata FROM pins").fetchall():
+                try:
+                    pin = msgspec.msgpack.decode(key, type=Pin)
+                except (msgspec.DecodeError, UnicodeDecodeError):
+                    pin = None
+                if pin and pin.digest in self.sizes:
+                    self.pins[pin] = metadata
+                else:
+                    logger.error("the blob of %s is corrupt or missing", pin)
+                    self._database.execute("DELETE FROM pins WHERE pin = ?", (key,))
+            self.sizes = {pin.digest: self.sizes[pin.digest] for pin in self.pins}
+            self._delete_blobs({*stored, *os.listdir(self._directory)} - self.sizes.keys())
+
+    async def _commit_writes(self) -> None:
+        while await self._queued.wait_until(lambda: self._puts or self._releases):
+            puts, self._puts = self._puts, []
+            releases, self._releases = self._releases, set()
+            freed = self.sizes.keys() - {pin.digest for pin in self.pins} if releases else set()
+            for digest in freed:
+                del self.sizes[digest]
+            entries = [entry for group, _ in puts for entry in group]
+            new_blobs = {
+                entry.pin.digest: entry.data for entry in entries if entry.pin.digest not in self.sizes
+            }
+            used_bytes = sum(self.sizes.values())
+            error = await self._writer.run_function(
+                self._write_batch, releases, freed, entries, new_blobs, used_bytes
+            )
+            if error is None:
+                self.sizes.update({digest: len(data) for digest, data in new_blobs.items()})
+                self.pins.update({entry.pin: entry.metadata for entry in entries})
+            for _, result in puts:
+                result.set_result(error)
+
+    def _write_batch(
+        self,
+        releases: set[Pin],
+        freed: set[str],
+        entries: list[Entry],
+        new_blobs: dict[str, bytes | memoryview],
+        used_bytes: int,
+    ) -> RefusalError | None:
+        try:
+            with self._database:
+                keys = [(msgspec.msgpack.encode(pin),) for pin in releases]
+                self._database.executemany("DELETE FROM pins WHERE pin = ?", keys)
+                self._delete_blobs(freed)
+                if refusal := self._check_space(used_bytes, sum(map(len, new_blobs.values()))):
+                    return refusal
+                self._write_blobs(new_blobs)
+                rows = [(msgspec.msgpack.encode(entry.pin), entry.metadata) for entry in entries]
+                self._database.executemany("INSERT OR REPLACE INTO pins VALUES (?, ?)", rows)
+        except (OSError, sqlite3.Error) as error:
+            for digest in new_blobs:
+                (self._directory / digest).unlink(missing_ok=True)
+            return RefusalError("disk_full", f"cannot write to {self._directory.parent}: {error}")
+        return None
+
+    def _check_space(self, used_bytes: int, new_bytes: int) -> RefusalError | None:
+        available = shutil.disk_usage(self._directory).free - _RESERVED_BYTES
+        if self._limit_bytes is not None:
+            available = min(available, int(self._limit_bytes) - used_bytes)
+        if new_bytes > max(available, 0):
+            return RefusalError(
+                "disk_full", f"{new_bytes} bytes do not fit in the {available} bytes available"
+            )
+        return None
+
+    def _write_blobs(self, blobs: dict[str, bytes | memoryview]) -> None:
+        # A file counts only once its row is committed, so it needs no temporary name.
+        files = {digest: data for digest, data in blobs.items() if len(data) > _MAX_INLINE_BYTES}
+        for digest, data in files.items():
+            with (self._directory / digest).open("wb") as file:
+                file.write(data)
+                file.flush()
+                os.fsync(file.fileno())
+        if files:
+            sync_directory(self._directory)
+        rows = [(digest, len(data), None if digest in files else data) for digest, data in blobs.items()]
+        self._database.executemany("INSERT OR REPLACE INTO blobs VALUES (?, ?, ?)", rows)
+
+    def _delete_blobs(self, digests: set[str]) -> None:
+        for digest in digests:
+            (self._directory / digest).unlink(missing_ok=True)
+        self._database.executemany("DELETE FROM blobs WHERE digest = ?", [(digest,) for digest in digests])
+
+    async def _scrub_blobs(self) -> None:
+        while True:
+            await asyncio.sleep(_MIN_SCRUB_PERIOD_S)
+            for digest, size in list(self.sizes.items()):
+                if await self.read_blob(digest):
+                    await asyncio.sleep(size / _SCRUB_BYTES_PER_S)

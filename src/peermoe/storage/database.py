@@ -1,0 +1,58 @@
+"""Opens a node's SQLite databases."""
+
+import logging
+import os
+import sqlite3
+import time
+from pathlib import Path
+
+from peermoe.errors import InputError
+
+logger = logging.getLogger(__name__)
+
+FORMAT_VERSION = 1
+
+
+def open_database(path: Path, schema: str, *, is_durable: bool) -> sqlite3.Connection:
+    """Open or create a database. With `is_durable`, a commit returns only after an fsync.
+
+    Every database is a replica, so a corrupt one is set aside and the node catches up as from an empty disk.
+    """
+    try:
+        return _connect_database(path, schema, is_durable)
+    except sqlite3.OperationalError as error:
+        raise InputError(f"cannot open {path}: {error}") from error
+    except sqlite3.DatabaseError as error:
+        logger.error("%s is corrupt (%s); it is renamed and rebuilt from other nodes", path, error)
+        for file in path.parent.glob(f"{path.name}*"):
+            file.rename(file.with_name(f"corrupt-{time.time():.0f}-{file.name}"))
+        return _connect_database(path, schema, is_durable)
+
+
+def sync_directory(directory: Path) -> None:
+    descriptor = os.open(directory, os.O_RDONLY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)
+
+
+def _connect_database(path: Path, schema: str, is_durable: bool) -> sqlite3.Connection:
+    database = sqlite3.connect(path, check_same_thread=False)
+    try:
+        (version,) = database.execute("PRAGMA user_version").fetchone()
+        if version not in (0, FORMAT_VERSION):
+            raise InputError(f"{path} has format version {version}; this release reads {FORMAT_VERSION}")
+        database.execute(f"PRAGMA synchronous = {'FULL' if is_durable else 'NORMAL'}")
+        database.execute("PRAGMA journal_mode = WAL")
+        database.execute("PRAGMA cache_size = -256")
+        if version == 0:
+            database.executescript(f"BEGIN; {schema}; PRAGMA user_version = {FORMAT_VERSION}; COMMIT")
+            sync_directory(path.parent)
+            sync_directory(path.parent.parent)
+        elif is_durable and database.execute("PRAGMA quick_check(1)").fetchone() != ("ok",):
+            raise sqlite3.DatabaseError("the integrity check failed")
+    except BaseException:
+        database.close()
+        raise
+    return database

@@ -1,0 +1,145 @@
+"""One blob's download: ranged requests that resume at the next source when one fails."""
+
+import asyncio
+import logging
+from collections import deque
+from collections.abc import Iterable
+from typing import NamedTuple
+
+import numpy as np
+
+from peermoe.errors import RefusalError
+from peermoe.runtime.tasks import Signal, Worker
+from peermoe.storage.blob_store import compute_digest
+from peermoe.sync.messages import Fetch, Sources
+from peermoe.transport.connection import Connection
+from peermoe.transport.endpoint import Endpoint, Peer
+
+logger = logging.getLogger(__name__)
+
+MAX_CHUNK_BYTES = 256 << 10
+
+_MIN_CHUNK_BYTES = 8 << 10
+_CHUNK_S = 0.1
+# Requests in flight cover this much transfer time, which exceeds the round trip.
+_WINDOW_S = 0.15
+_MIN_WINDOW, _MAX_WINDOW = 3, 24
+_RETRY_INTERVAL_S = 0.25
+# A source that answers with one of these codes is alive, so it is asked again.
+_TEMPORARY_CODES = ("busy", "no_progress")
+_TEMPORARY_TIMEOUT_S = 20.0
+_NO_UPSTREAM = Sources()
+
+
+class Source(NamedTuple):
+    node: Peer | Connection
+    # None for a blob that the node has offered.
+    upstream: Sources | None
+
+
+def list_sources(sources: Sources, own_name: str) -> list[Source]:
+    """A relay on the path uses only the sources behind itself, so that no two relays wait for each other."""
+    names = [relay.name for relay in sources.relays]
+    relays = sources.relays[names.index(own_name) + 1 :] if own_name in names else sources.relays
+    return [
+        *(Source(relay, Sources(relays[index + 1 :], sources.holders)) for index, relay in enumerate(relays)),
+        *(Source(holder, _NO_UPSTREAM) for holder in sources.holders if holder.name != own_name),
+    ]
+
+
+class Transfer:
+    """A blob in memory. Its first `received` bytes can be served while the rest arrives."""
+
+    def __init__(self, digest: str, size: int, priority: int, data: bytes | memoryview | None = None) -> None:
+        self.digest = digest
+        self.size = size
+        self.priority = priority
+        self.data = memoryview(b"")
+        self.received = 0
+        self.is_verified = False
+        self.error: RefusalError | None = None
+        self.changed = Signal()
+        self._sources: list[Source] = []
+        if data is not None:
+            self.complete(data)
+
+    def complete(self, data: bytes | memoryview) -> None:
+        self.data, self.received, self.is_verified = memoryview(data).toreadonly(), self.size, True
+        self.changed.notify_waiters()
+
+    def add_sources(self, sources: Iterable[Source], priority: int) -> None:
+        self._sources[:0] = [source for source in sources if source not in self._sources]
+        self.priority = min(self.priority, priority)
+        self.changed.notify_waiters()
+
+    async def wait_for_data(self) -> memoryview:
+        await self.changed.wait_until(lambda: self.is_verified or self.error)
+        if self.error:
+            raise RefusalError(self.error.code, str(self.error))
+        return self.data
+
+    async def download(self, endpoint: Endpoint, worker: Worker, retry_s: float) -> None:
+        """Complete the transfer, or set `error` once all sources have failed for `retry_s`."""
+        self.data = np.empty(self.size, np.uint8).data
+        loop = asyncio.get_running_loop()
+        progressed_at = loop.time()
+        while True:
+            received, timeout_s, reason = self.received, retry_s, "there is no source"
+            tried: list[Source] = []
+            while source := next((source for source in self._sources if source not in tried), None):
+                tried.append(source)
+                try:
+                    await self._pull_chunks(endpoint, source)
+                except (ConnectionError, RefusalError) as error:
+                    reason = str(error)
+                    logger.debug("download of %s interrupted: %s", self.digest, reason)
+                    if isinstance(error, RefusalError) and error.code in _TEMPORARY_CODES:
+                        timeout_s = _TEMPORARY_TIMEOUT_S
+                    continue
+                if await worker.run_sized(self.size // 4, compute_digest, self.data) == self.digest:
+                    self.complete(self.data)
+                    return
+                reason, self.received = "a source sent bytes with another digest", 0
+                logger.warning("download of %s: %s", self.digest, reason)
+            if self.received > received:
+                progressed_at = loop.time()
+            if loop.time() - progressed_at >= timeout_s:
+                self.error = RefusalError("peers_unreachable", f"cannot fetch blob {self.digest}: {reason}")
+                self.changed.notify_waiters()
+                return
+            await self.changed.wait_for_change(_RETRY_INTERVAL_S)
+
+    async def _pull_chunks(self, endpoint: Endpoint, source: Source) -> None:
+        node, upstream = source
+        connection = await endpoint.connect_peer(node) if isinstance(node, Peer) else node
+        chunk_bytes, window = _choose_window(endpoint, connection)
+        requested = self.received
+        in_flight: deque[asyncio.Future[bytes]] = deque()
+        try:
+            while self.received < self.size:
+                while requested < self.size and len(in_flight) < window:
+                    length = min(chunk_bytes, self.size - requested)
+                    request = Fetch(self.digest, self.size, requested, length, self.priority, upstream)
+                    in_flight.append(connection.start_call(request))
+                    # The first request has told the relay where the blob is.
+                    upstream = upstream and _NO_UPSTREAM
+                    requested += length
+                chunk = await in_flight.popleft()
+                if len(chunk) != min(chunk_bytes, self.size - self.received):
+                    raise ConnectionAbortedError(f"{connection.identity.name} sent {len(chunk)} bytes")
+                self.data[self.received : self.received + len(chunk)] = chunk
+                self.received += len(chunk)
+                self.changed.notify_waiters()
+        finally:
+            for future in in_flight:
+                if not future.cancel():
+                    future.exception()
+
+
+def _choose_window(endpoint: Endpoint, connection: Connection) -> tuple[int, int]:
+    """Return the chunk size and the number of requests in flight."""
+    downlink = endpoint.link.downlink
+    caps = [connection.peer_greeting.uplink_bytes_per_s, downlink.bytes_per_s if downlink else None]
+    rate = min(filter(None, caps), default=float(1 << 30))
+    chunk_bytes = int(min(max(rate * _CHUNK_S, _MIN_CHUNK_BYTES), MAX_CHUNK_BYTES))
+    return chunk_bytes, int(min(max(rate * _WINDOW_S / chunk_bytes + 2, _MIN_WINDOW), _MAX_WINDOW))

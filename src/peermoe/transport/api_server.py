@@ -1,0 +1,164 @@
+"""The loopback HTTP server: bearer token, JSON errors, metrics and fault injection."""
+
+import asyncio
+import hmac
+import logging
+from collections.abc import Callable, Iterable, Mapping
+from typing import TypeVar
+
+import msgspec
+from aiohttp import web
+from aiohttp.typedefs import Handler
+from prometheus_client import CONTENT_TYPE_LATEST, CollectorRegistry, generate_latest
+from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
+from prometheus_client.process_collector import ProcessCollector
+from prometheus_client.registry import Collector
+
+from peermoe.config import NodeConfig
+from peermoe.errors import InputError, RefusalError
+from peermoe.runtime.crash_points import CrashPoint, armed_points
+from peermoe.runtime.tasks import TaskOwner
+from peermoe.transport.endpoint import Endpoint, PartitionScope
+
+logger = logging.getLogger(__name__)
+
+T = TypeVar("T")
+
+# Any other refusal is temporary, and answered with 503.
+_STATUS_BY_CODE = {
+    "bad_request": 400,
+    "unauthorized": 401,
+    "not_found": 404,
+    "unknown_expert": 404,
+    "unknown_node": 404,
+    "unknown_base": 409,
+    "forked_base": 409,
+    "stale_base": 409,
+    "conflicting_contribution": 409,
+    "retired_contribution": 409,
+    "outside_retention": 409,
+    "request_too_large": 413,
+    "invalid_delta": 422,
+}
+
+
+class _Partition(msgspec.Struct):
+    scope: PartitionScope
+
+
+class _Crash(msgspec.Struct):
+    point: CrashPoint
+
+
+def create_json_response(content: object, status: int = 200) -> web.Response:
+    return web.Response(body=msgspec.json.encode(content), status=status, content_type="application/json")
+
+
+def decode_query(request: web.Request, query_type: type[T]) -> T:
+    try:
+        return msgspec.convert(dict(request.query), query_type, strict=False)
+    except msgspec.ValidationError as error:
+        raise RefusalError("bad_request", f"invalid query {request.query_string[:200]!r}: {error}") from error
+
+
+async def read_body(request: web.Request, max_bytes: int) -> bytes:
+    too_large = RefusalError("request_too_large", f"the body exceeds the limit of {max_bytes} bytes")
+    if (request.content_length or 0) > max_bytes:
+        raise too_large
+    try:
+        return await request.clone(client_max_size=max_bytes + 1).read()
+    except web.HTTPRequestEntityTooLarge as error:
+        raise too_large from error
+
+
+async def decode_body(request: web.Request, body_type: type[T], max_bytes: int = 1 << 16) -> T:
+    try:
+        return msgspec.json.decode(await read_body(request, max_bytes), type=body_type)
+    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
+        raise RefusalError("bad_request", f"invalid JSON body: {error}") from error
+
+
+class ApiServer(Collector):
+    """`get_metrics` returns gauges, and counters under names that end in `_total`."""
+
+    def __init__(
+        self, config: NodeConfig, endpoint: Endpoint, get_metrics: Callable[[], Mapping[str, float]]
+    ) -> None:
+        try:
+            self._authorization = b"Bearer " + config.api.token_file.read_bytes().strip()
+        except OSError as error:
+            raise InputError(f"cannot read the API token: {error}") from error
+        if self._authorization == b"Bearer ":
+            raise InputError(f"the API token file {config.api.token_file} is empty")
+        self._port = config.api.port
+        self._endpoint = endpoint
+        self._get_metrics = get_metrics
+        self._api_bytes = 0
+        # Static pages, which hold no data and need no token.
+        self.public_paths: set[str] = set()
+
+        @web.middleware
+        async def guard_request(request: web.Request, handler: Handler) -> web.StreamResponse:
+            response = await self._answer_request(request, handler)
+            self._api_bytes += (request.content_length or 0) + (response.content_length or 0)
+            return response
+
+        self.application = web.Application(middlewares=[guard_request])
+        self.application.router.add_get("/metrics", self._serve_metrics)
+        if config.fault_injection:
+            self.application.router.add_post("/v1/faults/partition", self._set_partition)
+            self.application.router.add_post("/v1/faults/crash", self._arm_crash_point)
+
+    async def start_serving(self, tasks: TaskOwner) -> None:
+        runner = web.AppRunner(self.application, access_log=None, shutdown_timeout=0.2)
+        await runner.setup()
+        try:
+            await web.TCPSite(runner, "127.0.0.1", self._port).start()
+        except OSError as error:
+            raise InputError(f"cannot serve the API on 127.0.0.1:{self._port}: {error}") from error
+        tasks.start_service(self._clean_up_on_stop(runner))
+
+    def collect(self) -> Iterable[Metric]:
+        for name, value in {**self._get_metrics(), "api_bytes_total": self._api_bytes}.items():
+            family = CounterMetricFamily if name.endswith("_total") else GaugeMetricFamily
+            yield family(f"peermoe_{name}", name.replace("_", " "), value)
+
+    async def _clean_up_on_stop(self, runner: web.AppRunner) -> None:
+        try:
+            await asyncio.Event().wait()
+        finally:
+            self._endpoint.close()
+            await runner.cleanup()
+
+    async def _answer_request(self, request: web.Request, handler: Handler) -> web.StreamResponse:
+        try:
+            authorization = request.headers.get("Authorization", "").encode(errors="surrogateescape")
+            is_public = request.path in self.public_paths
+            if not is_public and not hmac.compare_digest(authorization, self._authorization):
+                raise RefusalError("unauthorized", "send the header 'Authorization: Bearer TOKEN'")
+            return await handler(request)
+        except RefusalError as error:
+            code, message, status = error.code, str(error), _STATUS_BY_CODE.get(error.code, 503)
+        except web.HTTPException as error:
+            code, status = error.reason.lower().replace(" ", "_"), error.status
+            message = f"{request.method} {request.path[:200]}: {error.reason}"
+        except ConnectionResetError:
+            code, message, status = "bad_request", "the client closed the connection", 400
+        except Exception:
+            logger.exception("%s %s failed", request.method, request.path)
+            code, message, status = "internal_error", "see the node's log", 500
+        return create_json_response({"error": code, "message": message}, status)
+
+    async def _serve_metrics(self, _: web.Request) -> web.Response:
+        registry = CollectorRegistry()
+        registry.register(self)
+        ProcessCollector(registry=registry)
+        return web.Response(body=generate_latest(registry), headers={"Content-Type": CONTENT_TYPE_LATEST})
+
+    async def _set_partition(self, request: web.Request) -> web.Response:
+        self._endpoint.set_partition((await decode_body(request, _Partition)).scope)
+        return create_json_response({})
+
+    async def _arm_crash_point(self, request: web.Request) -> web.Response:
+        armed_points.add((await decode_body(request, _Crash)).point)
+        return create_json_response({})

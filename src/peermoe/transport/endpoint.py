@@ -1,0 +1,268 @@
+"""A node's network endpoint: it listens, dials, pools connections and watches them for stalls."""
+
+import asyncio
+import contextlib
+import logging
+import socket
+import ssl
+from collections.abc import Mapping
+from typing import Literal
+
+import msgspec
+
+from peermoe.config import Credentials, LinkConfig, split_address
+from peermoe.errors import InputError, RefusalError
+from peermoe.runtime.tasks import TaskOwner
+from peermoe.transport import tls
+from peermoe.transport.connection import (
+    PROTOCOL_VERSION,
+    Connection,
+    Greeting,
+    Handler,
+    Link,
+    PeerStalledError,
+)
+from peermoe.transport.liveness import TICK_S, RoundTripEstimator
+from peermoe.transport.meter import ByteMeter
+from peermoe.transport.pacer import Pacer
+
+logger = logging.getLogger(__name__)
+
+PartitionScope = Literal["all", "peers", "none"]
+
+_PROBE_AFTER_S = 0.35
+_CONNECT_TIMEOUT_S = 10.0
+_HANDSHAKE_TIMEOUT_S = 30.0
+# TCP backs off exponentially in a partition, so a new connection recovers sooner than the old one.
+_STALLED_CLOSE_S = 10.0
+_IDLE_CLOSE_S = 300.0
+
+
+class Peer(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    name: str
+    address: str
+
+
+class Endpoint:
+    def __init__(
+        self,
+        network: str,
+        credentials: Credentials,
+        link: LinkConfig,
+        tasks: TaskOwner,
+        source_host: str | None = None,
+        round_trip_sample_count: int = 32,
+    ) -> None:
+        self.identity = tls.load_identity(credentials.certificate_file)
+        # role of the remote node -> its handler
+        self.handlers: Mapping[str, Handler] = {}
+        self.revoked_keys: set[str] = set()
+        self.connections: set[Connection] = set()
+        self._credentials = credentials
+        self._tasks = tasks
+        self._source_address = (source_host, 0) if source_host else None
+        self._loop = asyncio.get_running_loop()
+        self._contexts: dict[tuple[Credentials, bool], ssl.SSLContext] = {}
+        self._pool: dict[str, Connection] = {}
+        self._dials: dict[Peer, tuple[asyncio.Task[Connection | Exception], float]] = {}
+        self._watched: set[Connection] = set()
+        self._has_watched = asyncio.Event()
+        self._partition: PartitionScope = "none"
+        self._closed_peer_bytes = 0
+        uplink, downlink = (
+            Pacer(mbps * 125_000) if link.enforce else None for mbps in (link.uplink_mbps, link.downlink_mbps)
+        )
+        self.link = Link(
+            Greeting(PROTOCOL_VERSION, network, uplink.bytes_per_s if uplink else None),
+            uplink,
+            downlink,
+            link.latency_ms / 1000,
+            RoundTripEstimator(round_trip_sample_count),
+            self._authorise_connection,
+            self._watch_connection,
+        )
+        tasks.start_service(self._detect_stalls())
+        tasks.start_service(self._close_idle_connections())
+
+    def start_listening(self, address: str, meter: ByteMeter | None = None) -> None:
+        self._get_context(self._credentials, is_server=True)
+        try:
+            listener = socket.create_server(split_address(address), backlog=4096)
+        except (OSError, OverflowError) as error:
+            raise InputError(f"cannot listen on {address}: {error}") from error
+        listener.setblocking(False)
+        self._tasks.start_service(self._accept_connections(listener, meter))
+
+    def reload_credentials(self) -> None:
+        """Use the current certificate files for new connections."""
+        self._contexts.clear()
+
+    async def dial_node(self, address: str, credentials: Credentials | None = None) -> Connection:
+        """Open a connection outside the pool. Raises OSError, or RefusalError if either side refuses."""
+        if self._partition == "all":
+            raise ConnectionRefusedError("this node is partitioned")
+        connection = Connection(self.link)
+        context = self._get_context(credentials or self._credentials, is_server=False)
+        try:
+            async with asyncio.timeout(_CONNECT_TIMEOUT_S):
+                await self._loop.create_connection(
+                    lambda: connection,
+                    *split_address(address),
+                    ssl=context,
+                    server_hostname="",
+                    local_addr=self._source_address,
+                )
+                if error := await asyncio.shield(connection.greeted):
+                    raise error
+        except BaseException:
+            connection.abort()
+            raise
+        return connection
+
+    async def connect_peer(self, peer: Peer) -> Connection:
+        """Return the pooled connection to a clinic. Raises ConnectionError if the clinic is unreachable."""
+        connection = self._pool.get(peer.name)
+        if connection and connection.greeted.done() and not connection.closed.done():
+            return connection
+        if peer not in self._dials:
+            self._dials[peer] = (self._tasks.start_task(self._dial_peer(peer)), self._loop.time())
+        dial, started_at = self._dials[peer]
+        # A slow handshake goes on in the background, while the caller turns to another peer.
+        remaining_s = started_at + _PROBE_AFTER_S + self.link.estimator.compute_timeout() - self._loop.time()
+        while remaining_s > 0 and not dial.done():
+            await asyncio.wait([dial], timeout=TICK_S)
+            remaining_s -= TICK_S
+        if not dial.done():
+            raise PeerStalledError(f"{peer.name} at {peer.address} does not complete the handshake")
+        result = dial.result()
+        if isinstance(result, Exception):
+            raise ConnectionRefusedError(f"cannot connect to {peer.name} at {peer.address}: {result}")
+        return result
+
+    def revoke_keys(self, keys: set[str]) -> None:
+        self.revoked_keys |= keys
+        for connection in list(self.connections):
+            if connection.identity.key in keys:
+                connection.reject_peer("revoked", f"the key of {connection.identity.name} is revoked")
+
+    def set_partition(self, scope: PartitionScope) -> None:
+        self._partition = scope
+        for connection in list(self.connections):
+            if self._is_partitioned(connection):
+                connection.is_cut = True
+            elif connection.is_cut:
+                connection.abort()
+
+    def count_peer_bytes(self) -> int:
+        """Return the bytes sent to clinics, without TLS and TCP/IP headers."""
+        return self._closed_peer_bytes + sum(map(_get_peer_bytes, self.connections))
+
+    def close(self) -> None:
+        for connection in list(self.connections):
+            connection.abort()
+
+    def _get_context(self, credentials: Credentials, *, is_server: bool) -> ssl.SSLContext:
+        if (credentials, is_server) not in self._contexts:
+            self._contexts[credentials, is_server] = tls.create_context(
+                credentials.ca_file, credentials.certificate_file, credentials.key_file, is_server=is_server
+            )
+        return self._contexts[credentials, is_server]
+
+    def _is_partitioned(self, connection: Connection) -> bool:
+        is_peer_link = connection.identity.role == self.identity.role
+        return self._partition == "all" or (self._partition == "peers" and is_peer_link)
+
+    def _authorise_connection(self, connection: Connection) -> Handler:
+        identity = connection.identity
+        if identity.key in self.revoked_keys:
+            raise RefusalError("revoked", f"the key of {identity.name} is revoked")
+        if identity.role not in self.handlers:
+            raise RefusalError(
+                "forbidden", f"{self.identity.name} does not accept the role {identity.role!r}"
+            )
+        connection.is_cut = self._is_partitioned(connection)
+        self.connections.add(connection)
+        if identity.role == tls.CLINIC_ROLE:
+            self._pool[identity.name] = connection
+        connection.closed.add_done_callback(lambda _: self._forget_connection(connection))
+        return self.handlers[identity.role]
+
+    def _forget_connection(self, connection: Connection) -> None:
+        self.connections.discard(connection)
+        self._closed_peer_bytes += _get_peer_bytes(connection)
+        if self._pool.get(connection.identity.name) is connection:
+            del self._pool[connection.identity.name]
+
+    async def _dial_peer(self, peer: Peer) -> Connection | Exception:
+        started_at = self._loop.time()
+        try:
+            connection = await self.dial_node(peer.address)
+        except (OSError, OverflowError, ValueError, RefusalError) as error:
+            return error
+        finally:
+            del self._dials[peer]
+        if connection.identity[:2] != (peer.name, tls.CLINIC_ROLE):
+            connection.abort()
+            return ConnectionError(f"the node there is {connection.identity.name}")
+        # TCP, TLS and the greeting take three round trips.
+        self.link.estimator.add_sample((self._loop.time() - started_at) / 3)
+        return connection
+
+    async def _accept_connections(self, listener: socket.socket, meter: ByteMeter | None) -> None:
+        with listener:
+            while True:
+                try:
+                    accepted, _ = await self._loop.sock_accept(listener)
+                except OSError as error:
+                    logger.warning("cannot accept a connection: %s", error)
+                    await asyncio.sleep(TICK_S)
+                else:
+                    self._tasks.start_task(self._serve_socket(accepted, meter))
+
+    async def _serve_socket(self, accepted: socket.socket, meter: ByteMeter | None) -> None:
+        connection = Connection(self.link)
+        with contextlib.ExitStack() as cleanup, contextlib.suppress(OSError):
+            if meter:
+                cleanup.callback(meter.release_socket, meter.track_socket(accepted))
+            accepted.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            await self._loop.connect_accepted_socket(
+                lambda: connection,
+                accepted,
+                ssl=self._get_context(self._credentials, is_server=True),
+                ssl_handshake_timeout=_HANDSHAKE_TIMEOUT_S,
+            )
+            await asyncio.shield(connection.closed)
+
+    def _watch_connection(self, connection: Connection) -> None:
+        if connection not in self._watched:
+            connection.lease.renewed_at = self._loop.time()
+            self._watched.add(connection)
+            self._has_watched.set()
+
+    async def _detect_stalls(self) -> None:
+        while await self._has_watched.wait():
+            await asyncio.sleep(TICK_S)
+            now, timeout = self._loop.time(), self.link.estimator.compute_timeout()
+            for connection in list(self._watched):
+                if connection.closed.done() or not (connection.has_calls or connection.is_stalled):
+                    self._watched.remove(connection)
+                    continue
+                connection.probe_if_silent(now, _PROBE_AFTER_S)
+                if connection.lease.unanswered_s > _STALLED_CLOSE_S:
+                    connection.abort()
+                elif connection.lease.unanswered_s > timeout:
+                    connection.mark_stalled()
+            if not self._watched:
+                self._has_watched.clear()
+
+    async def _close_idle_connections(self) -> None:
+        while True:
+            await asyncio.sleep(_IDLE_CLOSE_S / 4)
+            for connection in list(self.connections):
+                is_idle = self._loop.time() - connection.lease.renewed_at > _IDLE_CLOSE_S
+                if is_idle and connection.identity.role == self.identity.role:
+                    connection.abort()
+
+
+def _get_peer_bytes(connection: Connection) -> int:
+    return connection.sent_bytes if connection.identity.role == tls.CLINIC_ROLE else 0

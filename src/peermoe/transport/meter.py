@@ -1,0 +1,35 @@
+"""Counts the IP-level bytes of TCP sockets from the kernel's own statistics."""
+
+import socket
+import struct
+
+# tcpi_bytes_received, tcpi_segs_out, tcpi_segs_in and tcpi_bytes_sent of Linux's struct tcp_info.
+_TCP_INFO = struct.Struct("=128xQII56xQ")
+# IPv4 and TCP headers with the timestamp option.
+_SEGMENT_HEADER_BYTES = 52
+
+
+class ByteMeter:
+    def __init__(self) -> None:
+        self._sockets: set[socket.socket] = set()
+        self._closed_bytes = 0
+
+    def track_socket(self, connection: socket.socket) -> socket.socket:
+        """Return a duplicate, which keeps the statistics readable until `release_socket`."""
+        duplicate = connection.dup()
+        self._sockets.add(duplicate)
+        return duplicate
+
+    def release_socket(self, duplicate: socket.socket) -> None:
+        self._sockets.remove(duplicate)
+        with duplicate:
+            self._closed_bytes += _count_socket_bytes(duplicate)
+
+    def count_bytes(self) -> int:
+        return self._closed_bytes + sum(map(_count_socket_bytes, self._sockets))
+
+
+def _count_socket_bytes(connection: socket.socket) -> int:
+    info = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
+    received, segments_out, segments_in, sent = _TCP_INFO.unpack(info)
+    return int(received + sent + _SEGMENT_HEADER_BYTES * (segments_out + segments_in))

@@ -1,0 +1,70 @@
+"""A bandwidth cap: a token bucket in front of a preemptive priority queue."""
+
+import asyncio
+import heapq
+import itertools
+import math
+from collections.abc import Callable
+from dataclasses import dataclass, field
+
+# Credit that an idle link keeps. It covers the event loop's timer resolution.
+_BURST_S = 0.004
+
+
+@dataclass(order=True, slots=True)
+class _Item:
+    priority: int
+    order: int
+    remaining_bytes: float = field(compare=False)
+    release: Callable[[], None] = field(compare=False)
+
+
+def estimate_wire_bytes(payload_bytes: int) -> int:
+    """Add the TLS record and TCP/IP headers that a link with a 1,500-byte MTU would carry."""
+    return payload_bytes + 22 * math.ceil(payload_bytes / 16384) + 52 * math.ceil(payload_bytes / 1448)
+
+
+class Pacer:
+    """Releases each frame when the link would have carried its last byte. Lower priorities go first."""
+
+    def __init__(self, bytes_per_s: float) -> None:
+        self.bytes_per_s = bytes_per_s
+        self._loop = asyncio.get_running_loop()
+        self._queue: list[_Item] = []
+        self._order = itertools.count()
+        self._credit = 0.0
+        self._credited_at = self._loop.time()
+        self._timer: asyncio.TimerHandle | None = None
+
+    def submit_frame(self, payload_bytes: int, priority: int, release: Callable[[], None]) -> None:
+        self._accrue_credit()
+        item = _Item(priority, next(self._order), estimate_wire_bytes(payload_bytes), release)
+        heapq.heappush(self._queue, item)
+        if self._queue[0] is item:
+            self._release_due_frames()
+
+    def _accrue_credit(self) -> None:
+        now = self._loop.time()
+        self._credit += (now - self._credited_at) * self.bytes_per_s
+        self._credited_at = now
+        if not self._queue:
+            self._credit = min(self._credit, _BURST_S * self.bytes_per_s)
+            return
+        spent = min(self._credit, self._queue[0].remaining_bytes)
+        self._queue[0].remaining_bytes -= spent
+        self._credit -= spent
+
+    def _release_due_frames(self) -> None:
+        self._accrue_credit()
+        due = []
+        while self._queue and self._queue[0].remaining_bytes <= self._credit:
+            self._credit -= self._queue[0].remaining_bytes
+            due.append(heapq.heappop(self._queue))
+        if self._timer:
+            self._timer.cancel()
+            self._timer = None
+        if self._queue:
+            delay = (self._queue[0].remaining_bytes - self._credit) / self.bytes_per_s
+            self._timer = self._loop.call_later(max(delay, 0.001), self._release_due_frames)
+        for item in due:
+            item.release()
