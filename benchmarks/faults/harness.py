@@ -1,0 +1,59 @@
+"""Runs a local cluster and the history checker as separate processes, through the command line only."""
+
+import json
+import subprocess
+import sys
+import time
+from collections.abc import Iterator, Mapping, Sequence
+from contextlib import contextmanager
+from pathlib import Path
+from typing import Any
+
+PEERMOE = [sys.executable, "-m", "peermoe"]
+START_TIMEOUT_S = 180
+STOP_TIMEOUT_S = 60
+
+
+def generate_data(directory: Path, scenario: str, clinic_count: int, seed: int) -> None:
+    options = f"--scenario {scenario} --clinics {clinic_count} --seed {seed}".split()
+    command = [*PEERMOE, "data", "generate", *options, "--output", str(directory / "data")]
+    subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
+
+
+@contextmanager
+def run_cluster(
+    directory: Path, options: Sequence[str], environment: Mapping[str, str] | None = None
+) -> Iterator[Path]:
+    """Start a cluster on `directory`/data, and yield its cluster file once every node answers."""
+    cluster_path, log_path = directory / "state" / "cluster.json", directory / "launcher.log"
+    paths = ["--data", str(directory / "data"), "--state", str(cluster_path.parent)]
+    with log_path.open("w") as log:
+        command = [*PEERMOE, "cluster", "up", *paths, *options]
+        launcher = subprocess.Popen(command, stdout=log, stderr=log, env=environment)
+    try:
+        deadline_s = time.monotonic() + START_TIMEOUT_S
+        while not cluster_path.exists():
+            if launcher.poll() is not None or time.monotonic() > deadline_s:
+                raise RuntimeError(f"The cluster did not start: {log_path.read_text()[-2000:]}")
+            time.sleep(0.1)
+        yield cluster_path
+    finally:
+        launcher.terminate()
+        launcher.wait(STOP_TIMEOUT_S)
+
+
+def run_checker(cluster_path: Path, directory: Path, options: Sequence[str]) -> dict[str, Any]:
+    """Run the checker with tracers. Its history, output and report stay in `directory`."""
+    report_path, log_path = directory / "check.json", directory / "check.txt"
+    paths = ["--cluster", cluster_path, "--history", directory / "history.jsonl", "--report", report_path]
+    with log_path.open("w") as log:
+        command = [*PEERMOE, "check", "--disposable", *map(str, paths), *options]
+        subprocess.run(command, stdout=log, stderr=log, check=False)
+    if not report_path.exists():
+        raise RuntimeError(f"The checker failed: {log_path.read_text()[-4000:]}")
+    report: dict[str, Any] = json.loads(report_path.read_text())
+    return report
+
+
+def find_tracebacks(directory: Path) -> list[Path]:
+    return [path for path in sorted(directory.rglob("*.log")) if b"Traceback (most" in path.read_bytes()]
