@@ -1,6 +1,7 @@
 """Evaluates reduction nodes. Any holder can compute any node, and all get the same bits."""
 
 import asyncio
+import contextlib
 import logging
 from collections.abc import Awaitable, Callable, Hashable
 from typing import Any, NamedTuple, TypeVar, cast
@@ -66,7 +67,10 @@ class Reducer:
         reach_crash_point("reducer.before_sum")
         result = await self._encode_node(request.node, request.start, request.stop)
         reach_crash_point("reducer.after_sum")
-        self._tasks.start_task(self._keep_offered(result.transfer))
+        # The offer must stand before the reply leaves, which is before a new task first runs.
+        offer, registration = Offer(result.transfer, Priority.MERGE), contextlib.ExitStack()
+        registration.enter_context(self._exchange.offer_blob(offer))
+        self._tasks.start_task(_withdraw_idle_offer(offer, registration))
         return PartialSum(result.transfer.digest, result.contribution_ids)
 
     async def sum_node(self, node: SumNode, start: int, stop: int) -> Sum:
@@ -174,14 +178,13 @@ class Reducer:
             raise RefusalError(result.code, str(result))
         return cast(T, result)
 
-    async def _keep_offered(self, transfer: Transfer) -> None:
-        offer = Offer(transfer, Priority.MERGE)
-        with self._exchange.offer_blob(offer):
-            while True:
-                served_bytes = offer.served_bytes
-                await asyncio.sleep(_RESULT_RETENTION_S)
-                if offer.served_bytes == served_bytes:
-                    return
+
+async def _withdraw_idle_offer(offer: Offer, registration: contextlib.ExitStack) -> None:
+    with registration:
+        served_bytes = -1
+        while offer.served_bytes > served_bytes:
+            served_bytes = offer.served_bytes
+            await asyncio.sleep(_RESULT_RETENTION_S)
 
 
 def _list_parts(node: SumNode, start: int, stop: int) -> list[tuple[SumNode, int, int]]:
