@@ -60,6 +60,9 @@ class EnrolmentConfig(Section, frozen=True, kw_only=True):
     listen_address: Address
     ca_key_file: Path
     certificate_lifetime_days: Positive = 90.0
+    # Where clinics reach the coordinator and its standbys; `join` copies both lists.
+    coordinator_addresses: Annotated[list[Address], Meta(min_length=1)]
+    enrolment_addresses: Annotated[list[Address], Meta(min_length=1)]
 
 
 class NodeConfig(Section, frozen=True, kw_only=True):
@@ -86,6 +89,8 @@ class ClinicConfig(NodeConfig, frozen=True, kw_only=True):
 
     # The coordinator, then its standbys.
     coordinator_addresses: Annotated[list[Address], Meta(min_length=1)]
+    # Without these, certificates are not renewed.
+    enrolment_addresses: list[Address] = []
     # None makes the clinic outbound-only.
     listen_address: Address | None = None
     # What peers dial, if it differs from `listen_address`.

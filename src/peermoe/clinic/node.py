@@ -10,6 +10,7 @@ from peermoe.clinic.context import ClinicContext
 from peermoe.clinic.coordinator_link import CoordinatorDialer, CoordinatorLink
 from peermoe.clinic.holder import Holder
 from peermoe.clinic.merge_root import execute_plan
+from peermoe.clinic.renewal import renew_certificates
 from peermoe.clinic.rounds import RoundRunner
 from peermoe.clinic.served_model import ServedModel
 from peermoe.clinic.training import Training
@@ -96,6 +97,8 @@ class ClinicNode:
         if config.listen_address:
             self.endpoint.start_listening(config.listen_address)
         tasks.start_service(self._join_network())
+        if config.enrolment_addresses:
+            tasks.start_service(renew_certificates(config, self.endpoint.reload_credentials))
 
     def handle_message(self, message: control.CoordinatorMessage) -> None:
         context = self.context

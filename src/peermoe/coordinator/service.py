@@ -13,6 +13,7 @@ from peermoe.coordinator.budget import check_budget
 from peermoe.coordinator.core.cohorts import describe_cohorts
 from peermoe.coordinator.core.machine import CoordinatorMachine
 from peermoe.coordinator.core.outbox import Output
+from peermoe.coordinator.enrolment import EnrolmentListener
 from peermoe.coordinator.ledger_driver import LedgerDriver
 from peermoe.coordinator.sessions import Sessions
 from peermoe.errors import InputError, RefusalError
@@ -86,6 +87,8 @@ class CoordinatorService:
         self.endpoint.handlers = {tls.CLINIC_ROLE: self, tls.WITNESS_ROLE: self.ledger}
         self.endpoint.start_listening(config.listen_address, self.meter)
         tasks.start_service(self._run_epochs())
+        if config.enrolment:
+            tasks.start_service(EnrolmentListener(self).start_serving(tasks))
 
     def get_machine(self) -> CoordinatorMachine:
         """Its state runs ahead of the ledger: call `wait_for_commit` before showing anything read from it."""

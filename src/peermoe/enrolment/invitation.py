@@ -27,6 +27,8 @@ class Invitation(msgspec.Struct, frozen=True, array_like=True):
     enrolment_addresses: list[Address]
     # In DER. `join` trusts only this authority.
     ca_certificate: bytes
+    # The witness is lost: its replacement may join while the ledger is down, and revokes its key.
+    is_recovery: bool = False
 
 
 def format_time(unix_time: float) -> str:
@@ -34,11 +36,23 @@ def format_time(unix_time: float) -> str:
 
 
 def create_invitation(
-    authority: Authority, clinic: str, witness: str | None, lifetime_s: float, addresses: list[str]
+    authority: Authority,
+    clinic: str,
+    witness: str | None,
+    lifetime_s: float,
+    addresses: list[str],
+    *,
+    is_recovery: bool = False,
 ) -> Invitation:
     ca_certificate = authority.certificate.public_bytes(Encoding.DER)
     return Invitation(
-        secrets.token_hex(8), clinic, witness, int(time.time() + lifetime_s), addresses, ca_certificate
+        secrets.token_hex(8),
+        clinic,
+        witness,
+        int(time.time() + lifetime_s),
+        addresses,
+        ca_certificate,
+        is_recovery,
     )
 
 

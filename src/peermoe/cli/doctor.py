@@ -1,0 +1,203 @@
+"""`peermoe doctor`: checks one node's files, clock, ports and exports, and names the fix for each failure."""
+
+import os
+import shutil
+import socket
+import time
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack, closing
+from functools import partial
+from pathlib import Path
+from typing import Annotated, Final
+
+import typer
+from cryptography.exceptions import InvalidSignature
+from rich.filesize import decimal as format_bytes
+
+from peermoe.cli.node_api import create_api, load_node_config
+from peermoe.config import ClinicConfig, CoordinatorConfig, Credentials, NodeConfig, split_address
+from peermoe.data.exports import check_exports
+from peermoe.enrolment import authority, client
+from peermoe.enrolment.invitation import format_time
+from peermoe.enrolment.messages import ProbeReply, ProbeRequest
+from peermoe.errors import InputError, RefusalError
+from peermoe.ledger.records import load_genesis
+from peermoe.model.layout import ModelLayout
+from peermoe.model.registry import describe_spec_mismatch, load_model
+
+_MAX_CLOCK_OFFSET_S: Final = 60.0
+
+# A check returns what it found, or raises an error that says what to do.
+Check = Callable[[], str]
+
+
+def _check_credentials(credentials: Credentials) -> str:
+    client.create_node_context(credentials)
+    path = credentials.certificate_file
+    certificate = authority.load_certificate(path)
+    try:
+        certificate.verify_directly_issued_by(authority.load_certificate(credentials.ca_file))
+    except (ValueError, InvalidSignature) as error:
+        raise InputError(f"{path} was not issued by {credentials.ca_file}; join again") from error
+    now, expires_at = time.time(), certificate.not_valid_after_utc.timestamp()
+    if now < certificate.not_valid_before_utc.timestamp():
+        raise InputError(f"{path} is not valid yet at {format_time(now)}; correct this machine's clock")
+    if now > expires_at:
+        raise InputError(
+            f"{path} expired at {format_time(expires_at)}; check the clock. A coordinator renews it when it "
+            "starts, and a clinic runs `join` in the same directory with a new invitation"
+        )
+    if now > (authority.compute_renewal_time(certificate) + expires_at) / 2:
+        raise InputError(
+            f"{path} expires at {format_time(expires_at)} and its renewal is overdue; the node must run "
+            "and reach the coordinator's enrolment port"
+        )
+    if credentials.key_file.stat().st_mode & 0o007:
+        raise InputError(f"every user can read {credentials.key_file}; run chmod 600 on it")
+    return f"valid until {format_time(expires_at)}"
+
+
+def _check_state_directory(config: NodeConfig) -> str:
+    existing = next(
+        path for path in (config.state_directory, *config.state_directory.parents) if path.exists()
+    )
+    if not existing.is_dir() or not os.access(existing, os.W_OK):
+        raise InputError(f"{existing} is not a directory that this user can write")
+    free_bytes = shutil.disk_usage(existing).free
+    model_bytes = ModelLayout(load_genesis(config.genesis_file).model).model_bytes
+    if free_bytes < model_bytes:
+        raise InputError(
+            f"only {format_bytes(free_bytes)} are free, and the model takes {format_bytes(model_bytes)}"
+        )
+    return f"{format_bytes(free_bytes)} free"
+
+
+def _check_model(config: ClinicConfig) -> str:
+    spec = load_model(load_genesis(config.genesis_file).model, config.model_factory).spec
+    return f"{spec.name}, {spec.expert_count} experts"
+
+
+def _check_exports(config: ClinicConfig, data_directory: Path) -> str:
+    notes = check_exports(data_directory, load_genesis(config.genesis_file).model.labels, config.notes).train
+    return f"{len(notes.texts)} training notes, {notes.skipped_row_count} rows skipped"
+
+
+def _is_running(config: ClinicConfig | CoordinatorConfig) -> bool:
+    try:
+        create_api(config).send_request("GET", "/metrics", timeout_s=5)
+    except (InputError, RefusalError):
+        return False
+    return True
+
+
+def _open_listener(address: str) -> socket.socket:
+    try:
+        return socket.create_server(split_address(address))
+    except (OSError, OverflowError) as error:
+        raise InputError(
+            f"cannot listen on {address}: {error}; free the port or configure another"
+        ) from error
+
+
+def _check_node(config: ClinicConfig | CoordinatorConfig) -> str:
+    api = create_api(config)
+    if _is_running(config):
+        return f"running, round {api.request_json('GET', '/v1/status').get('round')}"
+    enrolment = config.enrolment if isinstance(config, CoordinatorConfig) else None
+    addresses = (
+        f"127.0.0.1:{config.api.port}",
+        config.listen_address,
+        enrolment.listen_address if enrolment else None,
+    )
+    for address in filter(None, addresses):
+        _open_listener(address).close()
+    return "not running; its ports are free"
+
+
+def _check_coordinator_port(config: ClinicConfig) -> str:
+    failures = []
+    context = client.create_node_context(config.credentials)
+    for address in config.coordinator_addresses:
+        try:
+            with closing(client.connect_coordinator(address, context, config.source_host)):
+                return f"reached {address}"
+        except OSError as error:
+            failures.append(f"{address}: {error}")
+    raise InputError(". ".join(failures))
+
+
+def _create_client(config: ClinicConfig) -> client.EnrolmentClient:
+    context = client.create_node_context(config.credentials)
+    return client.EnrolmentClient(config.enrolment_addresses, context, config.source_host)
+
+
+def _check_membership(config: ClinicConfig) -> str:
+    expected, actual = _create_client(config).fetch_network().genesis, load_genesis(config.genesis_file)
+    if actual != expected:
+        difference = describe_spec_mismatch(expected.model, actual.model) or "not in the model"
+        raise InputError(
+            f"{config.genesis_file} differs from the coordinator's ({difference}); copy that one"
+        )
+    return f"member of {expected.network}"
+
+
+def _check_clock(config: ClinicConfig) -> str:
+    offset_s = -_create_client(config).fetch_network().time + time.time()
+    if abs(offset_s) > _MAX_CLOCK_OFFSET_S:
+        raise InputError(
+            f"this clock is {offset_s:+.0f} s from the coordinator's; enable NTP on both machines"
+        )
+    return f"{offset_s:+.1f} s from the coordinator's"
+
+
+def _check_peer_port(config: ClinicConfig, listen_address: str) -> str:
+    enrolment_client = _create_client(config)
+    host, port = split_address(config.advertised_address or listen_address)
+    observed_host = enrolment_client.fetch_network().observed_host
+    try:
+        resolved_hosts = socket.gethostbyname_ex(host)[2]
+    except (OSError, UnicodeError) as error:
+        raise InputError(f"cannot resolve the advertised host {host!r}: {error}") from error
+    if observed_host not in resolved_hosts:
+        return f"not tested, because this clinic dials from {observed_host} and peers dial {host}"
+    with ExitStack() as cleanup:
+        if not _is_running(config):
+            cleanup.enter_context(_open_listener(listen_address))
+        if not enrolment_client.send_request("/v1/probes", ProbeRequest(port), ProbeReply).is_reachable:
+            raise InputError(
+                f"the coordinator cannot connect to {host}:{port}; open or forward that port, or remove "
+                "listen_address and advertised_address to run outbound-only"
+            )
+    return f"the coordinator reached {host}:{port}"
+
+
+def _list_checks(config: ClinicConfig | CoordinatorConfig) -> Iterator[tuple[str, Check]]:
+    yield "certificate", partial(_check_credentials, config.credentials)
+    yield "disk", partial(_check_state_directory, config)
+    yield "node", partial(_check_node, config)
+    if isinstance(config, CoordinatorConfig):
+        return
+    if config.witness:
+        yield "witness certificate", partial(_check_credentials, config.witness)
+    yield "model", partial(_check_model, config)
+    if config.data_directory:
+        yield "exports", partial(_check_exports, config, config.data_directory)
+    yield "coordinator port", partial(_check_coordinator_port, config)
+    if config.enrolment_addresses:
+        yield "enrolment", partial(_check_membership, config)
+        yield "clock", partial(_check_clock, config)
+        if config.listen_address:
+            yield "peer port", partial(_check_peer_port, config, config.listen_address)
+
+
+def diagnose_node(config: Annotated[Path, typer.Option(help="The node's configuration.")]) -> None:
+    """Check a node's certificates, clock, ports and exports. The exit code is 1 if any check fails."""
+    failure_count = 0
+    for name, check in _list_checks(load_node_config(config)):
+        try:
+            typer.echo(f"ok    {name}: {check()}")
+        except (InputError, RefusalError) as error:
+            failure_count += 1
+            typer.echo(f"FAIL  {name}: {error}")
+    if failure_count:
+        raise typer.Exit(1)

@@ -1,0 +1,248 @@
+"""`peermoe init`, `invite` and `join`: set up a network on separate machines."""
+
+import csv
+import io
+import re
+import sys
+from collections.abc import Collection, Sequence
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from peermoe.cli import options
+from peermoe.config import CoordinatorConfig, LinkConfig, RoundConfig, load_config, split_address
+from peermoe.coordinator.budget import check_budget
+from peermoe.data.table import iterate_rows, read_text
+from peermoe.enrolment.authority import check_clinic_name, load_authority
+from peermoe.enrolment.files import replace_file
+from peermoe.enrolment.founding import NetworkOptions, initialise_network
+from peermoe.enrolment.genesis import ModelSettings
+from peermoe.enrolment.invitation import create_invitation, encode_token, format_time
+from peermoe.enrolment.joining import SiteOptions, join_network
+from peermoe.errors import InputError
+from peermoe.ledger.records import load_genesis
+from peermoe.matching import create_matcher
+from peermoe.model.registry import resolve_factory
+
+_MAX_LIFETIME_DAYS = 3650
+_HOST_PATTERN = re.compile(r"[\w.-]+")
+_ANY_HOST = "0.0.0.0"
+
+PortOption = Annotated[int, typer.Option(min=1, max=65535)]
+DirectoryOption = Annotated[Path, typer.Option(help="Where the keys and the configuration are written.")]
+RateOption = Annotated[float, typer.Option(callback=options.require_positive, help="This site's link rate.")]
+DaysOption = Annotated[float, typer.Option(callback=options.require_positive, max=_MAX_LIFETIME_DAYS)]
+
+
+def _check_address(address: str | None) -> str | None:
+    if address is not None:
+        host, _, port = address.rpartition(":")
+        if not (_HOST_PATTERN.fullmatch(host) and port.isdecimal() and 0 < int(port) < 65536):
+            raise typer.BadParameter(f"{address!r} is not HOST:PORT, such as clinic.example.org:7402")
+    return address
+
+
+def create_network(
+    directory: DirectoryOption,
+    host: Annotated[list[str], typer.Option(help="The coordinator's DNS name or IP. Repeat for standbys.")],
+    name: Annotated[str, typer.Option(help="The network's name.")] = "peermoe",
+    witnesses: Annotated[int, typer.Option(help="5, or 3 in a network of under 5 clinics.")] = 5,
+    listen_host: Annotated[str, typer.Option(help="The local IP address to listen on.")] = _ANY_HOST,
+    port: PortOption = 7400,
+    enrolment_port: PortOption = 7401,
+    api_port: PortOption = 7410,
+    certificate_days: DaysOption = 90,
+    server_mbps: options.ServerRateOption = 2000,
+    round_interval: options.RoundIntervalOption = 3600,
+    round_deadline: options.RoundDeadlineOption = None,
+    minimum_clinics: Annotated[int, typer.Option(min=3, help="The first round waits for this many.")] = 3,
+    matching: options.MatchingOption = None,
+    model: options.ModelOption = None,
+    model_options: options.ModelOptionsOption = None,
+    labels: options.LabelsOption = None,
+    expert_size: options.ExpertSizeOption = None,
+    encoding: options.EncodingOption = None,
+    seed: options.SeedOption = None,
+) -> None:
+    """Create a network: its authority, genesis record and coordinator."""
+    if witnesses not in (3, 5):
+        raise InputError(f"--witnesses is {witnesses}; expected 5, or 3 in a network of under 5 clinics")
+    for value in (*host, listen_host):
+        if not _HOST_PATTERN.fullmatch(value):
+            raise InputError(f"the host is {value!r}; expected a DNS name or an IPv4 address, without a port")
+    if len({port, enrolment_port, api_port}) < 3:
+        raise InputError(f"the ports {port}, {enrolment_port} and {api_port} must differ")
+    rounds = RoundConfig(
+        interval_s=round_interval,
+        deadline_s=round_deadline,
+        minimum_clinics=minimum_clinics,
+        matching=matching,
+    )
+    settings = ModelSettings(
+        **options.parse_model_overrides(model, model_options, labels, expert_size, encoding, seed)
+    )
+    if matching is not None:
+        create_matcher(matching, settings.create_spec())
+    network_options = NetworkOptions(
+        name=name,
+        hosts=host,
+        listen_host=listen_host,
+        port=port,
+        enrolment_port=enrolment_port,
+        api_port=api_port,
+        witness_count=witnesses,
+        certificate_lifetime_days=certificate_days,
+        server_mbps=server_mbps,
+        rounds=rounds,
+        settings=settings,
+    )
+    config_file = initialise_network(
+        directory.absolute(), network_options, lambda genesis: check_budget(genesis, minimum_clinics, rounds)
+    )
+    typer.echo(
+        f"Created the network in {directory}. Back it up: ca.key cannot be replaced.\n"
+        f"Start the coordinator: peermoe coordinator run --config {config_file}\n"
+        f"Invite the {witnesses} witnesses' clinics first: peermoe invite --config {config_file} "
+        "--witness witness-1=CLINIC ...\n"
+        "A network needs 3 inbound clinics to start, and 5 to make progress through a failure."
+    )
+
+
+def _read_roster(path: Path, encoding: str) -> list[str]:
+    row_numbers: dict[str, int] = {}
+    for row_number, (name,) in iterate_rows(path, read_text(path, encoding), ["clinic"]):
+        try:
+            check_clinic_name(name)
+        except InputError as error:
+            raise InputError(f"{path}, row {row_number}: {error}") from error
+        if (first_row := row_numbers.setdefault(name, row_number)) != row_number:
+            raise InputError(f"{path}, row {row_number}: the clinic {name!r} is already in row {first_row}")
+    return list(row_numbers)
+
+
+def _parse_witness_hosts(assignments: Sequence[str], witness_names: Collection[str]) -> dict[str, str]:
+    """Return each host's witness."""
+    hosts: dict[str, str] = {}
+    for assignment in assignments:
+        witness, _, clinic = (part.strip() for part in assignment.partition("="))
+        if witness not in witness_names or not clinic:
+            raise InputError(
+                f"--witness is {assignment!r}; expected WITNESS=CLINIC with one of: "
+                f"{', '.join(witness_names)}"
+            )
+        if clinic in hosts or witness in hosts.values():
+            raise InputError(f"--witness {assignment!r} repeats a name; each witness needs its own clinic")
+        hosts[clinic] = witness
+    return hosts
+
+
+def invite_clinics(
+    config: Annotated[Path, typer.Option(help="The coordinator's configuration.")],
+    clinics: Annotated[list[str] | None, typer.Argument(help="Clinic names.")] = None,
+    roster: Annotated[Path | None, typer.Option(help="A CSV file with the column `clinic`.")] = None,
+    witness: Annotated[
+        list[str] | None, typer.Option(metavar="WITNESS=CLINIC", help="That clinic also hosts that witness.")
+    ] = None,
+    recover: Annotated[
+        bool, typer.Option("--recover", help="Replace a lost witness even while the ledger cannot start.")
+    ] = False,
+    valid_days: DaysOption = 7,
+    output: Annotated[
+        Path | None,
+        typer.Option(callback=options.check_output_file, help="A new file.", show_default="stdout"),
+    ] = None,
+    file_encoding: Annotated[str, typer.Option(help="The roster's character encoding.")] = "utf-8",
+) -> None:
+    """Write one single-use, expiring token per clinic, as CSV."""
+    coordinator = load_config(config, CoordinatorConfig)
+    if (enrolment := coordinator.enrolment) is None:
+        raise InputError(f"{config} has no [enrolment] table; use the configuration that `init` wrote")
+    if output and output.exists():
+        raise InputError(f"--output {output} exists; name a new file")
+    hosts = _parse_witness_hosts(witness or [], load_genesis(coordinator.genesis_file).witnesses)
+    if recover and len(hosts) != 1:
+        raise InputError(
+            "--recover needs exactly one --witness; replacing two at once can lose ledger records"
+        )
+    names = dict.fromkeys(
+        [*(clinics or []), *(_read_roster(roster, file_encoding) if roster else []), *hosts]
+    )
+    if not names:
+        raise InputError("there is no clinic to invite; give names, a --roster with rows, or --witness")
+    authority = load_authority(coordinator.credentials.ca_file, enrolment.ca_key_file)
+    table = io.StringIO()
+    writer = csv.writer(table, lineterminator="\n")
+    writer.writerow(["clinic", "witness", "expires", "token"])
+    for name in names:
+        check_clinic_name(name)
+        invitation = create_invitation(
+            authority,
+            name,
+            hosts.get(name),
+            valid_days * 86400,
+            enrolment.enrolment_addresses,
+            is_recovery=recover,
+        )
+        writer.writerow(
+            [
+                name,
+                invitation.witness,
+                format_time(invitation.expires_at),
+                encode_token(authority, invitation),
+            ]
+        )
+    if output:
+        replace_file(output, table.getvalue().encode())
+        typer.echo(f"Wrote {len(names)} invitations to {output}. Send each token to its clinic alone.")
+    else:
+        typer.echo(table.getvalue(), nl=False)
+
+
+def join_as_clinic(
+    token: Annotated[str, typer.Argument(help="The invitation's token, or - to read it from stdin.")],
+    directory: DirectoryOption,
+    data: Annotated[Path | None, typer.Option(help="The export directory. Without it, no training.")] = None,
+    address: Annotated[
+        str | None,
+        typer.Option(
+            callback=_check_address, help="HOST:PORT that peers dial.", show_default="outbound-only"
+        ),
+    ] = None,
+    listen: Annotated[
+        str | None,
+        typer.Option(callback=_check_address, help="The local IP:PORT.", show_default="0.0.0.0:PORT"),
+    ] = None,
+    uplink_mbps: RateOption = 20,
+    downlink_mbps: RateOption = 100,
+    cap_bandwidth: Annotated[bool, typer.Option("--cap-bandwidth", help="Never exceed those rates.")] = False,
+    disk_limit_mb: options.DiskLimitOption = None,
+    api_port: PortOption = 7411,
+    model: Annotated[str | None, typer.Option(help="The local factory of a custom model.")] = None,
+    labels: Annotated[str | None, typer.Option(help="Refuse a network with other labels.")] = None,
+    text_column: options.TextColumnOption = None,
+    label_column: options.LabelColumnOption = "label",
+    file_encoding: options.FileEncodingOption = "utf-8",
+) -> None:
+    """Make this clinic's key, enrol it, and write its configuration."""
+    advertised_address = address or listen
+    if advertised_address and split_address(advertised_address)[0] == _ANY_HOST:
+        raise InputError(f"peers cannot dial {advertised_address}; give this site's name or IP in --address")
+    site = SiteOptions(
+        api_port=api_port,
+        link=LinkConfig(uplink_mbps=uplink_mbps, downlink_mbps=downlink_mbps, enforce=cap_bandwidth),
+        notes=options.create_note_format(text_column, label_column, file_encoding),
+        data_directory=data.absolute() if data else None,
+        listen_address=listen or (address and f"{_ANY_HOST}:{split_address(address)[1]}"),
+        advertised_address=address,
+        disk_limit_mb=disk_limit_mb,
+        model=model and resolve_factory(model, Path.cwd()),
+        labels=None if labels is None else options.parse_labels(labels),
+    )
+    result = join_network(directory.absolute(), sys.stdin.read() if token == "-" else token, site)
+    witness = f" and {result.invitation.witness}" if result.invitation.witness else ""
+    typer.echo(f"Enrolled {result.invitation.clinic}{witness}.")
+    if result.was_enrolled:
+        typer.echo(f"The settings in {result.config_file} were kept. Restart the node.")
+    else:
+        typer.echo(f"Start the node: peermoe clinic run --config {result.config_file}")

@@ -1,0 +1,138 @@
+"""`peermoe status`, `revoke`, `leave` and `rollback`: operate a running network."""
+
+import time
+from typing import Annotated, Any, Final
+
+import msgspec
+import typer
+from rich.filesize import decimal as format_bytes
+
+from peermoe.cli.node_api import (
+    ClinicOption,
+    ClusterOption,
+    ConfigOption,
+    find_clinic,
+    find_coordinator,
+    find_node,
+)
+from peermoe.protocol.reports import ClinicView, FleetView, Status
+
+_MAX_LISTED_COUNT: Final = 20
+# Above the nodes' own limits for moving replicas.
+_TRANSFER_TIMEOUT_S: Final = 900.0
+
+
+def _make_printable(text: str) -> str:
+    """A clinic words its own problems, and must not control the operator's terminal."""
+    return "".join(character if character.isprintable() else " " for character in text)
+
+
+def _describe_clinic(clinic: ClinicView) -> str:
+    absence = "" if clinic.absent_s is None else f" for {clinic.absent_s:.0f} s"
+    problem = f"; round {clinic.last_problem_round}: {clinic.last_problem}" if clinic.last_problem else ""
+    return _make_printable(f"  {clinic.name}: {clinic.state}{absence}{problem}")
+
+
+def format_fleet(status: Status, fleet: FleetView, *, list_all: bool) -> str:
+    age = (
+        "" if status.round_opened_at is None else f", opened {time.time() - status.round_opened_at:.0f} s ago"
+    )
+    lines = [
+        f"Round {status.round}: {status.phase}{age}" + (f" ({status.detail})" if status.detail else ""),
+        f"Ledger: epoch {status.epoch}, {status.sequence:,} records, "
+        f"{len(status.connected_witnesses)} of {status.witness_count} witnesses connected "
+        f"({', '.join(status.connected_witnesses)})",
+        f"Clinics: {status.live_clinic_count} of {status.clinic_count} live, "
+        f"{status.live_inbound_count} inbound",
+        f"Contributions: {status.saved_contribution_count} of {status.expected_contribution_count} saved in "
+        f"this round, {status.unmerged_contribution_count} unmerged",
+        f"Under-replicated blobs: {status.under_replicated_count}",
+        f"Server bytes: {format_bytes(status.server_bytes)}; the allowance is "
+        f"{format_bytes(status.allowance_bytes)} a round",
+    ]
+    if fleet.lineages:
+        oldest_round = max(lineage.oldest_retained_round for lineage in fleet.lineages)
+        lines.append(f"Lineages: {len(fleet.lineages)}; rollback reaches back to round {oldest_round}")
+    if fleet.problem_counts:
+        counts = ", ".join(f"{code} {count}" for code, count in sorted(fleet.problem_counts.items()))
+        lines.append(_make_printable(f"Refusals and failures: {counts}"))
+    listed = [clinic for clinic in fleet.clinics if list_all or clinic.state != "live" or clinic.last_problem]
+    shown = listed if list_all else listed[:_MAX_LISTED_COUNT]
+    if listed:
+        lines += [
+            "All clinics:" if list_all else "Absent clinics and problems:",
+            *map(_describe_clinic, shown),
+        ]
+    if len(shown) < len(listed):
+        lines.append(f"  and {len(listed) - len(shown)} more; list them with --all")
+    return "\n".join(lines)
+
+
+def _print_fields(fields: dict[str, Any]) -> None:
+    for name, value in fields.items():
+        text = ", ".join(map(str, value)) if isinstance(value, list) else str(value)
+        typer.echo(_make_printable(f"{name.replace('_', ' ')}: {text or 'none'}"))
+
+
+def show_status(
+    config: ConfigOption = None,
+    cluster: ClusterOption = None,
+    clinic: ClinicOption = None,
+    list_all: Annotated[bool, typer.Option("--all", help="List every clinic.")] = False,
+    as_json: Annotated[bool, typer.Option("--json", help="Print the API's answers.")] = False,
+) -> None:
+    """Show the round, the ledger and each absent clinic; or one clinic's own state."""
+    api = find_node(config, cluster, clinic)
+    answers = {"status": api.request_json("GET", "/v1/status")}
+    if api.is_coordinator:
+        answers["fleet"] = api.request_json("GET", "/v1/fleet")
+    if as_json:
+        typer.echo(msgspec.json.format(msgspec.json.encode(answers)))
+    elif api.is_coordinator:
+        status, fleet = (
+            msgspec.convert(answers["status"], Status),
+            msgspec.convert(answers["fleet"], FleetView),
+        )
+        typer.echo(format_fleet(status, fleet, list_all=list_all))
+    else:
+        _print_fields(answers["status"])
+
+
+def revoke_nodes(
+    names: Annotated[list[str], typer.Argument(help="Names of clinics or witnesses.")],
+    config: ConfigOption = None,
+    cluster: ClusterOption = None,
+) -> None:
+    """Make every node refuse these nodes' keys, for good, and rebuild their replicas."""
+    api = find_coordinator(config, cluster)
+    for name in names:
+        answer = api.request_json("POST", "/v1/revocations", {"name": name})
+        retired_count = len(answer["retired_contributions"])
+        typer.echo(
+            f"Revoked the {answer['role']} {name}; {retired_count} unmerged contributions were retired."
+        )
+
+
+def leave_network(
+    config: ConfigOption = None, cluster: ClusterOption = None, clinic: ClinicOption = None
+) -> None:
+    """Move this clinic's replicas to its peers, then revoke its key."""
+    find_clinic(config, cluster, clinic).request_json("POST", "/v1/leave", {}, _TRANSFER_TIMEOUT_S)
+    typer.echo("The clinic has left the network. Stop its service, and delete its directory.")
+
+
+def roll_back_model(
+    round_number: Annotated[
+        int, typer.Option("--round", min=0, help="Restore the model as this round left it.")
+    ],
+    config: ConfigOption = None,
+    cluster: ClusterOption = None,
+) -> None:
+    """Republish an earlier model under new, higher version numbers."""
+    api = find_coordinator(config, cluster)
+    answer = api.request_json("POST", "/v1/rollbacks", {"round": round_number}, _TRANSFER_TIMEOUT_S)
+    retired_count = sum(len(record["retired_contributions"]) for record in answer["records"])
+    typer.echo(
+        f"Restored the model of round {round_number}: {len(answer['records'])} lineages have a new version, "
+        f"and {retired_count} unmerged contributions were retired."
+    )

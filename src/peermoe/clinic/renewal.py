@@ -1,0 +1,56 @@
+"""Renews a clinic's and its witness's certificates while the node runs."""
+
+import asyncio
+import logging
+import random
+import time
+from collections.abc import Callable
+from typing import Final
+
+from peermoe.config import ClinicConfig, Credentials
+from peermoe.enrolment.authority import compute_renewal_time, load_certificate
+from peermoe.enrolment.client import EnrolmentClient, create_node_context
+from peermoe.enrolment.files import replace_file
+from peermoe.enrolment.messages import IssuedCertificate
+from peermoe.errors import InputError, RefusalError
+
+logger = logging.getLogger(__name__)
+
+# Timers do not follow a clock that is set or a machine that is suspended, so no sleep is longer.
+_MAX_SLEEP_S: Final = 3600.0
+_MIN_RETRY_S: Final = 1.0
+
+
+def _renew_certificate(config: ClinicConfig, credentials: Credentials) -> None:
+    """The key stays the same, so the ledger needs no record and a revocation covers every certificate."""
+    client = EnrolmentClient(config.enrolment_addresses, create_node_context(credentials), config.source_host)
+    issued = client.send_request("/v1/renewals", {}, IssuedCertificate)
+    replace_file(credentials.certificate_file, issued.certificate, 0o644)
+
+
+async def _keep_renewed(
+    config: ClinicConfig, credentials: Credentials, reload_credentials: Callable[[], None]
+) -> None:
+    retry_s = _MIN_RETRY_S
+    while True:
+        try:
+            renewal_time = compute_renewal_time(load_certificate(credentials.certificate_file))
+            if time.time() < renewal_time:
+                retry_s = _MIN_RETRY_S
+                await asyncio.sleep(min(_MAX_SLEEP_S, renewal_time - time.time()))
+                continue
+            await asyncio.to_thread(_renew_certificate, config, credentials)
+            reload_credentials()
+            logger.info("renewed %s", credentials.certificate_file)
+        except (InputError, RefusalError) as error:
+            logger.warning("cannot renew %s: %s", credentials.certificate_file, error)
+        # Also after a success: on a clock that is far ahead, every certificate is due at once.
+        await asyncio.sleep(retry_s * random.uniform(0.5, 1))
+        retry_s = min(2 * retry_s, _MAX_SLEEP_S)
+
+
+async def renew_certificates(config: ClinicConfig, reload_credentials: Callable[[], None]) -> None:
+    """Run until cancelled."""
+    async with asyncio.TaskGroup() as tasks:
+        for credentials in filter(None, (config.credentials, config.witness)):
+            tasks.create_task(_keep_renewed(config, credentials, reload_credentials))

@@ -1,0 +1,228 @@
+"""The HTTPS listener for `join`, certificate renewal and `doctor`. A client certificate is optional."""
+
+import asyncio
+import contextlib
+import logging
+import socket
+import ssl
+import time
+from collections.abc import Collection
+from typing import TYPE_CHECKING, Final
+
+from aiohttp import web
+from aiohttp.typedefs import Handler
+from cryptography import x509
+from cryptography.hazmat.primitives.asymmetric.ec import EllipticCurvePublicKey
+
+from peermoe.config import split_address
+from peermoe.enrolment import authority, messages
+from peermoe.enrolment.invitation import verify_token
+from peermoe.enrolment.registrar import Registrar
+from peermoe.errors import InputError, RefusalError
+from peermoe.ledger.records import Record
+from peermoe.ledger.state import LedgerState
+from peermoe.runtime.tasks import TaskOwner
+from peermoe.transport import tls
+from peermoe.transport.api_server import create_json_response, decode_body
+from peermoe.transport.connection import PROTOCOL_VERSION
+
+if TYPE_CHECKING:
+    from peermoe.coordinator.service import CoordinatorService
+
+logger = logging.getLogger(__name__)
+
+# Anyone can connect, so the number and the lifetime of connections are bounded.
+_MAX_CONNECTION_COUNT: Final = 256
+_CONNECTION_TIMEOUT_S: Final = 30.0
+_CLOSE_POLL_S: Final = 0.1
+_PROBE_TIMEOUT_S: Final = 5.0
+_MAX_SLEEP_S: Final = 3600.0
+_STATUS_BY_CODE: Final = {
+    "bad_request": 400,
+    "request_too_large": 413,
+    "ledger_unavailable": 503,
+    "catching_up": 503,
+}
+
+
+@web.middleware
+async def _answer_refusals(request: web.Request, handler: Handler) -> web.StreamResponse:
+    try:
+        response = await handler(request)
+    except RefusalError as error:
+        logger.warning("refused %s from %s: %s", request.path, request.remote, error)
+        reply = messages.ErrorReply(error.code, str(error))
+        response = create_json_response(reply, _STATUS_BY_CODE.get(error.code, 403))
+    response.force_close()
+    return response
+
+
+class _ServiceLedger:
+    def __init__(self, service: "CoordinatorService") -> None:
+        self._service = service
+
+    def get_state(self) -> LedgerState | None:
+        try:
+            return self._service.get_machine().state
+        except RefusalError:
+            return None
+
+    def list_connected_witnesses(self) -> Collection[str]:
+        return self._service.ledger.connections
+
+    async def commit_records(self, *records: Record) -> None:
+        outbox = self._service.get_machine().context.outbox
+        for record in records:
+            outbox.append_record(record)
+        await self._service.wait_for_commit()
+
+
+class EnrolmentListener:
+    def __init__(self, service: "CoordinatorService") -> None:
+        """Renews the coordinator's certificate if it is due, so that a long-unused standby can start."""
+        config = service.config
+        assert config.enrolment
+        self._config = config.enrolment
+        self._credentials = config.credentials
+        self._genesis = service.genesis
+        self._meter = service.meter
+        self._reload_credentials = service.endpoint.reload_credentials
+        self._authority = authority.load_authority(config.credentials.ca_file, self._config.ca_key_file)
+        self._registrar = Registrar(
+            self._config, self._authority, self._genesis.witnesses, _ServiceLedger(service)
+        )
+        self._context = self._create_context()
+        self._connection_slots = asyncio.Semaphore(_MAX_CONNECTION_COUNT)
+        self._renew_own_certificate()
+
+    async def start_serving(self, tasks: TaskOwner) -> None:
+        application = web.Application(middlewares=[_answer_refusals])
+        application.router.add_post("/v1/network", self._describe_network)
+        application.router.add_post("/v1/enrolments", self._enrol_clinic)
+        application.router.add_post("/v1/renewals", self._renew_certificate)
+        application.router.add_post("/v1/probes", self._probe_port)
+        runner = web.AppRunner(application, access_log=None, shutdown_timeout=0.2)
+        await runner.setup()
+        try:
+            listener = socket.create_server(split_address(self._config.listen_address), backlog=1024)
+        except (OSError, OverflowError) as error:
+            raise InputError(f"cannot listen on {self._config.listen_address}: {error}") from error
+        listener.setblocking(False)
+        tasks.start_service(self._accept_connections(listener, runner, tasks))
+        tasks.start_service(self._keep_own_certificate_renewed())
+        tasks.start_service(self._registrar.settle_claims())
+
+    def _create_context(self) -> ssl.SSLContext:
+        files = self._credentials
+        context = tls.create_context(files.ca_file, files.certificate_file, files.key_file, is_server=True)
+        context.verify_mode = ssl.CERT_OPTIONAL
+        return context
+
+    def _renew_own_certificate(self) -> float:
+        """Return the Unix time of the next renewal."""
+        certificate = authority.load_certificate(self._credentials.certificate_file)
+        if time.time() >= authority.compute_renewal_time(certificate):
+            key = authority.load_key(self._credentials.key_file).public_key()
+            lifetime_days = self._config.certificate_lifetime_days
+            certificate = self._authority.issue_certificate(
+                authority.COORDINATOR_NAME, tls.COORDINATOR_ROLE, key, lifetime_days
+            )
+            authority.write_certificate(self._credentials.certificate_file, certificate)
+            self._context = self._create_context()
+            self._reload_credentials()
+            logger.info("renewed %s", self._credentials.certificate_file)
+        return authority.compute_renewal_time(certificate)
+
+    async def _keep_own_certificate_renewed(self) -> None:
+        while True:
+            try:
+                sleep_s = self._renew_own_certificate() - time.time()
+            except InputError as error:
+                logger.error("cannot renew the coordinator's certificate: %s", error)
+                sleep_s = _MAX_SLEEP_S
+            await asyncio.sleep(min(max(1, sleep_s), _MAX_SLEEP_S))
+
+    async def _accept_connections(
+        self, listener: socket.socket, runner: web.AppRunner, tasks: TaskOwner
+    ) -> None:
+        # aiohttp's own listener would hide the sockets, whose bytes count against the server's allowance.
+        try:
+            while await self._connection_slots.acquire():
+                try:
+                    accepted, _ = await asyncio.get_running_loop().sock_accept(listener)
+                except OSError as error:
+                    logger.warning("cannot accept an enrolment connection: %s", error)
+                    self._connection_slots.release()
+                    await asyncio.sleep(_CLOSE_POLL_S)
+                else:
+                    tasks.start_task(self._serve_socket(accepted, runner))
+        finally:
+            listener.close()
+            await runner.cleanup()
+
+    async def _serve_socket(self, accepted: socket.socket, runner: web.AppRunner) -> None:
+        assert runner.server
+        with contextlib.ExitStack() as cleanup, contextlib.suppress(OSError):
+            cleanup.callback(self._connection_slots.release)
+            cleanup.callback(self._meter.release_socket, self._meter.track_socket(accepted))
+            async with asyncio.timeout(_CONNECTION_TIMEOUT_S):
+                loop = asyncio.get_running_loop()
+                transport, protocol = await loop.connect_accepted_socket(
+                    runner.server, accepted, ssl=self._context
+                )
+                try:
+                    while protocol.connected:
+                        await asyncio.sleep(_CLOSE_POLL_S)
+                finally:
+                    if protocol.connected:
+                        transport.abort()
+
+    def _authenticate_node(self, request: web.Request) -> tuple[tls.Identity, EllipticCurvePublicKey]:
+        session = request.get_extra_info("ssl_object")
+        if not (session and session.getpeercert()):
+            raise RefusalError("unauthorized", f"{request.path} needs a node's certificate")
+        identity = tls.parse_peer_identity(session.getpeercert())
+        self._registrar.check_member(identity)
+        key = x509.load_der_x509_certificate(session.getpeercert(binary_form=True)).public_key()
+        assert isinstance(key, EllipticCurvePublicKey)
+        return identity, key
+
+    async def _describe_network(self, request: web.Request) -> web.Response:
+        query = await decode_body(request, messages.NetworkQuery)
+        if query.token is None:
+            self._authenticate_node(request)
+        else:
+            verify_token(self._authority, query.token, time.time())
+        if query.protocol_version != PROTOCOL_VERSION:
+            message = (
+                f"the protocol version is {query.protocol_version}, but this network's is {PROTOCOL_VERSION}"
+            )
+            raise RefusalError("protocol_mismatch", message)
+        description = messages.NetworkDescription(
+            genesis=self._genesis,
+            coordinator_addresses=self._config.coordinator_addresses,
+            enrolment_addresses=self._config.enrolment_addresses,
+            time=time.time(),
+            observed_host=request.remote or "",
+        )
+        return create_json_response(description)
+
+    async def _enrol_clinic(self, request: web.Request) -> web.Response:
+        body = await decode_body(request, messages.EnrolmentRequest)
+        return create_json_response(await self._registrar.enrol_clinic(body))
+
+    async def _renew_certificate(self, request: web.Request) -> web.Response:
+        return create_json_response(self._registrar.renew_certificate(*self._authenticate_node(request)))
+
+    async def _probe_port(self, request: web.Request) -> web.Response:
+        """Only the caller's own IP address is dialled, so that a member cannot scan other hosts."""
+        self._authenticate_node(request)
+        port = (await decode_body(request, messages.ProbeRequest)).port
+        try:
+            _, writer = await asyncio.wait_for(
+                asyncio.open_connection(request.remote, port), _PROBE_TIMEOUT_S
+            )
+        except OSError:
+            return create_json_response(messages.ProbeReply(is_reachable=False))
+        writer.close()
+        return create_json_response(messages.ProbeReply(is_reachable=True))

@@ -1,0 +1,98 @@
+"""A blocking client of the coordinator's enrolment listener."""
+
+import http.client
+import ssl
+from collections.abc import Sequence
+from contextlib import closing
+from typing import Any, Final, TypeVar
+
+import msgspec
+
+from peermoe.config import Credentials, split_address
+from peermoe.enrolment.messages import ErrorReply, NetworkDescription, NetworkQuery
+from peermoe.errors import RefusalError
+from peermoe.transport import tls
+from peermoe.transport.connection import PROTOCOL_VERSION
+
+T = TypeVar("T")
+
+_CONNECT_TIMEOUT_S: Final = 5.0
+_REPLY_TIMEOUT_S: Final = 30.0
+_MAX_REPLY_BYTES: Final = 16 << 20
+
+
+def create_pinned_context(ca_certificate: bytes) -> ssl.SSLContext:
+    """For a node that has no certificate yet. `ca_certificate` is in DER."""
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    context.minimum_version = ssl.TLSVersion.TLSv1_3
+    context.check_hostname = False
+    context.load_verify_locations(cadata=ca_certificate)
+    return context
+
+
+def create_node_context(credentials: Credentials) -> ssl.SSLContext:
+    return tls.create_context(
+        credentials.ca_file, credentials.certificate_file, credentials.key_file, is_server=False
+    )
+
+
+def connect_coordinator(
+    address: str, context: ssl.SSLContext, source_host: str | None
+) -> http.client.HTTPSConnection:
+    """Raises OSError, with advice, unless the node at `address` proves that it is a coordinator."""
+    source_address = (source_host, 0) if source_host else None
+    connection = http.client.HTTPSConnection(
+        *split_address(address), timeout=_CONNECT_TIMEOUT_S, source_address=source_address, context=context
+    )
+    try:
+        connection.connect()
+        certificate: Any = connection.sock.getpeercert()
+    except ssl.SSLCertVerificationError as error:
+        raise ConnectionError(
+            f"its certificate is not valid for this network ({error.verify_message}); check this machine's "
+            "clock, and that no proxy intercepts TLS"
+        ) from error
+    except (OSError, OverflowError, UnicodeError) as error:
+        connection.close()
+        raise ConnectionError(
+            f"{error}; check that the coordinator runs and that no firewall blocks the port"
+        ) from error
+    # Every clinic has a certificate of the same authority, and must not receive another's token.
+    if (identity := tls.parse_peer_identity(certificate)).role != tls.COORDINATOR_ROLE:
+        connection.close()
+        raise ConnectionError(f"the node there is the {identity.role} {identity.name!r}, not a coordinator")
+    return connection
+
+
+class EnrolmentClient:
+    def __init__(
+        self, addresses: Sequence[str], context: ssl.SSLContext, source_host: str | None = None
+    ) -> None:
+        self._addresses = addresses
+        self._context = context
+        self._source_host = source_host
+
+    def fetch_network(self, token: str | None = None) -> NetworkDescription:
+        return self.send_request("/v1/network", NetworkQuery(PROTOCOL_VERSION, token), NetworkDescription)
+
+    def send_request(self, path: str, body: object, reply_type: type[T]) -> T:
+        """Try the coordinator, then its standbys. Raises RefusalError."""
+        failures = []
+        for address in self._addresses:
+            try:
+                with closing(connect_coordinator(address, self._context, self._source_host)) as connection:
+                    connection.sock.settimeout(_REPLY_TIMEOUT_S)
+                    connection.request("POST", path, msgspec.json.encode(body), {"Connection": "close"})
+                    response = connection.getresponse()
+                    content = response.read(_MAX_REPLY_BYTES)
+                if response.status == http.client.OK:
+                    return msgspec.json.decode(content, type=reply_type)
+                refusal = msgspec.json.decode(content, type=ErrorReply)
+                if response.status != http.client.SERVICE_UNAVAILABLE:
+                    raise RefusalError(refusal.error, refusal.message)
+                failures.append(f"{address}: {refusal.message}")
+            except (OSError, http.client.HTTPException, msgspec.MsgspecError) as error:
+                failures.append(f"{address}: {error}")
+        raise RefusalError(
+            "coordinator_unreachable", f"no coordinator can serve the request. {'. '.join(failures)}"
+        )

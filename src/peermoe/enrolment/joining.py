@@ -1,0 +1,151 @@
+"""Turns an invitation into a clinic's keys, certificates and configuration."""
+
+import ssl
+from collections.abc import Sequence
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Final
+
+import msgspec
+
+from peermoe.config import ApiConfig, ClinicConfig, Credentials, LinkConfig, load_config
+from peermoe.data.exports import check_exports
+from peermoe.data.notes import NoteFormat
+from peermoe.enrolment import authority
+from peermoe.enrolment.client import EnrolmentClient, create_pinned_context
+from peermoe.enrolment.config_file import append_table, check_config, write_config
+from peermoe.enrolment.files import read_file, replace_file
+from peermoe.enrolment.founding import create_credentials, write_api_token
+from peermoe.enrolment.genesis import write_genesis
+from peermoe.enrolment.invitation import Invitation, decode_token
+from peermoe.enrolment.messages import EnrolmentReply, EnrolmentRequest, NetworkDescription
+from peermoe.errors import InputError
+from peermoe.model.protocol import ModelSpec
+from peermoe.model.registry import PACKAGED_MODELS, load_model
+from peermoe.transport.tls import load_identity
+
+CLINIC_CONFIG_NAME: Final = "clinic.toml"
+
+
+@dataclass(frozen=True, kw_only=True)
+class SiteOptions:
+    """What the clinic decides for itself. `model` and `labels`, if given, must match the network's."""
+
+    api_port: int
+    link: LinkConfig
+    notes: NoteFormat
+    data_directory: Path | None = None
+    listen_address: str | None = None
+    advertised_address: str | None = None
+    disk_limit_mb: float | None = None
+    model: str | None = None
+    labels: Sequence[str] | None = None
+
+
+@dataclass(frozen=True)
+class JoinResult:
+    invitation: Invitation
+    config_file: Path
+    # True if the directory was already this clinic's, so that its settings were kept.
+    was_enrolled: bool
+
+
+def _create_config(directory: Path, site: SiteOptions, network: NetworkDescription) -> ClinicConfig:
+    return ClinicConfig(
+        state_directory=directory / "state",
+        genesis_file=directory / "genesis.json",
+        credentials=create_credentials(directory, "clinic"),
+        api=ApiConfig(port=site.api_port, token_file=directory / "api.token"),
+        link=site.link,
+        coordinator_addresses=network.coordinator_addresses,
+        enrolment_addresses=network.enrolment_addresses,
+        listen_address=site.listen_address,
+        advertised_address=site.advertised_address,
+        data_directory=site.data_directory,
+        notes=site.notes,
+        train=site.data_directory is not None,
+        model_factory=None if site.model in PACKAGED_MODELS else site.model,
+        disk_limit_mb=site.disk_limit_mb,
+    )
+
+
+def _check_site(site: SiteOptions, config: ClinicConfig, spec: ModelSpec) -> None:
+    check_config(config)
+    if site.labels is not None and tuple(site.labels) != spec.labels:
+        raise InputError(f"the labels are {list(site.labels)}, but this network's are {list(spec.labels)}")
+    if site.model in PACKAGED_MODELS and site.model != spec.name:
+        raise InputError(f"the model is {site.model!r}, but this network's is {spec.name!r}")
+    load_model(spec, config.model_factory)
+    if config.data_directory:
+        check_exports(config.data_directory, spec.labels, config.notes)
+
+
+def _check_directory(config: ClinicConfig, invitation: Invitation, ca_certificate: bytes) -> None:
+    """An enrolled clinic may use a new invitation to add a witness, or to replace an expired certificate."""
+    if (ca_file := config.credentials.ca_file).exists() and read_file(ca_file) != ca_certificate:
+        raise InputError(f"{ca_file} belongs to another network; name a new --directory")
+    for credentials, invited_name in (
+        (config.credentials, invitation.clinic),
+        (config.witness, invitation.witness),
+    ):
+        if credentials and invited_name and credentials.certificate_file.exists():
+            name = load_identity(credentials.certificate_file).name
+            if name != invited_name:
+                raise InputError(
+                    f"{credentials.certificate_file} belongs to {name!r}, "
+                    f"but the invitation is for {invited_name!r}"
+                )
+
+
+def _create_request(key_file: Path) -> bytes:
+    """The key is stored before it is enrolled, so that a `join` whose answer was lost can be repeated."""
+    if not key_file.exists():
+        authority.write_key(key_file, authority.generate_key())
+    return authority.create_signing_request(authority.load_key(key_file))
+
+
+def _enrol_keys(
+    client: EnrolmentClient, token: str, invitation: Invitation, clinic: Credentials, witness: Credentials
+) -> None:
+    # A replacement witness needs a new key, but its old one stays in use if the enrolment is refused.
+    new_key_file = witness.key_file.with_suffix(".new")
+    witness_request = _create_request(new_key_file) if invitation.witness else None
+    request = EnrolmentRequest(token, _create_request(clinic.key_file), witness_request)
+    reply = client.send_request("/v1/enrolments", request, EnrolmentReply)
+    replace_file(clinic.certificate_file, reply.clinic.certificate, 0o644)
+    if reply.witness:
+        replace_file(witness.key_file, reply.witness.key or read_file(new_key_file))
+        replace_file(witness.certificate_file, reply.witness.certificate, 0o644)
+    new_key_file.unlink(missing_ok=True)
+
+
+def join_network(directory: Path, token: str, site: SiteOptions) -> JoinResult:
+    """Every local check runs before the invitation is used."""
+    invitation = decode_token(token)
+    try:
+        context = create_pinned_context(invitation.ca_certificate)
+    except (ssl.SSLError, ValueError) as error:
+        raise InputError("the token is damaged: it holds no valid certificate authority") from error
+    client = EnrolmentClient(invitation.enrolment_addresses, context)
+    network = client.fetch_network(token)
+    config_file = directory / CLINIC_CONFIG_NAME
+    was_enrolled = config_file.exists()
+    config = (
+        load_config(config_file, ClinicConfig) if was_enrolled else _create_config(directory, site, network)
+    )
+    ca_certificate = ssl.DER_cert_to_PEM_cert(invitation.ca_certificate).encode()
+    _check_directory(config, invitation, ca_certificate)
+    _check_site(site, config, network.genesis.model)
+
+    witness = config.witness or create_credentials(directory, "witness")
+    _enrol_keys(client, token, invitation, config.credentials, witness)
+    if not was_enrolled:
+        replace_file(config.credentials.ca_file, ca_certificate, 0o644)
+        write_genesis(config.genesis_file, network.genesis)
+        write_api_token(config.api.token_file)
+        write_config(
+            config_file, msgspec.structs.replace(config, witness=witness if invitation.witness else None)
+        )
+    elif invitation.witness and not config.witness:
+        append_table(config_file, "witness", witness)
+    return JoinResult(invitation, config_file, was_enrolled)

@@ -1,0 +1,187 @@
+"""Decides which keys the authority certifies. See journal/enrolment.md."""
+
+import asyncio
+import contextlib
+import logging
+import time
+from collections.abc import Collection, Mapping
+from typing import Final, Protocol
+
+from cryptography.hazmat.primitives.asymmetric.ec import EllipticCurvePublicKey
+
+from peermoe.config import EnrolmentConfig
+from peermoe.enrolment import authority
+from peermoe.enrolment.claims import Claim, ClaimStore
+from peermoe.enrolment.files import read_file
+from peermoe.enrolment.invitation import Invitation, verify_token
+from peermoe.enrolment.messages import EnrolmentReply, EnrolmentRequest, IssuedCertificate
+from peermoe.errors import RefusalError
+from peermoe.ledger.records import NodeEnrolled, NodeRevoked, Record
+from peermoe.ledger.state import LedgerState
+from peermoe.transport.tls import CLINIC_ROLE, WITNESS_ROLE, Identity
+
+logger = logging.getLogger(__name__)
+
+_CLAIM_POLL_S: Final = 1.0
+
+
+class Ledger(Protocol):
+    def get_state(self) -> LedgerState | None:
+        """Return None until this coordinator has recovered the ledger."""
+
+    def list_connected_witnesses(self) -> Collection[str]: ...
+
+    async def commit_records(self, *records: Record) -> None:
+        """Apply `records` at once, and return when they and all earlier ones are committed."""
+
+
+def _parse_key(signing_request: bytes | None) -> EllipticCurvePublicKey:
+    try:
+        return authority.verify_signing_request(signing_request or b"")
+    except ValueError as error:
+        raise RefusalError("bad_request", f"invalid signing request: {error}") from error
+
+
+def _create_record(invitation: Invitation, role: str, name: str, key: EllipticCurvePublicKey) -> NodeEnrolled:
+    fingerprint = authority.compute_fingerprint(key)
+    return NodeEnrolled(name=name, role=role, key=fingerprint, invitation=f"{invitation.identifier}/{role}")
+
+
+def _get_keys(state: LedgerState, role: str, name: str) -> set[str]:
+    return state.keys.get(role, {}).get(name, set())
+
+
+def _check_record(state: LedgerState, record: NodeEnrolled, *, may_replace: bool = False) -> None:
+    """A repeat with the enrolled key passes, so that a lost answer does not waste the invitation."""
+    if record.key in (keys := _get_keys(state, record.role, record.name)):
+        return
+    if record.invitation in state.used_invitations:
+        raise RefusalError("used_invitation", f"this invitation for {record.name} was already used")
+    if record.key in state.revoked_keys:
+        raise RefusalError("revoked", f"this key of {record.name} is revoked; join into a new directory")
+    if keys and not may_replace:
+        raise RefusalError("name_in_use", f"{record.name} is enrolled with another key; revoke it first")
+
+
+def _list_missing_records(state: LedgerState, *enrolments: NodeEnrolled) -> list[Record]:
+    """A witness has one key, so enrolling a new one revokes the old one."""
+    records: list[Record] = []
+    for item in enrolments:
+        if item.invitation in state.used_invitations or item.key in state.revoked_keys:
+            continue
+        keys = _get_keys(state, item.role, item.name)
+        if item.role == WITNESS_ROLE and keys - {item.key}:
+            records.append(NodeRevoked(name=item.name, role=item.role, keys=tuple(keys), reason="replaced"))
+        records.append(item)
+    return records
+
+
+class Registrar:
+    """Nothing awaits between a check and the change that it allows, so requests need no lock."""
+
+    def __init__(
+        self,
+        config: EnrolmentConfig,
+        issuer: authority.Authority,
+        founding_keys: Mapping[str, str],
+        ledger: Ledger,
+    ) -> None:
+        self._lifetime_days = config.certificate_lifetime_days
+        self._authority = issuer
+        self._founding_keys = founding_keys
+        self._ledger = ledger
+        self._store = ClaimStore(config)
+        self._claims = self._store.read_claims()
+
+    async def enrol_clinic(self, request: EnrolmentRequest) -> EnrolmentReply:
+        invitation = verify_token(self._authority, request.token, time.time())
+        clinic_key = _parse_key(request.clinic_request)
+        record = _create_record(invitation, CLINIC_ROLE, invitation.clinic, clinic_key)
+        witness = None
+        if invitation.witness:
+            witness = await self._enrol_witness(
+                invitation, invitation.witness, record, request.witness_request
+            )
+        else:
+            state = self._require_state()
+            _check_record(state, record)
+            await self._ledger.commit_records(*_list_missing_records(state, record))
+        logger.info("enrolled %s with key %s (witness: %s)", record.name, record.key, invitation.witness)
+        return EnrolmentReply(
+            IssuedCertificate(self._issue_certificate(record.name, CLINIC_ROLE, clinic_key)), witness
+        )
+
+    def check_member(self, identity: Identity) -> None:
+        if (state := self._ledger.get_state()) and identity.key in state.revoked_keys:
+            raise RefusalError("revoked", f"the key of {identity.name} is revoked")
+
+    def renew_certificate(self, identity: Identity, key: EllipticCurvePublicKey) -> IssuedCertificate:
+        if identity.key not in _get_keys(self._require_state(), identity.role, identity.name):
+            raise RefusalError(
+                "forbidden", f"{identity.name} is not an enrolled {identity.role} with this key"
+            )
+        return IssuedCertificate(self._issue_certificate(identity.name, identity.role, key))
+
+    async def settle_claims(self) -> None:
+        """Move claims into the ledger, and delete each founding key once its witness runs or is revoked."""
+        waiting_names = set(self._founding_keys)
+        while True:
+            await asyncio.sleep(_CLAIM_POLL_S)
+            if (state := self._ledger.get_state()) is None:
+                continue
+            with contextlib.suppress(RefusalError):
+                for claim in list(self._claims):
+                    if records := _list_missing_records(state, claim.clinic, claim.witness):
+                        await self._ledger.commit_records(*records)
+            connected_names = self._ledger.list_connected_witnesses()
+            for name in list(waiting_names):
+                if name in connected_names or self._founding_keys[name] in state.revoked_keys:
+                    self._store.remove_founding_key(name)
+                    waiting_names.remove(name)
+
+    async def _enrol_witness(
+        self, invitation: Invitation, name: str, clinic_record: NodeEnrolled, signing_request: bytes | None
+    ) -> IssuedCertificate:
+        state, key_file = self._ledger.get_state(), self._store.get_founding_key_file(name)
+        is_revoked = state is not None and self._founding_keys.get(name) in state.revoked_keys
+        is_founding = key_file.exists() and not is_revoked and not invitation.is_recovery
+        founding_key = read_file(key_file) if is_founding else None
+        key = authority.load_key(key_file).public_key() if is_founding else _parse_key(signing_request)
+        claim = Claim(clinic_record, _create_record(invitation, WITNESS_ROLE, name, key))
+        if state:
+            _check_record(state, claim.clinic)
+            _check_record(state, claim.witness, may_replace=invitation.is_recovery)
+        if is_founding or invitation.is_recovery:
+            self._add_claim(invitation, claim, is_ledger_running=state is not None)
+        else:
+            self._require_state()
+        if state:
+            await self._ledger.commit_records(*_list_missing_records(state, claim.clinic, claim.witness))
+        return IssuedCertificate(self._issue_certificate(name, WITNESS_ROLE, key), founding_key)
+
+    def _add_claim(self, invitation: Invitation, claim: Claim, *, is_ledger_running: bool) -> None:
+        if claim in self._claims:
+            return
+        for other in self._claims:
+            is_used = (
+                other.witness.key == claim.witness.key or other.witness.invitation == claim.witness.invitation
+            )
+            # Only the ledger knows whether a name was freed by a revocation.
+            is_name_in_use = other.clinic.name == claim.clinic.name and other.clinic.key != claim.clinic.key
+            if is_used or (is_name_in_use and not is_ledger_running):
+                raise RefusalError(
+                    "used_invitation", f"{other.clinic.name} already joined as {other.witness.name}"
+                )
+        self._store.write_claim(invitation.identifier, claim)
+        self._claims.append(claim)
+
+    def _require_state(self) -> LedgerState:
+        if (state := self._ledger.get_state()) is None:
+            message = "the ledger is not running; the witnesses' clinics must join and start first"
+            raise RefusalError("ledger_unavailable", message)
+        return state
+
+    def _issue_certificate(self, name: str, role: str, key: EllipticCurvePublicKey) -> bytes:
+        return authority.encode_certificate(
+            self._authority.issue_certificate(name, role, key, self._lifetime_days)
+        )

@@ -1,0 +1,94 @@
+"""`status`, `predict`, `export` and `rollback` on a trained cluster."""
+
+import csv
+import json
+
+import numpy as np
+import pytest
+import safetensors.numpy
+
+from peermoe.cli.prediction import _read_rows
+from peermoe.data.notes import NoteFormat, read_notes
+from tests.support.cluster import COORDINATOR, LocalCluster
+from tests.support.commands import run_peermoe, wait_until
+
+CLINIC = "clinic-0000"
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    with LocalCluster(tmp_path_factory.mktemp("cluster"), "--rounds", 6, "--keep-running") as cluster:
+        cluster.wait_for_report()
+        yield cluster
+
+
+def run_command(cluster, *arguments, **keywords):
+    return run_peermoe(*arguments, "--cluster", cluster.manifest_file, **keywords)
+
+
+def parse_lines(result):
+    return [json.loads(line) for line in result.stdout.splitlines()]
+
+
+def test_a_personal_export_predicts_offline_as_the_clinic_does(cluster, tmp_path):
+    notes_file, model_file = cluster.data_directory / CLINIC / "test.csv", tmp_path / "model.safetensors"
+    run_command(cluster, "export", "--personal", "--clinic", CLINIC, "--output", model_file)
+    online = parse_lines(run_command(cluster, "predict", "--clinic", CLINIC, "--input", notes_file))
+    with notes_file.open() as file:
+        texts = [row["text"] for row in csv.DictReader(file)]
+    offline = parse_lines(run_peermoe("predict", "--model-file", model_file, input="\n".join(["", *texts])))
+    assert (
+        [item["row"] for item in online]
+        == [item["row"] for item in offline]
+        == list(range(2, len(texts) + 2))
+    )
+    assert len({item["label"] for item in online}) > 1
+    for expected, actual in zip(online, offline, strict=True):
+        assert actual["probabilities"] == pytest.approx(expected["probabilities"], abs=1e-3)
+
+
+def test_rollback_restores_the_weights_of_a_round_under_higher_versions(cluster, tmp_path):
+    heads = {
+        record["expert"]: record
+        for record in cluster.read_ledger("version_committed")
+        if record["round"] <= 4
+    }
+    before = {expert: cluster.get_json(CLINIC, f"/v1/experts/{expert}") for expert in heads}
+    changed = [expert for expert, record in heads.items() if before[expert]["digest"] != record["digest"]]
+    assert changed
+    assert "round 99" in run_command(cluster, "rollback", "--round", 99, expected_code=1).stderr
+    assert "Restored the model of round 4" in run_command(cluster, "rollback", "--round", 4).stdout
+    for expert in changed:
+        served = cluster.wait_for_json(
+            CLINIC, f"/v1/experts/{expert}?min_version={before[expert]['version'] + 1}"
+        )
+        assert served["digest"] == heads[expert]["digest"]
+
+    run_command(cluster, "export", "--output", tmp_path / "shared.safetensors")
+    exported = safetensors.numpy.load_file(tmp_path / "shared.safetensors")
+    assert not any(name.startswith("personal.") for name in exported)
+    expert = next(expert for expert in changed if expert != "shared")
+    for name, tensor in safetensors.numpy.load(
+        cluster.send_request(CLINIC, "GET", f"/v1/experts/{expert}/weights").body
+    ).items():
+        np.testing.assert_array_equal(exported[f"experts.{expert}.{name}"], tensor)
+
+
+def test_status_explains_an_absent_clinic(cluster):
+    name = cluster.clinic_names[-1]
+    cluster.kill_nodes(name)
+    cluster.wait_for_json(COORDINATOR, "/v1/status", lambda status: status["live_clinic_count"] == 5)
+    output = run_command(cluster, "status").stdout
+    assert "Clinics: 5 of 6 live" in output
+    assert f"  {name}: disconnected for" in output
+    assert "no node answers" in run_command(cluster, "status", "--clinic", name, expected_code=1).stderr
+    cluster.start_node(name)
+    wait_until(lambda: f"name: {name}" in run_command(cluster, "status", "--clinic", name).stdout)
+
+
+def test_predict_joins_columns_as_training_does(tmp_path):
+    path = tmp_path / "notes.csv"
+    path.write_text('Complaint;Pulse;Pain;label\n"chest\n  pain";120;;2\ncafe\u0301 burn;;3;1\n')
+    note_format = NoteFormat(("complaint", "pulse", "pain"))
+    texts = read_notes(path, ["1", "2"], note_format).texts
+    assert _read_rows([], path, note_format) == list(zip([2, 4], texts, strict=True))

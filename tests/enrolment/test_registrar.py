@@ -1,0 +1,156 @@
+"""The registrar's rules, on the real ledger state without a network."""
+
+import asyncio
+
+import pytest
+from cryptography import x509
+
+from peermoe.config import EnrolmentConfig
+from peermoe.enrolment import authority, registrar
+from peermoe.enrolment.claims import ClaimStore
+from peermoe.enrolment.genesis import ModelSettings, create_genesis
+from peermoe.enrolment.invitation import create_invitation, encode_token
+from peermoe.enrolment.messages import EnrolmentRequest
+from peermoe.errors import RefusalError
+from peermoe.ledger.records import NodeRevoked
+from peermoe.ledger.state import create_state
+from peermoe.transport.tls import Identity
+
+ADDRESSES = ["127.0.0.1:1"]
+
+
+class Network:
+    """Also the registrar's ledger. witness-1 has not been handed over yet; witness-2 has."""
+
+    def __init__(self, directory):
+        self.config = EnrolmentConfig(
+            listen_address=ADDRESSES[0],
+            ca_key_file=directory / "ca.key",
+            coordinator_addresses=ADDRESSES,
+            enrolment_addresses=ADDRESSES,
+        )
+        self.authority = authority.create_authority(directory / "ca.crt", directory / "ca.key")
+        self.founding_key_file, key = (
+            ClaimStore(self.config).get_founding_key_file("witness-1"),
+            authority.generate_key(),
+        )
+        authority.write_key(self.founding_key_file, key)
+        witnesses = {"witness-1": authority.compute_fingerprint(key.public_key()), "witness-2": "old"}
+        self.state = create_state(
+            create_genesis("test", ModelSettings(model="synthetic", expert_bytes=400), witnesses)
+        )
+        self.is_running, self.connected_witnesses = True, []
+        self.restart_registrar()
+
+    def restart_registrar(self):
+        self.registrar = registrar.Registrar(self.config, self.authority, self.state.genesis.witnesses, self)
+
+    def get_state(self):
+        return self.state if self.is_running else None
+
+    def list_connected_witnesses(self):
+        return self.connected_witnesses
+
+    async def commit_records(self, *records):
+        for record in records:
+            self.state.apply_record(record)
+        await asyncio.sleep(0)
+
+    def create_token(self, clinic, witness=None, **keywords):
+        return encode_token(
+            self.authority, create_invitation(self.authority, clinic, witness, 60, ADDRESSES, **keywords)
+        )
+
+    async def enrol_key(self, token, key=None):
+        requests = map(
+            authority.create_signing_request, (key or authority.generate_key(), authority.generate_key())
+        )
+        return await self.registrar.enrol_clinic(EnrolmentRequest(token, *requests))
+
+    async def get_refusal(self, token, key=None):
+        with pytest.raises(RefusalError) as refusal:
+            await self.enrol_key(token, key)
+        return refusal.value.code
+
+    def revoke_node(self, role, name):
+        self.state.apply_record(
+            NodeRevoked(name=name, role=role, keys=tuple(self.state.keys[role][name]), reason="")
+        )
+
+    async def settle_claims(self):
+        task = asyncio.create_task(self.registrar.settle_claims())
+        for _ in range(10):
+            await asyncio.sleep(0)
+        task.cancel()
+
+
+@pytest.fixture
+def network(tmp_path, monkeypatch):
+    monkeypatch.setattr(registrar, "_CLAIM_POLL_S", 0)
+    return Network(tmp_path)
+
+
+def get_fingerprint(issued):
+    return authority.compute_fingerprint(x509.load_pem_x509_certificate(issued.certificate).public_key())
+
+
+async def test_concurrent_uses_of_one_invitation_enrol_one_key(network):
+    token = network.create_token("north")
+    replies = await asyncio.gather(*(network.enrol_key(token) for _ in range(5)), return_exceptions=True)
+    assert [reply.code for reply in replies[1:]] == ["used_invitation"] * 4
+    assert network.state.keys["clinic"] == {"north": {get_fingerprint(replies[0].clinic)}}
+
+
+async def test_a_repeat_with_the_same_key_passes_until_the_key_is_revoked(network):
+    token, key = network.create_token("north"), authority.generate_key()
+    identity = Identity("north", "clinic", get_fingerprint((await network.enrol_key(token, key)).clinic))
+    assert get_fingerprint((await network.enrol_key(token, key)).clinic) == identity.key
+    assert get_fingerprint(network.registrar.renew_certificate(identity, key.public_key())) == identity.key
+    assert await network.get_refusal(network.create_token("north")) == "name_in_use"
+    network.revoke_node("clinic", "north")
+    assert await network.get_refusal(token, key) == "used_invitation"
+    assert await network.get_refusal(network.create_token("north"), key) == "revoked"
+    with pytest.raises(RefusalError, match="not an enrolled clinic"):
+        network.registrar.renew_certificate(identity, key.public_key())
+    assert get_fingerprint((await network.enrol_key(network.create_token("north"))).clinic) != identity.key
+
+
+async def test_a_founding_key_is_handed_to_one_clinic_without_the_ledger(network):
+    network.is_running = False
+    assert await network.get_refusal(network.create_token("south")) == "ledger_unavailable"
+    token, key = network.create_token("north", "witness-1"), authority.generate_key()
+    reply = await network.enrol_key(token, key)
+    assert reply.witness.key == network.founding_key_file.read_bytes()
+    network.restart_registrar()
+    assert (await network.enrol_key(token, key)).witness.key == reply.witness.key
+    assert await network.get_refusal(token) == "used_invitation"
+    assert await network.get_refusal(network.create_token("south", "witness-1")) == "used_invitation"
+
+    network.is_running, network.connected_witnesses = True, ["witness-1"]
+    await network.settle_claims()
+    assert network.state.keys["clinic"] == {"north": {get_fingerprint(reply.clinic)}}
+    assert not network.founding_key_file.exists()
+    assert not network.state.revoked_keys
+
+
+async def test_a_witness_is_replaced_only_after_its_revocation(network):
+    token = network.create_token("north", "witness-2")
+    assert await network.get_refusal(token) == "name_in_use"
+    assert "clinic" not in network.state.keys
+    network.revoke_node("witness", "witness-2")
+    reply = await network.enrol_key(token)
+    assert reply.witness.key is None
+    assert network.state.keys["witness"]["witness-2"] == {get_fingerprint(reply.witness)}
+    network.is_running = False
+    assert await network.get_refusal(token) == "ledger_unavailable"
+
+
+async def test_a_recovery_invitation_works_once_without_the_ledger_and_revokes_the_lost_key(network):
+    network.is_running = False
+    token = network.create_token("north", "witness-2", is_recovery=True)
+    reply = await network.enrol_key(token)
+    assert await network.get_refusal(token) == "used_invitation"
+    network.is_running = True
+    await network.settle_claims()
+    assert network.state.keys["witness"]["witness-2"] == {get_fingerprint(reply.witness)}
+    assert network.state.revoked_keys == {"old"}

@@ -1,0 +1,118 @@
+"""A network set up as an operator would, with `init`, `invite` and `join`, on loopback addresses."""
+
+import csv
+import io
+import shutil
+import subprocess
+from contextlib import ExitStack
+
+from peermoe.cli.node_api import create_api, load_node_config
+from peermoe.cluster.addresses import list_addresses, reserve_blocks
+from tests.support.cluster import COORDINATOR, NodeApis, write_test_data
+from tests.support.commands import PEERMOE, run_peermoe, send_request
+
+STANDBY = "standby"
+
+
+class Deployment(NodeApis):
+    """A context manager. Each node has the directory `directory / name`."""
+
+    def __init__(self, directory, *init_arguments, clinic_count=6):
+        self.directory = directory
+        self.clinic_names = [f"clinic-{index:04d}" for index in range(clinic_count)]
+        self.processes = {}
+        self._resources = ExitStack()
+        self._addresses = iter(list_addresses(reserve_blocks(1, [], self._resources)))
+        self.coordinator_host, self.port = next(self._addresses)
+        self.standby_host, self.enrolment_port = next(self._addresses)
+        write_test_data(directory / "data", clinic_count, note_limit=100)
+        run_peermoe(
+            *("init", "--directory", directory / COORDINATOR, "--listen-host", self.coordinator_host),
+            *("--host", self.coordinator_host, "--host", self.standby_host, "--port", self.port),
+            *("--enrolment-port", self.enrolment_port, "--api-port", next(self._addresses).port),
+            *init_arguments,
+        )
+
+    def __enter__(self):
+        return self
+
+    def __exit__(self, *_):
+        for name in list(self.processes):
+            self.kill_node(name)
+        self._resources.close()
+
+    def get_config_file(self, name):
+        return (
+            self.directory / name / ("coordinator.toml" if name in (COORDINATOR, STANDBY) else "clinic.toml")
+        )
+
+    def run_command(self, name, *arguments, **keywords):
+        """Run a `peermoe` command with the node's --config."""
+        return run_peermoe(*arguments, "--config", self.get_config_file(name), **keywords)
+
+    def send_request(self, name, method, path, body=None, timeout_s=60):
+        api = create_api(load_node_config(self.get_config_file(name)))
+        return send_request(api.url, api.token, method, path, body, timeout_s)
+
+    def invite_clinics(self, *arguments, coordinator=COORDINATOR):
+        """Return each clinic's token."""
+        output = self.run_command(coordinator, "invite", *arguments).stdout
+        return {row["clinic"]: row["token"] for row in csv.DictReader(io.StringIO(output))}
+
+    def join_clinic(self, name, token, *arguments, inbound=True, expected_code=0):
+        host, port = next(self._addresses)
+        data_directory = self.directory / "data" / name
+        return run_peermoe(
+            *("join", "-", "--directory", self.directory / name, "--api-port", port),
+            *(("--data", data_directory) if data_directory.exists() else ()),
+            *(("--listen", f"{host}:{port}") if inbound else ()),
+            *arguments,
+            input=token,
+            expected_code=expected_code,
+        )
+
+    def start_node(self, name):
+        config_file = self.get_config_file(name)
+        with (self.directory / f"{name}.log").open("ab") as log:
+            command = [*PEERMOE, config_file.stem, "run", "--config", config_file]
+            self.processes[name] = subprocess.Popen(command, stdout=log, stderr=log)
+
+    def start_coordinator(self, name=COORDINATOR):
+        """Return once it listens, which is before its ledger runs."""
+        self.start_node(name)
+        self.wait_for_response(name, "/metrics")
+
+    def kill_node(self, name):
+        process = self.processes.pop(name)
+        process.kill()
+        process.wait()
+
+    def read_log(self, name):
+        return (self.directory / f"{name}.log").read_text()
+
+    def start_founders(self, witness_count):
+        """Start the coordinator and the first clinics, which host the witnesses."""
+        self.start_coordinator()
+        names = self.clinic_names[:witness_count]
+        arguments = [f"--witness=witness-{number}={name}" for number, name in enumerate(names, 1)]
+        tokens = self.invite_clinics(*arguments)
+        for name, token in tokens.items():
+            self.join_clinic(name, token)
+            self.start_node(name)
+        self.wait_for_ready(COORDINATOR)
+        return tokens
+
+    def create_standby(self):
+        """Copy the coordinator's directory without its state, as the deployment guide describes."""
+        shutil.copytree(
+            self.directory / COORDINATOR, self.directory / STANDBY, ignore=shutil.ignore_patterns("state")
+        )
+        config_file, api_port = (
+            self.get_config_file(STANDBY),
+            load_node_config(self.get_config_file(STANDBY)).api.port,
+        )
+        text = config_file.read_text().replace(f"port = {api_port}", f"port = {next(self._addresses).port}")
+        listen_line = 'listen_address = "{}:'
+        config_file.write_text(
+            text.replace(listen_line.format(self.coordinator_host), listen_line.format(self.standby_host))
+        )
