@@ -29,7 +29,7 @@ def test_correct_merges_pass(encoding, trainer_scale):
     assert report.violations == []
     # Of about 600 tracers, most are undecidable when the unknown delta is ten times their amplitude.
     confirmed_count = report.counts["tracers confirmed once in served weights"]
-    assert confirmed_count > 400 if trainer_scale < 1 else 0 < confirmed_count < 100
+    assert confirmed_count > 300 if trainer_scale < 1 else 0 < confirmed_count < 100
 
 
 @pytest.mark.parametrize("encoding", ENCODINGS)
@@ -47,6 +47,16 @@ def test_wrong_multiplicity_is_found(encoding, trainer_scale, bug):
     surplus = 0.5 * {"again_later": expand_tracer(tracer), "refused": expand_tracer(refused)}.get(bug, 0)
     builder.commit_version([builder.save_tracer()[1]], [0.5], surplus)
     assert "P2 tracer_count" in builder.get_broken_rules()
+
+
+@pytest.mark.parametrize(("base_version", "expected"), [(1, set()), (0, {"P2 tracer_count"})])
+def test_trainer_may_undo_only_a_tracer_in_its_base(base_version, expected):
+    builder = HistoryBuilder()
+    tracer, record = builder.save_tracer()
+    builder.commit_version([record])
+    trained = builder.append_save("trainer", base_version=base_version)
+    builder.commit_version([trained], extra_delta=-0.8 * expand_tracer(tracer))
+    assert builder.get_broken_rules() == expected
 
 
 def test_dropped_rounding_error_is_found():

@@ -20,6 +20,7 @@ class Version:
     parent: "Version | None" = field(default=None, repr=False)
     restored: "Version | None" = field(default=None, repr=False)  # set by a rollback
     coefficients: dict[str, float] = field(default_factory=dict)
+    is_remainder_lost: bool = False  # no holder of its carried rounding error was left
 
 
 @dataclass
@@ -129,6 +130,9 @@ class LedgerModel:
                 self._open_claim(contribution_id, record, contribution.record["clinic"])
         elif (key := (get_expert(record), record["version"])) in self.open_claims:
             self._open_claim(key, record)
+            if record.get("remainder_lost"):
+                self.versions[key[0]][key[1]].is_remainder_lost = True
+                self.report.counts["heads whose carried rounding error was lost"] += 1
 
     def _close_lineage(self, expert: int, lineage: int) -> None:
         self.closed_lineages.add((expert, lineage))

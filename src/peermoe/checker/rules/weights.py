@@ -3,7 +3,8 @@
 Each sampled version is compared with its nearest sampled ancestor; the versions between them are a segment.
 The residual is the observed change minus the sum of coefficient x tracer over the segment. If the segment
 merged only tracers, every element of the residual must lie within the encoding's error bound. If it also
-merged unknown deltas, the residual must be uncorrelated with every tracer's signs.
+merged unknown deltas, the residual must be uncorrelated with the signs of every tracer that their authors
+had not seen. A trainer that has seen a tracer in its base pulls the weights back, so those are excluded.
 """
 
 from collections import defaultdict
@@ -52,6 +53,7 @@ class ExpertWeightCheck:
         self, samples: dict[int, Slots], submissions: list[Submission], ledger: LedgerModel, report: Report
     ) -> None:
         self.samples = samples
+        self.ledger = ledger
         self.report = report
         level_count = get_level_count(ledger.encoding)
         self.error_ratio = (1 + 2 * SCALE_ROUNDING) / (2 * level_count) if level_count else 0.0
@@ -62,10 +64,12 @@ class ExpertWeightCheck:
         self.signs = np.array([generate_signs(tracer.seed) for tracer in self.tracers]).reshape(-1, SLOT_SIZE)
         self.slots = np.array([tracer.slot for tracer in self.tracers], dtype=int)
         self.merged_amplitudes = np.zeros(len(self.tracers))
+        self.merged_numbers = np.full(len(self.tracers), np.inf)
         for contribution_id, tracer in self.saved.items():
             if (saved := ledger.contributions.get(contribution_id)) and saved.merged_version:
                 coefficient = saved.merged_version.coefficients[contribution_id]
                 self.merged_amplitudes[self.rows[tracer]] = coefficient * tracer.amplitude
+                self.merged_numbers[self.rows[tracer]] = saved.merged_version.number
         # By version: a bound on the rounding error that it carries into the next step.
         self.carried_errors = {0: np.zeros_like(next(iter(samples.values())))}
         self.confirmed: set[Tracer] = set()
@@ -89,10 +93,12 @@ class ExpertWeightCheck:
             total, magnitude = self.sum_tracers(step, before.shape)
             residual -= total
             tolerance += FLOAT32_ROUNDING * (abs(before) + abs(after) + magnitude * len(step.coefficients))
+            if step.restored or (step.parent and step.parent.is_remainder_lost):
+                tolerance += carried_error  # it is dropped here
             if step.coefficients:
                 carried_error = self.error_ratio * get_block_maxima(abs(total) + carried_error)
-            elif step.restored or (step.parent and step.parent.lineage != step.lineage):
-                tolerance += carried_error  # a rollback or a split may drop the carried error
+            elif step.parent and step.parent.lineage != step.lineage:
+                tolerance += carried_error  # only one side of a split can inherit it
         is_exact = initial_error is not None and all(item in self.saved for item in merged_ids)
         if not is_exact:
             # The last step is bounded by the observed change, with a margin if several steps may cancel.
@@ -117,13 +123,18 @@ class ExpertWeightCheck:
         surplus = np.einsum("ij,ij->i", self.signs, residual[self.slots]) / SLOT_SIZE
         deviation = np.linalg.norm(residual, axis=1)[self.slots] / SLOT_SIZE
         threshold = np.maximum(VIOLATION_Z_SCORE * deviation, MULTIPLICITY_TOLERANCE * self.merged_amplitudes)
-        for row in np.flatnonzero(abs(surplus) > threshold + tolerance.mean(axis=1)[self.slots]).tolist():
+        threshold += tolerance.mean(axis=1)[self.slots]
+        unknown = [self.ledger.contributions.get(item) for item in merged_ids if item not in self.saved]
+        newest_base = max((item.record["base_version"] for item in unknown if item), default=-1)
+        is_unseen = self.merged_numbers > newest_base
+        for row in np.flatnonzero(is_unseen & (abs(surplus) > threshold)).tolist():
             detail = f"{self.tracers[row]}, merged at {self.merged_amplitudes[row]:.3g},"
             self.reject_segment("P2 tracer_count", segment, f"{detail} has a surplus of {surplus[row]:.3g}")
         for tracer in filter(None, map(self.saved.get, merged_ids)):
             row = self.rows[tracer]
             uncertainty = abs(surplus[row]) + CONFIRMATION_Z_SCORE * deviation[row]
-            if uncertainty < self.merged_amplitudes[row] / 2:  # nearer to once than to never or twice
+            # Confirmed means nearer to once than to never or twice.
+            if is_unseen[row] and uncertainty < self.merged_amplitudes[row] / 2:
                 self.confirmed.add(tracer)
 
     def reject_segment(self, rule: str, segment: Segment, detail: str) -> None:
