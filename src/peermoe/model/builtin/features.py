@@ -1,4 +1,4 @@
-"""Turns texts into hashed features: words, bigrams, negated words and binned numbers."""
+"""Turns texts into hashed features: words, stems, bigrams of stems and binned numbers."""
 
 import re
 import zlib
@@ -16,9 +16,10 @@ Hashes = NDArray[np.uint32]
 
 # 0xFF never occurs in UTF-8, so no text can contain the separator.
 _SEPARATOR: Final = b"\xff"
-_TOKEN_PATTERN: Final = re.compile(rb"[a-z\x80-\xfe][a-z\x80-\xfe']*|\d{1,9}(?:\.\d{1,3})?|[.,;\n\xff]")
+_TOKEN_PATTERN: Final = re.compile(rb"[a-z\x80-\xfe][a-z\x80-\xfe']*|\d{1,9}(?:\.\d{1,3})?|[.,;|?!\n\xff]")
 _NEGATION_CUES: Final = (b"no", b"not", b"denies", b"denied", b"without", b"neg", b"negative", b"nil")
 _NEGATION_SCOPE: Final = 4
+_STEM_LENGTH: Final = 4
 # Relative bin widths. The finest separates 37.0 from 38.2, and the coarsest 60 from 80.
 _BIN_WIDTHS: Final = np.array([0.03, 0.09, 0.27])
 _BIN_OFFSETS: Final = np.array([0.0, 0.5, 0.25])
@@ -27,7 +28,7 @@ _MULTIPLIER: Final = np.uint32(0x9E3779B1)
 _WORD, _NUMBER, _PUNCTUATION, _START = range(4)
 _KINDS: Final = np.full(256, _WORD, np.uint8)
 _KINDS[list(b"0123456789")] = _NUMBER
-_KINDS[list(b".,;\n")] = _PUNCTUATION
+_KINDS[list(b".,;|?!\n")] = _PUNCTUATION
 _KINDS[_SEPARATOR[0]] = _START
 _CUE_HASHES: Final = np.array([zlib.crc32(cue) for cue in _NEGATION_CUES], np.uint32)
 
@@ -63,22 +64,23 @@ class HashRows:
         buckets = (bits * np.uint32(bucket_count - 1) >> np.uint32(16)) + (self.hashes != 0)
         return np.asarray(buckets, np.intp)
 
-    def compute_sketch(self, dimension: int, weights: NDArray[np.float32] | float) -> NDArray[np.float32]:
+    def compute_sketch(self, dimension: int) -> NDArray[np.float32]:
         """Return each row's signed count sketch, with unit length unless it is zero."""
         columns = np.repeat(np.arange(self.row_count) * dimension, self.lengths)
         columns += (self.hashes >> np.uint32(17)) % np.uint32(dimension)
         signs = ((self.hashes >> np.uint32(15)) & np.uint32(2)).astype(np.float32) - 1
         sketch = np.zeros((self.row_count, dimension), np.float32)
-        np.add.at(sketch.reshape(-1), columns, signs * weights)
+        np.add.at(sketch.reshape(-1), columns, signs)
         return normalise_rows(sketch)
 
 
 @dataclass(frozen=True)
 class Features:
-    """`terms` feeds the classifier. `words`, the words that are not negated, feeds the gate."""
+    """`terms` feeds the classifier. `words` feeds the gate, and `is_phrase_start` is aligned with it."""
 
     terms: HashRows
     words: HashRows
+    is_phrase_start: NDArray[np.bool_]
 
 
 def compute_offsets(lengths: Indices) -> Indices:
@@ -99,6 +101,7 @@ def extract_features(texts: Sequence[str], options: Options) -> Features:
     return Features(
         _concatenate_rows([chunk.terms for chunk in chunks]),
         _concatenate_rows([chunk.words for chunk in chunks]),
+        np.concatenate([np.zeros(0, bool), *(chunk.is_phrase_start for chunk in chunks)]),
     )
 
 
@@ -137,8 +140,15 @@ def _extract_chunk(texts: Sequence[str], options: Options) -> Features:
     terms = np.zeros((len(tokens), len(_BIN_WIDTHS) + 1), np.uint32)
     words = _combine_hashes(hashes, is_negated.astype(np.uint32))
     terms[:, 0] = words * is_word
+    stems = words
+    if options.stems:
+        prefixes = np.fromiter(
+            map(zlib.crc32, [token[:_STEM_LENGTH] for token in tokens]), np.uint32, len(tokens)
+        )
+        stems = _combine_hashes(prefixes, is_negated + np.uint32(2))
+        terms[:, 2] = stems * is_word
     if options.bigrams:
-        terms[1:, 1] = _combine_hashes(words[:-1], words[1:]) * (is_word[:-1] & is_word[1:])
+        terms[1:, 1] = _combine_hashes(stems[:-1], stems[1:]) * (is_word[:-1] & is_word[1:])
     if options.numbers:
         rows = np.flatnonzero(kinds == _NUMBER)
         values = np.array([float(tokens[row]) for row in rows.tolist()])
@@ -154,8 +164,10 @@ def _extract_chunk(texts: Sequence[str], options: Options) -> Features:
 
     is_term = terms != 0
     is_term[:, 0] |= is_start
-    is_gate_word = (is_word & ~is_negated) | is_start
-    return Features(_split_rows(terms[is_term]), _split_rows(terms[is_gate_word, 0]))
+    gate_rows = np.flatnonzero(is_word | is_start)
+    gate_words = (_combine_hashes(hashes[gate_rows], np.uint32(0)) | np.uint32(1)) * is_word[gate_rows]
+    is_phrase_start = np.diff(np.cumsum(kinds >= _PUNCTUATION)[gate_rows], prepend=0) > 0
+    return Features(_split_rows(terms[is_term]), _split_rows(gate_words), is_phrase_start)
 
 
 def _split_rows(hashes: Hashes) -> HashRows:

@@ -1,46 +1,46 @@
-"""The gate: spherical k-means over a sketch of each note's weighted words, fitted across clinics."""
+"""The gate: spherical k-means over sums of word vectors, both fitted across clinics.
 
-from collections.abc import Iterator
+A word's vector is the mean sketch of the other phrases in the notes that contain it. Synonyms get similar
+vectors, and boilerplate, which predicts nothing about the rest of a note, gets a vector near zero.
+"""
+
 from typing import Final
 
 import numpy as np
 
-from peermoe.model.builtin.features import HashRows, Indices, normalise_rows
-from peermoe.model.builtin.spec import EXPERT_COUNT, WORD_BUCKET_COUNT
+from peermoe.model.builtin.features import Features, HashRows, Indices, normalise_rows
+from peermoe.model.builtin.randomness import create_uniform_array
+from peermoe.model.builtin.solver import SparseDesign, compute_probabilities
+from peermoe.model.builtin.spec import EXPERT_COUNT, Options
 from peermoe.model.protocol import Tensors, Vector
 
-_CHUNK_LENGTH: Final = 512
-_NOTES_PER_LOCAL_CLUSTER: Final = 10
-# Words in a smaller fraction of the notes are mostly typos, and are weighted down.
-_RARE_WORD_FREQUENCY: Final = 0.002
+# A word with this many occurrences has its vector halved, since the mean of a few contexts is noise.
+_SHRINKAGE_COUNT: Final = 10.0
+# A direction this close to a prototype does not seed another one.
+_MAX_SEED_COSINE: Final = 0.95
+_LEARNED_GATE_SHARPNESS: Final = 10.0
 
 
-def count_words(words: HashRows) -> Vector:
-    return np.bincount(words.get_buckets(WORD_BUCKET_COUNT), minlength=WORD_BUCKET_COUNT).astype(np.float32)
+def _create_word_design(words: HashRows, bucket_count: int) -> SparseDesign:
+    return SparseDesign(words.get_buckets(bucket_count), words.offsets, bucket_count)
 
 
-def compute_word_weights(frequencies: Vector) -> Vector:
-    weights: Vector = np.log1p(1 / (frequencies + 1e-6)) * frequencies / (frequencies + _RARE_WORD_FREQUENCY)
-    weights[0] = 0
-    return weights
+def compute_gate_inputs(words: HashRows, shared: Tensors) -> Vector:
+    """Return one unit vector per note, or zero if it has no known word."""
+    vectors = shared["word_vectors"]
+    return normalise_rows(_create_word_design(words, vectors.shape[1]).multiply_weights(vectors).T)
 
 
-def compute_gate_inputs(words: HashRows, word_weights: Vector, dimension: int) -> Vector:
-    return words.compute_sketch(dimension, word_weights[words.get_buckets(WORD_BUCKET_COUNT)])
+def route_notes(words: HashRows, shared: Tensors, rank_count: int) -> Indices:
+    """Return the experts of shape (rank_count, notes), nearest first.
 
-
-def _iterate_gate_inputs(words: HashRows, shared: Tensors) -> Iterator[tuple[slice, Vector]]:
-    for start in range(0, words.row_count, _CHUNK_LENGTH):
-        chunk = words.slice_rows(start, start + _CHUNK_LENGTH)
-        inputs = compute_gate_inputs(chunk, shared["word_weights"], shared["prototypes"].shape[1])
-        yield slice(start, start + _CHUNK_LENGTH), inputs
-
-
-def route_notes(words: HashRows, shared: Tensors) -> Indices:
-    """Prototype 0 is zero, so a note that resembles no prototype reads only the general expert."""
-    routes = np.empty(words.row_count, np.intp)
-    for rows, inputs in _iterate_gate_inputs(words, shared):
-        routes[rows] = (inputs @ shared["prototypes"].T).argmax(axis=1)
+    Prototype 0 is zero, so a note that resembles no prototype reads only the general expert.
+    """
+    scores = compute_gate_inputs(words, shared) @ shared["prototypes"].T
+    routes = np.empty((rank_count, len(scores)), np.intp)
+    for rank_routes in routes:
+        rank_routes[:] = scores.argmax(axis=1)
+        scores[np.arange(len(scores)), rank_routes] = 0
     return routes
 
 
@@ -50,31 +50,49 @@ def sum_by_route(values: Vector, routes: Indices) -> Vector:
     return sums
 
 
-def sum_gate_inputs(words: HashRows, routes: Indices, shared: Tensors) -> Vector:
-    sums = np.zeros_like(shared["prototypes"])
-    for rows, inputs in _iterate_gate_inputs(words, shared):
-        sums += sum_by_route(inputs, routes[rows])
-    return sums
+def sum_word_contexts(features: Features, labels: Indices, label_count: int, options: Options) -> Tensors:
+    """Return one clinic's `word_counts`, and in `word_vectors` the sum of each word's contexts."""
+    notes = _create_word_design(features.words, options.word_bucket_count)
+    phrase_starts = np.flatnonzero(features.is_phrase_start)
+    phrases = SparseDesign(notes.columns, np.append(phrase_starts, len(notes.columns)), notes.column_count)
+    note_indices = np.searchsorted(notes.offsets, phrase_starts, side="right") - 1
+    counts = notes.count_columns()
+    sketches = create_uniform_array((options.gate_dimension, notes.column_count), "words")
+    sketches *= np.log((len(labels) + 1) / (np.minimum(counts, len(labels)) + 1))
+    own = phrases.multiply_weights(sketches)
+    others = notes.multiply_weights(sketches)[:, note_indices] - own
+    label_sketches = normalise_rows(create_uniform_array((label_count, options.gate_dimension), "labels"))
+    # The word's own phrase and the label keep the vectors useful when notes have a single phrase.
+    contexts = options.other_phrase_weight * normalise_rows(others.T)
+    contexts += options.own_phrase_weight * normalise_rows(own.T)
+    contexts += options.label_context_weight * label_sketches[labels[note_indices]]
+    # Centring within the clinic removes its writing style.
+    contexts -= np.average(contexts, axis=0, weights=np.diff(phrases.offsets))
+    return {"word_counts": counts, "word_vectors": phrases.multiply_residuals(contexts.T)}
 
 
-def cluster_local_notes(
-    words: HashRows, dimension: int, generator: np.random.Generator
-) -> tuple[Vector, Indices]:
-    """Return cluster sums and assignments that seed the prototypes before any exist."""
-    weights = compute_word_weights(count_words(words) / np.float32(words.row_count))
-    inputs = compute_gate_inputs(words, weights, dimension)
-    cluster_count = min(EXPERT_COUNT, max(1, len(inputs) // _NOTES_PER_LOCAL_CLUSTER))
-    sums = np.zeros((EXPERT_COUNT, dimension), np.float32)
-    sums[:cluster_count] = inputs[generator.choice(len(inputs), cluster_count, replace=False)]
-    for _ in range(3):
-        routes = (inputs @ normalise_rows(sums).T).argmax(axis=1)
-        sums = sum_by_route(inputs, routes)
-    return sums, routes
+def sum_prototype_gradients(inputs: Vector, routes: Indices, losses: Vector, prototypes: Vector) -> Vector:
+    """Return the ascent direction of a softmax mixture over the two `routes`, whose `losses` are given."""
+    scores = _LEARNED_GATE_SHARPNESS * (prototypes[routes] * inputs).sum(axis=2)
+    weights = compute_probabilities(scores - losses) - compute_probabilities(scores)
+    return sum_by_route((weights[:, :, None] * inputs).reshape(routes.size, -1), routes.reshape(-1))
+
+
+def compute_word_vectors(context_sums: Vector, counts: Vector) -> Vector:
+    vectors = context_sums / (counts + _SHRINKAGE_COUNT)
+    vectors[:, 0] = 0
+    # Whitening keeps the commonest topic from dominating every cosine.
+    variances, axes = np.linalg.eigh((vectors * counts) @ vectors.T)
+    vectors = (axes / np.sqrt(variances + 0.01 * variances[-1] + 1e-20)).T @ vectors
+    # Squaring the lengths suppresses boilerplate further.
+    vectors *= np.linalg.norm(vectors, axis=0)
+    return np.asarray(vectors / (np.abs(vectors).max() + 1e-20), np.float32)
 
 
 def fit_prototypes(prototypes: Vector, sums: Vector, generator: np.random.Generator) -> Vector:
-    """Run k-means from `prototypes` over the clinics' cluster `sums`. Unused prototypes are reseeded."""
-    weights = np.sqrt(np.linalg.norm(sums, axis=1))
+    """Run k-means from `prototypes` over the directions of `sums`. Unused prototypes are reseeded."""
+    sums = sums[sums.any(axis=1)]
+    weights = np.linalg.norm(sums, axis=1)
     points = normalise_rows(sums.copy())
     result = prototypes.copy()
     if not len(points):
@@ -84,10 +102,10 @@ def fit_prototypes(prototypes: Vector, sums: Vector, generator: np.random.Genera
     nearest = similarities.max(axis=1)
     for expert in np.flatnonzero(~is_used[1:]) + 1:
         # Greedy k-means++: of several sampled points, take the one that gains the most similarity.
-        masses = (weights * np.square(1 - nearest)).astype(np.float64)
-        if masses.max() < 1e-4:
+        masses = (weights * np.square(1 - nearest) * (nearest < _MAX_SEED_COSINE)).astype(np.float64)
+        if not masses.any():
             break
-        candidates = generator.choice(len(points), 8, p=masses / masses.sum())
+        candidates = generator.choice(len(points), 16, p=masses / masses.sum())
         improved = np.maximum(points[candidates] @ points.T, nearest)
         best = (improved @ weights).argmax()
         result[expert], nearest = points[candidates[best]], improved[best]

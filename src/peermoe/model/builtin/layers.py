@@ -50,9 +50,21 @@ def _get_projections(width: int) -> Vector:
 
 
 def create_interaction_design(terms: HashRows, width: int) -> InteractionDesign:
-    left, right = np.tanh(2 * terms.compute_sketch(_SKETCH_DIMENSION, 1.0) @ _get_projections(width))
+    left, right = np.tanh(2 * terms.compute_sketch(_SKETCH_DIMENSION) @ _get_projections(width))
     scale = np.float32((2 / width) ** 0.5)
     return InteractionDesign(left * scale, right * scale)
+
+
+@functools.lru_cache(maxsize=1)
+def get_label_basis(label_count: int) -> Vector:
+    """Return orthonormal columns over the labels: a constant, a straight line, then faster waves.
+
+    If the labels are ordered, nearly all of a term's effect lies along the line.
+    """
+    positions = (np.arange(label_count) + 0.5) / label_count
+    columns = np.cos(np.pi * np.outer(positions, np.arange(label_count)))
+    columns[:, 1] = positions
+    return np.asarray(np.linalg.qr(columns).Q, np.float32)
 
 
 def compute_shared_logits(terms: HashRows, shared: Tensors) -> Vector:
@@ -69,7 +81,7 @@ def compute_expert_logits(terms: HashRows, weights: Tensors) -> Vector:
     return logits
 
 
-def group_rows(routes: Indices) -> Iterator[tuple[int, Indices]]:
+def _group_rows(routes: Indices) -> Iterator[tuple[int, Indices]]:
     """Yield each routed expert and the rows routed to it."""
     order = np.argsort(routes, kind="stable")
     start = 0
@@ -79,17 +91,19 @@ def group_rows(routes: Indices) -> Iterator[tuple[int, Indices]]:
         start += count
 
 
-def compute_routed_logits(
-    terms: HashRows, routes: Indices, label_count: int, load_expert: ExpertLoader
+def compute_layer_logits(
+    terms: HashRows, routes: Indices, shared: Tensors, load_expert: ExpertLoader
 ) -> Vector:
-    logits = np.zeros((label_count, terms.row_count), np.float32)
-    for expert, rows in group_rows(routes):
-        logits[:, rows] = compute_expert_logits(terms.select_rows(rows), load_expert(expert))
+    """Return the logits of the shared layer, the general expert and each rank of `routes`, stacked."""
+    logits = np.zeros((2 + len(routes), len(shared["linear"]), terms.row_count), np.float32)
+    logits[0] = compute_shared_logits(terms, shared)
+    logits[1] = compute_expert_logits(terms, load_expert(GENERAL_EXPERT))
+    for rank_logits, rank_routes in zip(logits[2:], routes, strict=True):
+        for expert, rows in _group_rows(rank_routes):
+            rank_logits[:, rows] = compute_expert_logits(terms.select_rows(rows), load_expert(expert))
     return logits
 
 
 def compute_logits(terms: HashRows, routes: Indices, shared: Tensors, load_expert: ExpertLoader) -> Vector:
-    logits = compute_shared_logits(terms, shared)
-    logits += compute_expert_logits(terms, load_expert(GENERAL_EXPERT))
-    logits += compute_routed_logits(terms, routes, len(logits), load_expert)
+    logits: Vector = compute_layer_logits(terms, routes, shared, load_expert).sum(axis=0)
     return logits

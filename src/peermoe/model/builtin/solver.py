@@ -50,6 +50,20 @@ class SparseDesign:
         return np.bincount(self.columns, minlength=self.column_count).astype(np.float32)
 
 
+@dataclass(frozen=True)
+class RotatedDesign:
+    """`design` with its weights expressed in the orthonormal label `basis`."""
+
+    design: Design
+    basis: Vector
+
+    def multiply_weights(self, weights: Vector) -> Vector:
+        return self.basis @ self.design.multiply_weights(weights)
+
+    def multiply_residuals(self, residuals: Vector) -> Vector:
+        return self.design.multiply_residuals(self.basis.T @ residuals)
+
+
 def compact_design(design: SparseDesign) -> tuple[SparseDesign, Indices]:
     """Drop the empty columns. Return the result and the original index of each remaining column."""
     is_used = np.zeros(design.column_count, bool)

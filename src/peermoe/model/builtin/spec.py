@@ -2,7 +2,7 @@
 
 import math
 from collections.abc import Mapping, Sequence
-from typing import Annotated, Final
+from typing import Annotated, Final, Literal
 
 import msgspec
 
@@ -13,7 +13,6 @@ MODEL_NAME: Final = "builtin"
 EXPERT_COUNT: Final = 64
 # Every note reads this expert in addition to its routed one.
 GENERAL_EXPERT: Final = 0
-WORD_BUCKET_COUNT: Final = 2048
 
 _DEFAULT_EXPERT_BUCKET_COUNT: Final = 3072
 _MAX_EXPERT_BUCKET_COUNT: Final = 8192
@@ -21,34 +20,57 @@ _MIN_EXPERT_BUCKET_COUNT: Final = 2
 _MAX_EXPERT_BYTES: Final = 256 << 20
 
 Count = Annotated[int, msgspec.Meta(ge=1, le=65536)]
+BucketCount = Annotated[int, msgspec.Meta(ge=2, le=65536)]
 Positive = Annotated[float, msgspec.Meta(gt=0)]
+NonNegative = Annotated[float, msgspec.Meta(ge=0)]
 Fraction = Annotated[float, msgspec.Meta(ge=0, lt=1)]
 
 
 class Options(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
-    """A spec stores every value, so a later change of a default does not alter a running network."""
+    """A spec stores every value, so a later change of a default does not alter a running network.
+
+    docs/model.md describes each option, and the journal has its measured effect.
+    """
 
     bigrams: bool = True
+    stems: bool = True
     numbers: bool = True
     negation: bool = True
-    shared_bucket_count: Annotated[int, msgspec.Meta(ge=2, le=65536)] = 8192
-    gate_dimension: Count = 256
-    gate_update_count: Count = 6
-    min_note_count: Count = 5
-    max_training_note_count: Count = 1500
-    held_out_fraction: Fraction = 0.15
-    iteration_count: Count = 4
-    # Precisions of the Gaussian priors on the weights.
-    shared_precision: Positive = 1.0
-    general_precision: Positive = 10.0
-    routed_precision: Positive = 10.0
+    shared_bucket_count: BucketCount = 4096
+    detect_label_order: bool = True
+
+    word_bucket_count: BucketCount = 1536
+    gate_dimension: Annotated[int, msgspec.Meta(ge=2, le=1024)] = 24
+    other_phrase_weight: NonNegative = 1.0
+    own_phrase_weight: NonNegative = 0.1
+    label_context_weight: NonNegative = 0.15
+    gate_update_count: Count = 4
+    # With 2, a note also reads its second-nearest expert.
+    routed_expert_count: Literal[1, 2] = 1
+    # Above 0, prototypes keep moving along the loss's gradient after k-means.
+    gate_learning_rate: NonNegative = 0.0
+
+    # Precisions of the Gaussian priors on the weights. A precision of 1e9 removes a layer.
+    shared_precision: Positive = 0.1
+    general_precision: Positive = 3.0
+    routed_precision: Positive = 1.0
+    # The bias's precision relative to its layer's.
     bias_precision: Positive = 0.5
+    # How fast the priors follow the model's overconfidence on validation notes. 0 keeps them fixed.
+    prior_adaptation_rate: NonNegative = 1.0
     proximal_strength: Positive = 0.3
-    proximal_floor: Positive = 0.003
-    proximal_growth: Annotated[float, msgspec.Meta(ge=0)] = 0.1
-    shared_momentum: Fraction = 0.8
-    shared_rate: Positive = 1.0
+    proximal_growth: NonNegative = 0.1
+    iteration_count: Count = 4
+    max_training_note_count: Count = 1500
+    min_note_count: Count = 5
+    min_signature_note_count: Count = 3
+    # Held-out notes train no expert. Validation notes, a part of them, train no shared weight either.
+    held_out_fraction: Fraction = 0.15
+    validation_fraction: Fraction = 0.05
+
     sample_size: Count = 128
+    shared_momentum: Fraction = 0.7
+    max_rare_term_scale: Annotated[float, msgspec.Meta(ge=1, le=8)] = 6.0
     personalise: bool = True
 
 
@@ -79,10 +101,10 @@ def create_spec(
             "linear": (len(labels), parsed.shared_bucket_count),
             "linear_frequencies": (parsed.shared_bucket_count,),
             "expert_frequencies": (expert_shapes["linear"][1],),
-            "word_weights": (WORD_BUCKET_COUNT,),
+            "word_vectors": (parsed.gate_dimension, parsed.word_bucket_count),
             "prototypes": (EXPERT_COUNT, parsed.gate_dimension),
             "note_counts": (EXPERT_COUNT,),
-            "update_count": (1,),
+            **dict.fromkeys(("update_count", "start_note_count", "log_prior_scale", "label_order"), (1,)),
         },
         seed=seed,
         options=msgspec.structs.asdict(parsed),

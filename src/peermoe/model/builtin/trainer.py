@@ -1,9 +1,8 @@
 """One clinic's side of the built-in model."""
 
-import zlib
 from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass
-from typing import Final
+from functools import cached_property
 
 import numpy as np
 
@@ -11,9 +10,11 @@ from peermoe.errors import InputError
 from peermoe.model.builtin import gate, layers, personal
 from peermoe.model.builtin.features import HashRows, Indices, extract_features
 from peermoe.model.builtin.local_update import TrainingBatch, compute_interaction_delta, compute_linear_deltas
+from peermoe.model.builtin.notes import Notes, count_routes
 from peermoe.model.builtin.randomness import create_generator
 from peermoe.model.builtin.solver import compute_losses, compute_probabilities, compute_residuals
 from peermoe.model.builtin.spec import EXPERT_COUNT, GENERAL_EXPERT, parse_options
+from peermoe.model.builtin.statistics import compute_statistics
 from peermoe.model.protocol import (
     SHARED,
     ExpertLoader,
@@ -27,19 +28,15 @@ from peermoe.model.protocol import (
     Vector,
 )
 
-_PROXY_DIMENSION: Final = 32
-
 
 @dataclass(frozen=True)
 class _Batch:
     terms: HashRows
     routes: Indices
 
-    @property
-    def experts(self) -> list[tuple[int, ...]]:
-        return [
-            (route,) if route == GENERAL_EXPERT else (GENERAL_EXPERT, route) for route in self.routes.tolist()
-        ]
+    @cached_property
+    def experts(self) -> list[list[int]]:
+        return [sorted({GENERAL_EXPERT, *routes}) for routes in self.routes.T.tolist()]
 
 
 class BuiltinTrainer:
@@ -51,34 +48,28 @@ class BuiltinTrainer:
         self.set_notes([], [])
 
     def set_notes(self, texts: Sequence[str], label_indices: Sequence[int]) -> None:
-        self._features = extract_features(texts, self._options)
-        self._labels = np.array(label_indices, np.intp)
-        # A checksum keeps a note on its side of the split when other notes are appended. The index
-        # spreads repeated texts over both sides.
-        checksums = [zlib.crc32(text.encode(errors="replace"), index) for index, text in enumerate(texts)]
-        self._is_held_out = np.array(checksums) < self._options.held_out_fraction * 2**32
-        self._routes = np.zeros(len(texts), np.intp)
-        self._gate_checksum: int | None = None
+        self._notes = Notes(texts, label_indices, self._options)
+        # The round and result of the last joint solution, for `train_shared`.
         self._shared_delta: tuple[int, Vector] | None = None
-        # The general and routed experts' logits at the last personalisation, for `score_expert`.
-        self._expert_logits = np.zeros((2, len(self._spec.labels), len(texts)), np.float32)
+        # The held-out notes' routes and each layer's logits at the last personalisation, for `score_expert`.
+        self._held_out_state: tuple[Indices, Vector] | None = None
 
     def count_usage(self, shared: Tensors) -> dict[int, int]:
-        return _filter_counts(_count_routes(self._get_routes(shared)), 1)
+        return _filter_counts(count_routes(self._notes.get_routes(shared)), 1)
 
     def select_experts(self, round_number: int, shared: Tensors) -> dict[int, int]:
         counts = _filter_counts(self._count_training_notes(shared), self._options.min_note_count)
-        # Sampling by the clinic's share of an expert's notes, rather than by count, feeds rare experts.
-        noise = create_generator(self._spec.seed, self._clinic, round_number).exponential(size=EXPERT_COUNT)
-        noise[GENERAL_EXPERT] = 0
-        keys = noise * np.sqrt(shared["note_counts"] + 1)
-        selected = sorted(counts, key=lambda expert: keys[expert] / counts[expert])
-        return {expert: counts[expert] for expert in sorted(selected[: self._spec.experts_per_round])}
+        # Weighted sampling without replacement. Dividing by an expert's popularity feeds rare experts.
+        keys = self._create_generator(round_number, "experts").exponential(size=EXPERT_COUNT)
+        keys *= np.sqrt(shared["note_counts"] + 1)
+        keys[GENERAL_EXPERT] = 0
+        ranked = sorted(counts, key=lambda expert: keys[expert] / counts[expert])
+        return {expert: counts[expert] for expert in sorted(ranked[: self._spec.experts_per_round])}
 
     def train_experts(
         self, round_number: int, shared: Tensors, experts: Sequence[int], load_expert: ExpertLoader
     ) -> Iterator[ExpertUpdate]:
-        if not experts or not len(self._labels):
+        if not experts or self._notes.is_validation.all():
             return
         batch = self._create_batch(round_number, shared, load_expert)
         linear_layers = {expert: load_expert(expert)["linear"] for expert in experts}
@@ -95,50 +86,36 @@ class BuiltinTrainer:
     def train_shared(
         self, round_number: int, shared: Tensors, load_expert: ExpertLoader
     ) -> SharedUpdate | None:
-        if len(self._labels) < self._options.min_note_count:
+        if np.count_nonzero(~self._notes.is_validation) < self._options.min_note_count:
             return None
         if self._shared_delta is not None and self._shared_delta[0] == round_number:
             delta = self._shared_delta[1]
         else:
             batch = self._create_batch(round_number, shared, load_expert)
             delta = compute_linear_deltas(batch, shared, {}, self._options)[SHARED]
-        terms = self._features.terms
-        tensors = {
-            "linear": delta,
-            "linear_frequencies": layers.create_shared_design(terms, delta.shape[1]).count_columns(),
-            "expert_frequencies": layers.create_expert_design(
-                terms, len(shared["expert_frequencies"])
-            ).count_columns(),
-            "note_counts": _count_routes(self._get_routes(shared)).astype(np.float32),
-        }
-        if shared["update_count"][0] < self._options.gate_update_count:
-            tensors["word_weights"] = gate.count_words(self._features.words)
-            tensors["prototypes"] = self._sum_clusters(round_number, shared)
-        return SharedUpdate(tensors, len(self._labels))
+        statistics = compute_statistics(self._notes, shared, load_expert, self._options)
+        return SharedUpdate({"linear": delta, **statistics}, self._notes.count)
 
     def personalise_model(self, round_number: int, shared: Tensors, load_expert: ExpertLoader) -> None:
         self._shared_delta = None
-        if not len(self._labels):
+        notes = self._notes
+        if not notes.count:
             return
-        terms, routes = self._features.terms, self._get_routes(shared)
-        self._expert_logits[0] = layers.compute_expert_logits(terms, load_expert(GENERAL_EXPERT))
-        self._expert_logits[1] = layers.compute_routed_logits(
-            terms, routes, len(self._spec.labels), load_expert
-        )
+        routes = notes.get_routes(shared)
+        logits = layers.compute_layer_logits(notes.features.terms, routes, shared, load_expert)
+        self._held_out_state = routes[:, notes.is_held_out], logits[:, :, notes.is_held_out]
         if self._options.personalise:
-            logits = layers.compute_shared_logits(terms, shared) + self._expert_logits.sum(axis=0)
-            self._offsets = personal.fit_offsets(logits, self._labels, routes)
+            self._offsets = personal.fit_offsets(logits.sum(axis=0), notes.labels, routes[0])
 
     def compute_signatures(self, shared: Tensors, load_expert: ExpertLoader) -> dict[int, Signature]:
         """Residuals leave out the experts, so that they are comparable between cohorts."""
-        if not len(self._labels):
+        notes = self._notes
+        if not notes.count:
             return {}
-        routes = self._get_routes(shared)
-        probabilities = compute_probabilities(layers.compute_shared_logits(self._features.terms, shared))
-        residuals = gate.sum_by_route(compute_residuals(probabilities, self._labels).T, routes)
-        proxies = gate.sum_gate_inputs(self._features.words, routes, shared)
-        # Folding a count sketch gives a shorter count sketch.
-        proxies = np.stack([proxies[:, i::_PROXY_DIMENSION].sum(axis=1) for i in range(_PROXY_DIMENSION)], 1)
+        routes = notes.get_routes(shared)[0]
+        probabilities = compute_probabilities(layers.compute_shared_logits(notes.features.terms, shared))
+        residuals = gate.sum_by_route(compute_residuals(probabilities, notes.labels).T, routes)
+        proxies = gate.sum_by_route(gate.compute_gate_inputs(notes.features.words, shared), routes)
         for sums in (residuals, proxies):
             sums[GENERAL_EXPERT] = sums.sum(axis=0)
         return {
@@ -147,29 +124,41 @@ class BuiltinTrainer:
                 (proxies[expert] / count).astype("<f2").tobytes(),
                 (residuals[expert] / count).astype("<f2").tobytes(),
             )
-            for expert, count in _filter_counts(_count_routes(routes), 2).items()
+            for expert, count in _filter_counts(
+                count_routes(routes), self._options.min_signature_note_count
+            ).items()
         }
 
     def score_expert(self, expert: int, shared: Tensors, weights: Tensors) -> HeldOutScore:
-        is_general = expert == GENERAL_EXPERT
-        rows = np.flatnonzero(self._is_held_out & (is_general | (self._get_routes(shared) == expert)))
+        """The other layers are as at the last `personalise_model`. Without one, no note is scored."""
+        if self._held_out_state is None:
+            return HeldOutScore(0, 0.0)
+        routes, layer_logits = self._held_out_state
+        is_replaced = np.zeros((len(layer_logits), routes.shape[1]), bool)
+        if expert == GENERAL_EXPERT:
+            is_replaced[1] = True
+        else:
+            is_replaced[2:] = routes == expert
+        is_scored = is_replaced.any(axis=0)
+        rows = np.flatnonzero(self._notes.is_held_out)[is_scored]
         if not len(rows):
             return HeldOutScore(0, 0.0)
-        terms = self._features.terms.select_rows(rows)
-        logits = layers.compute_shared_logits(terms, shared) + layers.compute_expert_logits(terms, weights)
-        logits += self._expert_logits[int(is_general)][:, rows]
-        return HeldOutScore(len(rows), float(compute_losses(logits, self._labels[rows]).sum()))
+        logits = (layer_logits * ~is_replaced[:, None]).sum(axis=0)[:, is_scored]
+        logits += layers.compute_expert_logits(self._notes.features.terms.select_rows(rows), weights)
+        return HeldOutScore(len(rows), float(compute_losses(logits, self._notes.labels[rows]).sum()))
 
     def route_texts(self, texts: Sequence[str], shared: Tensors) -> RoutedBatch:
         features = extract_features(texts, self._options)
-        return _Batch(features.terms, gate.route_notes(features.words, shared))
+        return _Batch(
+            features.terms, gate.route_notes(features.words, shared, self._options.routed_expert_count)
+        )
 
     def predict_batch(self, batch: RoutedBatch, shared: Tensors, experts: Mapping[int, Tensors]) -> Vector:
         assert isinstance(batch, _Batch)
-        if not len(batch.routes):
+        if not batch.terms.row_count:
             return np.zeros((0, len(self._spec.labels)), np.float32)
         logits = layers.compute_logits(batch.terms, batch.routes, shared, experts.__getitem__)
-        return compute_probabilities(personal.apply_offsets(logits, batch.routes, self._offsets)).T
+        return compute_probabilities(personal.apply_offsets(logits, batch.routes[0], self._offsets)).T
 
     def export_personal(self) -> Tensors:
         return {"offsets": self._offsets}
@@ -180,42 +169,19 @@ class BuiltinTrainer:
             raise InputError(f"the personal tensors are {shapes}, expected offsets {self._offsets.shape}")
         self._offsets = np.array(tensors["offsets"], np.float32) if shapes else np.zeros_like(self._offsets)
 
-    def _get_routes(self, shared: Tensors) -> Indices:
-        checksum = zlib.crc32(shared["prototypes"].data, zlib.crc32(shared["word_weights"].data))
-        if checksum != self._gate_checksum:
-            self._routes = gate.route_notes(self._features.words, shared)
-            self._gate_checksum = checksum
-        return self._routes
+    def _create_generator(self, round_number: int, purpose: str) -> np.random.Generator:
+        return create_generator(self._spec.seed, self._clinic, round_number, purpose)
 
     def _count_training_notes(self, shared: Tensors) -> Indices:
-        return _count_routes(self._get_routes(shared)[~self._is_held_out])
-
-    def _sample_rows(self, round_number: int) -> Indices:
-        generator = create_generator(self._spec.seed, self._clinic, round_number, "rows")
-        return generator.permutation(len(self._labels))[: self._options.max_training_note_count]
+        return count_routes(self._notes.get_routes(shared)[:, ~self._notes.is_held_out])
 
     def _create_batch(self, round_number: int, shared: Tensors, load_expert: ExpertLoader) -> TrainingBatch:
-        rows = self._sample_rows(round_number)
-        terms, routes = self._features.terms.select_rows(rows), self._get_routes(shared)[rows]
+        notes = self._notes
+        rows = self._create_generator(round_number, "rows").permutation(np.flatnonzero(~notes.is_validation))
+        rows = rows[: self._options.max_training_note_count]
+        terms, routes = notes.features.terms.select_rows(rows), notes.get_routes(shared)[:, rows]
         logits = layers.compute_logits(terms, routes, shared, load_expert)
-        return TrainingBatch(terms, self._labels[rows], routes, self._is_held_out[rows], logits)
-
-    def _sum_clusters(self, round_number: int, shared: Tensors) -> Vector:
-        if shared["prototypes"].any():
-            routes = self._get_routes(shared)
-            sums = gate.sum_gate_inputs(self._features.words, routes, shared)
-        else:
-            words = self._features.words.select_rows(self._sample_rows(round_number))
-            generator = create_generator(self._spec.seed, self._clinic, "clusters")
-            sums, routes = gate.cluster_local_notes(words, shared["prototypes"].shape[1], generator)
-        sums[np.bincount(routes, minlength=EXPERT_COUNT) < self._options.min_note_count] = 0
-        return sums
-
-
-def _count_routes(routes: Indices) -> Indices:
-    counts = np.bincount(routes, minlength=EXPERT_COUNT)
-    counts[GENERAL_EXPERT] = len(routes)
-    return counts
+        return TrainingBatch(terms, notes.labels[rows], routes, notes.is_held_out[rows], logits)
 
 
 def _filter_counts(counts: Indices, min_count: int) -> dict[int, int]:
