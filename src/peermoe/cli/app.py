@@ -28,6 +28,7 @@ _COMMANDS: Final = {
     "coordinator": "peermoe.cli.coordinator:app",
     "clinic": "peermoe.cli.clinic:app",
     "check": "peermoe.cli.check:check_promises",
+    "audit": "peermoe.cli.audit:audit_ledger",
 }
 
 

@@ -1,0 +1,1 @@
+"""Verifies a network's ledger, and that the peers hold what it records."""

@@ -1,0 +1,124 @@
+"""Audits a network while it runs: the ledger first, and then the holders that it names."""
+
+import time
+from collections.abc import Callable, Collection, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from typing import Final, NamedTuple
+
+import msgspec
+
+from peermoe.audit.chain import ChainVerifier, ChainViolationError
+from peermoe.ledger.batch import Batch
+from peermoe.ledger.records import NetworkCreated, format_expert
+from peermoe.ledger.state import LedgerState
+
+_CONCURRENT_REQUEST_COUNT: Final = 64
+_RECHECK_INTERVAL_S: Final = 0.5
+
+# The batches after an index; empty at the end of the chain.
+BatchReader = Callable[[int], Sequence[Batch]]
+# The digests that a clinic holds; None if it does not answer.
+BlobLister = Callable[[str], Collection[str] | None]
+
+
+class Holding(NamedTuple):
+    holder: str
+    digest: str
+    subject: str
+
+
+class AuditReport(msgspec.Struct, kw_only=True):
+    batch_count: int = 0
+    record_count: int = 0
+    snapshot_count: int = 0
+    last_hash: str = ""
+    confirmed_holding_count: int = 0
+    # Missing when asked for, but merged, superseded or repaired before the audit ended.
+    superseded_holding_count: int = 0
+    # holder -> the number of its holdings that could not be checked
+    unreachable_holders: dict[str, int] = {}
+    violations: list[str] = []
+
+
+def iterate_holdings(state: LedgerState) -> Iterator[Holding]:
+    """Yield what the ledger obliges peers to hold: every unmerged contribution and every head."""
+    for lineage, chain in state.lineages.items():
+        for contribution_id, pending in chain.pending.items():
+            for holder in pending.holders:
+                yield Holding(holder, pending.record.digest, f"contribution {contribution_id}")
+        head = state.get_head(lineage)
+        subject = f"version {head.number} of expert {format_expert(chain.expert)}"
+        for holder in head.holders:
+            yield Holding(holder, head.digest, subject)
+            if head.remainder_digest:
+                yield Holding(holder, head.remainder_digest, f"the rounding error of {subject}")
+
+
+def audit_network(
+    genesis: NetworkCreated,
+    min_sequence: int,
+    read_batches: BatchReader,
+    list_blobs: BlobLister | None,
+    repair_timeout_s: float,
+) -> AuditReport:
+    """`min_sequence` is a sequence known to be committed. Without `list_blobs` only the ledger is checked."""
+    report, verifier = AuditReport(), ChainVerifier(genesis)
+
+    def extend_replay() -> LedgerState:
+        while batches := read_batches(verifier.last_index):
+            for batch in batches:
+                verifier.verify_batch(batch)
+        return verifier.state
+
+    try:
+        state = extend_replay()
+        if state.sequence < min_sequence:
+            raise ChainViolationError(
+                f"the chain ends at sequence {state.sequence}, but sequence {min_sequence} was committed"
+            )
+        if list_blobs:
+            _check_holdings(state, extend_replay, list_blobs, repair_timeout_s, report)
+    except ChainViolationError as error:
+        report.violations.append(str(error))
+    report.batch_count, report.record_count = verifier.last_index, verifier.state.sequence
+    report.snapshot_count, report.last_hash = verifier.snapshot_count, verifier.last_hash.hex()
+    return report
+
+
+def _check_holdings(
+    state: LedgerState,
+    extend_replay: Callable[[], LedgerState],
+    list_blobs: BlobLister,
+    repair_timeout_s: float,
+    report: AuditReport,
+) -> None:
+    missing = _find_missing(set(iterate_holdings(state)), list_blobs, report)
+    deadline = time.monotonic() + repair_timeout_s
+    while missing:
+        # A pin is released only after the record that ends it is committed, so reading the ledger
+        # after the holders' answers accounts for every release.
+        required = missing.intersection(iterate_holdings(extend_replay()))
+        report.superseded_holding_count += len(missing) - len(required)
+        if not required or time.monotonic() >= deadline:
+            report.violations += [
+                f"{holding.holder} does not hold {holding.subject} (digest {holding.digest})"
+                for holding in sorted(required)
+            ]
+            return
+        time.sleep(_RECHECK_INTERVAL_S)
+        missing = _find_missing(required, list_blobs, report)
+
+
+def _find_missing(holdings: set[Holding], list_blobs: BlobLister, report: AuditReport) -> set[Holding]:
+    holders = list({holding.holder for holding in holdings})
+    with ThreadPoolExecutor(_CONCURRENT_REQUEST_COUNT) as executor:
+        blobs = dict(zip(holders, executor.map(list_blobs, holders), strict=True))
+    missing = set()
+    for holding in holdings:
+        if (digests := blobs[holding.holder]) is None:
+            report.unreachable_holders[holding.holder] = report.unreachable_holders.get(holding.holder, 0) + 1
+        elif holding.digest in digests:
+            report.confirmed_holding_count += 1
+        else:
+            missing.add(holding)
+    return missing
