@@ -1,6 +1,7 @@
 """Plain-text progress of a local cluster, and the temporary directory of a disposable one."""
 
 import signal
+import sys
 import tempfile
 from collections.abc import Iterator
 from contextlib import contextmanager
@@ -17,9 +18,11 @@ from peermoe.protocol.reports import Status
 
 def describe_cluster(manifest: Manifest, report: Report) -> str:
     outbound_count = sum(not clinic.inbound for clinic in manifest.clinics)
+    # The token goes to the user's terminal, but never into a redirected log.
+    suffix = f"#token={manifest.token}" if sys.stdout.isatty() else " (its token is in cluster.json)"
     return (
         f"Started a coordinator and {len(manifest.clinics)} clinics ({outbound_count} outbound-only) "
-        f"in {report.startup_s:.1f} s. Dashboard: {manifest.coordinator.api_url}/"
+        f"in {report.startup_s:.1f} s. Dashboard: {manifest.coordinator.api_url}/{suffix}"
     )
 
 

@@ -9,10 +9,11 @@ from aiohttp import web
 
 from peermoe.coordinator.core.operations import roll_back_model
 from peermoe.coordinator.core.views import describe_fleet
+from peermoe.coordinator.dashboard.routes import STATIC_FILES, Dashboard
 from peermoe.coordinator.service import CoordinatorService
 from peermoe.errors import RefusalError
 from peermoe.ledger.records import format_record
-from peermoe.protocol.reports import Status
+from peermoe.protocol.reports import FleetView, Status
 from peermoe.transport.api_server import ApiServer, create_json_response, decode_body, decode_query
 
 _PAGE_BYTES = 256 << 10
@@ -47,8 +48,10 @@ class CoordinatorApi:
                 web.get("/v1/fleet", self._get_fleet),
                 web.post("/v1/revocations", self._revoke_node),
                 web.post("/v1/rollbacks", self._roll_back_model),
+                *Dashboard(service.results, self._build_status, self._build_fleet).list_routes(),
             ]
         )
+        self.server.public_paths.update(STATIC_FILES)
 
     def _build_status(self) -> Status:
         service = self._service
@@ -116,6 +119,9 @@ class CoordinatorApi:
         )
 
     async def _get_fleet(self, _: web.Request) -> web.Response:
+        return create_json_response(await self._build_fleet())
+
+    async def _build_fleet(self) -> FleetView:
         view = describe_fleet(self._service.get_machine())
         try:
             async with asyncio.timeout(_SLOW_COMMIT_S):
@@ -123,7 +129,7 @@ class CoordinatorApi:
         except (TimeoutError, RefusalError):
             # The clinics' states still help to diagnose the outage; uncommitted heads must not be shown.
             view.lineages = []
-        return create_json_response(view)
+        return view
 
     async def _revoke_node(self, request: web.Request) -> web.Response:
         name = (await decode_body(request, _Revocation)).name
