@@ -6,6 +6,7 @@ restarted. If it is killed itself, the kernel kills its children.
 
 import ctypes
 import gc
+import importlib
 import os
 import resource
 import select
@@ -30,6 +31,8 @@ _PR_SET_PDEATHSIG: Final = 1
 _PR_SET_NAME: Final = 15
 _REAP_INTERVAL_S: Final = 0.05
 _STOP_TIMEOUT_S: Final = 5.0
+# Libraries import these on first use, which would happen in every node after the fork.
+_LAZY_MODULES: Final = ("tomllib", "encodings.idna")
 
 
 @dataclass(frozen=True)
@@ -65,6 +68,8 @@ class _SupervisorProcess:
         for signal_number in (signal.SIGINT, signal.SIGTERM):
             signal.signal(signal_number, signal.default_int_handler)
         self._prctl(_PR_SET_NAME, b"peermoe-parent")
+        for name in _LAZY_MODULES:
+            importlib.import_module(name)
         # Frozen objects are never written by the collector, so their pages stay shared between the nodes.
         gc.collect()
         gc.freeze()
