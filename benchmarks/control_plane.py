@@ -1,0 +1,219 @@
+"""Measures the real coordinator process, with real TLS and witnesses, against simulated clinics.
+
+python -m benchmarks.control_plane --clinics 100 1200 12000
+"""
+
+import argparse
+import asyncio
+import gc
+import json
+import multiprocessing
+import resource
+import secrets
+import shutil
+import socket
+import statistics
+import subprocess
+import sys
+import tempfile
+import time
+from collections.abc import Callable, Coroutine
+from contextlib import ExitStack, aclosing
+from pathlib import Path
+from typing import Any
+
+import uvloop
+
+from benchmarks.control_plane_clinics import Setup, run_clinics, run_witnesses
+from peermoe.cluster.api import NodeClient
+from peermoe.cluster.manifest import Node
+from peermoe.cluster.network import NetworkFiles
+from peermoe.config import ApiConfig, CoordinatorConfig, RoundConfig
+from peermoe.data.links import assign_links
+from peermoe.enrolment.authority import COORDINATOR_NAME, create_authority
+from peermoe.enrolment.config_file import write_config
+from peermoe.enrolment.genesis import ModelSettings, create_genesis, list_witness_names, write_genesis
+from peermoe.model.layout import ModelLayout
+from peermoe.model.protocol import SHARED
+from peermoe.model.registry import SYNTHETIC_MODEL, load_model
+from peermoe.protocol.reports import RoundResult, Status
+from peermoe.transport.tls import CLINIC_ROLE, COORDINATOR_ROLE, WITNESS_ROLE
+
+# The expert size sets the allowance, and with it the heartbeat intervals.
+SETTINGS = ModelSettings(model=SYNTHETIC_MODEL, expert_bytes=20_000_000, options={"shared_sample_size": 0})
+CLINICS_PER_DRIVER = 800
+
+
+def find_free_port() -> int:
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        return int(listener.getsockname()[1])
+
+
+def provision_network(directory: Path, clinic_count: int, spread_s: float) -> tuple[Setup, Node]:
+    files = NetworkFiles(directory)
+    authority = create_authority(files.ca_file, files.ca_key_file)
+
+    def issue_credentials(name: str, role: str) -> str:
+        return authority.issue_credentials(name, role, files.get_credentials(name), 1)
+
+    links = assign_links("reference", clinic_count, seed=0)
+    names = [f"clinic-{index:05}" for index in range(clinic_count)]
+    for name in names:
+        issue_credentials(name, CLINIC_ROLE)
+    issue_credentials(COORDINATOR_NAME, COORDINATOR_ROLE)
+    witnesses = {name: issue_credentials(name, WITNESS_ROLE) for name in list_witness_names(clinic_count)}
+    genesis = create_genesis(secrets.token_hex(8), SETTINGS, witnesses)
+    write_genesis(files.genesis_file, genesis)
+    files.token_file.write_text(secrets.token_hex(16))
+    config = CoordinatorConfig(
+        state_directory=directory / "state",
+        genesis_file=files.genesis_file,
+        credentials=files.get_credentials(COORDINATOR_NAME),
+        api=ApiConfig(port=find_free_port(), token_file=files.token_file),
+        listen_address=f"127.0.0.1:{find_free_port()}",
+        rounds=RoundConfig(interval_s=0, minimum_clinics=clinic_count),
+    )
+    write_config(config_file := directory / "coordinator.toml", config)
+    tensors = load_model(genesis.model).create_initial_weights(SHARED)
+    assert tensors
+    setup = Setup(
+        files,
+        genesis,
+        bytes(ModelLayout(genesis.model).shared.build_file(tensors)),
+        config.listen_address,
+        dict(zip(names, links, strict=True)),
+        max(2, clinic_count // CLINICS_PER_DRIVER),
+        spread_s,
+    )
+    return setup, Node(
+        name=COORDINATOR_NAME,
+        api_url=f"http://127.0.0.1:{config.api.port}",
+        address="127.0.0.1",
+        pid_file="",
+        state_directory=str(config.state_directory),
+        command=[sys.executable, "-m", "peermoe", "coordinator", "run", "--config", str(config_file)],
+        config_file=str(config_file),
+        log_file=str(directory / "coordinator.log"),
+        inbound=True,
+        witness=None,
+    )
+
+
+def start_driver(processes: ExitStack, create_coroutine: Callable[[], Coroutine[Any, Any, None]]) -> None:
+    def run_driver() -> None:
+        # A full collection pauses all of a driver's clinics at once, which separate machines would not.
+        gc.set_threshold(50_000, 10, 1_000_000)
+        uvloop.run(create_coroutine())
+
+    process = multiprocessing.get_context("fork").Process(target=run_driver)
+    process.start()
+    processes.callback(process.join)
+    processes.callback(process.kill)
+
+
+def start_coordinator(processes: ExitStack, node: Node) -> subprocess.Popen[bytes]:
+    with open(node.log_file, "ab") as log_file:
+        process = processes.enter_context(subprocess.Popen(node.command, stderr=log_file))
+    processes.callback(process.kill)
+    print(f"the coordinator has pid {process.pid}", file=sys.stderr)
+    return process
+
+
+def read_peak_memory_mb(pid: int) -> int:
+    lines = Path(f"/proc/{pid}/status").read_text().splitlines()
+    return next(int(line.split()[1]) for line in lines if line.startswith("VmHWM")) * 1024 // 10**6
+
+
+def describe_round(result: RoundResult) -> dict[str, float]:
+    return {
+        "round": result.round,
+        "duration_s": result.duration_s,
+        "cpu_s": result.coordinator_cpu_s,
+        "server_bytes": result.server_bytes,
+        "merged_count": sum(lineage.merged_count for lineage in result.lineages),
+    }
+
+
+async def wait_for_round(client: NodeClient, node: Node, round_number: int) -> dict[str, float]:
+    while not (results := await client.fetch_rounds(node, round_number - 1)):
+        await asyncio.sleep(0.5)
+    print(row := describe_round(results[0]), file=sys.stderr)
+    return row
+
+
+async def wait_for_status(client: NodeClient, node: Node, predicate: Callable[[Status], bool]) -> None:
+    while not ((status := await client.fetch_status(node)) and predicate(status)):
+        await asyncio.sleep(0.1)
+
+
+async def measure_coordinator(
+    processes: ExitStack, setup: Setup, node: Node, round_count: int, timeout_s: float
+) -> dict[str, Any]:
+    process, clinic_count = start_coordinator(processes, node), len(setup.links)
+    async with asyncio.timeout(timeout_s), aclosing(NodeClient(setup.files.token_file.read_text())) as client:
+        # The first round includes the handshakes and the joins, so it is not part of the medians.
+        rounds = [await wait_for_round(client, node, number) for number in range(1, round_count + 2)]
+        await asyncio.sleep(setup.spread_s / 2)
+        peak_memory_mb = read_peak_memory_mb(process.pid)
+        process.kill()
+        process.wait()
+        shutil.rmtree(node.state_directory)
+        killed_at = time.monotonic()
+        start_coordinator(processes, node)
+        await wait_for_status(client, node, lambda _: True)
+        recovered_s = time.monotonic() - killed_at
+        await wait_for_status(client, node, lambda status: status.live_clinic_count == clinic_count)
+        reconnected_s = time.monotonic() - killed_at
+        interrupted_round = await wait_for_round(client, node, round_count + 2)
+    expected_count = clinic_count * setup.genesis.model.experts_per_round
+    return {
+        "clinic_count": clinic_count,
+        "median_cpu_s": statistics.median(row["cpu_s"] for row in rounds[1:]),
+        "median_server_bytes": statistics.median(row["server_bytes"] for row in rounds[1:]),
+        "median_duration_s": statistics.median(row["duration_s"] for row in rounds[1:]),
+        "min_merged_share": min(row["merged_count"] for row in rounds[1:]) / expected_count,
+        "peak_memory_mb": peak_memory_mb,
+        "ledger_recovered_s": round(recovered_s, 2),
+        "all_reconnected_s": round(reconnected_s, 2),
+        "interrupted_round": interrupted_round,
+        "rounds": rounds,
+    }
+
+
+def run_benchmark(clinic_count: int, arguments: argparse.Namespace) -> dict[str, Any]:
+    with ExitStack() as processes:
+        directory = Path(processes.enter_context(tempfile.TemporaryDirectory(dir=arguments.state)))
+        setup, node = provision_network(directory, clinic_count, arguments.spread)
+        barrier = multiprocessing.Barrier(setup.driver_count)
+        start_driver(processes, lambda: run_witnesses(setup))
+        for index in range(setup.driver_count):
+            start_driver(processes, lambda: run_clinics(setup, index, barrier.wait))  # noqa: B023
+        try:
+            return asyncio.run(
+                measure_coordinator(processes, setup, node, arguments.rounds, arguments.timeout)
+            )
+        except TimeoutError:
+            log_tail = Path(node.log_file).read_text()[-2000:]
+            sys.exit(f"{clinic_count} clinics did not finish within {arguments.timeout} s:\n{log_tail}")
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    parser.add_argument("--clinics", type=int, nargs="+", default=[100, 1200, 12000])
+    parser.add_argument("--rounds", type=int, default=3, help="measured rounds, after one that is not")
+    parser.add_argument("--spread", type=float, default=18.0, help="seconds that the slowest uploads take")
+    parser.add_argument("--timeout", type=float, default=900.0, help="seconds for each clinic count")
+    parser.add_argument("--state", type=Path, help="the parent of the temporary state directory")
+    arguments = parser.parse_args()
+    _, descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
+    results = []
+    for clinic_count in arguments.clinics:
+        results.append(run_benchmark(clinic_count, arguments))
+        print(json.dumps(results[-1]), flush=True)
+    if min(result["min_merged_share"] for result in results) < 0.99:
+        sys.exit("a measured round merged less than 99% of the contributions, so its figures do not count")
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,261 @@
+"""Simulated clinics for the control-plane benchmark. They send a real clinic's messages, and move no blob."""
+
+import asyncio
+import random
+import zlib
+from collections.abc import Callable, Coroutine, Sequence
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+import msgspec
+
+from peermoe.clinic.coordinator_link import CoordinatorDialer, CoordinatorLink
+from peermoe.clinic.rounds import REFRESH_PERIOD
+from peermoe.clinic.witness_link import WitnessLink
+from peermoe.cluster.network import NetworkFiles
+from peermoe.config import LinkConfig
+from peermoe.data.links import Link
+from peermoe.ledger.records import NetworkCreated
+from peermoe.ledger.witness import WitnessRequest
+from peermoe.matching.protocol import MatchReport
+from peermoe.model.synthetic import compute_clinic_experts
+from peermoe.protocol import control
+from peermoe.runtime.tasks import TaskOwner
+from peermoe.storage.blob_store import Pin, compute_digest
+from peermoe.sync.messages import Fetch
+from peermoe.sync.plan import MergePlan, compute_plan_hash
+from peermoe.transport.connection import BulkData, Connection, Response
+from peermoe.transport.endpoint import Endpoint, Peer
+from peermoe.transport.tls import COORDINATOR_ROLE
+
+_MESSAGES_DECODER = msgspec.msgpack.Decoder(list[control.CoordinatorMessage])
+_REQUEST_DECODER = msgspec.msgpack.Decoder(WitnessRequest)
+_STORE_DECODER = msgspec.json.Decoder(tuple[str, Pin])
+_RECEIPT_TIMEOUT_S = 1.0
+_MERGE_S = 0.5
+_DOWNLOAD_S = 0.3
+
+
+@dataclass(frozen=True)
+class Setup:
+    files: NetworkFiles
+    genesis: NetworkCreated
+    shared_weights: bytes
+    coordinator_address: str
+    links: dict[str, Link]
+    driver_count: int
+    # The time that the slowest link takes to upload a round's contributions.
+    spread_s: float
+
+    def get_driver_index(self, clinic: str) -> int:
+        return zlib.crc32(clinic.encode()) % self.driver_count
+
+    def get_socket_path(self, driver_index: int) -> Path:
+        return self.files.directory / f"driver-{driver_index}.socket"
+
+
+class SimulatedClinic:
+    """Also the connection handler for the coordinator role."""
+
+    max_frame_bytes = 128 << 20
+
+    def __init__(
+        self,
+        name: str,
+        setup: Setup,
+        upload_s: float,
+        store_pin: Callable[[str, Pin], None],
+        tasks: TaskOwner,
+    ) -> None:
+        self._name, self._setup, self._upload_s, self._store_pin = name, setup, upload_s, store_pin
+        self._loop = asyncio.get_running_loop()
+        self._random = random.Random(name)
+        self._experts = compute_clinic_experts(setup.genesis.model, name)
+        self._pins: set[Pin] = set()
+        self._heads: dict[int, control.Head] = {}
+        self._served: dict[int, int] = {}
+        self._unsaved: dict[Pin, control.Declaration] = {}
+        self._upload_order: list[int] = []
+        self._has_sent_usage = False
+        endpoint = Endpoint(setup.genesis.network, setup.files.get_credentials(name), LinkConfig(), tasks)
+        endpoint.handlers = {COORDINATOR_ROLE: self}
+        self._link = CoordinatorLink(CoordinatorDialer(endpoint), [setup.coordinator_address])
+        tasks.start_service(self._link.maintain_session(self._create_hello))
+
+    def hold_pin(self, pin: Pin) -> None:
+        self._pins.add(pin)
+        self._link.send_message(control.Held(pin, 1.0))
+
+    def handle_request(self, connection: Connection, body: bytes) -> Response:
+        """With a shared sample of 0, the coordinator asks only for the initial shared parts."""
+        request = msgspec.msgpack.decode(body, type=Fetch)
+        chunk = memoryview(self._setup.shared_weights)[request.offset : request.offset + request.length]
+        return BulkData(chunk, request.priority)
+
+    def handle_notification(self, connection: Connection, body: bytes) -> None:
+        for message in _MESSAGES_DECODER.decode(body):
+            match message:
+                case control.Receipt():
+                    self._unsaved.pop(message.pin, None)
+                case control.Release():
+                    self._pins.difference_update(message.pins)
+                case control.Head():
+                    self._download_head(message)
+                case control.RoundOpen():
+                    self._send_intent(message)
+                case control.Assignment():
+                    self._schedule_contributions(message)
+                case control.Holders():
+                    self._finish_upload(message.declaration, message.candidates)
+                case control.Refusal():
+                    self._unsaved.pop(message.declaration.get_pin(self._name), None)
+                case control.Merge():
+                    self._loop.call_later(_MERGE_S, self._finish_merge, message.plan)
+                case control.Replicate():
+                    for peer in message.candidates[: message.holder_count]:
+                        for pin in message.pins:
+                            self._store_pin(peer.name, pin)
+                case control.RoundClosing():
+                    finished = control.Finished(message.round, None, 0, 0, 0, 0, MatchReport())
+                    self._link.send_message(finished, 0.0)
+                case control.Welcome():
+                    self._resume_session(message)
+
+    def _create_hello(self) -> control.Hello:
+        link = self._setup.links[self._name]
+        return control.Hello(
+            self._link.joined_sequence,
+            # Only peers dial this address, and simulated peers never dial.
+            "127.0.0.1:10000" if link.inbound else None,
+            link.uplink_mbps,
+            link.downlink_mbps,
+            self._setup.genesis.model,
+            True,
+            [control.Held(pin, 1.0) for pin in self._pins],
+        )
+
+    def _resume_session(self, welcome: control.Welcome) -> None:
+        self._link.handle_welcome(welcome)
+        self._has_sent_usage = False
+        for expert, version in self._served.items():
+            self._link.send_message(control.Served(expert, version))
+        for pin, declaration in self._unsaved.items():
+            if pin in self._pins:
+                self._link.send_message(control.Declare(declaration, True, False))
+
+    def _send_intent(self, opening: control.RoundOpen) -> None:
+        contributed = self._experts.contributed if opening.is_training else {}
+        self._upload_order = [expert for expert in opening.upload_order if expert in contributed]
+        due = (expert for expert in self._experts.used if (expert + opening.round) % REFRESH_PERIOD == 0)
+        known = {
+            expert: self._heads[expert].version if expert in self._heads else -1
+            for expert in (*contributed, *due)
+        }
+        usage = None if self._has_sent_usage else self._experts.used
+        self._has_sent_usage = True
+        self._link.send_message(control.Intent(opening.round, contributed, [], known, usage), 0.0)
+
+    def _schedule_contributions(self, assignment: control.Assignment) -> None:
+        started_s = self._random.uniform(0, self._setup.spread_s / 18)
+        for rank, expert in enumerate(filter(assignment.holders.__contains__, self._upload_order)):
+            head = self._heads[expert]
+            digest = compute_digest(f"{self._name}:{expert}:{head.version}".encode())
+            count = self._experts.contributed[expert]
+            declaration = control.Declaration(expert, head.version, head.digest, digest, count)
+            if declaration.get_pin(self._name) in self._unsaved:
+                continue
+            self._unsaved[declaration.get_pin(self._name)] = declaration
+            self._loop.call_later(started_s + rank * self._upload_s, self._declare_contribution, declaration)
+            finished_s = started_s + (rank + 1) * self._upload_s
+            self._loop.call_later(finished_s, self._finish_upload, declaration, assignment.holders[expert])
+
+    def _declare_contribution(self, declaration: control.Declaration) -> None:
+        self._pins.add(declaration.get_pin(self._name))
+        self._link.send_message(control.Declare(declaration, True, False), 0.02)
+
+    def _finish_upload(self, declaration: control.Declaration, candidates: Sequence[Peer]) -> None:
+        if (pin := declaration.get_pin(self._name)) in self._unsaved:
+            for peer in candidates[:2]:
+                self._store_pin(peer.name, pin)
+            self._loop.call_later(_RECEIPT_TIMEOUT_S, self._ask_for_holders, declaration)
+
+    def _ask_for_holders(self, declaration: control.Declaration) -> None:
+        if declaration.get_pin(self._name) not in self._unsaved:
+            return
+        if self._link.is_welcomed:
+            self._link.send_message(control.Declare(declaration, True, True), 0.0)
+        else:
+            self._loop.call_later(_RECEIPT_TIMEOUT_S, self._ask_for_holders, declaration)
+
+    def _finish_merge(self, plan: MergePlan) -> None:
+        plan_hash = compute_plan_hash(plan)
+        digests = [compute_digest(plan_hash + part) for part in (b"weights", b"step", b"remainder")]
+        for digest in digests:
+            self.hold_pin(Pin(plan.expert, plan.parent_version, digest, lineage=plan.lineage))
+        self._link.send_message(control.Merged(plan_hash, control.MergeResult(*digests)), 0.0)
+
+    def _download_head(self, head: control.Head) -> None:
+        self._heads[head.expert] = head
+        self._loop.call_later(_DOWNLOAD_S, self._serve_head, head)
+
+    def _serve_head(self, head: control.Head) -> None:
+        self._served[head.expert] = head.version
+        contributed = self._experts.contributed
+        is_urgent = head.expert in contributed and all(
+            self._served.get(expert) == self._heads[expert].version
+            for expert in contributed.keys() & self._heads.keys()
+        )
+        self._link.send_message(control.Served(head.expert, head.version), 0.0 if is_urgent else 1.0)
+
+
+async def run_clinics(setup: Setup, driver_index: int, wait_for_drivers: Callable[[], object]) -> None:
+    """An upload is one line, with the holder's name and the pin, to the driver that runs the holder."""
+    tasks, clinics = TaskOwner(), dict[str, SimulatedClinic]()
+
+    async def receive_pins(reader: asyncio.StreamReader, _: asyncio.StreamWriter) -> None:
+        async for line in reader:
+            holder, pin = _STORE_DECODER.decode(line)
+            clinics[holder].hold_pin(pin)
+
+    def store_pin(holder: str, pin: Pin) -> None:
+        streams[setup.get_driver_index(holder)][1].write(msgspec.json.encode((holder, pin)) + b"\n")
+
+    async with await asyncio.start_unix_server(receive_pins, setup.get_socket_path(driver_index)):
+        wait_for_drivers()
+        streams = [
+            await asyncio.open_unix_connection(setup.get_socket_path(index))
+            for index in range(setup.driver_count)
+        ]
+        slowest_mbps = min(link.uplink_mbps for link in setup.links.values())
+        for name, link in setup.links.items():
+            if setup.get_driver_index(name) == driver_index:
+                round_upload_s = setup.spread_s * slowest_mbps / link.uplink_mbps
+                upload_s = round_upload_s / setup.genesis.model.experts_per_round
+                clinics[name] = SimulatedClinic(name, setup, upload_s, store_pin, tasks)
+        await tasks.stopped
+
+
+class _WitnessHandler:
+    max_frame_bytes = 128 << 20
+
+    def __init__(self, witness: WitnessLink) -> None:
+        self._witness = witness
+
+    def handle_request(self, connection: Connection, body: bytes) -> Coroutine[Any, Any, Response]:
+        return self._witness.serve_request(connection, _REQUEST_DECODER.decode(body))
+
+    def handle_notification(self, connection: Connection, body: bytes) -> None:
+        """The coordinator sends a witness only requests."""
+
+
+async def run_witnesses(setup: Setup) -> None:
+    tasks = TaskOwner()
+    for name in setup.genesis.witnesses:
+        credentials, directory = setup.files.get_credentials(name), setup.files.directory / name
+        directory.mkdir()
+        endpoint = Endpoint(setup.genesis.network, credentials, LinkConfig(), tasks)
+        dialer = CoordinatorDialer(endpoint)
+        witness = WitnessLink(directory, credentials, [setup.coordinator_address], dialer, tasks)
+        endpoint.handlers = {COORDINATOR_ROLE: _WitnessHandler(witness)}
+    await tasks.stopped
