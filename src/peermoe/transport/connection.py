@@ -5,16 +5,17 @@ import enum
 import logging
 import struct
 from collections.abc import Callable, Coroutine
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import partial
-from typing import Any, Final, Protocol, TypeVar, cast
+from typing import Any, Final, Protocol, TypeVar
 
 import msgspec
 
 from peermoe.errors import RefusalError
 from peermoe.transport.liveness import Lease, RoundTripEstimator
 from peermoe.transport.pacer import Pacer
-from peermoe.transport.tls import Identity, parse_peer_identity
+from peermoe.transport.stream import READ_BUFFER_BYTES, TlsStream
+from peermoe.transport.tls import Identity
 
 logger = logging.getLogger(__name__)
 
@@ -81,17 +82,18 @@ class Link:
     # Returns the handler for an authenticated identity, or raises RefusalError.
     authorise: Callable[["Connection"], Handler]
     watch: Callable[["Connection"], None]
+    read_buffer: memoryview = field(default_factory=lambda: memoryview(bytearray(READ_BUFFER_BYTES)))
 
 
-class Connection(asyncio.Protocol):
-    identity: Identity
+class Connection:
     peer_greeting: Greeting
     close_reason: Exception
 
-    def __init__(self, link: Link) -> None:
+    def __init__(self, link: Link, stream: TlsStream, identity: Identity) -> None:
+        self.identity = identity
         self._link = link
         self._loop = asyncio.get_running_loop()
-        self._transport: asyncio.Transport | None = None
+        self._stream = stream
         self._handler: Handler | None = None
         self._max_frame_bytes = 0
         self._buffer = bytearray()
@@ -151,32 +153,28 @@ class Connection(asyncio.Protocol):
 
     def reject_peer(self, code: str, message: str) -> None:
         """Tell the peer why, and close."""
-        if self._transport and not self._transport.is_closing():
-            body = msgspec.msgpack.encode((code, message))
-            self._write_frame(_HEADER.pack(len(body), _Kind.REJECTION, CONTROL_PRIORITY, 0), body)
-            self._transport.close()
+        body = msgspec.msgpack.encode((code, message))
+        self._write_frame(_HEADER.pack(len(body), _Kind.REJECTION, CONTROL_PRIORITY, 0), body)
         self._finish(RefusalError(code, message))
 
     def abort(self) -> None:
-        if self._transport:
-            self._transport.abort()
         self._finish(ConnectionResetError("the connection was closed"))
 
-    def connection_made(self, transport: asyncio.BaseTransport) -> None:
-        self._transport = cast(asyncio.Transport, transport)
-        self.identity = parse_peer_identity(transport.get_extra_info("peercert"))
+    def send_greeting(self) -> None:
+        """Authorise the peer, and start to exchange frames."""
         try:
             self._handler = self._link.authorise(self)
         except RefusalError as error:
             self.reject_peer(error.code, str(error))
             return
-        self._send_frame(_Kind.GREETING, msgspec.msgpack.encode(self._link.greeting))
         self._max_frame_bytes = self._handler.max_frame_bytes
+        self._stream.start_reading(self._link.read_buffer, self._receive_data, self._handle_loss)
+        self._send_frame(_Kind.GREETING, msgspec.msgpack.encode(self._link.greeting))
 
-    def connection_lost(self, exc: Exception | None) -> None:
-        self._finish(ConnectionResetError(f"the connection was lost: {exc or 'closed by the peer'}"))
+    def _handle_loss(self, reason: str) -> None:
+        self._finish(ConnectionResetError(f"the connection was lost: {reason}"))
 
-    def data_received(self, data: bytes) -> None:
+    def _receive_data(self, data: memoryview) -> None:
         if self.is_cut or self.closed.done():
             return
         self.lease.renew(self._loop.time())
@@ -185,9 +183,9 @@ class Connection(asyncio.Protocol):
             self._buffer += data
             del self._buffer[: self._split_frames(self._buffer)]
         else:
-            self._buffer += memoryview(data)[self._split_frames(data) :]
+            self._buffer += data[self._split_frames(data) :]
 
-    def _split_frames(self, data: bytes | bytearray) -> int:
+    def _split_frames(self, data: memoryview | bytearray) -> int:
         """Dispatch the complete frames in `data`, and return their total length."""
         offset = 0
         while len(data) - offset >= _HEADER.size:
@@ -215,7 +213,6 @@ class Connection(asyncio.Protocol):
                 refusal = _decode_refusal(body)
                 logger.warning("%s closed the connection: %s", self.identity.name, refusal)
                 self._finish(refusal)
-                self.abort()
             elif not self.greeted.done():
                 self._check_greeting(msgspec.msgpack.decode(body, type=Greeting))
             elif kind == _Kind.NOTIFICATION:
@@ -242,10 +239,10 @@ class Connection(asyncio.Protocol):
             future.set_result(result)
 
     def _check_greeting(self, greeting: Greeting) -> None:
-        for field in ("protocol_version", "network"):
-            ours, theirs = getattr(self._link.greeting, field), getattr(greeting, field)
+        for name in ("protocol_version", "network"):
+            ours, theirs = getattr(self._link.greeting, name), getattr(greeting, name)
             if ours != theirs:
-                raise RefusalError(f"{field}_mismatch", f"{field} differs: {theirs!r} against {ours!r}")
+                raise RefusalError(f"{name}_mismatch", f"{name} differs: {theirs!r} against {ours!r}")
         self.peer_greeting = greeting
         self.greeted.set_result(None)
 
@@ -299,11 +296,11 @@ class Connection(asyncio.Protocol):
         self._loop.call_later(self._link.latency_s, write)
 
     def _write_frame(self, header: bytes, body: bytes | memoryview) -> None:
-        if self.is_cut or self._transport is None or self._transport.is_closing() or self.closed.done():
+        if self.is_cut or self.closed.done():
             return
         self.sent_bytes += len(header) + len(body)
-        self._transport.write(header + body)
-        if self._transport.get_write_buffer_size() > _MAX_WRITE_BUFFER_BYTES:
+        self._stream.write_data(header + body)
+        if self._stream.unsent_bytes > _MAX_WRITE_BUFFER_BYTES:
             self.abort()
 
     def _fail_calls(self, error_type: type[ConnectionError], reason: str) -> None:
@@ -315,6 +312,7 @@ class Connection(asyncio.Protocol):
     def _finish(self, reason: Exception) -> None:
         if self.closed.done():
             return
+        self._stream.close()
         self.close_reason = reason
         self.closed.set_result(None)
         if not self.greeted.done():

@@ -25,6 +25,7 @@ from peermoe.transport.connection import (
 from peermoe.transport.liveness import TICK_S, RoundTripEstimator
 from peermoe.transport.meter import ByteMeter
 from peermoe.transport.pacer import Pacer
+from peermoe.transport.stream import TlsStream
 
 logger = logging.getLogger(__name__)
 
@@ -101,22 +102,18 @@ class Endpoint:
         """Open a connection outside the pool. Raises OSError, or RefusalError if either side refuses."""
         if self._partition == "all":
             raise ConnectionRefusedError("this node is partitioned")
-        connection = Connection(self.link)
         context = self._get_context(credentials or self._credentials, is_server=False)
-        try:
+        with contextlib.ExitStack() as cleanup:
             async with asyncio.timeout(_CONNECT_TIMEOUT_S):
-                await self._loop.create_connection(
-                    lambda: connection,
-                    *split_address(address),
-                    ssl=context,
-                    server_hostname="",
-                    local_addr=self._source_address,
-                )
+                plain = cleanup.enter_context(socket.socket(type=socket.SOCK_STREAM | socket.SOCK_NONBLOCK))
+                if self._source_address:
+                    plain.bind(self._source_address)
+                await self._loop.sock_connect(plain, split_address(address))
+                connection = await self._open_connection(TlsStream(plain, context))
+                cleanup.callback(connection.abort)
                 if error := await asyncio.shield(connection.greeted):
                     raise error
-        except BaseException:
-            connection.abort()
-            raise
+            cleanup.pop_all()
         return connection
 
     async def connect_peer(self, peer: Peer) -> Connection:
@@ -220,18 +217,20 @@ class Endpoint:
                     self._tasks.start_task(self._serve_socket(accepted, meter))
 
     async def _serve_socket(self, accepted: socket.socket, meter: ByteMeter | None) -> None:
-        connection = Connection(self.link)
-        with contextlib.ExitStack() as cleanup, contextlib.suppress(OSError):
-            if meter:
-                cleanup.callback(meter.release_socket, meter.track_socket(accepted))
-            accepted.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-            await self._loop.connect_accepted_socket(
-                lambda: connection,
-                accepted,
-                ssl=self._get_context(self._credentials, is_server=True),
-                ssl_handshake_timeout=_HANDSHAKE_TIMEOUT_S,
-            )
-            await asyncio.shield(connection.closed)
+        context = self._get_context(self._credentials, is_server=True)
+        with contextlib.suppress(OSError):
+            async with asyncio.timeout(_HANDSHAKE_TIMEOUT_S):
+                await self._open_connection(TlsStream(accepted, context, meter))
+
+    async def _open_connection(self, stream: TlsStream) -> Connection:
+        try:
+            identity = tls.parse_peer_identity(await stream.complete_handshake())
+        except BaseException:
+            stream.close()
+            raise
+        connection = Connection(self.link, stream, identity)
+        connection.send_greeting()
+        return connection
 
     def _watch_connection(self, connection: Connection) -> None:
         if connection not in self._watched:

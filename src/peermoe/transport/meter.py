@@ -14,16 +14,13 @@ class ByteMeter:
         self._sockets: set[socket.socket] = set()
         self._closed_bytes = 0
 
-    def track_socket(self, connection: socket.socket) -> socket.socket:
-        """Return a duplicate, which keeps the statistics readable until `release_socket`."""
-        duplicate = connection.dup()
-        self._sockets.add(duplicate)
-        return duplicate
+    def track_socket(self, connection: socket.socket) -> None:
+        self._sockets.add(connection)
 
-    def release_socket(self, duplicate: socket.socket) -> None:
-        self._sockets.remove(duplicate)
-        with duplicate:
-            self._closed_bytes += _count_socket_bytes(duplicate)
+    def release_socket(self, connection: socket.socket) -> None:
+        """Call just before closing `connection`."""
+        self._sockets.remove(connection)
+        self._closed_bytes += _count_socket_bytes(connection)
 
     def count_bytes(self) -> int:
         return self._closed_bytes + sum(map(_count_socket_bytes, self._sockets))

@@ -1,0 +1,125 @@
+"""A non-blocking TLS socket on the event loop.
+
+The loop's own TLS transport keeps about 280 KB per busy connection, against 45 KB here, which decides the
+memory of a holder with hundreds of peers; see journal/transport.md.
+"""
+
+import asyncio
+import contextlib
+import socket
+import ssl
+from collections import deque
+from collections.abc import Callable
+from typing import Any
+
+from peermoe.transport.meter import ByteMeter
+
+READ_BUFFER_BYTES = 272 << 10
+
+_MAX_RECORD_BYTES = 16 << 10
+
+
+class TlsStream:
+    def __init__(self, plain: socket.socket, context: ssl.SSLContext, meter: ByteMeter | None = None) -> None:
+        """Takes ownership of the connected socket `plain`."""
+        with plain:
+            plain.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            is_server = context.protocol == ssl.PROTOCOL_TLS_SERVER
+            self._socket = context.wrap_socket(plain, is_server, do_handshake_on_connect=False)
+        self.is_closed = False
+        self.unsent_bytes = 0
+        self._descriptor = self._socket.fileno()
+        self._loop = asyncio.get_running_loop()
+        self._unsent: deque[memoryview] = deque()
+        self._meter = meter
+        if meter:
+            meter.track_socket(self._socket)
+
+    async def complete_handshake(self) -> dict[str, Any]:
+        """Return the peer's verified certificate. Raises OSError."""
+        loop = self._loop
+        while True:
+            try:
+                self._socket.do_handshake()
+            except ssl.SSLWantReadError:
+                add_callback, remove_callback = loop.add_reader, loop.remove_reader
+            except ssl.SSLWantWriteError:
+                add_callback, remove_callback = loop.add_writer, loop.remove_writer
+            else:
+                return self._socket.getpeercert() or {}
+            is_ready = asyncio.Event()
+            add_callback(self._descriptor, is_ready.set)
+            try:
+                await is_ready.wait()
+            finally:
+                remove_callback(self._descriptor)
+
+    def start_reading(
+        self, buffer: memoryview, on_data: Callable[[memoryview], None], on_lost: Callable[[str], None]
+    ) -> None:
+        """All streams of a loop may share `buffer`: the view passed to `on_data` is valid only in that call."""
+        self._loop.add_reader(self._descriptor, self._read_records, buffer, on_data, on_lost)
+
+    def write_data(self, data: bytes) -> None:
+        if self.is_closed:
+            return
+        self._unsent.append(memoryview(data))
+        self.unsent_bytes += len(data)
+        if len(self._unsent) == 1 and not self._send_queued():
+            self._loop.add_writer(self._descriptor, self._resume_writing)
+
+    def close(self) -> None:
+        if self.is_closed:
+            return
+        self.is_closed = True
+        self._loop.remove_reader(self._descriptor)
+        self._loop.remove_writer(self._descriptor)
+        self._unsent.clear()
+        if self._meter:
+            self._meter.release_socket(self._socket)
+        with contextlib.suppress(OSError):
+            self._socket.close()
+
+    def _read_records(
+        self, buffer: memoryview, on_data: Callable[[memoryview], None], on_lost: Callable[[str], None]
+    ) -> None:
+        filled, reason = 0, None
+        # Every read has room for a whole record, so OpenSSL never keeps data that the poller cannot see.
+        while len(buffer) - filled >= _MAX_RECORD_BYTES:
+            try:
+                count = self._socket.recv_into(buffer[filled:])
+            except (ssl.SSLWantReadError, ssl.SSLWantWriteError):
+                break
+            except OSError as error:
+                reason = str(error)
+                break
+            filled += count
+            # A short record ends a write, so another read would most likely find nothing.
+            if count < _MAX_RECORD_BYTES:
+                reason = None if count else "closed by the peer"
+                break
+        if filled:
+            on_data(buffer[:filled])
+        if reason:
+            on_lost(reason)
+
+    def _resume_writing(self) -> None:
+        if self._send_queued():
+            self._loop.remove_writer(self._descriptor)
+
+    def _send_queued(self) -> bool:
+        """Return whether nothing is left to send."""
+        while self._unsent:
+            try:
+                count = self._socket.send(self._unsent[0])
+            except (ssl.SSLWantWriteError, ssl.SSLWantReadError):
+                return False
+            except OSError:
+                # The reader reports the failure, after it has delivered the peer's last frames.
+                count = len(self._unsent[0])
+            self.unsent_bytes -= count
+            if count == len(self._unsent[0]):
+                self._unsent.popleft()
+            else:
+                self._unsent[0] = self._unsent[0][count:]
+        return True
