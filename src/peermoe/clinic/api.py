@@ -140,7 +140,7 @@ class ClinicApi:
         data = await context.worker.run_sized(len(body), self._encode_delta, body)
         self._node.model.check_joined()
         declaration = Declaration(
-            expert, query.base_version, query.base_digest, compute_digest(data), query.example_count
+            expert, query.base_version, query.base_digest, compute_digest(data), query.example_count, True
         )
         self._node.rounds.follow_expert(expert)
         waiting = list(self._node.author.submissions)

@@ -125,7 +125,7 @@ class ClinicNode:
                 self.endpoint.revoke_keys(set(message.revoked_keys))
                 context.link.handle_welcome(message)
                 self.model.handle_welcome(message)
-                self.rounds.handle_welcome()
+                self.rounds.handle_welcome(message)
                 self.author.repeat_declarations()
                 if self.is_leaving:
                     context.link.send_message(control.Leave())
@@ -145,6 +145,9 @@ class ClinicNode:
         )
         await self.training.reload_notes()
         await self.author.resume_submissions()
+        for submission in self.author.submissions:
+            if submission.declaration.is_external:
+                self.rounds.follow_expert(submission.declaration.expert)
         await context.link.maintain_session(
             lambda: control.Hello(
                 context.link.joined_sequence,

@@ -23,6 +23,7 @@ from peermoe.protocol.control import (
     RoundClosing,
     RoundOpen,
     SharedOffer,
+    Welcome,
     Withdraw,
 )
 from peermoe.runtime.tasks import Signal
@@ -67,8 +68,10 @@ class RoundRunner:
         self._reported_upload_bytes = 0
         model.on_failure = lambda expert: context.link.send_message(Withdraw(self.round_number, expert, True))
 
-    def handle_welcome(self) -> None:
+    def handle_welcome(self, welcome: Welcome) -> None:
         self._reported_usage = None
+        for expert in welcome.followed:
+            self.follow_expert(expert)
 
     def handle_message(self, message: RoundOpen | Assignment | RoundClosing) -> None:
         if isinstance(message, Assignment):

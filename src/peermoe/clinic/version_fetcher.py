@@ -19,7 +19,7 @@ Weights = bytes | memoryview
 
 _MAX_STEPS = 4
 # Partial downloads survive a failure of all sources for this long.
-_RETRY_S = 1.0
+_RETRY_S = 2.0
 
 
 class VersionFetcher:

@@ -77,6 +77,8 @@ class ContributionSaved(_Record, frozen=True, kw_only=True, tag="contribution_sa
     holders: tuple[str, ...]
     example_count: int
     norm: float
+    # Submitted through the API, which makes the clinic a lasting member of the expert's cohort.
+    is_external: bool = False
 
 
 class MergedContribution(msgspec.Struct, frozen=True, gc=False):

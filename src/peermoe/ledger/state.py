@@ -74,6 +74,8 @@ class LedgerState(msgspec.Struct, kw_only=True):
     pruned_sequences: dict[int, int] = {}
     # clinic -> expert -> lineage, for non-root lineages only
     assignments: dict[str, dict[int, int]] = {}
+    # clinic -> experts that it has contributed to through the API
+    followed: dict[str, set[int]] = {}
 
     @property
     def round_number(self) -> int:
@@ -209,6 +211,8 @@ class LedgerState(msgspec.Struct, kw_only=True):
             raise RuleViolationError(f"{error}: {record}") from error
         _require(record.clinic not in base.authors, "the identity is already used", record)
         base.authors.add(record.clinic)
+        if record.is_external:
+            self.followed.setdefault(record.clinic, set()).add(record.expert)
         chain.pending[identity] = Pending(record, self.sequence + 1, record.holders, base.merge_count)
 
     def _check_successor(self, record: records.VersionCommitted | records.VersionRolledBack) -> Version:

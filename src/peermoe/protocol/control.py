@@ -59,6 +59,7 @@ class Declaration(msgspec.Struct, frozen=True, array_like=True, gc=False):
     base_digest: ShortText
     digest: Digest
     example_count: ExampleCount
+    is_external: bool = False
 
     def get_pin(self, clinic: str) -> Pin:
         return Pin(self.expert, self.base_version, self.digest, clinic)
@@ -180,6 +181,8 @@ class Welcome(_Message, frozen=True):
     floors: dict[int, int]
     revoked_keys: list[str]
     probe_interval_s: float
+    # Experts that the clinic has contributed to through the API.
+    followed: list[int] = []
 
 
 class KeysRevoked(_Message, frozen=True):

@@ -28,7 +28,6 @@ class HeadPublisher:
         """Replace the experts whose merges the clinic receives at once."""
         for expert in member.followed - experts:
             self._followers[expert].remove(member.name)
-            self._placement.leave_group(member.name, self._state.get_lineage(member.name, expert))
         for expert in experts - member.followed:
             self._followers[expert].add(member.name)
         member.followed = experts

@@ -84,12 +84,16 @@ class CoordinatorMachine:
             context.outbox.append_record(ClinicJoined(clinic=name, key=key))
         context.outbox.require_commit()
         member = self.fleet.connect_member(name, hello)
-        context.placement.invalidate_ranking()
+        context.placement.add_peer(name)
         context.placement.join_group(name, SHARED)
         state = self.state
         floors = {expert: state.get_head(state.get_lineage(name, expert)).number for expert in state.versions}
         welcome = control.Welcome(
-            state.joined_sequences[name], floors, sorted(state.revoked_keys), self.get_budget().idle_probe_s
+            state.joined_sequences[name],
+            floors,
+            sorted(state.revoked_keys),
+            self.get_budget().idle_probe_s,
+            sorted(state.followed.get(name, ())),
         )
         context.outbox.send_message(name, welcome)
         self.set_liveness(name, True, is_new_process=is_new_process)
@@ -211,7 +215,9 @@ class CoordinatorMachine:
         if current is None or current.number != intent.round:
             return
         member.intent_round, member.example_counts = intent.round, intent.example_counts
-        self.context.heads.follow_experts(member, {*intent.example_counts, *intent.followed})
+        self.context.heads.follow_experts(
+            member, {*intent.example_counts, *intent.followed, *self.state.followed.get(member.name, ())}
+        )
         self._send_newer_heads(member.name, intent.known_versions)
         current.handle_intent(member, intent)
 

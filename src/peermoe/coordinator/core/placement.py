@@ -11,6 +11,7 @@ from collections.abc import Collection
 from dataclasses import dataclass, field
 
 from peermoe.coordinator.core.fleet import Fleet
+from peermoe.model.protocol import SHARED
 from peermoe.sync.messages import Sources
 from peermoe.transport.endpoint import Peer
 
@@ -21,11 +22,18 @@ _CANDIDATE_COUNT = 4
 _RELAY_FAN_OUT = 12
 
 
+def _hash_name(name: str) -> int:
+    return zlib.crc32(name.encode())
+
+
 @dataclass(slots=True, eq=False)
 class _Group:
     index: int
     candidates: list[str] = field(default_factory=list)
-    members: set[str] = field(default_factory=set)
+    member_count: int = 0
+    # The members that contribute in this round, and the number expected to.
+    active: set[str] = field(default_factory=set)
+    size: int = 0
 
 
 class Placement:
@@ -36,18 +44,23 @@ class Placement:
         self._groups: dict[int, list[_Group]] = defaultdict(list)
         self._memberships: dict[tuple[str, int], _Group] = {}
         self._heap: list[tuple[float, int, str]] = []
-        self._is_heap_stale = True
 
-    def invalidate_ranking(self) -> None:
-        self._is_heap_stale = True
+    def add_peer(self, name: str) -> None:
+        """Rank a clinic that has connected, possibly with a new link."""
+        if self._fleet.members[name].peer:
+            heapq.heappush(self._heap, self._rank_peer(name))
+
+    def start_round(self) -> None:
+        for lineage, groups in self._groups.items():
+            # Every clinic downloads the shared parts in every round.
+            for group in groups if lineage != SHARED else ():
+                group.size, group.active = len(group.active), set()
 
     def choose_peers(self, count: int, excluded: Collection[str]) -> list[str]:
         """Return up to `count` peers that can hold, least loaded for their bandwidth first."""
-        if self._is_heap_stale or len(self._heap) > 4 * len(self._fleet.members):
-            self._heap = sorted(
-                self._rank_peer(name) for name, member in self._fleet.members.items() if member.peer
-            )
-            self._is_heap_stale = False
+        members = self._fleet.members
+        if len(self._heap) > 4 * len(members):
+            self._heap = sorted(self._rank_peer(name) for name in members if members[name].peer)
         chosen: list[str] = []
         popped = set()
         while self._heap and len(chosen) < count:
@@ -67,21 +80,26 @@ class Placement:
         return self._fleet.list_peers(name for name in candidates if name != clinic)
 
     def join_group(self, clinic: str, lineage: int) -> _Group:
-        if group := self._memberships.get((clinic, lineage)):
-            return group
-        groups = self._groups[lineage]
-        group = next((group for group in reversed(groups) if len(group.members) < GROUP_SIZE), None)
+        """A clinic keeps its group through the rounds in which it trains other experts."""
+        group = self._memberships.get((clinic, lineage))
         if group is None:
-            groups.append(group := _Group(len(groups)))
-        group.members.add(clinic)
-        self._memberships[clinic, lineage] = group
+            groups = self._groups[lineage]
+            # The clinic has been refreshing through this group's relay, so it has that connection.
+            preferred = groups[_hash_name(clinic) % len(groups) :][:1] if groups else []
+            group = next((group for group in (*preferred, *groups[::-1]) if group.size < GROUP_SIZE), None)
+            if group is None:
+                groups.append(group := _Group(len(groups)))
+            group.size += 1
+            group.member_count += 1
+            self._memberships[clinic, lineage] = group
+        group.active.add(clinic)
         return group
 
     def leave_group(self, clinic: str, lineage: int) -> None:
         if group := self._memberships.pop((clinic, lineage), None):
-            group.members.remove(clinic)
+            group.member_count -= 1
             groups = self._groups[lineage]
-            while groups and not groups[-1].members:
+            while groups and not groups[-1].member_count:
                 self._set_candidates(groups.pop(), [])
 
     def list_first_holders(self, lineage: int) -> list[str]:
@@ -95,7 +113,7 @@ class Placement:
     def _rank_peer(self, name: str) -> tuple[float, int, str]:
         # The checksum breaks ties, so that the first names do not collect every role.
         load = (self.loads[name] + 1) / self._fleet.members[name].bandwidth_mbps
-        return load, zlib.crc32(name.encode()), name
+        return load, _hash_name(name), name
 
     def _refresh_candidates(self, group: _Group) -> list[str]:
         usable = [name for name in group.candidates if self._fleet.can_hold(name)]
@@ -139,9 +157,7 @@ class Router:
         if index is None:
             group = self._memberships.get((clinic, self._lineage))
             is_known = group is not None and group.index < len(self._relays)
-            index = (
-                group.index if group and is_known else zlib.crc32(clinic.encode()) % (len(self._relays) or 2)
-            )
+            index = group.index if group and is_known else _hash_name(clinic) % (len(self._relays) or 2)
         if index not in self._sources:
             self._sources[index] = self._build_sources(index)
         return self._sources[index]

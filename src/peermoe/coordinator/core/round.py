@@ -105,6 +105,12 @@ class Round:
         clinic = member.name
         self._silent.discard(clinic)
         participant = self.participants.setdefault(clinic, _Participant())
+        # A clinic that restarted in this round may have chosen other experts, and will not serve the old.
+        for expert in participant.experts - member.followed:
+            self._stop_awaiting_save(
+                clinic, participant, self._lineages[self._state.get_lineage(clinic, expert)]
+            )
+            participant.has_given_up = True
         holders = {}
         for expert, example_count in intent.example_counts.items():
             lineage = self._state.get_lineage(clinic, expert)
@@ -152,7 +158,8 @@ class Round:
             # Contributions through the API come without an Intent.
             for clinic in self._state.lineages[outcome.lineage].merged_authors - entry.weights.keys():
                 is_member = self._state.get_lineage(clinic, entry.expert) == outcome.lineage
-                if is_member and clinic in self.participants:
+                is_following = entry.expert in self._state.followed.get(clinic, ())
+                if is_member and is_following and clinic in self.participants:
                     self._add_expert(clinic, self.participants[clinic], entry)
         for clinic in entry.weights:
             self._count_inclusion(clinic, self.participants[clinic], entry)

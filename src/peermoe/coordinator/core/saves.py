@@ -72,6 +72,7 @@ class SaveTracker:
             digest=pin.digest,
             holders=holders,
             example_count=declaration.example_count,
+            is_external=declaration.is_external,
             norm=max(reports[holder] for holder in holders),
         )
         self._send_receipt(pin, self._context.outbox.append_record(record), record)

@@ -203,6 +203,8 @@ class Scheduler:
         self.round = Round(
             self._context, self.merges, record, opened_at, self.deadline_s, self._deferral_counts
         )
+        if record.training:
+            self._context.placement.start_round()
         self.shared_sample = set()
         if record.training and self._state.lineages[SHARED].merged_round != record.round:
             names = sorted(member.name for member in live)
