@@ -18,7 +18,7 @@ from peermoe.model.pytorch import Declaration, TorchModel
 
 BUCKET_COUNT = 4096
 WIDTH = 16
-EXPERT_COUNT = 8
+EXPERT_COUNT = 16
 
 
 def encode_texts(texts: Sequence[str]) -> Tensor:
@@ -31,16 +31,28 @@ def encode_texts(texts: Sequence[str]) -> Tensor:
     return nn.utils.rnn.pad_sequence(rows, batch_first=True)
 
 
+def create_embedding() -> nn.EmbeddingBag:
+    embedding = nn.EmbeddingBag(BUCKET_COUNT, WIDTH, mode="sum", padding_idx=0)
+    nn.init.normal_(embedding.weight, std=0.02)
+    return embedding
+
+
+class Expert(nn.Module):
+    def __init__(self) -> None:
+        super().__init__()
+        self.embedding = create_embedding()
+        self.layers = nn.Sequential(nn.Linear(WIDTH, 4 * WIDTH), nn.ReLU(), nn.Linear(4 * WIDTH, WIDTH))
+
+    def forward(self, terms: Tensor, hidden: Tensor) -> Tensor:
+        return self.layers(hidden + self.embedding(terms))
+
+
 class TriageMoe(nn.Module):
     def __init__(self, label_count: int) -> None:
         super().__init__()
-        self.embedding = nn.EmbeddingBag(BUCKET_COUNT, WIDTH, mode="sum", padding_idx=0)
-        nn.init.normal_(self.embedding.weight, std=0.02)
+        self.embedding = create_embedding()
         self.gate = nn.Linear(WIDTH, EXPERT_COUNT, bias=False)
-        self.experts = nn.ModuleList(
-            nn.Sequential(nn.Linear(WIDTH, 4 * WIDTH), nn.ReLU(), nn.Linear(4 * WIDTH, WIDTH))
-            for _ in range(EXPERT_COUNT)
-        )
+        self.experts = nn.ModuleList(Expert() for _ in range(EXPERT_COUNT))
         self.head = nn.Linear(WIDTH, label_count)
         self.label_bias = nn.Parameter(torch.zeros(label_count))
 
@@ -54,14 +66,13 @@ class TriageMoe(nn.Module):
         output = hidden
         for expert in indices.unique().tolist():
             rows, ranks = torch.where(indices == expert)
-            output = output.index_add(
-                0, rows, weights[rows, ranks, None] * self.experts[expert](hidden[rows])
-            )
+            contribution = weights[rows, ranks, None] * self.experts[expert](terms[rows], hidden[rows])
+            output = output.index_add(0, rows, contribution)
         return self.head(output) + self.label_bias
 
 
 def compute_loss(module: TriageMoe, terms: Tensor, labels: Tensor) -> Tensor:
-    """Cross-entropy plus a balancing term, without which the gate abandons half of the experts."""
+    """Cross-entropy plus a balancing term, without which the gate abandons many of the experts."""
     mean_weights = module.gate(module.embedding(terms)).float().softmax(dim=1).mean(dim=0)
     imbalance = EXPERT_COUNT * mean_weights.square().sum()
     return nn.functional.cross_entropy(module(terms).float(), labels) + 0.1 * imbalance

@@ -21,6 +21,8 @@ class TorchModel:
         # The launcher forks after this point, and an OpenMP thread pool deadlocks in a forked child.
         torch.set_num_threads(1)
         module = BoundModule(declaration)
+        # The first optimiser imports much of PyTorch. Here that happens once, before the fork and any round.
+        declaration.create_optimizer([torch.zeros(1, 1)])
         self.spec = ModelSpec(
             name=declaration.name,
             labels=tuple(declaration.labels),
