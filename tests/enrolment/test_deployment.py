@@ -158,8 +158,9 @@ def test_a_roster_of_1200_becomes_distinct_tokens(idle_deployment, tmp_path):
     assert "row 4: the clinic 'north' is already in row 2" in refusal
 
 
-def test_init_never_replaces_a_network(idle_deployment):
-    directory = idle_deployment.directory / COORDINATOR
+def test_init_accepts_its_defaults_and_never_replaces_a_network(tmp_path):
+    directory = tmp_path / COORDINATOR
+    run_peermoe("init", "--directory", directory, "--host", "127.0.0.1")
     key = (directory / "ca.key").read_bytes()
     assert (
         "never replaces"

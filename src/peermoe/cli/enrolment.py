@@ -56,7 +56,14 @@ def create_network(
     server_mbps: options.ServerRateOption = 2000,
     round_interval: options.RoundIntervalOption = 3600,
     round_deadline: options.RoundDeadlineOption = None,
-    minimum_clinics: Annotated[int, typer.Option(min=3, help="The first round waits for this many.")] = 3,
+    minimum_clinics: Annotated[
+        int | None,
+        typer.Option(
+            min=3,
+            help="The first round waits for this many, and the byte allowance assumes them.",
+            show_default="--witnesses",
+        ),
+    ] = None,
     matching: options.MatchingOption = None,
     model: options.ModelOption = None,
     model_options: options.ModelOptionsOption = None,
@@ -76,7 +83,7 @@ def create_network(
     rounds = RoundConfig(
         interval_s=round_interval,
         deadline_s=round_deadline,
-        minimum_clinics=minimum_clinics,
+        minimum_clinics=minimum_clinics or witnesses,
         matching=matching,
     )
     settings = ModelSettings(
@@ -98,7 +105,9 @@ def create_network(
         settings=settings,
     )
     config_file = initialise_network(
-        directory.absolute(), network_options, lambda genesis: check_budget(genesis, minimum_clinics, rounds)
+        directory.absolute(),
+        network_options,
+        lambda genesis: check_budget(genesis, rounds.minimum_clinics, rounds),
     )
     typer.echo(
         f"Created the network in {directory}. Back it up: ca.key cannot be replaced.\n"
