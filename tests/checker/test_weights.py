@@ -27,9 +27,10 @@ def test_correct_merges_pass(encoding, trainer_scale):
     run_merges(builder, np.random.default_rng(1), trainer_scale)
     report = builder.check_history()
     assert report.violations == []
-    # Of about 600 tracers, most are undecidable when the unknown delta is ten times their amplitude.
+    # Of about 600 tracers, half are seen by the trainer before they are sampled, and few of the rest are
+    # decidable when its delta is ten times their amplitude.
     confirmed_count = report.counts["tracers confirmed once in served weights"]
-    assert confirmed_count > 300 if trainer_scale < 1 else 0 < confirmed_count < 100
+    assert confirmed_count > 250 if trainer_scale < 1 else 0 < confirmed_count < 100
 
 
 @pytest.mark.parametrize("encoding", ENCODINGS)

@@ -20,6 +20,7 @@ from peermoe.checker.tracers import BLOCK_SIZE, SLOT_SIZE, generate_signs, get_l
 
 Slots = NDArray[np.float64]  # by (slot, offset)
 FLOAT32_ROUNDING = 2.0**-22  # per addition, with a factor of four to spare
+INT16_ROUNDING = 2.0**-14  # of partial sums and the carried error under a lossy encoding, likewise
 SCALE_ROUNDING = 2.0**-7  # a block's scale is rounded up to bfloat16
 # By Hoeffding's inequality, random signs exceed this many standard deviations with probability under 5e-11.
 VIOLATION_Z_SCORE = 7
@@ -93,6 +94,8 @@ class ExpertWeightCheck:
             total, magnitude = self.sum_tracers(step, before.shape)
             residual -= total
             tolerance += FLOAT32_ROUNDING * (abs(before) + abs(after) + magnitude * len(step.coefficients))
+            if self.error_ratio:
+                tolerance += INT16_ROUNDING * get_block_maxima(magnitude + carried_error)
             if step.restored or (step.parent and step.parent.is_remainder_lost):
                 tolerance += carried_error  # it is dropped here
             if step.coefficients:
