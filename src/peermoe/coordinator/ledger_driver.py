@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import logging
 import secrets
+import time
 from collections.abc import Callable
 
 from peermoe.coordinator.archive import Archive
@@ -19,6 +20,10 @@ from peermoe.transport.connection import Connection
 from peermoe.transport.endpoint import Endpoint
 
 logger = logging.getLogger(__name__)
+
+# Otherwise a superseded coordinator could collect a majority from witnesses that each forgot their promise,
+# at times far apart.
+ACKNOWLEDGEMENT_LIFETIME_S = 10.0
 
 # A snapshot follows a round once the batches since the last one are this many times its size.
 _SNAPSHOT_RATIO = 4
@@ -43,6 +48,7 @@ class LedgerDriver:
         self._tasks = tasks
         self._machine: Recovery | Replication | None = None
         self._changed = Signal()
+        self._sent_times: dict[str, float] = {}
         self._first_indices: dict[str, int] = {}
         self._tail_bytes = self._snapshot_bytes = 0
         self._recovery_keys: set[str] = set()
@@ -164,6 +170,16 @@ class LedgerDriver:
                 self._machine.handle_failure(name)
                 self._changed.notify_waiters()
 
+    def _expire_acknowledgements(self, replication: Replication, name: str, sent_at: float) -> bool:
+        """Return whether the reply to the request that was sent to `name` at `sent_at` still counts."""
+        self._sent_times[name] = sent_at
+        oldest = time.monotonic() - ACKNOWLEDGEMENT_LIFETIME_S
+        for witness in {name, *replication.list_uncommitted_acknowledgers()}:
+            if self._sent_times[witness] < oldest:
+                replication.handle_failure(witness)
+        self._changed.notify_waiters()
+        return sent_at >= oldest
+
     async def _serve_witness(self, name: str, connection: Connection) -> None:
         while self.connections.get(name) is connection:
             machine = self._machine
@@ -171,6 +187,7 @@ class LedgerDriver:
             if machine is None or request is None:
                 await self._changed.wait_for_change()
                 continue
+            sent_at = time.monotonic()
             try:
                 # Only a read has an alternative; anything else waits for a paused witness to wake.
                 reply = await connection.call_peer(
@@ -186,6 +203,8 @@ class LedgerDriver:
                 return
             if isinstance(machine, Recovery):
                 self._recovery_keys.add(connection.identity.key)
+            elif not self._expire_acknowledgements(machine, name, sent_at):
+                continue
             self._first_indices[name] = reply.position.first_index
             machine.handle_reply(name, request, reply)
             if isinstance(machine, Replication) and machine.is_fenced and machine is self._machine:

@@ -4,6 +4,7 @@ The driver sends each witness `get_request(witness)`, one request at a time, and
 """
 
 from collections.abc import Collection
+from itertools import dropwhile
 
 from peermoe.ledger.batch import Batch, is_chained
 from peermoe.ledger.log import LogPosition
@@ -14,6 +15,11 @@ _READ_BYTES = 4 << 20
 
 def count_majority(witness_count: int) -> int:
     return witness_count // 2 + 1
+
+
+def _get_start_index(position: LogPosition) -> int:
+    # A witness that was caught up from a snapshot may lack the older one that its last batch names.
+    return max(position.snapshot_index, position.first_index)
 
 
 class Recovery:
@@ -40,7 +46,7 @@ class Recovery:
         if witness not in self._promises:
             return Promise(self.epoch, self.nonce)
         if self._target and witness == self._source:
-            return ReadBatches(self._target.snapshot_index + len(self._read), _READ_BYTES)
+            return ReadBatches(_get_start_index(self._target) + len(self._read), _READ_BYTES)
         return None
 
     def handle_reply(self, witness: str, request: WitnessRequest, reply: WitnessReply) -> None:
@@ -87,11 +93,13 @@ class Recovery:
         batches = [batch for batch in batches if batch.index <= self._target.last_index]
         is_valid = bool(batches) and is_chained(self._read[-1:] + batches)
         self._read += batches
-        if is_valid and self._read[0].index == self._target.snapshot_index:
+        if is_valid and self._read[0].index == _get_start_index(self._target):
             if self._read[-1].index < self._target.last_index:
                 return
             if self._read[-1].compute_hash() == self._target.last_hash:
-                self.adopted = self._read
+                self.adopted = list(
+                    dropwhile(lambda batch: batch.index > 1 and not batch.is_snapshot, self._read)
+                )
                 return
         # The source's log changed after its promise: a rival wrote to it, or it lost its disk.
         self._raise_epoch(self.epoch + 1)

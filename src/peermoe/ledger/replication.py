@@ -84,10 +84,21 @@ class Replication:
         else:
             progress.next_index = reply.position.last_index + 1
             progress.needs_snapshot = not self._contains_position(reply.position)
+            if not progress.needs_snapshot:
+                # The witness may have stored batches whose acknowledgement was lost with a connection.
+                progress.acknowledged_index = reply.position.last_index
+                self._advance_commit()
 
     def handle_failure(self, witness: str) -> None:
         """The witness disconnected, and may return with an old or empty disk."""
         self._progress[witness] = _Progress(promised_epoch=self._progress[witness].promised_epoch)
+
+    def list_uncommitted_acknowledgers(self) -> list[str]:
+        return [
+            name
+            for name, progress in self._progress.items()
+            if progress.acknowledged_index > self.committed_index
+        ]
 
     def _contains_position(self, position: LogPosition) -> bool:
         offset = position.last_index - self._tail[0].index
