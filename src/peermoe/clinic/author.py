@@ -10,7 +10,15 @@ import msgspec
 from peermoe.clinic.context import ClinicContext
 from peermoe.clinic.holder import Holder
 from peermoe.errors import RefusalError
-from peermoe.protocol.control import Declaration, Declare, Holders, Receipt, Refusal, Withdraw
+from peermoe.protocol.control import (
+    MAX_RECEIPT_DELAY_S,
+    Declaration,
+    Declare,
+    Holders,
+    Receipt,
+    Refusal,
+    Withdraw,
+)
 from peermoe.runtime.crash_points import reach_crash_point
 from peermoe.runtime.tasks import Signal
 from peermoe.storage.blob_store import Entry, Pin
@@ -202,7 +210,9 @@ class Author:
                 holders = await place_blobs(self._context.exchange, offers, submission.candidates, 2)
             if len(holders) >= 2:
                 reach_crash_point("author.after_upload")
-                await asyncio.sleep(_RECEIPT_TIMEOUT_S)
+                await asyncio.sleep(
+                    _RECEIPT_TIMEOUT_S + MAX_RECEIPT_DELAY_S * (not submission.declaration.is_external)
+                )
             else:
                 submission.failed_attempts += 1
                 submission.changed.notify_waiters()

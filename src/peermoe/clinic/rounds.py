@@ -86,7 +86,7 @@ class RoundRunner:
     def follow_expert(self, expert: int) -> None:
         self.followed.add(expert)
         self._model.subscribe_experts([expert])
-        self._model.priorities.setdefault(expert, Priority.FOREGROUND)
+        self._model.set_priorities({expert: Priority.FOREGROUND, **self._model.priorities})
 
     def _replace_task(self, coroutine: Coroutine[Any, Any, None]) -> None:
         if self._task:
@@ -120,11 +120,11 @@ class RoundRunner:
     ) -> dict[int, list[Peer]]:
         model = self._model
         self._note_current_experts()
-        model.priorities = dict.fromkeys(self.followed, int(Priority.FOREGROUND))
-        model.priorities |= {
+        ranked = {
             expert: min(Priority.FOREGROUND + rank, Priority.UPLOAD - 1)
             for rank, expert in enumerate(experts)
         }
+        model.set_priorities(dict.fromkeys(self.followed, int(Priority.FOREGROUND)) | ranked)
         self._used_experts = set(selection.usage) or self._used_experts
         due = {
             expert

@@ -19,6 +19,7 @@ _HEADS_TIMEOUT_S = 5.0
 _RETRY_S = 0.25
 # A download is given up after this many failures in a row; the next head or request starts it again.
 _MAX_FAILURES = 4
+_CONCURRENT_REFRESHES = 2
 
 
 class ServedVersion(NamedTuple):
@@ -45,6 +46,7 @@ class ServedModel:
         self._requested = {SHARED}
         self._waiter_counts: Counter[int] = Counter()
         self._syncs: dict[int, asyncio.Task[None]] = {}
+        self._refreshing: set[int] = set()
         self._request_ids = itertools.count()
         self._unanswered: dict[int, RequestHeads] = {}
         self._changed = Signal()
@@ -63,7 +65,7 @@ class ServedModel:
             return
         if head.version >= max(known.version if known else 0, self.floors[head.expert]):
             self.heads[head.expert] = head
-            self._fetcher.remember_step(head)
+            self._fetcher.remember_steps(head)
             self._start_sync(head.expert)
 
     def handle_heads_sent(self, request_id: int) -> None:
@@ -78,6 +80,11 @@ class ServedModel:
             expert: self.heads[expert].version if self.is_current(expert) or expert in self._syncs else -1
             for expert in experts
         }
+
+    def set_priorities(self, priorities: dict[int, int]) -> None:
+        self.priorities = priorities
+        for expert in self._syncs:
+            self._apply_priority(expert)
 
     def check_joined(self) -> None:
         if self.floors is None:
@@ -140,7 +147,7 @@ class ServedModel:
                     "catching_up", f"{subject} is at version {version} here, below {min_version}"
                 )
         self._start_sync(expert)
-        self._fetcher.raise_priority(expert, self._get_priority(expert))
+        self._apply_priority(expert)
         if sync := self._syncs.get(expert):
             before = self.versions.get(expert)
             await self._changed.wait_until(
@@ -151,9 +158,21 @@ class ServedModel:
                     "catching_up", f"no peer delivers version {self.heads[expert].version} of {subject}"
                 )
 
+    def _apply_priority(self, expert: int) -> None:
+        self._fetcher.raise_priority(expert, self._get_priority(expert))
+        self._changed.notify_waiters()
+
     def _get_priority(self, expert: int) -> int:
         is_awaited = expert == SHARED or self._waiter_counts[expert] > 0
         return Priority.FOREGROUND if is_awaited else self.priorities.get(expert, Priority.REFRESH)
+
+    def _claim_download(self, expert: int) -> bool:
+        """Background downloads take turns, so that each completes and none queues ahead of a raised one."""
+        if self._get_priority(expert) != Priority.REFRESH:
+            return True
+        if len(self._refreshing) < _CONCURRENT_REFRESHES:
+            self._refreshing.add(expert)
+        return expert in self._refreshing
 
     def _start_sync(self, expert: int) -> None:
         if expert not in self._syncs and not self.is_current(expert):
@@ -163,6 +182,7 @@ class ServedModel:
         failure_count = 0
         try:
             while not self.is_current(expert):
+                await self._changed.wait_until(lambda: self._claim_download(expert))
                 head, served = self.heads[expert], self.versions.get(expert)
                 try:
                     current = (served.digest, served.weights) if served else None
@@ -184,6 +204,7 @@ class ServedModel:
                     self._swap_version(head, weights)
         finally:
             del self._syncs[expert]
+            self._refreshing.discard(expert)
             self._changed.notify_waiters()
 
     def _swap_version(self, head: Head, weights: Weights) -> None:

@@ -8,7 +8,7 @@ from pathlib import Path
 from peermoe.clinic.context import ClinicContext
 from peermoe.errors import RefusalError
 from peermoe.model.protocol import SHARED
-from peermoe.protocol.control import Head
+from peermoe.protocol.control import MAX_STEP_COUNT, Head
 from peermoe.runtime.crash_points import reach_crash_point
 from peermoe.storage.blob_store import compute_digest
 from peermoe.sync.download import MAX_CHUNK_BYTES
@@ -17,7 +17,6 @@ from peermoe.sync.step import apply_step
 
 Weights = bytes | memoryview
 
-_MAX_STEPS = 4
 # Partial downloads survive a failure of all sources for this long.
 _RETRY_S = 2.0
 
@@ -32,12 +31,16 @@ class VersionFetcher:
         self._steps: dict[int, dict[str, tuple[str, str]]] = defaultdict(dict)
         self._downloads: dict[int, tuple[str, int]] = {}
 
-    def remember_step(self, head: Head) -> None:
+    def remember_steps(self, head: Head) -> None:
         steps = self._steps[head.expert]
-        if head.parent_digest and head.step_digest and head.parent_digest != head.digest:
-            steps[head.digest] = head.parent_digest, head.step_digest
-            if len(steps) > _MAX_STEPS:
-                del steps[next(iter(steps))]
+        for digest, parent_digest, step_digest in (
+            *head.missed_steps,
+            (head.digest, head.parent_digest, head.step_digest),
+        ):
+            if parent_digest and step_digest and parent_digest != digest:
+                steps[digest] = parent_digest, step_digest
+        while len(steps) > MAX_STEP_COUNT:
+            del steps[next(iter(steps))]
 
     def raise_priority(self, expert: int, priority: int) -> None:
         if expert in self._downloads:
@@ -51,6 +54,10 @@ class VersionFetcher:
         current = current or await context.worker.run_sized(
             layout.file_size, self._read_checkpoint, head.expert
         )
+        initial_digest = context.genesis.initial_digests[head.expert]
+        if current is None and self._list_steps(head, initial_digest):
+            initial = await context.exchange.read_local(initial_digest)
+            current = (initial_digest, initial) if initial else None
         if current and current[0] == head.digest:
             return current[1]
         if (
@@ -97,7 +104,9 @@ class VersionFetcher:
         """Return the steps from `from_digest` to the head, unless the full weights are cheaper to get."""
         file_size = self._context.layout.expert.file_size
         # Weights that fit in one chunk take one request, which beats several smaller ones.
-        limit = min(_MAX_STEPS if file_size > MAX_CHUNK_BYTES else 1, file_size // self._context.step_size)
+        limit = min(
+            MAX_STEP_COUNT if file_size > MAX_CHUNK_BYTES else 1, file_size // self._context.step_size
+        )
         steps: list[str] = []
         digest = head.digest
         while len(steps) < limit and digest in self._steps[head.expert]:

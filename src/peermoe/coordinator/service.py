@@ -40,6 +40,8 @@ logger = logging.getLogger(__name__)
 
 # Group commit: the pause between flushes grows with the fleet, to bound the cost per record.
 _FLUSH_PAUSE_S_PER_CLINIC = 0.00002
+# A long round can also spare this share of its elapsed time.
+_FLUSH_PAUSE_SHARE = 0.004
 _MIN_FLUSH_PAUSE_S, _MAX_FLUSH_PAUSE_S = 0.003, 0.1
 _OUTAGE_NOTICE_S = 10.0
 _COMMIT_TIMEOUT_S = 10.0
@@ -169,7 +171,7 @@ class CoordinatorService:
                     (superseded_at or started_at) if self.ledger.is_superseded_by_minority else None
                 )
             for connection, messages in deliveries:
-                connection.send_notification(messages)
+                sessions.deliver_messages(connection, messages)
             if armed_points and any(isinstance(m, Merge) for _, messages in deliveries for m in messages):
                 await asyncio.sleep(0.01)
                 reach_crash_point("coordinator.after_plan")
@@ -180,11 +182,7 @@ class CoordinatorService:
             sessions.flushed.notify_waiters()
             if output.needs_commit and superseded_at and started_at - superseded_at > _SUPERSEDED_RESTART_S:
                 epoch_tasks.stop_node()
-            pause_s = min(
-                max(len(sessions.connections) * _FLUSH_PAUSE_S_PER_CLINIC, _MIN_FLUSH_PAUSE_S),
-                _MAX_FLUSH_PAUSE_S,
-            )
-            await asyncio.sleep(max(0.001, started_at + pause_s - self._loop.time()))
+            await asyncio.sleep(max(0.001, started_at + _compute_flush_pause(machine) - self._loop.time()))
 
     async def _commit_output(self, machine: CoordinatorMachine, output: Output) -> None:
         _reach_record_points(
@@ -252,6 +250,13 @@ class CoordinatorService:
             self._loop.time() // max(machine.scheduler.deadline_s, self.config.rounds.interval_s),
         )
         return period, machine.get_budget().backfill_bytes
+
+
+def _compute_flush_pause(machine: CoordinatorMachine) -> float:
+    current = machine.scheduler.round
+    fleet_pause_s = len(machine.fleet.members) * _FLUSH_PAUSE_S_PER_CLINIC
+    round_pause_s = min(_FLUSH_PAUSE_SHARE * current.elapsed_s, 4 * fleet_pause_s) if current else 0.0
+    return min(max(fleet_pause_s, round_pause_s, _MIN_FLUSH_PAUSE_S), _MAX_FLUSH_PAUSE_S)
 
 
 def _describe_progress(machine: CoordinatorMachine) -> Progress:

@@ -1,6 +1,7 @@
 """Connects clinics' connections to the coordinator's state machine, for one epoch."""
 
 import asyncio
+import itertools
 from collections.abc import Coroutine, Mapping
 from typing import Any
 
@@ -25,6 +26,8 @@ _MESSAGES_DECODER = msgspec.msgpack.Decoder(list[control.ClinicMessage])
 _REQUEST_DECODER = msgspec.msgpack.Decoder(Fetch | control.ListSharedHeads)
 # A session that has been silent this long is closed, which frees the messages queued for it.
 _SESSION_TIMEOUT_S = 120.0
+_FULL_SCAN_TICKS = 10
+_UPLOADING_PROBE_RATIO = 6
 
 
 class Sessions:
@@ -37,6 +40,7 @@ class Sessions:
         self.flushed = Signal()
         self._machine = machine
         self._endpoint = endpoint
+        self._held_back: dict[Connection, tuple[float, list[control.CoordinatorMessage]]] = {}
         self._loop = asyncio.get_running_loop()
         # This exchange has no local blobs, and only the shared reducer starts transfers on it or offers any.
         self._exchange = BlobExchange(
@@ -85,6 +89,15 @@ class Sessions:
             (self.connections[name], batch) for name, batch in messages.items() if name in self.connections
         ]
 
+    def deliver_messages(self, connection: Connection, messages: list[control.CoordinatorMessage]) -> None:
+        """A frame costs far more than a message, so those that nobody waits for join the next frame."""
+        if all(map(_can_wait, messages)):
+            due_at = self._loop.time() + control.MAX_RECEIPT_DELAY_S
+            self._held_back.setdefault(connection, (due_at, []))[1].extend(messages)
+        else:
+            _, earlier = self._held_back.pop(connection, (0.0, []))
+            connection.send_notification(earlier + messages)
+
     def close_sessions(self) -> None:
         for connection in list(self.connections.values()):
             connection.abort()
@@ -111,23 +124,48 @@ class Sessions:
             self._machine.disconnect_clinic(name)
 
     async def _renew_leases(self) -> None:
+        """Probe a silent clinic the sooner, the more the round depends on it."""
         machine, members = self._machine, self._machine.fleet.members
-        while True:
+        probed: set[str] = set()
+        for tick in itertools.count():
             await asyncio.sleep(TICK_S)
-            now, budget = self._loop.time(), machine.get_budget()
+            now, budget, current = self._loop.time(), machine.get_budget(), machine.scheduler.round
             machine.set_time(now)
             urgent = machine.scheduler.list_urgent_clinics()
             timeout_s = self._endpoint.link.estimator.compute_timeout()
-            for name, connection in self.connections.items():
-                connection.probe_if_silent(
-                    now, budget.urgent_probe_s if name in urgent else budget.idle_probe_s
-                )
-                unanswered_s = connection.lease.unanswered_s
-                if (unanswered_s <= timeout_s) != members[name].is_live:
-                    machine.set_liveness(name, unanswered_s <= timeout_s)
-                elif unanswered_s > _SESSION_TIMEOUT_S:
+            names = (
+                self.connections.keys() & (urgent | probed) if tick % _FULL_SCAN_TICKS else self.connections
+            )
+            probed = set()
+            for name in names:
+                connection, probe_after_s = self.connections[name], budget.idle_probe_s
+                if name in urgent:
+                    probe_after_s = budget.urgent_probe_s
+                elif current and current.has_unsaved_work(name):
+                    probe_after_s = min(probe_after_s, _UPLOADING_PROBE_RATIO * budget.urgent_probe_s)
+                connection.probe_if_silent(now, probe_after_s)
+                lease = connection.lease
+                if lease.is_probing:
+                    probed.add(name)
+                if (lease.unanswered_s <= timeout_s) != members[name].is_live:
+                    machine.set_liveness(name, lease.unanswered_s <= timeout_s)
+                elif lease.unanswered_s > _SESSION_TIMEOUT_S:
                     connection.abort()
+            self._send_overdue_messages(now)
             self.has_input.set()
+
+    def _send_overdue_messages(self, now: float) -> None:
+        while self._held_back:
+            connection, (due_at, messages) = next(iter(self._held_back.items()))
+            if due_at > now:
+                return
+            del self._held_back[connection]
+            connection.send_notification(messages)
+
+
+def _can_wait(message: control.CoordinatorMessage) -> bool:
+    is_trainer_receipt = isinstance(message, control.Receipt) and not message.is_awaited
+    return is_trainer_receipt or isinstance(message, control.Release)
 
 
 async def _read_nothing(_: str) -> None:

@@ -17,6 +17,9 @@ from peermoe.sync.plan import MergePlan
 from peermoe.transport.endpoint import Peer
 
 MAX_EXAMPLE_COUNT = 10**9
+MAX_RECEIPT_DELAY_S = 2.5
+# The most steps that a clinic applies in a row, rather than fetch the full weights.
+MAX_STEP_COUNT = 5
 
 ExampleCount = Annotated[int, Meta(ge=1, le=MAX_EXAMPLE_COUNT)]
 Rate = Annotated[float, Meta(gt=0, le=1e7)]
@@ -201,6 +204,8 @@ class Head(_Message, frozen=True, gc=False):
     parent_digest: Digest | None
     step_digest: Digest | None
     sources: Sources
+    # (digest, parent digest, step digest) of earlier merges that the clinic has missed, oldest first
+    missed_steps: tuple[tuple[Digest, Digest, Digest], ...] = ()
 
 
 class HeadsSent(_Message, frozen=True):
@@ -237,6 +242,8 @@ class Receipt(_Message, frozen=True, gc=False):
     pin: Pin
     holders: tuple[str, ...]
     sequence: int
+    # False for a trainer's contribution, whose receipt may be held back for MAX_RECEIPT_DELAY_S.
+    is_awaited: bool = True
 
 
 class Refusal(_Message, frozen=True):

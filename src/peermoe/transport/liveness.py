@@ -35,6 +35,10 @@ class Lease:
         self.renewed_at = now
         self.unanswered_s = 0.0
 
+    @property
+    def is_probing(self) -> bool:
+        return self._probed_at is not None
+
     def renew(self, now: float) -> None:
         if self._probed_at is not None:
             self._estimator.add_sample(now - self._probed_at)

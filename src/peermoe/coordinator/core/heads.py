@@ -3,12 +3,14 @@
 from collections import defaultdict
 from collections.abc import Iterable
 
+import msgspec
+
 from peermoe.coordinator.core.fleet import Fleet, Member
 from peermoe.coordinator.core.holdings import Holdings
 from peermoe.coordinator.core.outbox import Outbox
 from peermoe.coordinator.core.placement import Placement, Router
 from peermoe.model.protocol import SHARED
-from peermoe.protocol.control import Head
+from peermoe.protocol.control import MAX_STEP_COUNT, Head
 
 
 class HeadPublisher:
@@ -43,8 +45,19 @@ class HeadPublisher:
         sources = self._routers[key].get_sources(clinic)
         return Head(expert, lineage, head.number, head.digest, head.parent_digest, head.step_digest, sources)
 
-    def send_head(self, clinic: str, expert: int) -> None:
-        self._outbox.send_message(clinic, self.describe_head(clinic, self._state.get_lineage(clinic, expert)))
+    def send_head(self, clinic: str, expert: int, known_version: int = -1) -> None:
+        """Send the head if it is newer than `known_version`, with the steps between them if they are few."""
+        lineage = self._state.get_lineage(clinic, expert)
+        ancestry, versions = self._state.lineages[lineage].ancestry, self._state.versions[expert]
+        if ancestry[-1] <= known_version:
+            return
+        head = self.describe_head(clinic, lineage)
+        missed = [versions[number] for number in ancestry[:-1] if number > max(known_version, 0)]
+        if 0 < len(missed) < MAX_STEP_COUNT:
+            steps = [(version.digest, version.parent_digest, version.step_digest) for version in missed]
+            missed_steps = tuple((digest, parent, step) for digest, parent, step in steps if parent and step)
+            head = msgspec.structs.replace(head, missed_steps=missed_steps)
+        self._outbox.send_message(clinic, head)
 
     def publish_head(self, lineage: int, clinics: Iterable[str] | None = None) -> None:
         """Send a new head to the lineage's members among `clinics`, by default its expert's followers."""

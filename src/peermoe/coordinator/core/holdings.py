@@ -23,6 +23,8 @@ class Holdings:
         # expert -> pin -> clinic -> reported norm
         self._contributions: dict[int, dict[Pin, dict[str, float]]] = defaultdict(dict)
         self._versions: dict[int, dict[Pin, dict[str, float]]] = defaultdict(dict)
+        # Clinics that may have lost a pin since repair last checked them.
+        self.unchecked_clinics: set[str] = set()
         self.pins_by_clinic: dict[str, set[Pin]] = defaultdict(set)
 
     def add_report(self, clinic: str, pin: Pin, norm: float) -> None:
@@ -33,6 +35,7 @@ class Holdings:
         self.pins_by_clinic[clinic].add(pin)
 
     def remove_reports(self, clinic: str, pins: Iterable[Pin]) -> None:
+        self.unchecked_clinics.add(clinic)
         for pin in self.pins_by_clinic[clinic].intersection(pins):
             self.pins_by_clinic[clinic].remove(pin)
             table = self._get_table(pin)

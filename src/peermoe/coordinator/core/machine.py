@@ -224,8 +224,7 @@ class CoordinatorMachine:
     def _send_newer_heads(self, name: str, known_versions: dict[int, int]) -> None:
         self._check_experts(known_versions)
         for expert, version in known_versions.items():
-            if self.state.get_head(self.state.get_lineage(name, expert)).number > version:
-                self.context.heads.send_head(name, expert)
+            self.context.heads.send_head(name, expert, version)
 
     def _handle_settled_contribution(self, clinic: str, expert: int, is_saved: bool) -> None:
         if self.scheduler.round:

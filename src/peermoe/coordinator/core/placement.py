@@ -20,6 +20,9 @@ GROUP_SIZE = 24
 # Two holders and two spares: three remain when one of them is the author.
 _CANDIDATE_COUNT = 4
 _RELAY_FAN_OUT = 12
+# A group's uploads spread over the round, but its partial sum and step are on the critical path. That
+# transfer counts as several groups, so that a slow peer is chosen only when the fast ones are busy.
+_BASE_LOAD = 4
 
 
 def _hash_name(name: str) -> int:
@@ -112,7 +115,7 @@ class Placement:
 
     def _rank_peer(self, name: str) -> tuple[float, int, str]:
         # The checksum breaks ties, so that the first names do not collect every role.
-        load = (self.loads[name] + 1) / self._fleet.members[name].bandwidth_mbps
+        load = (self.loads[name] + _BASE_LOAD) / self._fleet.members[name].bandwidth_mbps
         return load, _hash_name(name), name
 
     def _refresh_candidates(self, group: _Group) -> list[str]:

@@ -29,14 +29,18 @@ class Repairer:
 
     def repair_holdings(self, merging_lineages: Collection[int]) -> None:
         self.under_replicated = []
+        holdings = self._context.holdings
+        trusted = set(filter(self._is_eligible, self._fleet.members.keys() - holdings.unchecked_clinics))
+        holdings.unchecked_clinics = set()
         for lineage, chain in self._state.lineages.items():
             head = self._state.get_head(lineage)
             is_computable = head.number == 0 and self._state.genesis.model.seeded
             if not is_computable and lineage not in merging_lineages and not self._repair_head(lineage, head):
                 self.under_replicated.append(f"expert {format_expert(chain.expert)}, version {head.number}")
-            self.under_replicated += [
-                key for key, pending in chain.pending.items() if not self._repair_contribution(pending)
-            ]
+            for contribution_id, pending in chain.pending.items():
+                if not trusted.issuperset(pending.holders) and not self._repair_contribution(pending):
+                    self.under_replicated.append(contribution_id)
+                    holdings.unchecked_clinics.update(pending.holders)
         oldest = self._fleet.now - 30 * _RETRY_S
         self._requests = {pin: request for pin, request in self._requests.items() if request[0] > oldest}
 

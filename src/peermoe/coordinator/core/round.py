@@ -3,20 +3,29 @@
 import enum
 from collections import Counter
 from dataclasses import dataclass, field
+from itertools import islice
 
 from peermoe.coordinator.core.context import Context
 from peermoe.coordinator.core.fleet import Member
 from peermoe.coordinator.core.merges import MergeOutcome, MergeTracker
 from peermoe.ledger.records import RoundOpened, format_expert
+from peermoe.model.layout import ModelLayout
 from peermoe.model.protocol import SHARED
 from peermoe.protocol.control import Assignment, Intent, Withdraw
 from peermoe.protocol.reports import ClinicResult, LineageResult, RoundResult
+from peermoe.sync.codec import get_encoding
 
 MAX_DEFERRALS = 2
 
 # A clinic that returns after a longer absence is no longer awaited: its remaining uploads would hold up
 # every lineage that it belongs to. Its work enters the next merge.
 _MAX_ABSENCE_S = 2.0
+_LAST_MEMBER_SHARE = 0.15
+# When the next round is due and only this share of the contributions is outstanding, their authors get a
+# last grace period, provided that their own uplinks do not explain the delay.
+_STRAGGLER_SHARE = 0.005
+_STRAGGLER_GRACE_SHARE, _MIN_STRAGGLER_GRACE_S = 0.08, 1.5
+_UPLOAD_TIME_MARGIN = 1.15
 
 
 class _Stage(enum.Enum):
@@ -52,6 +61,7 @@ class Round:
         record: RoundOpened,
         opened_at: float,
         deadline_s: float,
+        interval_s: float,
         deferral_counts: Counter[int],
     ) -> None:
         self.number = record.round
@@ -69,6 +79,11 @@ class Round:
         self._deferral_counts = deferral_counts
         self._silent = set(self._fleet.members)
         self._late: set[str] = set()
+        self._interval_s = interval_s
+        self._straggler_deadline: float | None = None
+        genesis = self._state.genesis
+        element_count = ModelLayout(genesis.model).expert.element_count
+        self._contribution_megabits = get_encoding(genesis.encoding).get_size(element_count) / 125_000
         self._undone: set[str] = set()
         self._lineages: dict[int, _LineageRound] = {}
         for lineage, chain in self._state.lineages.items():
@@ -91,11 +106,18 @@ class Round:
     def is_awaited(self, clinic: str) -> bool:
         return self._fleet.members[clinic].is_live and clinic not in self._late
 
-    def is_blocking(self, clinic: str, is_serving_phase: bool) -> bool:
-        """Whether the round's progress may depend on knowing soon that the clinic has stopped."""
-        if participant := self.participants.get(clinic):
-            return bool(participant.unsaved) or (is_serving_phase and clinic in self._undone)
-        return True
+    def list_blocking_clinics(self) -> set[str]:
+        """Return the clinics for which a lineage, or the round, is about to wait."""
+        blocking = set() if self.has_all_intents else set(self._silent)
+        for entry in self._lineages.values():
+            is_nearly_saved = len(entry.unsaved) <= _LAST_MEMBER_SHARE * len(entry.weights) + 3
+            if entry.stage == _Stage.COLLECTING and is_nearly_saved:
+                blocking |= entry.unsaved
+        return blocking | self._undone if self.get_phase() == "serving" else blocking
+
+    def has_unsaved_work(self, clinic: str) -> bool:
+        participant = self.participants.get(clinic)
+        return participant is None or bool(participant.unsaved)
 
     def handle_return(self, clinic: str, absence_s: float, is_new_process: bool) -> None:
         if absence_s > _MAX_ABSENCE_S or (is_new_process and self.has_all_intents):
@@ -171,6 +193,7 @@ class Round:
         )
         if not self.has_all_intents:
             return
+        self._dismiss_stragglers()
         for lineage, entry in self._lineages.items():
             if entry.stage == _Stage.COLLECTING and (
                 is_overdue or not any(map(self.is_awaited, entry.unsaved))
@@ -206,6 +229,21 @@ class Round:
                 if entry.weights or entry.result.sealed_s is not None
             ],
         )
+
+    def _dismiss_stragglers(self) -> None:
+        now = self._fleet.now
+        if self._straggler_deadline is None:
+            collecting = [entry for entry in self._lineages.values() if entry.stage == _Stage.COLLECTING]
+            limit = int(_STRAGGLER_SHARE * sum(len(entry.weights) for entry in self._lineages.values()))
+            awaited = (clinic for entry in collecting for clinic in entry.unsaved if self.is_awaited(clinic))
+            if self.elapsed_s >= self._interval_s and len(list(islice(awaited, limit + 1))) <= limit:
+                grace_s = max(_STRAGGLER_GRACE_SHARE * self.elapsed_s, _MIN_STRAGGLER_GRACE_S)
+                self._straggler_deadline = now + grace_s
+        elif now >= self._straggler_deadline:
+            for clinic in {clinic for entry in self._lineages.values() for clinic in entry.unsaved}:
+                megabits = len(self.participants[clinic].experts) * self._contribution_megabits
+                if self.elapsed_s > _UPLOAD_TIME_MARGIN * megabits / self._fleet.members[clinic].uplink_mbps:
+                    self._late.add(clinic)
 
     def _add_expert(self, clinic: str, participant: _Participant, entry: _LineageRound) -> None:
         if entry.expert in participant.experts:

@@ -75,7 +75,7 @@ class SaveTracker:
             is_external=declaration.is_external,
             norm=max(reports[holder] for holder in holders),
         )
-        self._send_receipt(pin, self._context.outbox.append_record(record), record)
+        self._send_receipt(pin, self._context.outbox.append_record(record), record, record.is_external)
 
     def _answer_if_settled(self, pin: Pin, declaration: Declaration) -> bool:
         """Send the receipt or the refusal if the ledger already decides the declaration."""
@@ -84,7 +84,7 @@ class SaveTracker:
                 if saved[1].digest != pin.digest:
                     message = f"{saved[1].contribution_id} is already saved with digest {saved[1].digest}"
                     raise RefusalError("conflicting_contribution", message)
-                self._send_receipt(pin, *saved)
+                self._send_receipt(pin, *saved, True)
                 return True
             lineage = self._state.get_lineage(pin.clinic, pin.expert)
             self._state.check_base(lineage, pin.base_version, declaration.base_digest)
@@ -109,7 +109,7 @@ class SaveTracker:
         horizon = self._state.sequence if is_used else self._state.pruned_sequences[pin.expert]
         return self._lookup_history(format_contribution_id(pin.clinic, pin.expert, pin.base_version), horizon)
 
-    def _send_receipt(self, pin: Pin, sequence: int, record: ContributionSaved) -> None:
+    def _send_receipt(self, pin: Pin, sequence: int, record: ContributionSaved, is_awaited: bool) -> None:
         self._declarations[pin.clinic].pop(pin, None)
-        self._context.outbox.send_message(pin.clinic, Receipt(pin, record.holders, sequence))
+        self._context.outbox.send_message(pin.clinic, Receipt(pin, record.holders, sequence, is_awaited))
         self._on_settled(pin.clinic, pin.expert, True)

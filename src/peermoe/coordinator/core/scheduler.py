@@ -85,9 +85,10 @@ class Scheduler:
             return set()
         if self._closing:
             return self._closing.unfinished
-        is_serving = self.round.get_phase() == "serving"
-        blocking = {clinic for clinic in self._fleet.members if self.round.is_blocking(clinic, is_serving)}
-        return blocking.union(+self._context.placement.loads, self.merges.list_roots(), self.shared_sample)
+        blocking = self.round.list_blocking_clinics()
+        if self.round.get_phase() == "serving":
+            blocking |= self.shared_sample
+        return blocking.union(+self._context.placement.loads, self.merges.list_roots())
 
     def greet_member(self, member: Member) -> None:
         if self.round and not self._closing:
@@ -201,7 +202,13 @@ class Scheduler:
         assert record
         opened_at = min(record.opened_at - self._wall_clock_offset, self._fleet.now)
         self.round = Round(
-            self._context, self.merges, record, opened_at, self.deadline_s, self._deferral_counts
+            self._context,
+            self.merges,
+            record,
+            opened_at,
+            self.deadline_s,
+            self._config.interval_s,
+            self._deferral_counts,
         )
         if record.training:
             self._context.placement.start_round()
