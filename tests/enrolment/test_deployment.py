@@ -11,8 +11,14 @@ import typer
 
 from peermoe.cli import doctor
 from peermoe.cli.node_api import load_node_config
+from peermoe.config import split_address
 from peermoe.enrolment.authority import load_certificate
-from peermoe.enrolment.client import EnrolmentClient, create_node_context, create_pinned_context
+from peermoe.enrolment.client import (
+    EnrolmentClient,
+    connect_coordinator,
+    create_node_context,
+    create_pinned_context,
+)
 from peermoe.enrolment.invitation import decode_token
 from peermoe.enrolment.messages import IssuedCertificate, NetworkDescription, NetworkQuery
 from peermoe.errors import RefusalError
@@ -201,6 +207,19 @@ def test_a_clinic_cannot_act_as_another_or_as_the_operator(idle_deployment):
     peer_address = load_node_config(idle_deployment.get_config_file(second)).listen_address
     with pytest.raises(RefusalError, match=f"the clinic '{second}', not a coordinator"):
         EnrolmentClient([peer_address], create_node_context(config.credentials)).fetch_network(token)
+
+
+def test_the_listener_frees_and_meters_every_connection(idle_deployment):
+    config = load_node_config(idle_deployment.get_config_file(idle_deployment.clinic_names[0]))
+    before = idle_deployment.get_json(COORDINATOR, "/v1/status")["server_bytes"]
+    # More than the listener accepts at once: half are not TLS, and half leave after the handshake.
+    address, context = config.enrolment_addresses[0], create_node_context(config.credentials)
+    for _ in range(150):
+        with socket.create_connection(split_address(address)) as connection:
+            connection.sendall(b"GET / HTTP/1.0\r\n\r\n")
+        connect_coordinator(address, context, None).close()
+    assert EnrolmentClient([address], context).fetch_network().observed_host == "127.0.0.1"
+    assert idle_deployment.get_json(COORDINATOR, "/v1/status")["server_bytes"] > before + 150 * 2000
 
 
 def test_doctor_names_a_blocked_port_and_a_bad_export(idle_deployment):

@@ -67,7 +67,7 @@ class NodeApis:
 
     def read_ledger(self, record_type=None, coordinator=COORDINATOR):
         records = []
-        while page := self.get_json(coordinator, f"/v1/ledger?after={len(records)}")["records"]:
+        while page := self.wait_for_json(coordinator, f"/v1/ledger?after={len(records)}")["records"]:
             records += page
         return [record for record in records if record_type in (None, record["type"])]
 

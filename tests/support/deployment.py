@@ -40,6 +40,9 @@ class Deployment(NodeApis):
         for name in list(self.processes):
             self.kill_node(name)
         self._resources.close()
+        # A failed task is only logged, so no other assertion would notice it.
+        for log_file in self.directory.glob("*.log"):
+            assert "Traceback" not in log_file.read_text(), log_file.read_text()[-3000:]
 
     def get_config_file(self, name):
         return (

@@ -164,17 +164,20 @@ class EnrolmentListener:
         assert runner.server
         with contextlib.ExitStack() as cleanup, contextlib.suppress(OSError):
             cleanup.callback(self._connection_slots.release)
-            cleanup.callback(self._meter.release_socket, self._meter.track_socket(accepted))
+            # The transport closes `accepted`; a duplicate keeps its byte counters readable.
+            duplicate = cleanup.enter_context(accepted.dup())
+            self._meter.track_socket(duplicate)
+            cleanup.callback(self._meter.release_socket, duplicate)
+            loop, handler = asyncio.get_running_loop(), runner.server()
             async with asyncio.timeout(_CONNECTION_TIMEOUT_S):
-                loop = asyncio.get_running_loop()
-                transport, protocol = await loop.connect_accepted_socket(
-                    runner.server, accepted, ssl=self._context
+                transport, _ = await loop.connect_accepted_socket(
+                    lambda: handler, accepted, ssl=self._context
                 )
                 try:
-                    while protocol.connected:
+                    while handler.connected:
                         await asyncio.sleep(_CLOSE_POLL_S)
                 finally:
-                    if protocol.connected:
+                    if handler.connected:
                         transport.abort()
 
     def _authenticate_node(self, request: web.Request) -> tuple[tls.Identity, EllipticCurvePublicKey]:
