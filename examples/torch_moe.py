@@ -1,6 +1,6 @@
 """A bfloat16 PyTorch mixture of experts with a learned top-2 gate. See docs/pytorch.md.
 
-peermoe data generate --scenario skew --clinics 12 --seed 1 --output data
+peermoe data generate --scenario skew --clinics 24 --seed 1 --output data
 peermoe cluster up --model examples/torch_moe.py:create_model --data data --state state --rounds 20
 """
 

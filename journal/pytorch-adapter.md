@@ -26,7 +26,8 @@ that custom models get no server momentum.
 
 ## The example
 
-Measured in one process with plain weighted means: 24 `skew` clinics, seed 1, 3,944 notes, one run each.
+The first version had 8 experts, each a small MLP on the shared embedding. Measured in one process with plain weighted
+means: 24 `skew` clinics, seed 1, 3,944 notes, one run each.
 
 | Variant | Accuracy at round 10, 20 (%) | Experts trained in round 20, of 8 |
 |---|---|---|
@@ -37,3 +38,12 @@ Measured in one process with plain weighted means: 24 `skew` clinics, seed 1, 3,
 
 Accuracy stalls by round 12, which looked like overfitting, but dropping terms did not help. The balancing loss does not
 change accuracy either; it stays because it keeps the gate from collapsing and shows `compute_loss`.
+
+The real cluster refused that version: 79% of its bytes were shared, which does not fit in the coordinator's allowance.
+With 16 experts that each have their own embedding, the shared parts are 6%. In one process it scores 51.2% at round 20
+(49.2% with Adam at 0.004, 48.7% with dropout, 40.6% with SGD at 0.1). On 24 real processes, with 4-bit deltas and a shared
+sample limited by the allowance, it scores 47.8%.
+
+The first round on 12 processes took 9.2 s, against about 1 s for the others, because creating the first optimiser imports
+much of PyTorch in every clinic. `TorchModel` now creates one before the launcher forks, and the first round on 24
+processes takes 2.5 s, no longer than the others.

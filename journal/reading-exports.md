@@ -42,3 +42,13 @@ and rates in exponent form. All three are fixed. A totals row is refused as an u
 `read_notes` takes 30, 308 and 2,170 ms for 5,000, 50,000 and 500,000 notes (best of 5, one core of a shared 32-vCPU AMD
 EPYC VM). A bare `csv.reader` is 3 to 5 times faster. The difference is normalisation in Python, and was left, because a
 file is read only when it changes. A poll that finds no change takes 0.02 ms for one file.
+
+## A real file
+
+`triage.csv` of the MIMIC-IV-ED Demo 2.2 (PhysioNet, ODbL; not included here) reads as it is with
+`--text-column chiefcomplaint --label-column acuity`: 207 notes, and 15 unlabelled rows skipped. Eight clinic processes
+with unmodified copies ran 20 rounds on it.
+
+Split by patient into 140 training notes over eight clinics and 67 test notes, the built-in model scored 56.5% in round 1
+and 50.4% in round 20 (one run). The test set's commonest label scores 55.2%, and the training set's 38.8%. So the trial
+shows that the file trains, not that the model is useful: 67 notes give a standard error of 6 points.
