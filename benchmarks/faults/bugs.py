@@ -1,0 +1,65 @@
+"""Shows that the checker reports each deliberately injected bug, and passes the same run without one.
+
+python -m benchmarks.faults.bugs --output DIRECTORY
+"""
+
+import argparse
+import json
+import os
+import sys
+from collections import Counter
+from pathlib import Path
+from typing import NamedTuple
+
+from benchmarks.faults.harness import generate_data, run_checker, run_cluster
+
+CLUSTER_OPTIONS = "--model synthetic --expert-size 4MB --no-train --round-interval 1"
+CHECKER_OPTIONS = "--duration 15 --contributors 4 --readers 4 --settle-timeout 30 --seed 1"
+FAULTS = [{"at_s": 8, "action": "rollback", "target": "clinic-0003", "duration_s": 1}]
+
+
+class Case(NamedTuple):
+    bug: str
+    encoding: str
+    expected_rule: str | None
+
+
+CASES = [
+    Case("", "int4", None),
+    Case("one-holder", "int4", "P1 not_held"),
+    Case("double-merge", "int4", "P2 tracer_count"),
+    Case("double-merge", "float32", "P2 tracer_count"),
+    Case("old-disk", "int4", "P2 went_backwards"),
+    Case("accepted-fork", "int4", "P4 accepted_fork"),
+    Case("expert-bytes", "int4", "P3 expert_bytes_on_server"),
+]
+
+
+def run_case(case: Case, directory: Path, checker_options: list[str]) -> Counter[str]:
+    """Return the number of violations by rule."""
+    directory.mkdir(parents=True)
+    generate_data(directory, "skew", 8, seed=1)
+    (faults_path := directory / "faults.json").write_text(json.dumps(FAULTS))
+    search_path = filter(None, [str(Path(__file__).with_name("injected")), os.environ.get("PYTHONPATH")])
+    environment = {**os.environ, "PYTHONPATH": os.pathsep.join(search_path), "PEERMOE_INJECTED_BUG": case.bug}
+    options = [*CLUSTER_OPTIONS.split(), "--encoding", case.encoding, "--faults", str(faults_path)]
+    with run_cluster(directory, options, environment) as cluster_path:
+        report = run_checker(cluster_path, directory, checker_options)
+    return Counter(violation["rule"] for violation in report["violations"])
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--output", type=Path, required=True, help="a new directory for state and histories")
+    directory, failure_count = parser.parse_args().output.resolve(), 0
+    for case in CASES:
+        name = f"{case.bug or 'no-bug'}-{case.encoding}"
+        rules = run_case(case, directory / name, [*CHECKER_OPTIONS.split(), "--count-bytes"])
+        is_expected = case.expected_rule in rules if case.expected_rule else not rules
+        failure_count += not is_expected
+        print(f"{name:22} {'as expected' if is_expected else 'UNEXPECTED'}  {dict(rules)}", flush=True)
+    sys.exit(1 if failure_count else 0)
+
+
+if __name__ == "__main__":
+    main()

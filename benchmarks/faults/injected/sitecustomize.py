@@ -1,0 +1,107 @@
+"""Deliberate bugs, patched into every node whose PYTHONPATH has this directory. See ../bugs.py."""
+
+import os
+from collections.abc import Callable
+from functools import partialmethod
+from typing import Any
+
+import msgspec
+
+from peermoe.clinic.author import Author
+from peermoe.clinic.holder import Holder
+from peermoe.clinic.served_model import ServedModel, ServedVersion
+from peermoe.coordinator.sessions import Sessions
+from peermoe.ledger.state import LedgerState
+from peermoe.storage.blob_store import compute_digest
+from peermoe.sync.reducer import Reducer
+
+CHUNK_BYTES = 32 << 10
+
+
+def wrap_method(owner: type, name: str, wrapper: Callable[..., Any]) -> None:
+    """Replace the method with `wrapper(self, original, ...)`."""
+    setattr(owner, name, partialmethod(wrapper, getattr(owner, name)))
+
+
+def inject_one_holder() -> None:
+    """The second holder reports a contribution but does not keep it, so the ledger looks correct."""
+
+    async def store_and_discard(self: Any, original: Any, connection: Any, request: Any) -> Any:
+        result = await original(self, connection, request)
+        if request.forward_count == 0:
+            self._context.store.release_pins([blob.pin for blob in request.blobs if blob.pin.clinic])
+        return result
+
+    wrap_method(Holder, "_store_and_forward", store_and_discard)
+
+
+def inject_double_merge() -> None:
+    """Both roots add one contribution in 16 twice, so their digests agree and the ledger looks correct."""
+
+    async def accumulate_twice(self: Any, original: Any, encoding: Any, blob: Any, *arguments: Any) -> None:
+        for _ in range(2 if compute_digest(blob).startswith("0") else 1):
+            await original(self, encoding, blob, *arguments)
+
+    wrap_method(Reducer, "_accumulate_blob", accumulate_twice)
+
+
+def inject_old_disk() -> None:
+    """A restarted clinic serves the version on its disk, whatever its floor."""
+
+    def get_path(model: Any, expert: int) -> Any:
+        return model._fetcher._directory.with_name(f"served-{expert}")
+
+    def swap_and_persist(self: Any, original: Any, head: Any, weights: Any) -> None:
+        original(self, head, weights)
+        path = get_path(self, head.expert)
+        content = msgspec.msgpack.encode((head.lineage, head.version, head.digest, weights))
+        path.with_suffix(".new").write_bytes(content)
+        path.with_suffix(".new").replace(path)
+
+    async def load_from_disk(self: Any, original: Any, expert: int, min_version: int = 0) -> Any:
+        if expert not in self.versions and not min_version and (path := get_path(self, expert)).exists():
+            lineage, version, digest, weights = msgspec.msgpack.decode(path.read_bytes())
+            tensors = self._context.layout.get_layout(expert).view_tensors(weights)
+            return ServedVersion(lineage, version, digest, weights, tensors)
+        return await original(self, expert, min_version)
+
+    wrap_method(ServedModel, "_swap_version", swap_and_persist)
+    wrap_method(ServedModel, "load_version", load_from_disk)
+
+
+def inject_accepted_fork() -> None:
+    """The ledger compares only the base's number, not its digest."""
+
+    def check_number(self: Any, original: Any, lineage: int, base_version: int, base_digest: str) -> Any:
+        base = self.versions[self.lineages[lineage].expert].get(base_version)
+        return original(self, lineage, base_version, base.digest if base else base_digest)
+
+    wrap_method(LedgerState, "check_base", check_number)
+
+
+def inject_expert_bytes() -> None:
+    """Authors also upload each contribution to the coordinator: the first half of a relay."""
+
+    def upload_to_coordinator(self: Any, original: Any, declaration: Any, data: Any, priority: int) -> Any:
+        if self._context.link.is_welcomed:
+            for start in range(0, len(data), CHUNK_BYTES):
+                self._context.link.connection.send_notification(bytes(data[start : start + CHUNK_BYTES]))
+        return original(self, declaration, data, priority)
+
+    def accept_upload(self: Any, original: Any, connection: Any, body: bytes) -> None:
+        if not isinstance(msgspec.msgpack.decode(body), bytes):
+            original(self, connection, body)
+
+    wrap_method(Author, "_start_submission", upload_to_coordinator)
+    wrap_method(Sessions, "handle_notification", accept_upload)
+
+
+INJECTORS = {
+    "one-holder": inject_one_holder,
+    "double-merge": inject_double_merge,
+    "old-disk": inject_old_disk,
+    "accepted-fork": inject_accepted_fork,
+    "expert-bytes": inject_expert_bytes,
+}
+if bug_name := os.environ.get("PEERMOE_INJECTED_BUG"):
+    INJECTORS[bug_name]()
