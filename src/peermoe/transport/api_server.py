@@ -35,7 +35,6 @@ _STATUS_BY_CODE = {
     "forked_base": 409,
     "stale_base": 409,
     "conflicting_contribution": 409,
-    "retired_contribution": 409,
     "outside_retention": 409,
     "request_too_large": 413,
     "invalid_delta": 422,
