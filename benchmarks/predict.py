@@ -1,0 +1,71 @@
+"""Latency and throughput of `/v1/predict` on the default model, while rounds run back to back.
+
+    python -m benchmarks.predict
+
+The measured clinic is the inbound one with the most notes, so it trains longest and also holds and reduces.
+"""
+
+import argparse
+import statistics
+import tempfile
+import time
+from collections import Counter
+from itertools import cycle, islice
+from pathlib import Path
+
+from benchmarks.faults.harness import run_cluster
+from benchmarks.node_client import measure_prediction, wait_for_status
+from peermoe.cli.node_api import NodeApi, find_node
+from peermoe.cluster.report import compute_percentile
+from peermoe.data.generate import generate_clinics, write_data_directory
+
+_WARM_UP_ROUND_COUNT = 8
+
+
+def measure_requests(
+    clinic: NodeApi, notes: list[tuple[str, str]], batch_length: int, duration_s: float
+) -> tuple[list[float], float]:
+    """Return the seconds of each request, and the accuracy of all answers."""
+    rows, times, correct_count = cycle(notes), [], 0
+    deadline = time.monotonic() + duration_s
+    while time.monotonic() < deadline:
+        texts, expected_labels = zip(*islice(rows, batch_length), strict=True)
+        seconds, labels = measure_prediction(clinic, list(texts))
+        times.append(seconds)
+        correct_count += sum(map(str.__eq__, labels, expected_labels))
+    return times, correct_count / (len(times) * batch_length)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    parser.add_argument("--clinics", type=int, default=12)
+    parser.add_argument("--batch-length", type=int, default=1000)
+    parser.add_argument("--duration", type=float, default=10, help="seconds of each measurement")
+    parser.add_argument("--runs", type=int, default=3)
+    options = parser.parse_args()
+    clinics = generate_clinics("skew", options.clinics, seed=0)
+    measured = max((item for item in clinics if item.link.inbound), key=lambda item: len(item.train_texts))
+    notes = list(zip(measured.test_texts, measured.test_labels, strict=True))
+    majority_accuracy = max(Counter(measured.test_labels).values()) / len(notes)
+    with tempfile.TemporaryDirectory() as directory:
+        write_data_directory(clinics, Path(directory, "data"))
+        with run_cluster(Path(directory), []) as cluster_file:
+            coordinator, clinic = find_node(None, cluster_file), find_node(None, cluster_file, measured.name)
+            wait_for_status(coordinator, lambda status: status["round"] > _WARM_UP_ROUND_COUNT)
+            for batch_length in options.runs * [1, options.batch_length]:
+                first_round = coordinator.request_json("GET", "/v1/status")["round"]
+                times, accuracy = measure_requests(clinic, notes, batch_length, options.duration)
+                round_count = coordinator.request_json("GET", "/v1/status")["round"] - first_round
+                print(
+                    f"batch length {batch_length}: {len(times)} requests during {round_count} rounds, "
+                    f"p50 {1000 * statistics.median(times):.2f} ms, "
+                    f"p99 {1000 * compute_percentile(times, 99):.2f} ms, "
+                    f"{batch_length * len(times) / sum(times):,.0f} notes/s, accuracy {accuracy:.1%}",
+                    flush=True,
+                )
+                if not round_count or accuracy <= majority_accuracy:
+                    raise SystemExit(f"expected a round to end and an accuracy above {majority_accuracy:.1%}")
+
+
+if __name__ == "__main__":
+    main()

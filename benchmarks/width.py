@@ -1,0 +1,154 @@
+"""Times operations at a usual size and at ten times it, to find any that grows faster than its input.
+
+    python -m benchmarks.width [notes] [experts] [clinics] [rounds]
+
+Commands are timed without the interpreter's start-up, which would hide their growth. Exits with 1 if one
+takes more than 20 times as long at the larger size.
+"""
+
+import argparse
+import contextlib
+import io
+import statistics
+import subprocess
+import tempfile
+import time
+from collections.abc import Callable, Iterator
+from dataclasses import replace
+from itertools import cycle, islice
+from pathlib import Path
+
+from benchmarks.faults.harness import generate_data, run_cluster
+from benchmarks.node_client import measure_prediction, wait_for_status
+from peermoe.cli.audit import audit_ledger
+from peermoe.cli.node_api import find_node
+from peermoe.cli.prediction import export_model
+from peermoe.cluster.manifest import load_manifest
+from peermoe.cluster.node_state import replace_state
+from peermoe.cluster.processes import kill_processes
+from peermoe.data.exports import check_exports
+from peermoe.data.generate import generate_clinics, write_data_directory
+from peermoe.data.notes import NoteFormat
+from peermoe.model.export import load_offline_model
+
+_MAX_RATIO = 20
+_REPEAT_COUNT = 3
+_SMALL_CLINIC_COUNT = 6
+
+Timings = dict[str, float]
+
+
+def measure_seconds(function: Callable[[], object], repeat_count: int = _REPEAT_COUNT) -> float:
+    times = []
+    for _ in range(repeat_count):
+        started_at = time.perf_counter()
+        with contextlib.redirect_stdout(io.StringIO()):
+            function()
+        times.append(time.perf_counter() - started_at)
+    return statistics.median(times)
+
+
+@contextlib.contextmanager
+def run_rounds(directory: Path, round_count: int, *options: str) -> Iterator[tuple[Path, float]]:
+    """Yield the cluster file and the seconds until every node answered, once the rounds have ended."""
+    started_at = time.perf_counter()
+    with run_cluster(directory, ["--rounds", str(round_count), "--keep-running", *options]) as cluster_file:
+        startup_s = time.perf_counter() - started_at
+        wait_for_status(find_node(None, cluster_file), lambda status: status["phase"] == "finished")
+        yield cluster_file, startup_s
+
+
+def measure_notes(directory: Path, note_count: int) -> Timings:
+    clinics = generate_clinics("skew", _SMALL_CLINIC_COUNT, seed=0)
+    write_data_directory(clinics, directory / "data")
+    texts, labels = (
+        list(islice(cycle(values), note_count))
+        for values in (clinics[0].train_texts, clinics[0].train_labels)
+    )
+    write_data_directory([replace(clinics[0], train_texts=texts, train_labels=labels)], directory / "large")
+    with run_rounds(directory, 5) as (cluster_file, _):
+        clinic = find_node(None, cluster_file, clinics[0].name)
+        measure_seconds(lambda: export_model(directory / "model.safetensors", cluster=cluster_file), 1)
+        model = load_offline_model(directory / "model.safetensors", None)
+        export_directory = directory / "large" / clinics[0].name
+        return {
+            "CSV loading": measure_seconds(
+                lambda: check_exports(export_directory, model.spec.labels, NoteFormat())
+            ),
+            "one /v1/predict request": measure_seconds(lambda: measure_prediction(clinic, texts)),
+            "offline prediction": measure_seconds(lambda: model.predict_probabilities(texts)),
+        }
+
+
+def measure_experts(directory: Path, expert_kilobytes: int) -> Timings:
+    generate_data(directory, "skew", _SMALL_CLINIC_COUNT, seed=0)
+    options = ["--model", "synthetic", "--expert-size", f"{expert_kilobytes}kB"]
+    with run_rounds(directory, 2, *options) as (cluster_file, startup_s):
+        export_s = measure_seconds(
+            lambda: export_model(directory / "model.safetensors", cluster=cluster_file)
+        )
+    return {"start-up": startup_s, "export": export_s}
+
+
+def measure_recovery(cluster_file: Path, *, is_wiped: bool) -> float:
+    """Return the seconds from the coordinator's restart until every clinic is live again."""
+    node, api = load_manifest(cluster_file).coordinator, find_node(None, cluster_file)
+    before = api.request_json("GET", "/v1/status")
+    kill_processes([int(Path(node.pid_file).read_text())])
+    if is_wiped:
+        replace_state(Path(node.state_directory), None)
+    started_at = time.perf_counter()
+    # The launcher stops this process with the cluster.
+    subprocess.Popen(node.command, stderr=subprocess.DEVNULL)
+    after = wait_for_status(api, lambda status: status["live_clinic_count"] == before["clinic_count"])
+    if after["epoch"] <= before["epoch"] or after["sequence"] <= before["sequence"]:
+        raise RuntimeError(f"the coordinator went from {before} to {after}")
+    return time.perf_counter() - started_at
+
+
+def measure_ledger(directory: Path, clinic_count: int, round_count: int) -> Timings:
+    generate_data(directory, "skew", clinic_count, seed=0)
+    with run_rounds(directory, round_count, "--model", "synthetic") as (cluster_file, startup_s):
+        return {
+            "start-up": startup_s,
+            "audit": measure_seconds(lambda: audit_ledger(cluster=cluster_file)),
+            "coordinator recovery": measure_recovery(cluster_file, is_wiped=False),
+            "coordinator recovery, empty disk": measure_recovery(cluster_file, is_wiped=True),
+        }
+
+
+# dimension -> its usual size, its unit, and the measurement
+_DIMENSIONS: dict[str, tuple[int, str, Callable[[Path, int], Timings]]] = {
+    "notes": (10_000, "notes", measure_notes),
+    "experts": (500, "kB per expert", measure_experts),
+    "clinics": (100, "clinics", lambda directory, count: measure_ledger(directory, count, 2)),
+    "rounds": (24, "rounds", lambda directory, count: measure_ledger(directory, 12, count)),
+}
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    parser.add_argument("dimensions", nargs="*", default=list(_DIMENSIONS))
+    parser.add_argument("--scale", type=float, default=1, help="multiplies both sizes")
+    options = parser.parse_args()
+    if unknown := set(options.dimensions) - _DIMENSIONS.keys():
+        parser.error(f"unknown dimensions {sorted(unknown)}; expected some of: {', '.join(_DIMENSIONS)}")
+    superlinear = []
+    for dimension in options.dimensions:
+        usual_size, unit, measure_size = _DIMENSIONS[dimension]
+        size, timings = round(usual_size * options.scale), []
+        for factor in (1, 10):
+            with tempfile.TemporaryDirectory() as directory:
+                timings.append(measure_size(Path(directory), factor * size))
+        for operation, small_s in timings[0].items():
+            large_s = timings[1][operation]
+            label = f"{operation}, {size:,} and {10 * size:,} {unit}"
+            print(f"{label}: {small_s:.3f} s and {large_s:.3f} s ({large_s / small_s:.1f} x)", flush=True)
+            if large_s > _MAX_RATIO * small_s:
+                superlinear.append(label)
+    if superlinear:
+        raise SystemExit(f"more than {_MAX_RATIO} x slower at ten times the size: {'; '.join(superlinear)}")
+
+
+if __name__ == "__main__":
+    main()
