@@ -18,8 +18,10 @@ _MIN_HELD_OUT_NOTE_COUNT: Final = 20
 # A clinic's mean gain per note is clipped to this, so that one report cannot decide alone.
 _MAX_GAIN_PER_NOTE: Final = 2.0
 _MAX_REPORTED_NOTE_COUNT: Final = 100
-# A verdict needs a total log-likelihood difference of this size.
-_MIN_EVIDENCE: Final = 1.0
+# Total log-likelihood gains that confirm and refute a split. One that stays between them is undone after
+# `_MAX_CHECK_COUNT` checks.
+_CONFIRMING_GAIN: Final = 3.0
+_REFUTING_GAIN: Final = -2.0
 _MAX_CHECK_COUNT: Final = 3
 
 
@@ -65,13 +67,12 @@ class SplitConfirmation:
         rejoins = []
         for key, evidence in _collect_evidence(cohorts, reports).items():
             self._check_counts[key] += 1
-            is_decisive = (
-                evidence.note_count >= _MIN_HELD_OUT_NOTE_COUNT and abs(evidence.gain) >= _MIN_EVIDENCE
-            )
-            if is_decisive or self._check_counts[key] >= _MAX_CHECK_COUNT:
-                self._next_rounds[key] = round_number + _RECHECK_INTERVAL
-                del self._check_counts[key]
-            if is_decisive and evidence.gain < 0:
+            is_undecided = _REFUTING_GAIN < evidence.gain < _CONFIRMING_GAIN
+            if is_undecided and self._check_counts[key] < _MAX_CHECK_COUNT:
+                continue
+            self._next_rounds[key] = round_number + _RECHECK_INTERVAL
+            del self._check_counts[key]
+            if evidence.note_count >= _MIN_HELD_OUT_NOTE_COUNT and evidence.gain < _CONFIRMING_GAIN:
                 expert, lineage = key
                 clinics = sorted(
                     c for c, values in cohorts.assignments.items() if values.get(expert) == lineage

@@ -18,9 +18,10 @@ from peermoe.model.protocol import ModelSpec
 
 _FIRST_SIGNATURE_ROUND: Final = 6
 _INTERVAL: Final = 4
-# Chi-square statistics. Separating two groups takes more evidence than keeping them separate.
-_SPLIT_THRESHOLD: Final = 14.0
-_JOIN_THRESHOLD: Final = 7.0
+# In standard deviations of the chi-square statistic. Separating two groups takes more evidence than
+# keeping them separate.
+_SPLIT_THRESHOLD: Final = 5.0
+_JOIN_THRESHOLD: Final = 2.0
 # With fewer of the live clinics reporting, a fit could dissolve a group whose members are absent.
 _MIN_REPORTING_FRACTION: Final = 0.5
 
@@ -32,11 +33,17 @@ class _Strategy:
     shuffles_clinics: bool = False
 
 
+# journal/matching.md has the measurements behind the comments.
 _STRATEGIES: Final = {
     "residual": _Strategy("residual"),
+    # Saves the downloads of scored heads, but cannot undo a split that does not pay. For very slow links.
     "residual-unconfirmed": _Strategy("residual", confirms_splits=False),
+    # Never splits, and sends no signature. As accurate only if all clinics label alike.
     "usage": _Strategy(None, confirms_splits=False),
+    # FedMoE-DA's signal. It sees different notes but not different labelling, so it is for sites that differ
+    # in language or note format.
     "proxy": _Strategy("proxy"),
+    # The control for benchmarks: the cohort sizes of "residual", with arbitrary members.
     "random": _Strategy("residual", confirms_splits=False, shuffles_clinics=True),
 }
 STRATEGIES: Final = tuple(_STRATEGIES)
@@ -93,6 +100,9 @@ class SignatureMatcher:
         for expert in np.flatnonzero(table.weights.any(axis=0)).tolist():
             lineages = {clinic: cohorts.get_lineage(clinic, expert) for clinic in clinics}
             thresholds = _compute_thresholds(memberships, np.array(list(lineages.values())))
+            thresholds = (
+                mixture.dimensions[expert] + thresholds * np.sqrt(2 * mixture.dimensions[expert]) + 1e-3
+            )
             parts = partition_groups(sums[:, expert], totals[:, expert], thresholds)
             parts.sort(key=lambda part: -user_counts[part, expert].sum())
             barred = self._confirmation.get_barred_clinics(expert, round_number)

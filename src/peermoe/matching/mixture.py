@@ -18,9 +18,12 @@ _MIN_GROUP_SIZE: Final = 2
 _ITERATION_COUNT: Final = 8
 # Precision of the prior that pulls a group's mean to the network's mean, in notes.
 _PRIOR_WEIGHT: Final = 10.0
+# Squared deviations that pull an expert's within-group variance to its total variance.
+_VARIANCE_PRIOR: Final = 5.0
 # Leave-one-out log-likelihood that one more group must gain: a constant, and a part per clinic.
-_MIN_GAIN: Final = 5.0
-_MIN_GAIN_PER_CLINIC: Final = 0.1
+# Pure noise gains up to about 15.
+_MIN_GAIN: Final = 20.0
+_MIN_GAIN_PER_CLINIC: Final = 0.05
 
 
 @dataclass(frozen=True)
@@ -35,6 +38,12 @@ class Mixture:
         self._weights = table.weights
         self._weighted_values = (table.values * table.weights[:, :, None]).reshape(len(table.clinics), -1)
         self._squares = np.square(table.values).sum(axis=2)
+        total_squares = (self._squares * table.weights).sum(axis=0)
+        self._total_squares = total_squares + _VARIANCE_PRIOR
+        # Each expert's effective dimension count, since whitening leaves minor components short.
+        is_present = (table.weights > 0).astype(np.float32)
+        self.dimensions = total_squares / np.maximum(is_present.sum(axis=0), 1)
+        self._signature_dimensions = is_present * self.dimensions
 
     def find_groups(self) -> NDArray[np.intp]:
         """Return each clinic's group. Groups are bisected while that predicts left-out clinics better."""
@@ -71,7 +80,13 @@ class Mixture:
             distances = squares - 2 * (self._values.transpose(1, 0, 2) @ means)
             distances += np.square(means).sum(axis=1, keepdims=True)
             distances *= np.square(totals / (totals - weights * responsibilities))
-            scores = 0.5 * ((squares - distances) * weights).sum(axis=0)
+            distances *= weights
+            # The part of each expert's total variance that remains within the groups.
+            variances = (
+                (distances * responsibilities).sum(axis=(1, 2)) + _VARIANCE_PRIOR
+            ) / self._total_squares
+            scores = -0.5 * np.tensordot(1 / variances, distances, 1)
+            scores -= 0.5 * (self._signature_dimensions @ np.log(variances))[:, None]
             scores += np.log((responsibilities.sum(axis=0) + 1e-3) / len(responsibilities))
             peaks = scores.max(axis=1, keepdims=True)
             likelihoods = np.exp(np.maximum(scores - peaks, -30))

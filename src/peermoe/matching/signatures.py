@@ -45,8 +45,8 @@ def stack_signatures(
     rows, experts, counts, blobs = zip(*(entry for entry in entries if len(entry[3]) == size), strict=True)
     vectors = np.frombuffer(b"".join(blobs), "<f2").reshape(len(blobs), -1).astype(np.float32)
     is_finite = np.isfinite(np.abs(vectors).max(axis=1))
-    # Residuals and proxies are means of vectors with entries in [-1, 1].
-    vectors = np.where(is_finite[:, None], vectors, 0).clip(-1, 1)
+    # Residuals and proxies are means of vectors no longer than the square root of 2.
+    vectors = np.where(is_finite[:, None], vectors, 0).clip(-2, 2)
     weights = np.zeros((len(clinics), expert_count), np.float32)
     weights[rows, experts] = is_finite / (1 / np.array(counts) + 1 / _SATURATION_NOTE_COUNT)
     values = np.zeros((*weights.shape, vectors.shape[1]), np.float32)

@@ -24,7 +24,6 @@ from peermoe.sync.codec import DEFAULT_ENCODING, ENCODINGS, Buffer, get_encoding
 from peermoe.sync.merge_rule import Coefficient, MergeInput, compute_coefficients
 from peermoe.sync.step import apply_step, encode_step
 
-_REFRESH_INTERVAL: Final = 7
 _HOLDER_COUNT: Final = 2
 
 
@@ -32,6 +31,10 @@ _HOLDER_COUNT: Final = 2
 class Settings:
     encoding: str = DEFAULT_ENCODING
     seed: int = 0
+    # A loaded expert that a clinic did not contribute to is refreshed once in this many rounds.
+    refresh_interval: int = 7
+    # Not a mode of the product, because it applies a contribution again. The FedAvg baseline uses it.
+    expert_momentum: float = 0.0
     # Each round, this fraction of the clinics is paused. Half miss the round, and half deliver late.
     paused_fraction: float = 0.0
     # clinic -> factor on its deltas, to test the merge rule
@@ -78,6 +81,7 @@ class SimulatedNetwork:
         self.lineages = {expert: {expert: 0} for expert in experts}
         self._heads = {expert: self._create_version(expert) for expert in experts}
         self._served: dict[str, dict[int, _Version]] = {}
+        self._velocities: dict[int, Vector] = {}
         self._late: dict[int, list[_Contribution]] = {}
 
     @property
@@ -113,7 +117,7 @@ class SimulatedNetwork:
             if clinic not in usage and not is_last:
                 continue
             for expert in self._served[clinic]:
-                is_due = is_last or (self.round_number + index + expert) % _REFRESH_INTERVAL == 0
+                is_due = is_last or (self.round_number + index + expert) % self.settings.refresh_interval == 0
                 if is_due or (clinic, self.assignments[clinic].get(expert, expert)) in contributed:
                     self._refresh_expert(clinic, expert)
             self.trainers[clinic].personalise_model(
@@ -220,6 +224,9 @@ class SimulatedNetwork:
         for entry, delta, coefficient in zip(entries, deltas, self.settings.merge_rule(inputs), strict=True):
             total += np.float32(coefficient.value) * delta
             self.clip_counts[entry.clinic] += coefficient.clip_factor < 1
+        if momentum := self.settings.expert_momentum:
+            self._velocities[lineage] = momentum * self._velocities.get(lineage, 0 * total) + total
+            total += momentum * self._velocities[lineage]
         step, remainder = encode_step(self._encoding, total, parent.remainder)
         file = apply_step(self._encoding, layout, parent.file, step)
         self._heads[lineage] = _Version(file, layout.view_tensors(file), remainder, parent.merge_count + 1)

@@ -31,6 +31,7 @@ _MAX_LOG_PRIOR_STEP: Final = 0.2
 _TARGET_OVERCONFIDENCE: Final = 0.25
 # Added to the validation loss's curvature, so that a few notes move the priors little.
 _CALIBRATION_DAMPING: Final = 20.0
+_MAX_EXCESS_OVERCONFIDENCE: Final = 1.0
 _MAX_LABEL_ORDER: Final = 0.995
 
 
@@ -73,8 +74,8 @@ class BuiltinAggregator:
             return shared
         sample = _Sample(valid_updates)
         update_count = float(shared["update_count"][0])
-        result = {**shared, **self._update_gate(round_number, shared, sample)}
-        result["linear"] = np.add(shared["linear"], self._compute_step(sample), dtype=np.float32)
+        result: dict[str, np.ndarray] = {**shared, **self._update_gate(round_number, shared, sample)}
+        result["linear"] = shared["linear"] + self._compute_step(sample)
         for name in ("linear_frequencies", "expert_frequencies", "note_counts"):
             estimate = sample.add_sums(name) / np.float32(1 if name == "note_counts" else sample.note_count)
             result[name] = shared[name] + (estimate - shared[name]) / np.float32(min(update_count + 1, 4))
@@ -115,7 +116,11 @@ class BuiltinAggregator:
 
     def _adapt_prior_scale(self, shared: Tensors, sample: _Sample) -> float:
         """Strengthen the priors while the model is overconfident on validation notes, else weaken them."""
-        slope, curvature = sample.add_sums("calibration").tolist()
+        slopes, curvatures = np.stack(sample.scale_sums("calibration"), axis=1)
+        # Random labels make any model look overconfident, so clinics far beyond the rest are left out.
+        ratios = slopes / (curvatures + _CALIBRATION_DAMPING / 4)
+        is_typical = ratios <= np.median(ratios) + _MAX_EXCESS_OVERCONFIDENCE
+        slope, curvature = float(slopes[is_typical].sum()), float(curvatures[is_typical].sum())
         overconfidence = (slope - _TARGET_OVERCONFIDENCE * curvature) / (curvature + _CALIBRATION_DAMPING)
         # The weights follow the priors with a lag of several rounds, so large steps would oscillate.
         step = np.clip(

@@ -20,8 +20,8 @@ _TOKEN_PATTERN: Final = re.compile(rb"[a-z\x80-\xfe][a-z\x80-\xfe']*|\d{1,9}(?:\
 _NEGATION_CUES: Final = (b"no", b"not", b"denies", b"denied", b"without", b"neg", b"negative", b"nil")
 _NEGATION_SCOPE: Final = 4
 _STEM_LENGTH: Final = 4
-# Relative bin widths. The finest separates 37.0 from 38.2, and the coarsest 60 from 80.
-_BIN_WIDTHS: Final = np.array([0.03, 0.09, 0.27])
+# Relative bin widths. The finest separates 37.0 from 38.6, and the coarsest 60 from 82.
+_BIN_WIDTHS: Final = np.array([0.04, 0.11, 0.3])
 _BIN_OFFSETS: Final = np.array([0.0, 0.5, 0.25])
 _MULTIPLIER: Final = np.uint32(0x9E3779B1)
 

@@ -67,6 +67,13 @@ def get_label_basis(label_count: int) -> Vector:
     return np.asarray(np.linalg.qr(columns).Q, np.float32)
 
 
+def get_label_variances(shared: Tensors) -> Vector:
+    """Return the relative prior variance of a term's effect along each column of the label basis."""
+    variances = np.full(len(shared["linear"]), 1 - shared["label_order"][0], np.float32)
+    variances[1] = 1
+    return variances
+
+
 def compute_shared_logits(terms: HashRows, shared: Tensors) -> Vector:
     return create_shared_design(terms, shared["linear"].shape[1]).multiply_weights(shared["linear"])
 

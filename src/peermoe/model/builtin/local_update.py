@@ -18,6 +18,7 @@ from peermoe.model.builtin.layers import (
     create_interaction_design,
     create_shared_design,
     get_label_basis,
+    get_label_variances,
 )
 from peermoe.model.builtin.solver import (
     RotatedDesign,
@@ -51,6 +52,8 @@ class TrainingBatch:
     routes: Indices
     is_held_out: NDArray[np.bool_]
     logits: Vector
+    # The factor on this clinic's example counts.
+    weight: float
 
     def get_expert_mask(self, expert: int) -> NDArray[np.bool_]:
         """Return which notes train `expert`. Held-out notes train the shared layer only."""
@@ -128,8 +131,7 @@ def _compute_precisions(expert: int, shared: Tensors, options: Options) -> tuple
     precision = {SHARED: options.shared_precision, GENERAL_EXPERT: options.general_precision}.get(
         expert, options.routed_precision
     )
-    variances = np.full((len(shared["linear"]), 1), 1 - shared["label_order"][0], np.float32)
-    variances[1] = 1
+    variances = get_label_variances(shared)[:, None]
     prior = np.full_like(frequencies, precision) / variances
     prior[:, 0] = precision * options.bias_precision
     prior *= _compute_prior_scale(expert, shared)

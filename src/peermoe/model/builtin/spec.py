@@ -53,14 +53,14 @@ class Options(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=T
     # Precisions of the Gaussian priors on the weights. A precision of 1e9 removes a layer.
     shared_precision: Positive = 0.1
     general_precision: Positive = 3.0
-    routed_precision: Positive = 1.0
+    routed_precision: Positive = 0.5
     # The bias's precision relative to its layer's.
     bias_precision: Positive = 0.5
     # How fast the priors follow the model's overconfidence on validation notes. 0 keeps them fixed.
     prior_adaptation_rate: NonNegative = 1.0
-    proximal_strength: Positive = 0.3
+    proximal_strength: Positive = 0.08
     proximal_growth: NonNegative = 0.1
-    iteration_count: Count = 4
+    iteration_count: Count = 3
     max_training_note_count: Count = 1500
     min_note_count: Count = 5
     min_signature_note_count: Count = 3
@@ -71,6 +71,11 @@ class Options(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=T
     sample_size: Count = 128
     shared_momentum: Fraction = 0.7
     max_rare_term_scale: Annotated[float, msgspec.Meta(ge=1, le=8)] = 6.0
+    # Lets cohorts have their own general expert. It is off because the exported model then takes one
+    # cohort's bias; turn it on if no exported model is needed. See journal/matching.md.
+    split_general_expert: bool = False
+    # The weight, in merges, of a clinic whose labels look unrelated to its notes.
+    random_label_weight: Annotated[float, msgspec.Meta(gt=0, le=1)] = 0.03
     personalise: bool = True
 
 

@@ -5,12 +5,16 @@ from typing import Final
 import numpy as np
 
 from peermoe.model.builtin import gate, layers
+from peermoe.model.builtin.features import Indices
 from peermoe.model.builtin.notes import Notes, count_routes
 from peermoe.model.builtin.solver import compute_losses, compute_probabilities, compute_residuals
 from peermoe.model.builtin.spec import GENERAL_EXPERT, Options
 from peermoe.model.protocol import ExpertLoader, Shapes, Tensors, Vector
 
 _MAX_VALIDATION_NOTE_COUNT: Final = 200
+_MIN_Z_SCORE: Final = 1.5
+# An untrained model has slopes near zero, whose sign is not evidence.
+_MIN_MEAN_SLOPE: Final = 0.05
 
 
 def get_update_shapes(shared: Tensors, options: Options) -> Shapes:
@@ -45,6 +49,14 @@ def compute_statistics(
     if "prototypes" in shapes:
         statistics["prototypes"] = _sum_prototype_updates(notes, shared, load_expert, options)
     return statistics
+
+
+def detect_random_labels(logits: Vector, labels: Indices) -> bool:
+    """Test whether more than half of `labels` are better explained as uniform draws than by `logits`."""
+    ratios = len(logits) * np.exp(-compute_losses(logits, labels))
+    # The derivative of the mixture's log-likelihood by the uniform component's share, at one half.
+    slopes = (1 - ratios) / (1 + ratios)
+    return bool(slopes.sum() > max(_MIN_Z_SCORE * np.linalg.norm(slopes), _MIN_MEAN_SLOPE * len(labels)))
 
 
 def _measure_calibration(notes: Notes, shared: Tensors, load_expert: ExpertLoader) -> Vector:

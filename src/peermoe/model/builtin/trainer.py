@@ -14,7 +14,7 @@ from peermoe.model.builtin.notes import Notes, count_routes
 from peermoe.model.builtin.randomness import create_generator
 from peermoe.model.builtin.solver import compute_losses, compute_probabilities, compute_residuals
 from peermoe.model.builtin.spec import EXPERT_COUNT, GENERAL_EXPERT, parse_options
-from peermoe.model.builtin.statistics import compute_statistics
+from peermoe.model.builtin.statistics import compute_statistics, detect_random_labels
 from peermoe.model.protocol import (
     SHARED,
     ExpertLoader,
@@ -49,8 +49,8 @@ class BuiltinTrainer:
 
     def set_notes(self, texts: Sequence[str], label_indices: Sequence[int]) -> None:
         self._notes = Notes(texts, label_indices, self._options)
-        # The round and result of the last joint solution, for `train_shared`.
-        self._shared_delta: tuple[int, Vector] | None = None
+        # The round, result and weight of the last joint solution, for `train_shared`.
+        self._shared_delta: tuple[int, Vector, float] | None = None
         # The held-out notes' routes and each layer's logits at the last personalisation, for `score_expert`.
         self._held_out_state: tuple[Indices, Vector] | None = None
 
@@ -74,14 +74,14 @@ class BuiltinTrainer:
         batch = self._create_batch(round_number, shared, load_expert)
         linear_layers = {expert: load_expert(expert)["linear"] for expert in experts}
         deltas = compute_linear_deltas(batch, shared, linear_layers, self._options)
-        self._shared_delta = round_number, deltas[SHARED]
+        self._shared_delta = round_number, deltas[SHARED], batch.weight
         counts = self._count_training_notes(shared)
         for expert in experts:
             delta = {"linear": deltas.pop(expert)}
             if "interaction" in self._spec.expert_shapes:
                 weights = load_expert(expert)["interaction"]
                 delta["interaction"] = compute_interaction_delta(batch, expert, shared, weights)
-            yield ExpertUpdate(expert, delta, max(1, int(counts[expert])))
+            yield ExpertUpdate(expert, delta, max(1, round(batch.weight * int(counts[expert]))))
 
     def train_shared(
         self, round_number: int, shared: Tensors, load_expert: ExpertLoader
@@ -89,12 +89,12 @@ class BuiltinTrainer:
         if np.count_nonzero(~self._notes.is_validation) < self._options.min_note_count:
             return None
         if self._shared_delta is not None and self._shared_delta[0] == round_number:
-            delta = self._shared_delta[1]
+            _, delta, weight = self._shared_delta
         else:
             batch = self._create_batch(round_number, shared, load_expert)
-            delta = compute_linear_deltas(batch, shared, {}, self._options)[SHARED]
+            delta, weight = compute_linear_deltas(batch, shared, {}, self._options)[SHARED], batch.weight
         statistics = compute_statistics(self._notes, shared, load_expert, self._options)
-        return SharedUpdate({"linear": delta, **statistics}, self._notes.count)
+        return SharedUpdate({"linear": delta, **statistics}, max(1, round(weight * self._notes.count)))
 
     def personalise_model(self, round_number: int, shared: Tensors, load_expert: ExpertLoader) -> None:
         self._shared_delta = None
@@ -108,14 +108,20 @@ class BuiltinTrainer:
             self._offsets = personal.fit_offsets(logits.sum(axis=0), notes.labels, routes[0])
 
     def compute_signatures(self, shared: Tensors, load_expert: ExpertLoader) -> dict[int, Signature]:
-        """Residuals leave out the experts, so that they are comparable between cohorts."""
+        """Residuals leave out the experts, so that they are comparable between cohorts.
+
+        Held-out notes are left out too, because they must confirm what the signatures propose.
+        """
         notes = self._notes
-        if not notes.count:
+        rows = np.flatnonzero(~notes.is_held_out)
+        if not len(rows):
             return {}
-        routes = notes.get_routes(shared)[0]
-        probabilities = compute_probabilities(layers.compute_shared_logits(notes.features.terms, shared))
-        residuals = gate.sum_by_route(compute_residuals(probabilities, notes.labels).T, routes)
-        proxies = gate.sum_by_route(gate.compute_gate_inputs(notes.features.words, shared), routes)
+        routes = notes.get_routes(shared)[0, rows]
+        logits = layers.compute_shared_logits(notes.features.terms, shared)[:, rows]
+        basis = layers.get_label_basis(len(logits)) * np.sqrt(layers.get_label_variances(shared))
+        residuals = compute_residuals(compute_probabilities(logits), notes.labels[rows]).T @ basis
+        residuals = gate.sum_by_route(residuals, routes)
+        proxies = gate.sum_by_route(gate.compute_gate_inputs(notes.features.words, shared)[rows], routes)
         for sums in (residuals, proxies):
             sums[GENERAL_EXPERT] = sums.sum(axis=0)
         return {
@@ -127,6 +133,7 @@ class BuiltinTrainer:
             for expert, count in _filter_counts(
                 count_routes(routes), self._options.min_signature_note_count
             ).items()
+            if expert != GENERAL_EXPERT or self._options.split_general_expert
         }
 
     def score_expert(self, expert: int, shared: Tensors, weights: Tensors) -> HeldOutScore:
@@ -180,8 +187,13 @@ class BuiltinTrainer:
         rows = self._create_generator(round_number, "rows").permutation(np.flatnonzero(~notes.is_validation))
         rows = rows[: self._options.max_training_note_count]
         terms, routes = notes.features.terms.select_rows(rows), notes.get_routes(shared)[:, rows]
-        logits = layers.compute_logits(terms, routes, shared, load_expert)
-        return TrainingBatch(terms, notes.labels[rows], routes, notes.is_held_out[rows], logits)
+        logits = layers.compute_layer_logits(terms, routes, shared, load_expert)
+        labels = notes.labels[rows]
+        # The routed experts are left out, since a cohort of clinics with random labels memorises them.
+        weight = (
+            self._options.random_label_weight if detect_random_labels(logits[0] + logits[1], labels) else 1
+        )
+        return TrainingBatch(terms, labels, routes, notes.is_held_out[rows], logits.sum(axis=0), weight)
 
 
 def _filter_counts(counts: Indices, min_count: int) -> dict[int, int]:
