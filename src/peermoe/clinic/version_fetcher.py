@@ -65,22 +65,9 @@ class VersionFetcher:
             and head.digest not in context.store.sizes
             and (steps := self._list_steps(head, current[0]))
         ):
-            weights = current[1]
-            for step_digest in steps:
-                step = await self._download_blob(head, step_digest, context.step_size, get_priority())
-                reach_crash_point("receiver.before_apply")
-                with contextlib.suppress(ValueError):
-                    weights = await context.worker.run_sized(
-                        layout.file_size, apply_step, context.encoding, layout, weights, step
-                    )
-            digest = await context.worker.run_sized(layout.file_size // 4, compute_digest, weights)
-            if digest == head.digest:
-                reach_crash_point("receiver.after_apply")
-                return weights
-            message = (
-                f"the step to version {head.version} of expert {head.expert} gave {digest}, not {head.digest}"
-            )
-            context.link.report_problem("step_rejected", message)
+            # A step may be gone while the full weights are still held.
+            with contextlib.suppress(RefusalError):
+                return await self._apply_steps(head, current[1], steps, get_priority)
         return await self._download_blob(head, head.digest, layout.file_size, get_priority())
 
     def write_checkpoint(self, expert: int, digest: str, weights: Weights) -> None:
@@ -89,6 +76,28 @@ class VersionFetcher:
             self._directory.mkdir(exist_ok=True)
             self._get_checkpoint_path(expert).write_bytes(weights)
             self._checkpoint_digests[expert] = digest
+
+    async def _apply_steps(
+        self, head: Head, weights: Weights, steps: list[str], get_priority: Callable[[], int]
+    ) -> Weights:
+        context, layout = self._context, self._context.layout.expert
+        for step_digest in steps:
+            step = await self._download_blob(head, step_digest, context.step_size, get_priority())
+            reach_crash_point("receiver.before_apply")
+            # A malformed step fails the digest check below.
+            with contextlib.suppress(ValueError):
+                weights = await context.worker.run_sized(
+                    layout.file_size, apply_step, context.encoding, layout, weights, step
+                )
+        digest = await context.worker.run_sized(layout.file_size // 4, compute_digest, weights)
+        if digest != head.digest:
+            message = (
+                f"the step to version {head.version} of expert {head.expert} gave {digest}, not {head.digest}"
+            )
+            context.link.report_problem("step_rejected", message)
+            raise RefusalError("step_rejected", message)
+        reach_crash_point("receiver.after_apply")
+        return weights
 
     def _get_checkpoint_path(self, expert: int) -> Path:
         return self._directory / f"{'shared' if expert == SHARED else expert}.safetensors"
@@ -120,13 +129,6 @@ class VersionFetcher:
         self._downloads[head.expert] = digest, size
         try:
             data = await self._context.exchange.fetch_blob(digest, size, head.sources, priority, _RETRY_S)
-        except RefusalError:
-            # The step may be gone while the full weights are still held.
-            if digest != head.digest:
-                self._steps[head.expert] = {
-                    key: step for key, step in self._steps[head.expert].items() if step[1] != digest
-                }
-            raise
         finally:
             self._downloads.pop(head.expert, None)
         if priority == Priority.REFRESH and digest != self._context.genesis.initial_digests[head.expert]:

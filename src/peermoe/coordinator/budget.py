@@ -19,7 +19,9 @@ _PROBE_BYTES = 330
 _MIN_URGENT_PROBE_S = 0.4
 _MIN_IDLE_PROBE_S = 8.0
 _MAX_IDLE_PROBE_S = 600.0
-_MIN_SHARED_SAMPLE = 2
+_MAX_PROBE_SHARE = 0.45
+_BACKFILL_SHARE = 0.1
+_MIN_SHARED_SAMPLE = 1
 
 
 class Budget(NamedTuple):
@@ -58,15 +60,21 @@ def compute_budget(
         + 3 * layout.shared.file_size
     )
     spare = allowance - reserved
-    probe_count = max(spare, 1) / max(clinic_count, 1) / _PROBE_BYTES
+    period_s = max(interval_s, deadline_s)
+    full_rate_bytes = (
+        clinic_count * _PROBE_BYTES * (deadline_s / _MIN_URGENT_PROBE_S + period_s / _MIN_IDLE_PROBE_S)
+    )
+    probe_bytes = min(full_rate_bytes, _MAX_PROBE_SHARE * max(spare, 1))
+    slowdown = full_rate_bytes / probe_bytes
+    backfill_bytes = int(_BACKFILL_SHARE * spare)
     return Budget(
         full_exchange_bytes,
         allowance,
         spare,
-        urgent_probe_s=max(_MIN_URGENT_PROBE_S, deadline_s / (0.3 * probe_count)),
-        idle_probe_s=max(_MIN_IDLE_PROBE_S, max(interval_s, deadline_s) / (0.15 * probe_count)),
-        max_shared_sample=int(0.4 * spare / get_max_shared_update_bytes(layout)),
-        backfill_bytes=int(0.1 * spare),
+        urgent_probe_s=_MIN_URGENT_PROBE_S * slowdown,
+        idle_probe_s=_MIN_IDLE_PROBE_S * slowdown,
+        max_shared_sample=int((spare - probe_bytes - backfill_bytes) / get_max_shared_update_bytes(layout)),
+        backfill_bytes=backfill_bytes,
     )
 
 

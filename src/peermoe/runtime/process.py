@@ -1,6 +1,7 @@
 """Runs one node as a process: state lock, pid file, JSON logs, signals and the event loop."""
 
 import asyncio
+import ctypes
 import fcntl
 import json
 import logging
@@ -15,6 +16,8 @@ import uvloop
 from peermoe.config import NodeConfig
 from peermoe.errors import InputError
 from peermoe.runtime.tasks import TaskOwner
+
+_M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD, _M_ARENA_MAX = -1, -3, -8
 
 
 class _JsonFormatter(logging.Formatter):
@@ -39,11 +42,20 @@ def run_node(config: NodeConfig, start_node: Callable[[TaskOwner], Awaitable[Non
     resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
     # The event loop reacquires the GIL after every system call, and waits this long behind a training thread.
     sys.setswitchinterval(0.0005)
+    _configure_allocator()
     lock = _lock_state_directory(config)
     try:
         uvloop.run(_serve_until_stopped(start_node))
     finally:
         os.close(lock)
+
+
+def _configure_allocator() -> None:
+    """By default glibc keeps freed experts in one heap per thread; see journal/memory.md."""
+    set_option = ctypes.CDLL(None).mallopt
+    set_option(_M_ARENA_MAX, 1)
+    set_option(_M_MMAP_THRESHOLD, 2 << 20)
+    set_option(_M_TRIM_THRESHOLD, 2 << 20)
 
 
 def _lock_state_directory(config: NodeConfig) -> int:

@@ -23,6 +23,7 @@ _MIN_CHUNK_BYTES = 8 << 10
 _CHUNK_S = 0.1
 # Requests in flight cover this much transfer time, which exceeds the round trip.
 _WINDOW_S = 0.15
+_MAX_BACKLOG_S = 0.25
 _MIN_WINDOW, _MAX_WINDOW = 3, 24
 _RETRY_INTERVAL_S = 0.25
 # A source that answers with one of these codes is alive, so it is asked again.
@@ -117,7 +118,9 @@ class Transfer:
         in_flight: deque[asyncio.Future[bytes]] = deque()
         try:
             while self.received < self.size:
-                while requested < self.size and len(in_flight) < window:
+                while requested < self.size and len(in_flight) < (
+                    1 if _is_downlink_full(endpoint) else window
+                ):
                     length = min(chunk_bytes, self.size - requested)
                     request = Fetch(self.digest, self.size, requested, length, self.priority, upstream)
                     in_flight.append(connection.start_call(request))
@@ -134,6 +137,12 @@ class Transfer:
             for future in in_flight:
                 if not future.cancel():
                     future.exception()
+
+
+def _is_downlink_full(endpoint: Endpoint) -> bool:
+    """The cap acts behind the socket, so only asking for less keeps the wire itself at the rate."""
+    downlink = endpoint.link.downlink
+    return downlink is not None and downlink.queued_bytes > _MAX_BACKLOG_S * downlink.bytes_per_s
 
 
 def _choose_window(endpoint: Endpoint, connection: Connection) -> tuple[int, int]:

@@ -16,6 +16,7 @@ class _Item:
     priority: int
     order: int
     remaining_bytes: float = field(compare=False)
+    payload_bytes: int = field(compare=False)
     release: Callable[[], None] = field(compare=False)
 
 
@@ -32,13 +33,15 @@ class Pacer:
         self._loop = asyncio.get_running_loop()
         self._queue: list[_Item] = []
         self._order = itertools.count()
+        self.queued_bytes = 0
         self._credit = 0.0
         self._credited_at = self._loop.time()
         self._timer: asyncio.TimerHandle | None = None
 
     def submit_frame(self, payload_bytes: int, priority: int, release: Callable[[], None]) -> None:
         self._accrue_credit()
-        item = _Item(priority, next(self._order), estimate_wire_bytes(payload_bytes), release)
+        item = _Item(priority, next(self._order), estimate_wire_bytes(payload_bytes), payload_bytes, release)
+        self.queued_bytes += payload_bytes
         heapq.heappush(self._queue, item)
         if self._queue[0] is item:
             self._release_due_frames()
@@ -59,6 +62,7 @@ class Pacer:
         due = []
         while self._queue and self._queue[0].remaining_bytes <= self._credit:
             self._credit -= self._queue[0].remaining_bytes
+            self.queued_bytes -= self._queue[0].payload_bytes
             due.append(heapq.heappop(self._queue))
         if self._timer:
             self._timer.cancel()

@@ -1,7 +1,7 @@
 """Seals merge plans, keeps two roots working on each, and commits the result on which two agree."""
 
 import math
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
@@ -36,6 +36,7 @@ class _Attempt:
     roots: list[str] = field(default_factory=list)
     failed_roots: dict[str, str] = field(default_factory=dict)
     results: dict[str, MergeResult] = field(default_factory=dict)
+    unavailable_counts: Counter[str] = field(default_factory=Counter)
 
 
 @dataclass(frozen=True)
@@ -119,10 +120,12 @@ class MergeTracker:
         if attempt is None or clinic not in attempt.roots:
             return
         attempt.failed_roots[clinic] = message.reason
-        # If another root has finished, the contribution is readable and only this root is cut off.
-        if message.unavailable_contribution and not attempt.results:
-            attempt.excluded.add(message.unavailable_contribution)
-            self._replan_merge(message.plan_hash, f"{message.unavailable_contribution} is unreachable")
+        if unavailable := message.unavailable_contribution:
+            attempt.unavailable_counts[unavailable] += 1
+            # One root alone may be the one that is cut off.
+            if attempt.unavailable_counts[unavailable] >= 2 and not attempt.results:
+                attempt.excluded.add(unavailable)
+                self._replan_merge(message.plan_hash, f"{unavailable} is unreachable")
 
     def forget_clinic(self, clinic: str) -> None:
         """The clinic's connection ended, and with it its work and its reports."""
@@ -202,6 +205,7 @@ class MergeTracker:
             self._add_roots(attempt, replacements)
         elif working_count == 0:
             reasons = [f"{root}: {reason}" for root, reason in attempt.failed_roots.items()]
+            attempt.excluded.update(attempt.unavailable_counts)
             self._replan_merge(plan_hash, f"no two peers completed the merge ({'; '.join(reasons[:2])})")
 
     def _replan_merge(self, plan_hash: bytes, reason: str) -> None:

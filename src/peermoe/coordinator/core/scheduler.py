@@ -83,12 +83,14 @@ class Scheduler:
         """Return the clinics whose failure must be noticed quickly."""
         if self.round is None:
             return set()
+        # A head must be repaired before its second holder fails too.
+        holders = {name for lineage in self._state.lineages for name in self._state.get_head(lineage).holders}
         if self._closing:
-            return self._closing.unfinished
+            return holders | self._closing.unfinished
         blocking = self.round.list_blocking_clinics()
         if self.round.get_phase() == "serving":
             blocking |= self.shared_sample
-        return blocking.union(+self._context.placement.loads, self.merges.list_roots())
+        return blocking.union(holders, +self._context.placement.loads, self.merges.list_roots())
 
     def greet_member(self, member: Member) -> None:
         if self.round and not self._closing:
@@ -177,6 +179,11 @@ class Scheduler:
         is_expired = fleet.now - fleet.started_at >= self._config.start_timeout_s
         if not self._is_same_run() and len(connected) < self._config.minimum_clinics and not is_expired:
             return f"{len(connected)} of {self._config.minimum_clinics} clinics are connected"
+        if not all(
+            self._state.get_head(lineage).holders or self._state.genesis.model.seeded
+            for lineage in self._state.lineages
+        ):
+            return "the initial weights are not on two holders yet; a clinic that has them must be running"
         is_quiet = connected and fleet.now - fleet.last_connected_at >= _RECONNECT_QUIET_S
         if len(connected) < len(self._state.joined_sequences) and not is_quiet and not is_expired:
             return f"{len(connected)} of {len(self._state.joined_sequences)} clinics have reconnected"
