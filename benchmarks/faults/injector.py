@@ -48,15 +48,15 @@ class ClusterMonitor:
 class RoundInjector(threading.Thread):
     """Crashes a clinic in every round, and wipes holders one by one, each after the last one's repair.
 
-    The coordinator is wiped halfway through those wipes.
+    The coordinator is wiped halfway through. The thread ends after `round_count` rounds and the last repair.
     """
 
-    def __init__(self, cluster_path: Path, duration_s: float, wipe_count: int, seed: int) -> None:
+    def __init__(self, cluster_path: Path, round_count: int, wipe_count: int, seed: int) -> None:
         super().__init__()
         self.monitor = ClusterMonitor(cluster_path)
         self.clinics: dict[str, Node] = {node["name"]: node for node in self.monitor.cluster["clinics"]}
         self.log_directory = cluster_path.parent
-        self.duration_s = duration_s
+        self.round_count = round_count
         self.wipe_count = wipe_count
         self.random = random.Random(seed)
         self.counts: Counter[str] = Counter()
@@ -103,12 +103,16 @@ class RoundInjector(threading.Thread):
         self.restart_node(self.clinics[clinic], is_wiped=True)
         self.counts["clinic wipes"] += 1
 
+    def is_complete(self) -> bool:
+        return self.counts["rounds with faults"] >= self.round_count and (
+            self.counts["clinic wipes"] == self.wipe_count and self.is_repaired()
+        )
+
     def run(self) -> None:
-        deadline_s = time.monotonic() + self.duration_s
         last_round = self.monitor.get_round() or 0
-        while time.monotonic() < deadline_s and not self.stop_event.wait(self.random.uniform(0.05, 0.5)):
+        while not self.is_complete() and not self.stop_event.wait(self.random.uniform(0.1, 0.6)):
             current_round = self.monitor.get_round()
-            if current_round is None or current_round <= last_round:
+            if current_round is None:
                 continue
             self.monitor.update_ledger()
             for _ in range(current_round - last_round):
@@ -116,15 +120,17 @@ class RoundInjector(threading.Thread):
                 is_holder = self.random.random() < 0.5
                 clinic = self.choose_holder() if is_holder else self.random.choice(list(self.clinics))
                 self.restart_node(self.clinics[clinic])
-                self.counts["crashes"] += 1
-            self.counts["rounds with faults"] += current_round - last_round
-            last_round = current_round
-            if self.counts["clinic wipes"] < self.wipe_count and self.is_repaired():
+                self.counts.update(["crashes", "rounds with faults"])
+            last_round = max(current_round, last_round)
+            # Wipes are spread over the first two thirds of the rounds, which leaves time for slow repairs.
+            due_count = 1.5 * self.wipe_count * self.counts["rounds with faults"] / self.round_count
+            if self.counts["clinic wipes"] < min(due_count, self.wipe_count) and self.is_repaired():
                 self.inject_wipe()
 
     def stop_processes(self) -> None:
         self.stop_event.set()
-        self.join()
+        if self.is_alive():
+            self.join()
         for process in self.processes:
             process.kill()
             process.wait()

@@ -7,7 +7,8 @@ import argparse
 import json
 import random
 import sys
-from contextlib import ExitStack
+import threading
+import time
 from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import Any
@@ -19,6 +20,8 @@ SYNTHETIC = "--model synthetic --expert-size 64KB"
 MIXED_ACTIONS = ("pause", "kill", "partition", "wipe", "rollback")
 # The promises cover one lost disk at a time, so each loss is given this long to be repaired.
 DISK_LOSS_INTERVAL_S = 20
+PARTITION_INTERVAL_S = 8
+FAULT_ROUND_COUNT = 30
 
 
 @dataclass(frozen=True)
@@ -29,7 +32,8 @@ class Scenario:
     data_scenario: str = "skew"
     checker_options: str = ""
     fault_interval_s: float = 2.5
-    # If set, crashes and wipes follow the rounds (see RoundInjector), and the timed faults are partitions.
+    # If set, crashes and wipes follow the rounds (see RoundInjector), the timed faults are partitions, and
+    # `duration_s` is only an upper limit.
     wipe_count: int = 0
 
 
@@ -41,7 +45,9 @@ SCENARIOS = {
     "large-experts": Scenario(
         8, 90, "--model synthetic --expert-size 20MB --no-train", "skew", "--contributors 2 --readers 2", 8
     ),
-    "thousand": Scenario(1000, 240, "--paused-fraction 0.05", "skew", "--readers 24", wipe_count=10),
+    "thousand": Scenario(
+        1000, 600, f"{SYNTHETIC} --paused-fraction 0.05", "skew", "--readers 24", wipe_count=10
+    ),
 }
 
 
@@ -53,9 +59,8 @@ def draw_faults(scenario: Scenario, clinics: list[str], seed: int) -> list[dict[
     rng = random.Random(seed)
     if scenario.wipe_count:
         targets = [*rng.sample(clinics, 4), *["random:0.02"] * 5, "server"]
-        interval_s = scenario.duration_s / 11
         return [
-            create_fault((index + 1) * interval_s, "partition", target, rng.uniform(3, 10))
+            create_fault((index + 1) * PARTITION_INTERVAL_S, "partition", target, rng.uniform(3, 10))
             for index, target in enumerate(rng.sample(targets, len(targets)))
         ]
     faults, at_s, disk_loss_s = [], 3.0, 0.0
@@ -80,20 +85,31 @@ def run_scenario(scenario: Scenario, directory: Path, seed: int) -> bool:
     (directory / "faults.json").write_text(json.dumps(faults, indent=1))
     cluster_options = [*scenario.cluster_options.split(), "--faults", str(directory / "faults.json")]
     checker_options = f"--duration {scenario.duration_s} --seed {seed} --count-bytes".split()
-    injector = None
-    with run_cluster(directory, cluster_options) as cluster_path, ExitStack() as stack:
+    checker_options += scenario.checker_options.split()
+    problems = []
+    with run_cluster(directory, cluster_options) as cluster_path:
         if scenario.wipe_count:
-            injector = RoundInjector(cluster_path, scenario.duration_s, scenario.wipe_count, seed)
+            injector = RoundInjector(cluster_path, FAULT_ROUND_COUNT, scenario.wipe_count, seed)
             injector.start()
-            stack.callback(injector.stop_processes)
-        report = run_checker(cluster_path, directory, checker_options + scenario.checker_options.split())
-    print((directory / "check.txt").read_text())
-    print(f"{len(faults)} timed faults", dict(injector.counts) if injector else "")
-    problems = [f"Traceback in {path}" for path in find_tracebacks(directory)]
-    if injector and injector.counts["clinic wipes"] < scenario.wipe_count:
-        problems.append(f"Fewer than {scenario.wipe_count} wipes were repaired in time")
-    if injector and injector.counts["rounds with faults"] < 30:
-        problems.append("Fewer than 30 rounds ran with faults")
+            last_fault_s = time.monotonic() + faults[-1]["at_s"] + faults[-1]["duration_s"]
+
+            def is_finished() -> bool:
+                return not injector.is_alive() and time.monotonic() > last_fault_s
+
+            timer = threading.Timer(scenario.duration_s, injector.stop_event.set)
+            timer.start()
+            try:
+                report = run_checker(cluster_path, directory, checker_options, is_finished)
+            finally:
+                timer.cancel()
+                injector.stop_processes()
+            print(dict(injector.counts))
+            if not injector.is_complete():
+                problems.append(f"The rounds and repairs did not finish in {scenario.duration_s} s")
+        else:
+            report = run_checker(cluster_path, directory, checker_options)
+    print(f"{len(faults)} timed faults", (directory / "check.txt").read_text(), sep="\n")
+    problems += [f"Traceback in {path}" for path in find_tracebacks(directory)]
     print(*problems[:20], sep="\n")
     return not report["violations"] and not problems
 

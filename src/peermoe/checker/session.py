@@ -1,6 +1,7 @@
 """One recording: start the clients, run them for a duration, then wait for the cluster to settle."""
 
 import asyncio
+import signal
 from collections.abc import Awaitable, Callable, Iterable
 from contextlib import nullcontext, suppress
 from dataclasses import dataclass
@@ -133,8 +134,9 @@ async def run_clients(workload: Workload, options: RecordingOptions) -> None:
         *[(workload.step_contributor, 0.25)] * options.contributor_count,
         (workload.step_ledger_rereader, 2.0),
     ]
-    stop = asyncio.Event()
-    asyncio.get_running_loop().call_later(options.duration_s, stop.set)
+    stop, loop = asyncio.Event(), asyncio.get_running_loop()
+    loop.call_later(options.duration_s, stop.set)
+    loop.add_signal_handler(signal.SIGUSR1, stop.set)
     # Clients finish their last request instead of being cancelled, so no submission goes unrecorded.
     await asyncio.gather(*(repeat_step(step, interval_s, stop) for step, interval_s in steps))
 

@@ -36,7 +36,7 @@ def check_promises(
     history: Annotated[
         Path | None, typer.Option(help="Keep the history here. Without --cluster, check this history again.")
     ] = None,
-    duration: Annotated[float, typer.Option(min=0, help="Seconds for which the clients run.")] = 60,
+    duration: Annotated[float, typer.Option(min=0, help="Seconds of load; SIGUSR1 ends it early.")] = 60,
     disposable: Annotated[
         bool, typer.Option("--disposable", help="Submit tracers. They permanently damage the model.")
     ] = False,
