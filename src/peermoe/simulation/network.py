@@ -194,7 +194,7 @@ class SimulatedNetwork:
     def _update_shared(self, live: Sequence[str]) -> None:
         sample_size = min(self.aggregator.get_sample_size(self.round_number, self.shared), len(live))
         updates = []
-        for index in self._generator.choice(len(live), sample_size, replace=False):
+        for index in sorted(self._generator.choice(len(live), sample_size, replace=False)):
             clinic = live[index]
             update = self.trainers[clinic].train_shared(
                 self.round_number, self.shared, self._create_loader(clinic)
