@@ -11,6 +11,7 @@ import multiprocessing
 import resource
 import secrets
 import shutil
+import signal
 import socket
 import statistics
 import subprocess
@@ -207,6 +208,7 @@ def main() -> None:
     arguments = parser.parse_args()
     _, descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
     results = []
     for clinic_count in arguments.clinics:
         results.append(run_benchmark(clinic_count, arguments))

@@ -1,0 +1,98 @@
+"""Runs seeded fault schedules on a virtual clock, and checks the promises in each. See docs/simulation.md.
+
+python -m benchmarks.schedules --ledger 100000 --system 4000
+"""
+
+import argparse
+import json
+import multiprocessing
+import os
+import sys
+import time
+import traceback
+from collections import Counter
+from collections.abc import Iterator
+from functools import partial
+from typing import Any
+
+from tests.deterministic.ledger_schedule import run_ledger_schedule
+from tests.deterministic.mutations import MUTATIONS, apply_mutation
+from tests.deterministic.system_schedule import run_system_schedule
+
+Outcome = tuple[int, Counter[str], str | None]
+
+
+def run_schedule(kind: str, mutation: str | None, seed: int) -> Outcome:
+    """Return the seed, its event counts, and the traceback of its violation if there is one."""
+    fault_names = MUTATIONS[mutation].fault_names if mutation else ()
+    try:
+        with apply_mutation(mutation):
+            counts = run_ledger_schedule(seed) if kind == "ledger" else run_system_schedule(seed, fault_names)
+    except Exception as error:
+        return seed, Counter(), "".join(traceback.format_exception(error))
+    return seed, counts, None
+
+
+def iterate_outcomes(kind: str, mutation: str | None, seeds: range, job_count: int) -> Iterator[Outcome]:
+    run = partial(run_schedule, kind, mutation)
+    if job_count == 1:
+        yield from map(run, seeds)
+        return
+    with multiprocessing.Pool(job_count) as pool:
+        yield from pool.imap(run, seeds, chunksize=50 if kind == "ledger" else 1)
+
+
+def run_schedules(kind: str, mutation: str | None, seeds: range, job_count: int) -> dict[str, Any]:
+    """With a mutation, stop at the first violation."""
+    started_at, totals, failures = time.monotonic(), Counter[str](), {}
+    for seed, counts, failure in iterate_outcomes(kind, mutation, seeds, job_count):
+        totals += counts + Counter(schedules=1)
+        if failure:
+            failures[seed] = failure
+            if mutation:
+                break
+    return {
+        "kind": kind,
+        "mutation": mutation,
+        "duration_s": round(time.monotonic() - started_at, 1),
+        "counts": dict(sorted(totals.items())),
+        "failures": failures,
+    }
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    parser.add_argument("--ledger", type=int, default=0, help="the number of ledger schedules")
+    parser.add_argument("--system", type=int, default=0, help="the number of whole-system schedules")
+    parser.add_argument("--first-seed", type=int, default=0)
+    parser.add_argument("--jobs", type=int, default=len(os.sched_getaffinity(0)))
+    parser.add_argument(
+        "--mutations", nargs="+", choices=["all", *MUTATIONS], help="bugs to introduce in turn"
+    )
+    arguments = parser.parse_args()
+    if not arguments.ledger and not arguments.system:
+        parser.error("give --ledger, --system or both")
+    if os.environ.get("PYTHONHASHSEED") != "0":
+        # The product iterates over sets of names, whose order is part of a schedule.
+        os.execve(
+            sys.executable, sys.orig_argv, os.environ | {"PYTHONHASHSEED": "0", "OPENBLAS_NUM_THREADS": "1"}
+        )
+    mutations = list(MUTATIONS) if arguments.mutations == ["all"] else arguments.mutations
+    runs = (
+        [(MUTATIONS[name].kind, name) for name in mutations]
+        if mutations
+        else [("ledger", None), ("system", None)]
+    )
+    is_passed = True
+    for kind, mutation in runs:
+        if seeds := range(arguments.first_seed, arguments.first_seed + getattr(arguments, kind)):
+            result = run_schedules(kind, mutation, seeds, arguments.jobs)
+            print(json.dumps(result), flush=True)
+            if not mutation:
+                print(*list(result["failures"].values())[:3], sep="\n", end="", file=sys.stderr)
+            is_passed &= bool(result["failures"]) == bool(mutation)
+    sys.exit(0 if is_passed else "a mutation was not detected" if mutations else "a promise was violated")
+
+
+if __name__ == "__main__":
+    main()

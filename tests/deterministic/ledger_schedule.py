@@ -1,0 +1,281 @@
+"""One random interleaving of the ledger's state machines: Recovery, Replication, Witness and LedgerState."""
+
+import contextlib
+import functools
+import random
+import sqlite3
+from collections import Counter
+from dataclasses import dataclass
+from unittest import mock
+
+from peermoe.ledger.batch import create_genesis_batch, encode_payload, replay_batches
+from peermoe.ledger.log import LOG_SCHEMA, BatchLog
+from peermoe.ledger.records import EpochStarted, NodeEnrolled
+from peermoe.ledger.recovery import Recovery
+from peermoe.ledger.replication import Replication
+from peermoe.ledger.witness import PrependHistory, Promise, ReadBatches, Witness
+from tests.ledger.builders import create_genesis
+
+# The calls that one coordinator may need to recover and commit once the faults have stopped.
+MAX_RECOVERY_CALLS = 600
+
+
+@functools.cache
+def create_empty_image():
+    with contextlib.closing(sqlite3.connect(":memory:")) as database:
+        database.executescript(f"PRAGMA page_size = 1024; {LOG_SCHEMA}")
+        return database.serialize()
+
+
+class WitnessNode:
+    def __init__(self):
+        self.database = sqlite3.connect(":memory:")
+        self.database.deserialize(create_empty_image())
+        self.witness = Witness(self.database)
+        self.images = [create_empty_image()]
+        # What the witness must regain before its disk loss counts as repaired.
+        self.lost_progress = None
+
+    def get_progress(self):
+        reply = self.witness.handle_request(Promise(0, ""))
+        return reply.promised_epoch, (reply.position.last_epoch, reply.position.last_index)
+
+    def is_repaired(self):
+        (epoch, position), (lost_epoch, lost_position) = self.get_progress(), self.lost_progress
+        has_history = BatchLog(self.database).get_first_index() == 1
+        return has_history and epoch >= lost_epoch and position >= lost_position
+
+
+@dataclass
+class Call:
+    machine: Recovery | Replication
+    request: object
+    sent_step: int
+    reply: object = None
+
+
+class Coordinator:
+    """Drives the state machines as LedgerDriver does: one call at a time to each witness."""
+
+    def __init__(self, schedule, local_tail, reachable):
+        self.machine = Recovery(schedule.witnesses, local_tail, f"nonce-{schedule.counts['coordinators']}")
+        self.local_tail = local_tail
+        self.reachable = reachable
+        self.calls = {}
+        self.sent_steps = {}
+        self.state = None
+        self.unacknowledged = []
+        self._schedule = schedule
+
+    def start_call(self, name):
+        if name not in self.calls and (request := self.machine.get_request(name)):
+            self.calls[name] = Call(self.machine, request, self._schedule.step)
+        return self.calls.get(name)
+
+    def finish_call(self, name):
+        call = self.calls.pop(name)
+        if isinstance(call.machine, Replication):
+            self.sent_steps[name] = call.sent_step
+            for witness in (name, *call.machine.list_uncommitted_acknowledgers()):
+                if self.sent_steps[witness] < self._schedule.expiry_step:
+                    call.machine.handle_failure(witness)
+            if call.sent_step < self._schedule.expiry_step:
+                return
+        call.machine.handle_reply(name, call.request, call.reply)
+        self.advance_epoch()
+
+    def advance_epoch(self):
+        machine = self.machine
+        if isinstance(machine, Recovery):
+            if machine.adopted is not None:
+                self.state, self.unacknowledged = replay_batches(machine.adopted), list(machine.adopted)
+                self.machine = Replication(
+                    self._schedule.witnesses, machine.epoch, machine.nonce, machine.adopted
+                )
+                self.append_record(EpochStarted(epoch=machine.epoch))
+        elif self.unacknowledged and machine.committed_index >= self.unacknowledged[-1].index:
+            for batch in self.unacknowledged:
+                self._schedule.acknowledge_batch(batch)
+            self.local_tail = self._schedule.read_tail(self.unacknowledged[-1].index)
+            self.unacknowledged = []
+
+    def append_record(self, record, takes_snapshot=False):
+        sequence = self.state.apply_record(record)
+        self.unacknowledged.append(self.machine.append_batch(encode_payload([record]), sequence))
+        if takes_snapshot:
+            snapshot = self.machine.append_batch(encode_payload(self.state), sequence, is_snapshot=True)
+            self.unacknowledged.append(snapshot)
+
+
+class LedgerSchedule:
+    def __init__(self, seed):
+        self.random = random.Random(seed)
+        self.counts = Counter()
+        self.witnesses = {f"witness-{index}": WitnessNode() for index in range(self.random.choice((3, 5)))}
+        self.names = list(self.witnesses)
+        self.acknowledged = [create_genesis_batch(create_genesis(witnesses=self.names))]
+        self.coordinators = []
+        self.step = self.repaired_step = 0
+        self.unrepaired = None
+        # ACKNOWLEDGEMENT_LIFETIME_S passes between the repair of one disk loss and the next loss.
+        self.expiry_step = 0
+        # Requests whose connection was reset. They may still arrive, after any later request.
+        self.orphaned_requests = []
+        self.snapshot_share = self.random.choice((0.0, 0.2, 0.6))
+
+    def acknowledge_batch(self, batch):
+        if batch.index <= len(self.acknowledged):
+            previous = self.acknowledged[batch.index - 1]
+            assert batch == previous, f"acknowledged batch {batch.index} of epoch {previous.epoch} changed"
+            return
+        is_linked = batch.previous_hash == self.acknowledged[-1].compute_hash()
+        assert is_linked, f"batch {batch.index} does not extend the acknowledged log"
+        self.acknowledged.append(batch)
+        self.counts["snapshots" if batch.is_snapshot else "batches"] += 1
+
+    def read_tail(self, last_index):
+        """Return what the archive of a coordinator that has acknowledged `last_index` would."""
+        return self.acknowledged[self.acknowledged[last_index - 1].snapshot_index - 1 : last_index]
+
+    def run_faults(self):
+        weights = {
+            self.advance_call: 100,
+            self.propose_record: 15,
+            self.start_coordinator: self.random.choice((1, 3)),
+            self.change_reachability: self.random.choice((0, 3)),
+            self.reset_connection: self.random.choice((0, 4)),
+            self.deliver_orphan: 2,
+            self.copy_image: 2,
+            self.lose_disk: self.random.choice((1, 6)),
+            self.copy_history: 6,
+        }
+        self.start_coordinator(self.random.choice(self.names), None)
+        for action in self.random.choices(
+            list(weights), list(weights.values()), k=self.random.randint(50, 700)
+        ):
+            action(self.random.choice(self.names), self.random.choice(self.coordinators))
+            self.step += 1
+            if self.unrepaired and self.unrepaired.is_repaired():
+                self.unrepaired, self.repaired_step = None, self.step
+
+    def advance_call(self, _, coordinator):
+        """Either the witness executes a request, or the coordinator receives the reply."""
+        for name in self.random.sample(coordinator.reachable, len(coordinator.reachable)):
+            if call := coordinator.start_call(name):
+                if call.reply is None:
+                    call.reply = self.witnesses[name].witness.handle_request(call.request)
+                if self.random.random() < 0.7:
+                    coordinator.finish_call(name)
+                return
+
+    def propose_record(self, _, coordinator):
+        if coordinator.state and not coordinator.unacknowledged:
+            self.counts["proposals"] += 1
+            token = str(self.counts["proposals"])
+            record = NodeEnrolled(name=token, role="clinic", key=token, invitation=token)
+            coordinator.append_record(record, self.random.random() < self.snapshot_share)
+
+    def start_coordinator(self, _, predecessor):
+        """The predecessor crashes or goes on as a rival. The new disk is its own, an old one or empty."""
+        self.counts["coordinators"] += 1
+        old_tail = self.read_tail(self.random.randint(1, len(self.acknowledged)))
+        tails = [self.acknowledged[:1], old_tail, predecessor.local_tail if predecessor else old_tail]
+        if predecessor and (len(self.coordinators) > 1 or self.random.random() < 0.5):
+            self.coordinators.remove(predecessor)
+            self.orphaned_requests += [(name, call.request) for name, call in predecessor.calls.items()]
+        self.coordinators.append(Coordinator(self, self.random.choice(tails), self.names))
+        self.change_reachability(_, self.coordinators[-1])
+
+    def change_reachability(self, _, coordinator):
+        """Calls to the other witnesses stay in flight, as with a pause or a partition."""
+        majority = len(self.names) // 2 + 1
+        count = self.random.choice((majority - 1, majority, majority, majority + 1, len(self.names)))
+        coordinator.reachable = self.random.sample(self.names, count)
+
+    def reset_connection(self, name, coordinator):
+        self.counts["resets"] += 1
+        if (call := coordinator.calls.pop(name, None)) and call.reply is None:
+            self.orphaned_requests.append((name, call.request))
+        coordinator.machine.handle_failure(name)
+        coordinator.advance_epoch()
+
+    def deliver_orphan(self, *_):
+        if self.orphaned_requests:
+            name, request = self.orphaned_requests.pop(self.random.randrange(len(self.orphaned_requests)))
+            self.witnesses[name].witness.handle_request(request)
+
+    def copy_image(self, name, _):
+        self.witnesses[name].images.append(self.witnesses[name].database.serialize())
+
+    def lose_disk(self, name, _):
+        """The coordinators learn of the restart only later, and a reply that is in flight still arrives."""
+        if self.unrepaired is None:
+            self.counts["disk_losses"] += 1
+            node = self.unrepaired = self.witnesses[name]
+            self.expiry_step = self.repaired_step
+            node.lost_progress = node.get_progress()
+            node.database.deserialize(self.random.choice(node.images))
+            for coordinator in self.coordinators:
+                if name in coordinator.calls and coordinator.calls[name].reply and self.random.random() < 0.5:
+                    coordinator.finish_call(name)
+                if self.random.random() < 0.5:
+                    self.reset_connection(name, coordinator)
+
+    def copy_history(self, name, _):
+        node = self.witnesses[name]
+        first_index = BatchLog(node.database).get_first_index()
+        page = self.acknowledged[max(first_index - 4, 0) : first_index - 1]
+        return bool(page) and node.witness.handle_request(PrependHistory(page)).is_accepted
+
+    def run_to_completion(self, coordinator):
+        """The witnesses answer in a fixed order, so no liveness is owed to chance."""
+        order, call_count = self.random.sample(self.names, len(self.names)), 0
+        while names := [name for name in order if coordinator.start_call(name)]:
+            for name in names:
+                call = coordinator.calls[name]
+                call.reply = call.reply or self.witnesses[name].witness.handle_request(call.request)
+                coordinator.finish_call(name)
+            call_count += len(names)
+            assert call_count < MAX_RECOVERY_CALLS, f"liveness: still at epoch {coordinator.machine.epoch}"
+        assert coordinator.state, "liveness: recovery waits although every witness has answered"
+        assert coordinator.machine.is_fenced or not coordinator.unacknowledged, "liveness: a commit hangs"
+
+    def check_liveness(self):
+        """Each running coordinator commits or is fenced. Then one with an empty disk recovers everything."""
+        for coordinator in self.coordinators if self.random.random() < 0.5 else ():
+            if self.unrepaired:
+                self.reset_connection(
+                    next(n for n in self.names if self.witnesses[n] is self.unrepaired), coordinator
+                )
+            self.run_to_completion(coordinator)
+        self.counts["coordinators"] += 1
+        self.run_to_completion(last := Coordinator(self, self.acknowledged[:1], self.names))
+        assert last.state == replay_batches(self.acknowledged), "the recovered state differs from the history"
+
+    def check_history(self):
+        stored = {name: self.read_log(name) for name in self.names}
+        for batch in self.acknowledged:
+            assert any(batch in log for log in stored.values()), f"no witness has batch {batch.index}"
+        for name in self.names:
+            while self.copy_history(name, None):
+                pass
+            assert self.read_log(name) == self.acknowledged, f"{name} differs from the acknowledged log"
+
+    def read_log(self, name):
+        return self.witnesses[name].witness.handle_request(ReadBatches(1, 1 << 30)).batches
+
+
+def run_ledger_schedule(seed):
+    """Return event counts. Raises AssertionError if an invariant is violated."""
+    schedule = LedgerSchedule(seed)
+    # Small limits split reads and appends into several calls, as a long log does.
+    page_bytes = schedule.random.choice((1, 200, 1 << 20, 1 << 20))
+    with contextlib.ExitStack() as stack:
+        stack.enter_context(mock.patch("peermoe.ledger.recovery._READ_BYTES", page_bytes))
+        stack.enter_context(mock.patch("peermoe.ledger.replication._APPEND_BYTES", page_bytes))
+        for node in schedule.witnesses.values():
+            stack.callback(node.database.close)
+        schedule.run_faults()
+        schedule.check_liveness()
+        schedule.check_history()
+    return schedule.counts

@@ -1,0 +1,123 @@
+"""Deliberate bugs that the schedules must detect. Each wraps one method of the product."""
+
+import contextlib
+import functools
+import pkgutil
+from collections.abc import Callable
+from typing import NamedTuple
+from unittest import mock
+
+from msgspec.structs import replace
+
+from peermoe.ledger.witness import Append, Promise
+
+
+class Mutation(NamedTuple):
+    kind: str
+    target: str
+    # Called with the original method, and then the method's arguments.
+    wrapper: Callable
+    # The faults that expose it soonest; by default each seed draws its own.
+    fault_names: tuple[str, ...] = ()
+
+
+def _lower_promise_quorum(original, recovery, *arguments):
+    original(recovery, *arguments)
+    recovery.quorum -= 1
+
+
+def _lower_commit_quorum(original, replication, *arguments):
+    original(replication, *arguments)
+    replication._majority -= 1
+
+
+def _accept_lower_epoch(original, witness, request):
+    if not isinstance(request, Append):
+        return original(witness, request)
+    epoch = max(request.epoch, original(witness, Promise(0, "")).promised_epoch)
+    return replace(original(witness, replace(request, epoch=epoch)), promised_epoch=request.epoch)
+
+
+def _ignore_last_epoch(original, recovery, witness, request, reply):
+    original(recovery, witness, request, replace(reply, position=replace(reply.position, last_epoch=1 << 30)))
+
+
+def _skip_parent_check(original, tracker, clinic, message):
+    """Commit a merge that a rollback has overtaken. That takes bypassing the ledger's own checks too."""
+    attempt = tracker._attempts.get(message.plan_hash)
+    head = attempt and tracker._state.get_head(attempt.plan.lineage)
+    if head and head.number != attempt.plan.parent_version:
+        attempt.plan, attempt.terms = replace(attempt.plan, parent_version=head.number), []
+        head.digest = message.result.digest
+        tracker._commit_merge(message.plan_hash, message.result, attempt.roots[:2])
+    original(tracker, clinic, message)
+
+
+def _add_false_holder(original, holdings, pin):
+    holders = original(holdings, pin)
+    if len(holders) == 1:
+        other = next(name for name in holdings._fleet.members if name not in (pin.clinic, *holders))
+        holdings.add_report(other, pin, 0.0)
+    return original(holdings, pin)
+
+
+def _keep_one_pending(original, state, record):
+    chain = state.lineages[record.lineage]
+    kept = dict(list(chain.pending.items())[:1])
+    original(state, record)
+    chain.pending |= kept
+
+
+def _release_saved_pins(original, holdings, pin):
+    return original(holdings, pin) or bool(
+        pin.clinic and holdings._state.find_pending(pin.clinic, pin.expert, pin.base_version)
+    )
+
+
+def _accept_any_digest(original, state, lineage, base_version, base_digest):
+    base = state.versions[state.lineages[lineage].expert].get(base_version)
+    return original(state, lineage, base_version, base.digest if base else base_digest)
+
+
+_CORE = "peermoe.coordinator.core"
+MUTATIONS = {
+    "majority-promise": Mutation(
+        "ledger", "peermoe.ledger.recovery.Recovery.__init__", _lower_promise_quorum
+    ),
+    "minority-commit": Mutation(
+        "ledger", "peermoe.ledger.replication.Replication.__init__", _lower_commit_quorum
+    ),
+    "no-fencing": Mutation("ledger", "peermoe.ledger.witness.Witness.handle_request", _accept_lower_epoch),
+    "longest-log-wins": Mutation(
+        "ledger", "peermoe.ledger.recovery.Recovery.handle_reply", _ignore_last_epoch
+    ),
+    "no-parent-check": Mutation(
+        "system", f"{_CORE}.merges.MergeTracker.handle_merged", _skip_parent_check, ("roll_back_model",)
+    ),
+    "one-holder": Mutation(
+        "system", f"{_CORE}.holdings.Holdings.list_contribution_holders", _add_false_holder
+    ),
+    "double-merge": Mutation("system", "peermoe.ledger.state.LedgerState._commit_version", _keep_one_pending),
+    "early-release": Mutation("system", f"{_CORE}.holdings.Holdings._is_obsolete", _release_saved_pins),
+    "accepted-fork": Mutation(
+        "system", "peermoe.ledger.state.LedgerState.check_base", _accept_any_digest, ("submit_contribution",)
+    ),
+    "reports-survive-restart": Mutation(
+        "system", f"{_CORE}.holdings.Holdings.forget_clinic", lambda *_: None, ("lose_disk",)
+    ),
+    "no-step-remainder": Mutation(
+        "system",
+        "peermoe.clinic.merge_root.encode_step",
+        lambda original, encoding, total, _: original(encoding, total, None),
+    ),
+}
+
+
+def apply_mutation(name):
+    if name is None:
+        return contextlib.nullcontext()
+    mutation = MUTATIONS[name]
+    original = pkgutil.resolve_name(mutation.target)
+    return mock.patch(
+        mutation.target, functools.wraps(original)(lambda *arguments: mutation.wrapper(original, *arguments))
+    )

@@ -1,0 +1,110 @@
+"""The machines of a simulated network. Each keeps a disk, and runs one real node process at a time."""
+
+from pathlib import Path
+
+from peermoe.clinic.node import ClinicNode
+from peermoe.config import ApiConfig, ClinicConfig, CoordinatorConfig, Credentials, LinkConfig
+from peermoe.coordinator.service import CoordinatorService
+from peermoe.errors import FencedError
+from peermoe.ledger.witness import Promise, Witness
+from peermoe.runtime.tasks import TaskOwner
+from tests.deterministic.runtime import Process
+from tests.deterministic.substitutes import Disk
+
+COORDINATOR_NAMES = ("primary", "standby")
+
+
+def _create_credentials(role, name):
+    return Credentials(ca_file=Path(), certificate_file=Path(role, name), key_file=Path())
+
+
+def _create_common_fields(role, name, directory):
+    return {
+        "state_directory": directory,
+        "genesis_file": Path(),
+        "credentials": _create_credentials(role, name),
+        "api": ApiConfig(port=1, token_file=Path()),
+    }
+
+
+class Node:
+    def __init__(self, world, name, config):
+        self.name = name
+        self.config = config
+        self.process = self.service = self.tasks = None
+        # Copies of the disk that a rollback may restore; the first is empty.
+        self.old_images = [{}]
+        self._world = world
+
+    @property
+    def is_running(self):
+        return bool(self.process) and self.process.is_alive and self.process.paused_until <= self._world.now
+
+    def copy_disk(self):
+        return self.process.disk.copy_images() if self.process else {}
+
+    def stop_process(self, notice_s=0.0):
+        """Return the disk as it was at the crash."""
+        images = self.copy_disk()
+        if self.process:
+            self.process.kill(notice_s)
+            self.process.disk.close()
+            self.process.disk = Disk(images)
+        return images
+
+    def start_process(self, images, downtime_s=0.0):
+        self.process = Process(self._world, self.name)
+        self.process.disk = Disk(images)
+        self.process.pause(downtime_s)
+        self.tasks = self.process.run_function(TaskOwner)
+        self.tasks.stopped.add_done_callback(self._handle_stop)
+        self.service = self.process.run_function(self._create_service)
+
+    def _handle_stop(self, stopped):
+        if stopped.cancelled() or isinstance(stopped.exception(), FencedError):
+            return
+        if stopped.get_loop().is_alive:
+            self._world.errors.append(stopped.exception())
+
+
+class Coordinator(Node):
+    def __init__(self, world, name, directory, rounds, oracle):
+        fields = _create_common_fields("coordinator", "coordinator", directory)
+        super().__init__(world, name, CoordinatorConfig(**fields, listen_address=f"{name}:1", rounds=rounds))
+        self._oracle = oracle
+
+    def _create_service(self):
+        service = CoordinatorService(self.config, self.tasks)
+        add_batch = service.archive.add_batch
+
+        # The ledger driver gives the archive each batch as soon as it counts as committed.
+        def acknowledge_batch(batch, *arguments, **keywords):
+            self._oracle.acknowledge_records(batch.decode_records())
+            add_batch(batch, *arguments, **keywords)
+
+        service.archive.add_batch = acknowledge_batch
+        return service
+
+
+class Clinic(Node):
+    def __init__(self, world, name, directory, is_inbound, witness):
+        config = ClinicConfig(
+            **_create_common_fields("clinic", name, directory),
+            coordinator_addresses=[f"{coordinator}:1" for coordinator in COORDINATOR_NAMES],
+            listen_address=f"{name}:1" if is_inbound else None,
+            link=LinkConfig(uplink_mbps=world.random.choice((10, 100, 1000))),
+            witness=witness and _create_credentials("witness", witness),
+        )
+        super().__init__(world, name, config)
+        # True from a disk loss or a revocation until everything that the clinic held has two holders again.
+        self.is_unrepaired = False
+
+    @property
+    def pins(self):
+        return self.service.context.store.pins
+
+    def get_witness_reply(self):
+        return Witness(self.process.disk.open_database("witness.sqlite")).handle_request(Promise(0, ""))
+
+    def _create_service(self):
+        return ClinicNode(self.config, self.tasks)

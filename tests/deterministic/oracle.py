@@ -1,0 +1,196 @@
+"""The promises as assertions over acknowledged records, real disks and what clinics are told.
+
+It keeps its own model of the ledger, and uses none of LedgerState's rules.
+"""
+
+import math
+from collections import Counter
+
+import numpy as np
+
+from peermoe.ledger import records
+from peermoe.model.layout import ModelLayout
+from peermoe.model.protocol import SHARED
+from peermoe.protocol import control
+from peermoe.storage.blob_store import Pin
+from peermoe.sync.codec import get_encoding
+
+# Deltas are about 1e-3, so a missing or doubled one is far above this.
+_WEIGHT_TOLERANCE = 2e-6
+
+
+def get_pin(saved):
+    return Pin(saved.expert, saved.base_version, saved.digest, saved.clinic)
+
+
+class Oracle:
+    def __init__(self, genesis, nodes, blobs):
+        """`nodes` maps a clinic's name to its Node; `blobs` maps a digest to every blob that has existed."""
+        self.counts = Counter()
+        self.records = {1: genesis}
+        self.pending = {}
+        self.revoked = set()
+        # lineage -> the records of its versions after version 0, oldest first
+        self.chains = {expert: [] for expert in genesis.initial_digests}
+        self.head_holders = {}
+        self.assignments = {}
+        self.round = 0
+        self._genesis, self._nodes, self._blobs = genesis, nodes, blobs
+        self._encoding, self._layout = get_encoding(genesis.encoding), ModelLayout(genesis.model).expert
+        self._digests = {(expert, 0): digest for expert, digest in genesis.initial_digests.items()}
+        self._saved_ids = set()
+        self._saved = set()
+        self._refused = {}
+        self._served = {}
+
+    def get_head(self, lineage):
+        """Return the head's number, digest and remainder digest."""
+        if not self.chains[lineage]:
+            return 0, self._digests[lineage, 0], None
+        head = self.chains[lineage][-1]
+        return head.version, head.digest, getattr(head, "remainder_digest", None)
+
+    def list_missing_copies(self):
+        """Return (clinic, subject, the sequence that named the holder) for each copy that does not exist."""
+        missing = [
+            (name, identity, sequence)
+            for identity, (saved, holders) in self.pending.items()
+            for name, sequence in holders.items()
+            if get_pin(saved) not in self._nodes[name].pins
+        ]
+        for lineage, holders in self.head_holders.items():
+            digests = set(filter(None, self.get_head(lineage)[1:]))
+            missing += [
+                (name, f"the head of lineage {lineage}", sequence)
+                for name, sequence in holders.items()
+                if not digests <= {pin.digest for pin in self._nodes[name].pins}
+            ]
+        return missing
+
+    def is_fully_replicated(self):
+        holders = [*self.head_holders.values(), *(holders for _, holders in self.pending.values())]
+        return not self.list_missing_copies() and all(map(self.revoked.isdisjoint, holders))
+
+    def check_holdings(self):
+        """P1: a holder of record has the blob, unless it was named before it returned with a lost disk."""
+        for name, subject, sequence in self.list_missing_copies():
+            node = self._nodes[name]
+            is_excused = (
+                node.is_unrepaired and (node.service.context.link.joined_sequence or math.inf) > sequence
+            )
+            assert is_excused, f"P1: {name} does not hold {subject}, although record {sequence} says so"
+
+    def _name_holders(self, record):
+        return dict.fromkeys(record.holders, len(self.records))
+
+    def acknowledge_records(self, numbered_records):
+        for sequence, record in numbered_records:
+            if sequence in self.records:
+                assert record == self.records[sequence], f"acknowledged record {sequence} changed to {record}"
+                continue
+            assert sequence == len(self.records) + 1, f"the records before {sequence} are missing"
+            self.records[sequence] = record
+            self.counts[type(record).__struct_config__.tag] += 1
+            self._apply_record(record)
+        self.check_holdings()
+
+    def check_message(self, clinic, message):
+        """Nothing is shown before it is acknowledged."""
+        match message:
+            case control.Receipt():
+                saved = self.records.get(message.sequence)
+                is_saved = isinstance(saved, records.ContributionSaved) and get_pin(saved) == message.pin
+                assert is_saved, f"P1: {message} is not in the ledger"
+            case control.Head():
+                digest = self._digests.get((message.expert, message.version))
+                assert digest == message.digest, f"P4: {message} is not in the ledger"
+            case control.Refusal() if message.code != "catching_up":
+                self.counts[message.code] += 1
+                key = (message.declaration.get_pin(clinic), message.declaration.base_digest)
+                self._refused[key] = message.code
+                assert key not in self._saved, f"a saved contribution of {clinic} got {message}"
+
+    def check_served(self, clinic, expert, served):
+        previous = self._served.get((clinic, expert), 0)
+        assert served.version >= previous, f"P2: {clinic} went from version {previous} to {served.version}"
+        self._served[clinic, expert] = served.version
+        expected = self._blobs[self._digests[expert, served.version]]
+        assert served.weights == expected, f"P4: {clinic} serves other weights as version {served.version}"
+
+    def _apply_record(self, record):
+        match record:
+            case records.ContributionSaved():
+                self._check_save(record)
+            case records.VersionCommitted() | records.VersionRolledBack():
+                self._check_version(record)
+            case records.HoldersChanged() if record.contribution_id:
+                saved, _ = self.pending[record.contribution_id]
+                assert len(set(record.holders) - {saved.clinic}) == 2, f"P1: bad holders in {record}"
+                self.pending[record.contribution_id] = saved, self._name_holders(record)
+            case records.HoldersChanged():
+                assert not record.remainder_lost, f"P1: one failure lost a remainder in {record}"
+                if record.version:
+                    self.head_holders[record.lineage] = self._name_holders(record)
+            case records.LineageSplit():
+                self.chains[record.lineage] = list(self.chains[record.source])
+                self._digests.setdefault((record.lineage, 0), self._digests[record.expert, 0])
+            case records.ClinicsMoved():
+                self.assignments |= {(clinic, record.expert): record.lineage for clinic in record.clinics}
+            case records.LineageClosed():
+                assert all(saved.lineage != record.lineage for saved, _ in self.pending.values())
+                del self.chains[record.lineage], self.head_holders[record.lineage]
+            case records.NodeRevoked():
+                self.revoked.add(record.name)
+                for identity in record.retired_contributions:
+                    assert self.pending.pop(identity)[0].clinic == record.name
+            case records.RoundClosed():
+                self.round = record.round
+
+    def _check_save(self, record):
+        assert len(set(record.holders) - {record.clinic} - self.revoked) == 2, f"P1: bad holders in {record}"
+        assert record.contribution_id not in self._saved_ids, f"P2: {record.contribution_id} is saved twice"
+        bases = {(0, self._digests[record.expert, 0])}
+        for version in self.chains[record.lineage]:
+            if isinstance(version, records.VersionRolledBack):
+                bases.clear()
+            bases.add((version.version, version.digest))
+        assert (record.base_version, record.base_digest) in bases, f"P4: {record} has a foreign base"
+        key = (get_pin(record), record.base_digest)
+        assert key not in self._refused, f"{record} was refused as {self._refused.get(key)}"
+        self._saved.add(key)
+        self._saved_ids.add(record.contribution_id)
+        self.pending[record.contribution_id] = record, self._name_holders(record)
+
+    def _check_version(self, record):
+        parent_version, parent_digest, parent_remainder = self.get_head(record.lineage)
+        assert record.parent_version == parent_version, f"P4: {record} does not extend {parent_version}"
+        assert all(number < record.version for expert, number in self._digests if expert == record.expert)
+        assert len(set(record.holders) - self.revoked) == 2, f"P1: bad holders in {record}"
+        if isinstance(record, records.VersionRolledBack):
+            assert record.digest == self._digests[record.expert, record.restored_version]
+            for identity in record.retired_contributions:
+                del self.pending[identity]
+        elif record.contributions:
+            expected = self._decode_version(parent_digest, parent_remainder)
+            for entry in record.contributions:
+                saved, _ = self.pending.pop(entry.contribution_id, (None, None))
+                assert saved and saved.lineage == record.lineage, f"P2: {entry} is not unmerged here"
+                expected += entry.coefficient * self._encoding.decode_blob(
+                    self._blobs[saved.digest], expected.size
+                )
+            error = np.abs(self._decode_version(record.digest, record.remainder_digest) - expected).max()
+            assert error < _WEIGHT_TOLERANCE, (
+                f"P4: {record} is {error} from its parent plus its contributions"
+            )
+            self.counts["merged_contributions"] += len(record.contributions)
+        elif record.expert != SHARED:
+            assert record.digest == parent_digest, f"P4: the empty {record} changes the weights"
+        self._digests[record.expert, record.version] = record.digest
+        self.chains[record.lineage].append(record)
+        self.head_holders[record.lineage] = self._name_holders(record)
+
+    def _decode_version(self, digest, remainder_digest):
+        vector = self._layout.view_vector(self._blobs[digest]).astype(np.float64)
+        if remainder_digest:
+            vector += self._encoding.precise.decode_blob(self._blobs[remainder_digest], vector.size)
+        return vector

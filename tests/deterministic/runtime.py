@@ -1,0 +1,235 @@
+"""Processes as event loops on one virtual clock, and TCP connections between them."""
+
+import asyncio
+import heapq
+import itertools
+import math
+import random
+from collections import deque
+
+_serial_numbers = itertools.count()
+
+
+def get_serial_hash(instance):
+    """Replaces the hash by address, which would make the order of a set differ between runs."""
+    if not hasattr(instance, "serial_number"):
+        instance.serial_number = next(_serial_numbers)
+    return instance.serial_number
+
+
+class _Future(asyncio.Future):
+    __hash__ = get_serial_hash
+
+
+class _Task(asyncio.Task):
+    __hash__ = get_serial_hash
+
+
+class World:
+    def __init__(self, seed):
+        global _serial_numbers
+        _serial_numbers = itertools.count()
+        self.random = random.Random(seed)
+        self.now = 0.0
+        # The share of network and disk operations that take about a hundred times as long.
+        self.slow_share = 0.0
+        # (host, port) -> process
+        self.listeners = {}
+        # (sending node, receiving node) -> when the partition between them heals
+        self.blocked_until = {}
+        self.errors = []
+        self._events = []
+        self._order = itertools.count()
+
+    def add_event(self, when, process, handle):
+        heapq.heappush(self._events, (when, next(self._order), process, handle))
+
+    def draw_delay(self, typical_s):
+        is_slow = self.random.random() < self.slow_share
+        return self.random.expovariate(1 / typical_s) * (100 if is_slow else 1)
+
+    def run_until(self, deadline):
+        """Raises the first error that any process has reported."""
+        try:
+            while self._events and self._events[0][0] <= deadline and not self.errors:
+                self.now, _, process, handle = heapq.heappop(self._events)
+                if process.is_alive and not handle.cancelled():
+                    process.ready.append(handle)
+                    if process.paused_until <= self.now:
+                        process.run_ready()
+        finally:
+            asyncio._set_running_loop(None)
+        if self.errors:
+            raise self.errors[0]
+        self.now = deadline
+
+
+class Process(asyncio.AbstractEventLoop):
+    def __init__(self, world, node):
+        self.world = world
+        self.node = node
+        self.is_alive = True
+        self.paused_until = 0.0
+        self.ready = deque()
+        self.streams = {}
+        self.accept_stream = None
+        self._tasks = {}
+
+    def run_ready(self):
+        asyncio._set_running_loop(self)
+        while self.ready:
+            if not (handle := self.ready.popleft()).cancelled():
+                handle._run()
+
+    def run_function(self, function, *arguments):
+        """Call `function` inside this process now, from outside any process."""
+        asyncio._set_running_loop(self)
+        try:
+            return function(*arguments)
+        finally:
+            asyncio._set_running_loop(None)
+            self.call_later(0, lambda: None)
+
+    def pause(self, duration_s):
+        self.paused_until = max(self.paused_until, self.world.now + duration_s)
+        self.call_at(self.paused_until, lambda: None)
+
+    def kill(self, notice_s=0.0):
+        """Peers see their connections close after `notice_s`, as after a power loss."""
+        self.is_alive = False
+        for stream in list(self.streams):
+            stream.reset(notice_s)
+            stream.is_closed = True
+        # Unwinding now keeps the garbage collector from running `finally` blocks inside another process.
+        self.ready = deque(handle for handle in self.ready if hasattr(handle._callback, "__self__"))
+        while self._tasks:
+            for task in list(self._tasks):
+                task.cancel()
+            self.run_ready()
+        asyncio._set_running_loop(None)
+
+    def time(self):
+        return self.world.now
+
+    def get_debug(self):
+        return False
+
+    def is_closed(self):
+        return False
+
+    def create_future(self):
+        return _Future(loop=self)
+
+    def create_task(self, coroutine, **options):
+        task = _Task(coroutine, loop=self, **options)
+        self._tasks[task] = None
+        task.add_done_callback(self._tasks.pop)
+        return task
+
+    def call_soon(self, callback, *arguments, context=None):
+        self.ready.append(handle := asyncio.Handle(callback, arguments, self, context))
+        return handle
+
+    def call_later(self, delay_s, callback, *arguments, context=None):
+        return self.call_at(self.world.now + max(delay_s, 0), callback, *arguments, context=context)
+
+    def call_at(self, when, callback, *arguments, context=None):
+        self.world.add_event(when, self, handle := asyncio.Handle(callback, arguments, self, context))
+        return handle
+
+    def call_exception_handler(self, context):
+        # A message about a future comes from its finaliser, at a time that the schedule does not control.
+        if self.is_alive and "handle" in context:
+            self.world.errors.append(context["exception"])
+
+    async def sock_connect(self, stream, address):
+        world = self.world
+        await asyncio.sleep(world.draw_delay(0.005))
+        while (server := world.listeners.get(address)) and server.is_alive:
+            directions = [(self.node, server.node), (server.node, self.node)]
+            if all(world.blocked_until.get(direction, 0) <= world.now for direction in directions):
+                stream.peer = Stream(server)
+                stream.peer.peer = stream
+                stream.deliver_event(server.accept_stream, stream.peer)
+                return
+            await asyncio.sleep(1.0)
+        raise ConnectionRefusedError(f"nothing listens on {address}")
+
+
+class Stream:
+    """Stands for a socket and for its TlsStream: bytes arrive in order, and only a reset loses any."""
+
+    unsent_bytes = 0
+
+    def __init__(self, process):
+        self.process = process
+        self.peer = self.identity = None
+        self.is_closed = False
+        self._on_data = self._on_lost = None
+        # What arrived before `start_reading`; None marks the peer's close.
+        self._unread = deque()
+        self._handshake = process.create_future()
+        self._last_arrival = 0.0
+        self._lost_after = math.inf
+
+    def __enter__(self):
+        return self
+
+    def __exit__(self, *_):
+        self.close()
+
+    def deliver_event(self, callback, *arguments, delay_s=0.0):
+        world, receiver = self.process.world, self.peer.process
+        self.process.streams[self] = receiver.streams[self.peer] = None
+        sent_at = max(world.now, world.blocked_until.get((self.process.node, receiver.node), 0))
+        self._last_arrival = max(self._last_arrival, sent_at + delay_s + world.draw_delay(0.003))
+        receiver.call_at(self._last_arrival, callback, *arguments)
+
+    async def complete_handshake(self):
+        self.deliver_event(self.peer.receive_identity, self.identity)
+        if (identity := await asyncio.shield(self._handshake)) is None:
+            raise ConnectionResetError("the peer closed the connection during the handshake")
+        names = ("commonName", "organizationalUnitName", "serialNumber")
+        return {"subject": [zip(names, identity, strict=True)]}
+
+    def receive_identity(self, identity):
+        if not self._handshake.done():
+            self._handshake.set_result(identity)
+
+    def start_reading(self, _, on_data, on_lost):
+        self._on_data, self._on_lost = on_data, on_lost
+        self.process.call_soon(self._read_data)
+
+    def write_data(self, data):
+        if not self.is_closed:
+            self.deliver_event(self.peer.receive_data, bytes(data))
+
+    def receive_data(self, data):
+        if data is None:
+            self.receive_identity(None)
+        if data is None or self.process.world.now <= self.peer._lost_after:
+            self._unread.append(data)
+            self._read_data()
+
+    def _read_data(self):
+        while self._on_data and self._unread and not self.is_closed:
+            if (data := self._unread.popleft()) is None:
+                self._on_lost("closed by the peer")
+            else:
+                self._on_data(memoryview(data))
+
+    def close(self, notice_s=0.0):
+        if self.peer and not self.is_closed:
+            self.deliver_event(self.peer.receive_data, None, delay_s=notice_s)
+        self.is_closed = True
+        self.process.streams.pop(self, None)
+
+    def reset(self, notice_s):
+        """Lose a random suffix of the bytes in flight. The peer learns of the reset after `notice_s`."""
+        if not self.is_closed:
+            world = self.process.world
+            self._lost_after = min(
+                self._lost_after, world.random.uniform(world.now, max(world.now, self._last_arrival))
+            )
+            self.deliver_event(self.peer.receive_data, None, delay_s=notice_s)
+            self.process.call_later(0, self.receive_data, None)

@@ -1,0 +1,345 @@
+"""One seeded fault schedule against real coordinators, clinics and witnesses on a virtual clock."""
+
+import asyncio
+import contextlib
+import tempfile
+from pathlib import Path
+from unittest import mock
+
+import msgspec
+import numpy as np
+
+from peermoe.clinic.node import ClinicNode
+from peermoe.clinic.served_model import ServedModel
+from peermoe.config import RoundConfig
+from peermoe.coordinator.core.operations import roll_back_model
+from peermoe.enrolment.genesis import ModelSettings, create_genesis
+from peermoe.errors import RefusalError
+from peermoe.model.layout import ModelLayout
+from peermoe.model.registry import load_model
+from peermoe.protocol.control import Declaration, Release
+from peermoe.storage.blob_store import BlobStore, compute_digest
+from peermoe.sync.messages import Priority
+from tests.deterministic.nodes import COORDINATOR_NAMES, Clinic, Coordinator
+from tests.deterministic.oracle import Oracle
+from tests.deterministic.runtime import World
+from tests.deterministic.substitutes import RandomMatcher, substitute_environment
+
+EXPERT_COUNT = 2
+FAULT_NAMES = (
+    "pause_node",
+    "crash_clinic",
+    "crash_coordinator",
+    "lose_disk",
+    "start_rival",
+    "reset_connections",
+    "partition_nodes",
+    "submit_contribution",
+    "roll_back_model",
+    "revoke_clinic",
+)
+# A message that a clinic receives, or the start of a write to its blob store.
+STEP_NAMES = (None, None, "put_blobs", "put_blobs", "Merge", "Merge", "Assignment", "Head", "RoundClosing")
+# Virtual seconds in which the network must settle after the last fault. A refused node redials within 45 s.
+SETTLE_TIMEOUT_S = 120.0
+
+
+class SystemSchedule:
+    def __init__(self, seed, directory):
+        self.world = world = World(seed)
+        self.random = generator = world.random
+        names = [f"clinic-{index}" for index in range(generator.choice((5, 6, 7)))]
+        witnesses = [f"witness-{index}" for index in range(generator.choice((3, 5)))]
+        settings = ModelSettings(
+            model="synthetic",
+            expert_bytes=4 * 70,
+            encoding=generator.choice(("int4", "int4", "float32")),
+            options={
+                "expert_count": EXPERT_COUNT,
+                "experts_per_round": generator.choice((1, 2)),
+                "shared_sample_size": 2,
+            },
+            seed=seed,
+        )
+        self.max_staleness = generator.choice((1, 2, 8))
+        self.genesis = msgspec.structs.replace(
+            create_genesis("simulation", settings, {name: f"key-{name}" for name in witnesses}),
+            retained_versions=generator.randint(0, self.max_staleness),
+        )
+        self.matcher = RandomMatcher(generator, names, generator.choice((0.0, 0.5)))
+        hosts = dict(zip(generator.sample(names, len(witnesses)), witnesses, strict=True))
+        self.clinics = {
+            name: Clinic(world, name, directory, index < 5, hosts.get(name))
+            for index, name in enumerate(names)
+        }
+        model, layout = load_model(self.genesis.model), ModelLayout(self.genesis.model)
+        self.blobs = {
+            digest: bytes(layout.get_layout(expert).build_file(model.create_initial_weights(expert)))
+            for expert, digest in self.genesis.initial_digests.items()
+        }
+        self.oracle = Oracle(self.genesis, self.clinics, self.blobs)
+        rounds = RoundConfig(
+            interval_s=1.0, deadline_s=generator.choice((2.0, 8.0)), minimum_clinics=len(names)
+        )
+        self.coordinators = [
+            Coordinator(world, name, directory, rounds, self.oracle) for name in COORDINATOR_NAMES
+        ]
+        self.trace = []
+        self._submissions = []
+        self._last_steps = {}
+        self._active_clinic = None
+        # The clinic whose loss is not yet repaired, and a predicate that tells when the ledger knows of it.
+        self._loss = None
+
+    @contextlib.contextmanager
+    def observe_nodes(self):
+        oracle, blobs = self.oracle, self.blobs
+        put_blobs, handle_message, swap_version = (
+            BlobStore.put_blobs,
+            ClinicNode.handle_message,
+            ServedModel._swap_version,
+        )
+
+        def record_blobs(store, entries):
+            blobs.update({entry.pin.digest: bytes(entry.data) for entry in entries})
+            self._last_steps["put_blobs"] = asyncio.get_running_loop().node
+            return put_blobs(store, entries)
+
+        def check_message(node, message):
+            oracle.check_message(node.context.name, message)
+            self._last_steps[type(message).__name__] = node.context.name
+            handle_message(node, message)
+            if isinstance(message, Release):
+                oracle.check_holdings()
+
+        def check_swap(model, head, *arguments):
+            swap_version(model, head, *arguments)
+            oracle.check_served(model._context.name, head.expert, model.versions[head.expert])
+
+        with (
+            mock.patch.object(BlobStore, "put_blobs", record_blobs),
+            mock.patch.object(ClinicNode, "handle_message", check_message),
+            mock.patch.object(ServedModel, "_swap_version", check_swap),
+        ):
+            yield
+
+    def list_nodes(self):
+        return [node for node in (*self.clinics.values(), *self.coordinators) if node.process]
+
+    def run_faults(self, fault_names):
+        generator, world = self.random, self.world
+        for node in (self.coordinators[0], *self.clinics.values()):
+            node.start_process({})
+        # A few kinds of fault at a time reach deeper states than all kinds at once.
+        fault_names = fault_names or generator.sample(FAULT_NAMES, generator.randint(2, 6))
+        world.slow_share = generator.choice((0.0, 0.02, 0.1))
+        mean_gap_s, duration_s = generator.choice((0.3, 0.8)), generator.uniform(6, 16)
+        self.advance_time(0.5)
+        while world.now < duration_s:
+            self.advance_time(generator.expovariate(1 / mean_gap_s))
+            self.wait_for_step(generator.choice(STEP_NAMES))
+            node = generator.choice(self.list_nodes())
+            node.old_images.append(node.copy_disk())
+            name = generator.choice(fault_names)
+            if (detail := getattr(self, name)()) is not None:
+                self.oracle.counts[name] += 1
+                self.trace.append(f"{world.now:.3f} s, sequence {len(self.oracle.records)}: {name} {detail}")
+        world.slow_share = 0.0
+
+    def wait_for_step(self, step_name):
+        """Most of a round is idle, so a fault follows a protocol step closely, and often hits its clinic."""
+        self._last_steps.clear()
+        deadline = self.world.now + 1.0
+        while step_name and step_name not in self._last_steps and self.world.now < deadline:
+            self.world.run_until(self.world.now + 0.005)
+        self._active_clinic = self.clinics.get(self._last_steps.get(step_name))
+        self.world.run_until(self.world.now + self.random.expovariate(1 / 0.02))
+
+    def choose_node(self, nodes):
+        is_active = self._active_clinic and self.random.random() < 0.6
+        return self._active_clinic if is_active else self.random.choice(list(nodes))
+
+    def advance_time(self, duration_s):
+        """Also acts as the service manager, which starts a coordinator if none is left."""
+        self.world.run_until(self.world.now + duration_s)
+        for node in self.coordinators:
+            if node.process and node.process.is_alive and node.tasks.stopped.done():
+                self.oracle.counts["fenced"] += 1
+                node.stop_process()
+        if not any(node.process and node.process.is_alive for node in self.coordinators):
+            self.coordinators[0].start_process(self.coordinators[0].copy_disk())
+        if self._loss and self._loss[1]() and self.oracle.is_fully_replicated():
+            self._loss[0].is_unrepaired, self._loss = False, None
+
+    def draw_duration(self):
+        return self.random.choice((0.05, 0.5, 2.0, 6.0)) * self.random.uniform(0.5, 1.5)
+
+    def pause_node(self):
+        node = self.choose_node(self.list_nodes())
+        node.process.pause(duration_s := self.draw_duration())
+        return f"{node.name} for {duration_s:.2f} s"
+
+    def crash_clinic(self):
+        others = self.random.sample(
+            list(self.clinics.values()), self.random.choice((0, 0, 1, len(self.clinics)))
+        )
+        nodes = dict.fromkeys([self.choose_node(self.clinics.values()), *others])
+        for node in nodes:
+            node.start_process(node.stop_process(self.random.choice((0, 3))), self.draw_duration())
+        return [node.name for node in nodes]
+
+    def crash_coordinator(self):
+        """Its disk may be lost at any time, also while a clinic's loss is not yet repaired."""
+        node = self.random.choice(
+            [node for node in self.coordinators if node.process and node.process.is_alive]
+        )
+        images = node.stop_process(self.random.choice((0, 3)))
+        node.start_process(
+            self.random.choice((images, *node.old_images[-1:], {})), self.random.uniform(0, 0.5)
+        )
+        return node.name
+
+    def start_rival(self):
+        for node in self.coordinators:
+            if not (node.process and node.process.is_alive):
+                node.start_process(node.copy_disk())
+                return node.name
+        return None
+
+    def lose_disk(self):
+        if self._loss:
+            return None
+        node = self.choose_node(self.clinics.values())
+        before = node.config.witness and node.get_witness_reply()
+        node.stop_process(self.random.choice((0, 3)))
+        node.start_process(self.random.choice(node.old_images), self.draw_duration() / 4)
+
+        def has_rejoined():
+            if before:
+                after = node.get_witness_reply()
+                if after.promised_epoch < before.promised_epoch or after.position.first_index > 1:
+                    return False
+                if (after.position.last_epoch, after.position.last_index) < (
+                    before.position.last_epoch,
+                    before.position.last_index,
+                ):
+                    return False
+            return node.service.context.link.joined_sequence is not None or node.name in self.oracle.revoked
+
+        node.is_unrepaired, self._loss = True, (node, has_rejoined)
+        return node.name
+
+    def reset_connections(self):
+        node = self.choose_node(self.list_nodes())
+        for stream in list(node.process.streams):
+            if self.random.random() < 0.5:
+                stream.reset(self.random.choice((0, 2)))
+        return node.name
+
+    def partition_nodes(self):
+        names = [*self.clinics, *COORDINATOR_NAMES]
+        side = self.random.sample(names, self.random.randint(1, 3))
+        others = [name for name in self.random.choice((names, list(self.clinics))) if name not in side]
+        pairs = [(first, second) for first in side for second in others]
+        reverse_pairs = [pair[::-1] for pair in pairs]
+        healed_at = self.world.now + self.draw_duration()
+        for pair in self.random.choice((pairs, reverse_pairs, pairs + reverse_pairs)):
+            self.world.blocked_until[pair] = healed_at
+        return f"{side} from {others} until {healed_at:.2f} s"
+
+    def submit_contribution(self):
+        """As through the HTTP API: a repeat, or a delta on any version of any lineage, or on a false one."""
+        generator = self.random
+        if self._submissions and generator.random() < 0.5:
+            node, declaration, data = generator.choice(self._submissions)
+        else:
+            node, expert = generator.choice(list(self.clinics.values())), generator.randrange(EXPERT_COUNT)
+            bases = [(0, self.genesis.initial_digests[expert])]
+            for chain in self.oracle.chains.values():
+                bases += [
+                    (version.version, version.digest) for version in chain[-3:] if version.expert == expert
+                ]
+            version, digest = generator.choice(bases)
+            version, digest = generator.choice(
+                [(version, digest)] * 4 + [(version, "0" * 64), (1000, digest)]
+            )
+            delta = (
+                np.random.default_rng(generator.getrandbits(32)).uniform(-1e-3, 1e-3, 70).astype(np.float32)
+            )
+            data = node.service.context.encoding.encode_vector(delta)
+            declaration = Declaration(expert, version, digest, compute_digest(data), 50, is_external=True)
+            self._submissions.append((node, declaration, data))
+        if not node.is_running or node.service.model.floors is None:
+            return None
+        node.process.run_function(node.service.rounds.follow_expert, declaration.expert)
+        node.process.run_function(node.service.author.submit_contribution, declaration, data, Priority.UPLOAD)
+        return f"{node.name} {declaration}"
+
+    def call_coordinator(self, operation):
+        for node in self.coordinators:
+            if node.is_running:
+                with contextlib.suppress(RefusalError):
+                    return node.process.run_function(lambda: operation(node.service.get_machine()))  # noqa: B023
+        return None
+
+    def roll_back_model(self):
+        round_number = max(0, self.oracle.round - self.random.randrange(3))
+        records = self.call_coordinator(
+            lambda machine: roll_back_model(machine.context, machine.repairer, round_number)
+        )
+        return f"to round {round_number}" if records else None
+
+    def revoke_clinic(self):
+        """A revocation takes a holder away, so it counts as the one loss. Four inbound clinics remain."""
+        node = self.choose_node(self.clinics.values())
+        if self._loss or self.oracle.counts["revoke_clinic"]:
+            return None
+        if not self.call_coordinator(lambda machine: machine.revoke_node(node.name, "revoked")):
+            return None
+        node.is_unrepaired, self._loss = True, (node, lambda: node.name in self.oracle.revoked)
+        return node.name
+
+    def explain_unsettled(self, min_round):
+        members = [node for node in self.clinics.values() if node.name not in self.oracle.revoked]
+        if self.oracle.round < min_round:
+            return f"round {self.oracle.round + 1} does not close"
+        if self.oracle.pending:
+            return f"{list(self.oracle.pending)} are not merged"
+        if not self.oracle.is_fully_replicated():
+            return "a head lacks two holders"
+        for node in members:
+            if node.service.author.submissions:
+                return f"{node.service.author.submissions[0].declaration} of {node.name} has no answer"
+            for expert in self.genesis.initial_digests:
+                head = self.oracle.get_head(self.oracle.assignments.get((node.name, expert), expert))
+                if (served := node.service.model.versions.get(expert)) is None or served.version != head[0]:
+                    return f"{node.name} does not serve version {head[0]} of expert {expert}"
+        return None
+
+    def check_liveness(self):
+        """Once the faults stop, a whole round runs and every contribution is merged and served."""
+        min_round, deadline = self.oracle.round + 2, self.world.now + SETTLE_TIMEOUT_S
+        while reason := self.explain_unsettled(min_round):
+            assert self.world.now < deadline, f"liveness: {reason}"
+            self.advance_time(0.1)
+
+
+def run_system_schedule(seed, fault_names=()):
+    """Return event counts. An exception, which has the faults as notes, is a violation."""
+    with contextlib.ExitStack() as stack:
+        schedule = SystemSchedule(seed, Path(stack.enter_context(tempfile.TemporaryDirectory())))
+        stack.enter_context(
+            substitute_environment(schedule.world, schedule.genesis, schedule.matcher, schedule.max_staleness)
+        )
+        stack.enter_context(schedule.observe_nodes())
+        try:
+            schedule.run_faults(fault_names)
+            schedule.check_liveness()
+        except Exception as error:
+            error.add_note("\n".join([f"seed {seed} failed at {schedule.world.now:.3f} s", *schedule.trace]))
+            raise
+        finally:
+            for node in schedule.list_nodes():
+                node.stop_process()
+    schedule.oracle.counts["virtual_ms"] = round(1000 * schedule.world.now)
+    return schedule.oracle.counts

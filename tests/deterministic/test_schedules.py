@@ -1,0 +1,48 @@
+"""Each test runs the schedules in a subprocess, because a schedule depends on PYTHONHASHSEED."""
+
+import json
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from tests.deterministic.mutations import MUTATIONS
+from tests.deterministic.system_schedule import FAULT_NAMES
+
+
+def run_schedules(arguments):
+    command = [sys.executable, "-m", "benchmarks.schedules", "--jobs", "1", *arguments.split()]
+    process = subprocess.run(command, cwd=Path(__file__).parents[2], capture_output=True, text=True)
+    assert process.stdout, process.stderr
+    return [json.loads(line) for line in process.stdout.splitlines()]
+
+
+@pytest.fixture(scope="module")
+def mutation_results():
+    return {
+        result["mutation"]: result for result in run_schedules("--ledger 2000 --system 300 --mutations all")
+    }
+
+
+def test_ledger_schedules_keep_every_acknowledged_batch():
+    (result,) = run_schedules("--ledger 600")
+    assert not result["failures"], next(iter(result["failures"].values()))
+    assert min(result["counts"][name] for name in ("batches", "snapshots", "disk_losses", "resets")) > 100
+
+
+def test_system_schedules_keep_the_promises():
+    (result,) = run_schedules("--system 24")
+    assert not result["failures"], next(iter(result["failures"].values()))
+    assert result["counts"].keys() >= {*FAULT_NAMES, "lineage_split", "holders_changed", "fenced"}
+
+
+def test_seed_determines_a_schedule():
+    first, second = (run_schedules("--ledger 20 --system 3 --first-seed 500") for _ in range(2))
+    assert [result["counts"] for result in first] == [result["counts"] for result in second]
+
+
+@pytest.mark.parametrize("name", MUTATIONS)
+def test_mutation_violates_an_invariant(mutation_results, name):
+    (failure,) = mutation_results[name]["failures"].values()
+    assert "\nAssertionError: " in failure
