@@ -20,6 +20,8 @@ GROUP_SIZE = 24
 # Two holders and two spares: three remain when one of them is the author.
 _CANDIDATE_COUNT = 4
 _RELAY_FAN_OUT = 12
+# A new holder costs its group new connections, so only a much lower load for its bandwidth justifies one.
+_REPLACEMENT_LOAD_RATIO = 4
 # A group's uploads spread over the round, but its partial sum and step are on the critical path. That
 # transfer counts as several groups, so that a slow peer is chosen only when the fast ones are busy.
 _BASE_LOAD = 4
@@ -55,9 +57,11 @@ class Placement:
 
     def start_round(self) -> None:
         for lineage, groups in self._groups.items():
-            # Every clinic downloads the shared parts in every round.
-            for group in groups if lineage != SHARED else ():
-                group.size, group.active = len(group.active), set()
+            for group in groups:
+                self._replace_slow_holders(group)
+                # Every clinic downloads the shared parts in every round.
+                if lineage != SHARED:
+                    group.size, group.active = len(group.active), set()
 
     def choose_peers(self, count: int, excluded: Collection[str]) -> list[str]:
         """Return up to `count` peers that can hold, least loaded for their bandwidth first."""
@@ -117,6 +121,15 @@ class Placement:
         # The checksum breaks ties, so that the first names do not collect every role.
         load = (self.loads[name] + _BASE_LOAD) / self._fleet.members[name].bandwidth_mbps
         return load, _hash_name(name), name
+
+    def _replace_slow_holders(self, group: _Group) -> None:
+        """A group that formed before the fast peers connected would otherwise keep its slow holders."""
+        holders = group.candidates[:2]
+        if best := self.choose_peers(1, holders):
+            load_limit = _REPLACEMENT_LOAD_RATIO * self._rank_peer(best[0])[0]
+            kept = [name for name in holders if self._rank_peer(name)[0] <= load_limit]
+            if kept != holders:
+                self._set_candidates(group, kept + self.choose_peers(_CANDIDATE_COUNT - len(kept), kept))
 
     def _refresh_candidates(self, group: _Group) -> list[str]:
         usable = [name for name in group.candidates if self._fleet.can_hold(name)]

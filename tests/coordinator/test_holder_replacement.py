@@ -1,0 +1,22 @@
+"""Holders that were chosen before faster peers connected."""
+
+import pytest
+
+from peermoe.coordinator.core.fleet import Fleet, Member
+from peermoe.coordinator.core.placement import Placement
+from peermoe.model.protocol import SHARED
+from peermoe.transport.endpoint import Peer
+
+
+@pytest.mark.parametrize(("later_mbps", "expected_prefix"), [(1000, "later"), (25, "first")])
+def test_only_much_faster_peers_replace_the_first_holders(later_mbps, expected_prefix):
+    fleet = Fleet(now=0)
+    placement = Placement(fleet)
+    for prefix, mbps in (("first", 20), ("later", later_mbps)):
+        for name in (f"{prefix}-{index}" for index in range(4)):
+            fleet.members[name] = Member(name, Peer(name, f"{name}:1"), mbps, mbps, is_live=True)
+            placement.add_peer(name)
+            placement.join_group(name, SHARED)
+        assert all(name.startswith("first") for name in placement.list_first_holders(SHARED))
+    placement.start_round()
+    assert [name.partition("-")[0] for name in placement.list_first_holders(SHARED)] == [expected_prefix] * 2
