@@ -16,8 +16,9 @@ sign. A row with more cells than the header is refused for the same reason: `tem
 ## Errors without notes
 
 An unknown label should be quoted, but after a shift the label cell holds part of a note. Quoting anything short was the
-first idea; `Patient Ann, Quill` then prints a surname. Now only small numbers, short codes and single lower-case words are
-quoted, and nothing is if the text cell holds a valid label (swapped columns). A lower-case surname would still be shown.
+first idea; `Patient Ann, Quill` then prints a surname. Quoting single lower-case words was the second, until the privacy
+test found a lower-case surname in a log. Now only small numbers, short codes and a fixed list of triage terms are quoted,
+and nothing is if the text cell holds a valid label (swapped columns).
 A missing-column error does not list the columns found, since in a file without a header they are a note.
 
 ## Half-written files

@@ -86,6 +86,7 @@ def test_wide_triage_table(read_content):
             "row 6: unknown label '7'; expected one of: 1, 2",
         ),
         ("text,label\nQuill,urgent\n", "row 2: unknown label 'urgent'"),
+        ("text,label\ncough,quill\n", "row 2: unknown label of 5 characters"),
         ("text,label\nQuill,2.5\n", "row 2: unknown label '2.5'"),
         ("text,label\nPatient Ann, Quill\n", "row 2: unknown label of 5 characters"),
         ("text,label\nQuill,4471902\n", "row 2: unknown label of 7 characters"),

@@ -6,6 +6,7 @@ from collections.abc import Mapping, Sequence
 import msgspec
 
 from peermoe.clinic.served_model import ServedModel, ServedVersion
+from peermoe.clinic.training import redact_trainer_errors
 from peermoe.model.protocol import SHARED, RoutedBatch, Trainer
 from peermoe.runtime.tasks import Worker
 
@@ -27,13 +28,15 @@ class Predictor:
         shared = await self._model.load_version(SHARED)
         if not texts:
             return b'{"predictions":[]}'
-        batch = await self._worker.run_function(self._trainer.route_texts, texts, shared.tensors)
+        with redact_trainer_errors():
+            batch = await self._worker.run_function(self._trainer.route_texts, texts, shared.tensors)
         experts = {int(expert) for route in batch.experts for expert in route}
         if missing := experts - self._model.versions.keys():
             await asyncio.gather(*map(self._model.load_version, missing))
         self.note_count += len(texts)
         versions = {expert: self._model.versions[expert] for expert in experts}
-        return await self._worker.run_function(self._encode_predictions, batch, shared, versions)
+        with redact_trainer_errors():
+            return await self._worker.run_function(self._encode_predictions, batch, shared, versions)
 
     def _encode_predictions(
         self, batch: RoutedBatch, shared: ServedVersion, versions: dict[int, ServedVersion]

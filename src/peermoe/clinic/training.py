@@ -2,6 +2,7 @@
 
 import asyncio
 import concurrent.futures
+import contextlib
 import logging
 import traceback
 from collections.abc import Callable, Iterator, Sequence
@@ -34,6 +35,21 @@ class Selection(NamedTuple):
     next_experts: set[int]
 
 
+@contextlib.contextmanager
+def redact_trainer_errors() -> Iterator[None]:
+    """Raises RefusalError, whose message never quotes the trainer's: that could hold a note."""
+    try:
+        yield
+    except RefusalError:
+        raise
+    except Exception as error:
+        frames = "".join(traceback.format_tb(error.__traceback__))
+        logger.error("the trainer raised %s\n%s", type(error).__name__, frames)
+        raise RefusalError(
+            "trainer_failed", f"the trainer raised {type(error).__name__}; see the clinic's log"
+        ) from None
+
+
 class Training:
     def __init__(
         self,
@@ -53,17 +69,8 @@ class Training:
         self._worker = Worker("trainer", niceness=_TRAINER_NICENESS)
 
     async def run_trainer(self, function: Callable[[], T]) -> T:
-        """Raises RefusalError, whose message never quotes the trainer's: that could hold a note."""
-        try:
+        with redact_trainer_errors():
             return await self._worker.run_function(function)
-        except RefusalError:
-            raise
-        except Exception as error:
-            frames = "".join(traceback.format_tb(error.__traceback__))
-            logger.error("the trainer raised %s\n%s", type(error).__name__, frames)
-            raise RefusalError(
-                "trainer_failed", f"the trainer raised {type(error).__name__}; see the clinic's log"
-            ) from None
 
     async def reload_notes(self) -> None:
         def poll_exports() -> list[str]:

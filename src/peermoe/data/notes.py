@@ -15,9 +15,17 @@ from peermoe.errors import InputError
 _MISSING_VALUES = frozenset(["", "-", "?", ".", "na", "n/a", "#n/a", "<na>", "nan", "none", "null", "\\n"])
 _NUMBER_PATTERN = re.compile(r"[+-]?\d{1,15}([.,]\d*)?(e[+-]?\d{1,2})?")
 # A misplaced cell may hold a name or an identifier, so an error quotes only small numbers, short codes,
-# single lower-case words and spreadsheet errors.
+# spreadsheet errors and triage terms.
 _QUOTABLE_PATTERN = re.compile(
-    r"-?\d{1,3}([.,]\d{1,2})?|[A-Za-z]{1,3}[ -]?\d|[IVX]{1,4}|[A-Z]|[a-z]{1,12}|#[A-Z/0]{3,6}[!?]"
+    r"-?\d{1,3}([.,]\d{1,2})?|[A-Za-z]{1,3}[ -]?\d|[IVX]{1,4}|[A-Z]|#[A-Z/0]{3,6}[!?]"
+)
+_TRIAGE_TERMS = frozenset(
+    [
+        *("resuscitation", "immediate", "critical", "emergency", "emergent", "urgent", "very urgent"),
+        *("less urgent", "semi-urgent", "non-urgent", "nonurgent", "standard", "routine", "delayed"),
+        *("high", "medium", "moderate", "low", "minor", "major", "red", "orange", "yellow", "blue"),
+        *("unknown", "other", "pending", "total", "true", "false", "yes", "no"),
+    ]
 )
 
 
@@ -62,7 +70,7 @@ def _describe_unknown_label(label: str, text: str, labels: Sequence[str]) -> str
     if _normalise_label(text) in index_labels(labels):
         return "the text column holds a label and the label column does not; are they swapped?"
     value = repr(label)
-    if not _QUOTABLE_PATTERN.fullmatch(label):
+    if not _QUOTABLE_PATTERN.fullmatch(label) and label.casefold() not in _TRIAGE_TERMS:
         value = f"of {len(label)} characters (not shown, because it may be note text)"
     return f"unknown label {value}; expected one of: {', '.join(labels[:20])}{', ...' * (len(labels) > 20)}"
 

@@ -8,6 +8,7 @@ from typing import TypeVar
 
 import msgspec
 from aiohttp import web
+from aiohttp.http_exceptions import HttpProcessingError
 from aiohttp.typedefs import Handler
 from prometheus_client import CONTENT_TYPE_LATEST, CollectorRegistry, generate_latest
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
@@ -47,6 +48,13 @@ class _Partition(msgspec.Struct):
 
 class _Crash(msgspec.Struct):
     point: CrashPoint
+
+
+def _redact_parser_error(record: logging.LogRecord) -> bool:
+    """aiohttp's parser errors quote the request, which may hold a note."""
+    if record.exc_info and isinstance(error := record.exc_info[1], HttpProcessingError):
+        record.msg, record.args, record.exc_info = "malformed HTTP request: %s", (type(error).__name__,), None
+    return True
 
 
 def create_json_response(content: object, status: int = 200) -> web.Response:
@@ -109,6 +117,7 @@ class ApiServer(Collector):
             self.application.router.add_post("/v1/faults/crash", self._arm_crash_point)
 
     async def start_serving(self, tasks: TaskOwner) -> None:
+        logging.getLogger("aiohttp.server").addFilter(_redact_parser_error)
         runner = web.AppRunner(self.application, access_log=None, shutdown_timeout=0.2)
         await runner.setup()
         try:
