@@ -44,15 +44,13 @@ class Dashboard:
         ]
 
     async def _get_overview(self, _: web.Request) -> web.Response:
-        fleet = await self._build_fleet()
+        status, fleet = self._build_status(), await self._build_fleet()
         self._summaries = {
             result.round: self._summaries.get(result.round) or summarise_round(result)
             for result in self._results
             if result.training
         }
-        return create_json_response(
-            build_overview(self._build_status(), list(self._summaries.values()), fleet)
-        )
+        return create_json_response(build_overview(status, list(self._summaries.values()), fleet))
 
 
 async def _get_static_file(request: web.Request) -> web.Response:

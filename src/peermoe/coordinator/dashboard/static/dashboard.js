@@ -64,7 +64,7 @@ function renderTiles({ status, rounds }) {
     createTile(
       "Round time p99",
       formatOptional(last?.p99_s, formatSeconds),
-      last ? `${formatCount(last.unfinished_clinic_count)} clinics did not finish` : "no round has closed",
+      last ? `unfinished clinics: ${formatCount(last.unfinished_clinic_count)}` : "no round has closed",
     ),
     createTile(
       "Accuracy",
