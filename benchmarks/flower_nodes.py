@@ -16,6 +16,7 @@ from multiprocessing.connection import Connection, wait
 # Flower reads these when it is imported.
 os.environ.update(FLWR_TELEMETRY_ENABLED="0", FLWR_DISABLE_UPDATE_CHECK="1", OPENBLAS_NUM_THREADS="1")
 
+import grpc
 import numpy as np
 from flwr.client import NumPyClient, start_client
 from flwr.common import ndarrays_to_parameters, parameters_to_ndarrays
@@ -24,6 +25,17 @@ from flwr.server.strategy import FedAvg
 
 ARRAY_COUNT = 64
 CONNECT_TIMEOUT_S = 600
+PING_OPTIONS = [("grpc.http2.ping_timeout_ms", 3_600_000), ("grpc.keepalive_timeout_ms", 3_600_000)]
+
+
+def extend_ping_timeouts() -> None:
+    """gRPC closes a connection whose ping waits 60 s behind a model, and Flower has no option for that."""
+    for name in ("insecure_channel", "server"):
+
+        def create_with_options(*arguments, options, create=getattr(grpc, name), **keywords):  # noqa: B008
+            return create(*arguments, options=[*options, *PING_OPTIONS], **keywords)
+
+        setattr(grpc, name, create_with_options)
 
 
 class OffsetClient(NumPyClient):
@@ -90,6 +102,7 @@ def main() -> None:
     parser.add_argument("--client-ports", type=int, nargs="+", required=True)
     options = parser.parse_args()
     logging.getLogger("flwr").setLevel(logging.ERROR)
+    extend_ping_timeouts()
     # No gRPC channel exists yet, so forking is safe, and it spares each client its imports.
     context = multiprocessing.get_context("fork")
     receiver, sender = context.Pipe(duplex=False)
