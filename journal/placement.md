@@ -1,0 +1,24 @@
+# Holders, groups and distribution
+
+**Problem.** 700 clinics upload to, and then download, one expert; a handshake costs about 1.5 ms on each side; and the
+links differ by a factor of 100.
+
+**Choice.** A cohort is divided into groups of 24, each with a pair of holders chosen by load over bandwidth. The step
+returns along the same connections: a member asks its first holder, which fetches it on demand from the relay above. The
+coordinator sends only paths, a relay needs no notice, and a steady round opens no connection.
+
+**Departures from the design.**
+
+- Holders are not preferred for being cohort members. On the `reference` links the hospitals have 78% of the inbound
+  uplink, and a partial sum takes 0.08 s from a hospital, 0.8 s from a large clinic and 4 s from a town clinic
+  (calculated), all on the critical path.
+- A full peer refuses rather than naming another. The requester's path already lists the next source.
+
+**Wrong guesses.**
+
+- Ranking by (load + 1) / bandwidth gave large clinics a group once hospitals had ten. On `scaled` at 200 clinics, a
+  tenth of the merges then took 1.7 s instead of 0.1 s. The base load is now 4.
+- A clinic first left its group when it stopped training that expert. The built-in trainer rotates its selection, so
+  clinics changed holders in every round: at 1,000 clinics the round time p99 rose from 2.0 s in round 1 to 5.5 and 7.7 s
+  (on a shared machine). Membership is now kept, and a group's size is the number that contributed in the last round.
+- Re-sorting all peers on each connection was quadratic: 10.7 CPU-seconds before the first round at 1,000 clinics.
