@@ -53,6 +53,11 @@ def test_a_run_reports_its_rounds_and_resumes_under_the_same_identity(start_clus
     assert "another `cluster up` is running" in run_peermoe("cluster", "up", *paths, expected_code=2).stderr
     assert cluster.manifest_file.exists()
 
+    run_peermoe("revoke", "clinic-0005", "--cluster", cluster.manifest_file)
+    cluster.stop_launcher()
+    cluster.start_launcher()
+    assert "clinic-0005 is revoked" in cluster.output_file.read_text()
+
 
 @pytest.mark.parametrize("signal_number", [signal.SIGINT, signal.SIGKILL])
 def test_no_process_is_left_behind(start_cluster, signal_number):

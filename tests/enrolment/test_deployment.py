@@ -34,7 +34,7 @@ def wait_for_merges(deployment, coordinator, *authors):
     start = deployment.wait_for_ready(coordinator)["sequence"]
 
     def has_merges():
-        records = deployment.read_ledger(coordinator=coordinator)[start:]
+        records = deployment.read_ledger(coordinator=coordinator, after=start)
         merged = {item["contribution_id"] for record in records for item in record.get("contributions", ())}
         return set(authors) <= {
             record["clinic"] for record in records if record.get("contribution_id") in merged
@@ -104,16 +104,8 @@ def test_a_network_survives_revocation_replacements_and_departure(tmp_path):
 
 def test_certificates_renew_while_running_and_a_lost_witness_is_recovered(tmp_path):
     lifetime_s = 30
-    arguments = (
-        "--witnesses",
-        3,
-        "--round-interval",
-        1,
-        "--certificate-days",
-        lifetime_s / 86400,
-        *SMALL_MODEL,
-    )
-    with Deployment(tmp_path, *arguments, clinic_count=4) as deployment:
+    arguments = ("--witnesses", 3, "--round-interval", 3, "--certificate-days", lifetime_s / 86400)
+    with Deployment(tmp_path, *arguments, *SMALL_MODEL, clinic_count=4) as deployment:
         first, second, lost, newcomer = deployment.clinic_names
         deployment.start_founders(3)
         paths = list(tmp_path.glob("*/[cw][!a]*.crt"))

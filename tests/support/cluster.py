@@ -65,9 +65,9 @@ class NodeApis:
             COORDINATOR, "/v1/status", lambda status: status["round"] >= round_number, timeout_s
         )
 
-    def read_ledger(self, record_type=None, coordinator=COORDINATOR):
+    def read_ledger(self, record_type=None, coordinator=COORDINATOR, after=0):
         records = []
-        while page := self.wait_for_json(coordinator, f"/v1/ledger?after={len(records)}")["records"]:
+        while page := self.wait_for_json(coordinator, f"/v1/ledger?after={after + len(records)}")["records"]:
             records += page
         return [record for record in records if record_type in (None, record["type"])]
 

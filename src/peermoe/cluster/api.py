@@ -1,5 +1,8 @@
 """The launcher's calls to the nodes' HTTP APIs. A node may be down or paused at any time."""
 
+from contextlib import suppress
+from typing import Literal
+
 import aiohttp
 import msgspec
 
@@ -25,8 +28,14 @@ class NodeClient:
     async def aclose(self) -> None:
         await self._session.close()
 
-    async def is_ready(self, node: Node) -> bool:
-        return await self._send_request("GET", node, "/v1/status") is not None
+    async def probe_node(self, node: Node) -> Literal["ready", "revoked"] | None:
+        with suppress(aiohttp.ClientError, TimeoutError):
+            async with self._session.get(f"{node.api_url}/v1/status") as response:
+                if response.ok:
+                    return "ready"
+                if f"the key of {node.name} is revoked" in (await response.json())["message"]:
+                    return "revoked"
+        return None
 
     async def fetch_status(self, coordinator: Node) -> Status | None:
         body = await self._send_request("GET", coordinator, "/v1/status")

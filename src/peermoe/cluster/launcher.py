@@ -140,12 +140,17 @@ class _Run:
 
         async def probe_nodes() -> None:
             for node in nodes:
-                while not await client.is_ready(node):
+                while not (state := await client.probe_node(node)):
                     if time.monotonic() > deadline:
                         raise InputError(
                             f"{node.name} is not ready after {_START_TIMEOUT_S:.0f} s; see {node.log_file}"
                         )
                     await asyncio.sleep(_POLL_INTERVAL_S / 2)
+                if state == "revoked":
+                    self._observer.show_warning(
+                        f"{node.name} is revoked, and the first round waits for it for "
+                        f"{self._options.rounds.start_timeout_s:.0f} s; remove it from the data directory"
+                    )
 
         async with asyncio.TaskGroup() as tasks:
             for _ in range(_READINESS_PROBE_COUNT):

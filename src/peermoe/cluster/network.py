@@ -10,6 +10,7 @@ from peermoe.cluster.options import ClusterOptions
 from peermoe.config import Credentials
 from peermoe.enrolment.authority import AUTHORITY_LIFETIME_DAYS, create_authority
 from peermoe.enrolment.files import read_file, replace_file
+from peermoe.enrolment.founding import write_api_token
 from peermoe.enrolment.genesis import ModelSettings, create_genesis, list_witness_names, write_genesis
 from peermoe.errors import InputError
 from peermoe.ledger.records import load_genesis
@@ -73,7 +74,7 @@ def store_network(files: NetworkFiles, network: StoredNetwork) -> None:
 def create_network(files: NetworkFiles, settings: ModelSettings, options: ClusterOptions) -> StoredNetwork:
     """The network exists only once `store_network` has run; until then a new start replaces these files."""
     authority = create_authority(files.ca_file, files.ca_key_file)
-    replace_file(files.token_file, secrets.token_hex(24).encode())
+    write_api_token(files.token_file)
     witnesses = {
         name: authority.issue_credentials(
             name, WITNESS_ROLE, files.get_credentials(name), AUTHORITY_LIFETIME_DAYS

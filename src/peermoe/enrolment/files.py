@@ -5,6 +5,7 @@ import tempfile
 from pathlib import Path
 
 from peermoe.errors import InputError
+from peermoe.storage.database import sync_directory
 
 
 def replace_file(path: Path, content: bytes, mode: int = 0o600) -> None:
@@ -22,11 +23,7 @@ def replace_file(path: Path, content: bytes, mode: int = 0o600) -> None:
         except BaseException:
             Path(temporary_name).unlink(missing_ok=True)
             raise
-        directory_descriptor = os.open(path.parent, os.O_RDONLY)
-        try:
-            os.fsync(directory_descriptor)
-        finally:
-            os.close(directory_descriptor)
+        sync_directory(path.parent)
     except OSError as error:
         raise InputError(f"cannot write {path}: {error.strerror}") from error
 

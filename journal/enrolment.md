@@ -1,0 +1,44 @@
+# Enrolment, and the witnesses' bootstrap
+
+## Problem
+
+An invitation must be single-use across coordinator replacements, so its use is a ledger record. But the ledger runs
+on witnesses, which run inside clinics, which must enrol first. The same cycle returns later: a starting coordinator
+needs all three of three witnesses, so if one is destroyed, the ledger cannot record its replacement.
+
+## Options for the founding witnesses
+
+| Option | Cost |
+|---|---|
+| `init` writes complete bundles for five clinics | Their clinic keys are not made on site, and a bundle can be used twice. |
+| The token carries the witness's key | The token stays a credential after its use and its expiry. |
+| `join` runs a temporary witness until the ledger starts | Four sites must run `join` at the same time. |
+| **The listener hands over the key, and writes a claim beside the CA's key** | Until the ledger starts, single use rests on one machine's disk. |
+
+Only the last was built. Claims move into the ledger when it runs. `invite --recover` uses the same path for a lost
+witness. It is a separate flag, because otherwise every used witness token could be replayed against a coordinator
+that has not yet recovered the ledger.
+
+## Tokens
+
+A stored list of tokens would have to reach every standby. Tokens are instead authenticated with a key derived from
+the CA's, so `invite` works offline; the price is that an unused one cannot be withdrawn before it expires. A token
+holds the whole CA certificate (about 520 characters in all) instead of its hash, so `join` uses ordinary TLS
+verification and never an unverified first request. Every clinic has a certificate from that CA, so the client also
+checks the coordinator role before it sends the token.
+
+## Renewal
+
+Renewal keeps the key. A new key would need a ledger record per node and renewal, and an atomic change of two files.
+Renewal starts at half of the lifetime, so a clinic can be off for 45 days at any point.
+
+## Wrong guesses
+
+- With its defaults, `init` refused its own model: it sized the byte allowance for three clinics, and the built-in
+  model fitted only from five. The tests used a synthetic model; following the deployment guide in network
+  namespaces found it. `init` now assumes as many clinics as witnesses.
+- uvloop's `connect_accepted_socket` returns its TLS protocol, where asyncio returns the application's. Each
+  connection's task failed after the handshake, but requests were still answered, so every test passed while the
+  connection limit and timeout did nothing. Deployment tests now fail on any logged traceback.
+- A test expected every flipped bit of a signing request to be refused, and one flip was not. Such a request still
+  carries a valid signature by its own key, so the test now substitutes another key instead.
