@@ -1,0 +1,155 @@
+"""Links fail while every process keeps running."""
+
+from concurrent.futures import ThreadPoolExecutor
+
+from tests.faults.cluster import TIMEOUT_S
+from tests.faults.promises import check_promises
+from tests.support.cluster import COORDINATOR
+from tests.support.commands import wait_until
+
+EXPERT_BYTES = 1 << 20
+CLUSTER_OPTIONS = {"encoding": "float32", "expert_bytes": EXPERT_BYTES}
+
+
+def test_all_peer_links_are_cut(cluster):
+    trained_expert, saved_expert, refused_expert = (cluster.allocate_expert() for _ in range(3))
+    author = cluster.outbound_names[0]
+    cluster.update_script(example_counts={name: {trained_expert: 10} for name in cluster.clinic_names})
+    cluster.run_round()
+    cluster.save_contribution(author, saved_expert)
+    saved_count = len(cluster.list_records("contribution_saved"))
+    bytes_before = cluster.get_status()["server_bytes"]
+
+    for name in cluster.clinic_names:
+        cluster.partition_node(name, "peers")
+    tracer = cluster.create_tracer(author, refused_expert)
+    with ThreadPoolExecutor(1) as executor:
+        submission = executor.submit(cluster.submit_tracer, tracer)
+        round_numbers = [cluster.run_round(), cluster.run_round()]
+        response = submission.result()
+    assert (response.status, response.parse_json()["error"]) == (503, "peers_unreachable")
+    assert len(cluster.list_records("contribution_saved")) == saved_count
+    status = cluster.get_status()
+    assert status["live_clinic_count"] == len(cluster.clinic_names)
+    # Eight contributions are waiting, and the coordinator has carried less than the size of one.
+    assert status["server_bytes"] - bytes_before < EXPERT_BYTES
+    results = [result for result in cluster.list_round_results() if result["round"] in round_numbers]
+    assert [result["server_bytes"] < status["allowance_bytes"] for result in results] == [True, True]
+
+    for name in cluster.clinic_names:
+        cluster.partition_node(name, "none")
+    cluster.save_tracer(tracer)
+
+    def list_authors():
+        records = cluster.list_records("contribution_saved", expert=trained_expert)
+        return {record["clinic"] for record in records if record["base_version"] >= 2}
+
+    cluster.run_rounds_until(lambda: list_authors() == set(cluster.clinic_names), "training after healing")
+    cluster.update_script(example_counts={})
+    cluster.run_round()
+    for expert in (trained_expert, saved_expert, refused_expert):
+        check_promises(cluster, expert)
+
+
+def test_head_holder_without_peer_links_delays_no_merge(cluster):
+    """The coordinator still hears the clinic, and so keeps choosing it as a holder and as a root."""
+    author, experts = cluster.outbound_names[0], [cluster.allocate_expert() for _ in range(6)]
+    for expert in experts:
+        cluster.save_contribution(author, expert)
+    cluster.merge_contributions()
+    victim = cluster.get_head(experts[0])["holders"][0]
+
+    cluster.partition_node(victim, "peers")
+    # The victim's own attempt shows that it is cut off, and makes its later calls fail at once.
+    stranded = cluster.create_tracer(victim, cluster.allocate_expert())
+    assert cluster.submit_tracer(stranded).status == 503
+    for expert in experts:
+        assert victim not in cluster.save_contribution(author, expert).receipt["holders"]
+    cluster.run_round()
+    unmerged = cluster.list_unmerged()
+
+    cluster.partition_node(victim, "none")
+    cluster.save_tracer(stranded)
+    for expert in (*experts, stranded.expert):
+        check_promises(cluster, expert)
+    assert unmerged == []
+
+
+def test_isolated_clinic_keeps_serving_and_catches_up(cluster):
+    author, isolated = cluster.outbound_names
+    expert = cluster.allocate_expert()
+    cluster.commit_version(author, expert)
+    cluster.read_weights(isolated, expert, min_version=1)
+
+    cluster.partition_node(isolated)
+    cluster.commit_version(author, expert)
+    assert cluster.read_weights(isolated, expert)[0] == 1
+    tracer = cluster.create_tracer(isolated, expert)
+    with ThreadPoolExecutor(1) as executor:
+        submission = executor.submit(cluster.submit_tracer, tracer)
+        response = cluster.send_request(isolated, "GET", f"/v1/experts/{expert}?min_version=2")
+        assert (response.status, response.parse_json()["error"]) == (503, "catching_up")
+        response = submission.result()
+    assert (response.status, response.parse_json()["error"]) == (503, "coordinator_unreachable")
+
+    cluster.partition_node(isolated, "none")
+    cluster.save_tracer(tracer)
+    check_promises(cluster, expert)
+
+
+def test_nothing_is_saved_without_a_majority_of_witnesses(cluster):
+    expert = cluster.allocate_expert()
+    paused_names = cluster.witness_host_names[:3]
+    tracer = cluster.create_tracer(cluster.outbound_names[0], expert)
+    for name in paused_names:
+        cluster.pause_node(name)
+    with ThreadPoolExecutor(1) as executor:
+        submission = executor.submit(cluster.save_tracer, tracer)
+        cluster.wait_for_json(
+            COORDINATOR, "/v1/status", lambda status: "3 of 5" in status["detail"], TIMEOUT_S
+        )
+        receipt, records = tracer.receipt, cluster.list_records("contribution_saved", expert=expert)
+        for name in paused_names:
+            cluster.resume_node(name)
+        submission.result()
+    assert (receipt, records) == (None, [])
+    check_promises(cluster, expert)
+
+
+def test_commit_completes_after_its_acknowledgements_are_lost(cluster):
+    """The witnesses return with the batch already in their logs, so there is nothing to send them."""
+    expert, paused_names = cluster.allocate_expert(), cluster.witness_host_names[:3]
+    restarted = cluster.outbound_names[0]
+    for name in paused_names:
+        cluster.pause_node(name)
+    cluster.restart_node(restarted, wait=False)
+    cluster.wait_for_json(COORDINATOR, "/v1/status", lambda status: "3 of 5" in status["detail"], TIMEOUT_S)
+
+    cluster.partition_node(COORDINATOR)
+    for name in paused_names:
+        cluster.resume_node(name)
+        cluster.wait_for_ready(name)
+    cluster.partition_node(COORDINATOR, "none")
+    cluster.wait_for_ready(restarted, TIMEOUT_S)
+    cluster.save_contribution(restarted, expert)
+    check_promises(cluster, expert)
+
+
+def test_connections_drop_during_training(cluster):
+    clinic, expert = cluster.outbound_names[0], cluster.allocate_expert()
+    marker_file = cluster.model_directory / f"training-{clinic}"
+    marker_file.unlink(missing_ok=True)
+    cluster.update_script(example_counts={clinic: {expert: 10}}, blocked_trainers=[clinic])
+    cluster.allow_round()
+    wait_until(marker_file.exists)
+    log_length = len(cluster.read_log(clinic))
+
+    # Healing closes every connection that was cut.
+    cluster.partition_node(clinic)
+    cluster.partition_node(clinic, "none")
+    wait_until(lambda: "no coordinator at" in cluster.read_log(clinic)[log_length:])
+    cluster.update_script(blocked_trainers=[])
+    cluster.run_rounds_until(lambda: cluster.list_records("contribution_saved", expert=expert), "the save")
+    cluster.update_script(example_counts={})
+    cluster.run_round()
+    check_promises(cluster, expert)
