@@ -27,10 +27,10 @@ class ClusterMonitor:
         self.cluster = json.loads(cluster_path.read_text())
         self.ledger = LedgerModel(Report())
 
-    def fetch_json(self, path: str) -> Any:
-        """Query the coordinator. Return None while it is unavailable."""
+    def fetch_json(self, path: str, body: bytes | None = None) -> Any:
+        """Query the coordinator, with a POST if there is a `body`. Return None on a failure or a refusal."""
         headers = {"Authorization": f"Bearer {self.cluster['token']}"}
-        request = urllib.request.Request(self.cluster["coordinator"]["api_url"] + path, headers=headers)
+        request = urllib.request.Request(self.cluster["coordinator"]["api_url"] + path, body, headers)
         with suppress(OSError), urllib.request.urlopen(request, timeout=5) as response:
             return json.load(response)
         return None
@@ -43,6 +43,15 @@ class ClusterMonitor:
         while (page := self.fetch_json(f"/v1/ledger?after={self.ledger.last_sequence}")) and page["records"]:
             for record in page["records"]:
                 self.ledger.apply_record(record)
+
+
+def request_rollbacks(cluster_path: Path, interval_s: float, duration_s: float) -> None:
+    """Act as an operator who repeatedly rolls the model back by three rounds."""
+    monitor = ClusterMonitor(cluster_path)
+    for _ in range(int(duration_s / interval_s) - 1):
+        time.sleep(interval_s)
+        if current_round := monitor.get_round():
+            monitor.fetch_json("/v1/rollbacks", json.dumps({"round": current_round - 3}).encode())
 
 
 class RoundInjector(threading.Thread):

@@ -14,7 +14,7 @@ from pathlib import Path
 from typing import Any
 
 from benchmarks.faults.harness import find_tracebacks, generate_data, run_checker, run_cluster
-from benchmarks.faults.injector import RoundInjector
+from benchmarks.faults.injector import RoundInjector, request_rollbacks
 
 SYNTHETIC = "--model synthetic --expert-size 64KB"
 MIXED_ACTIONS = ("pause", "kill", "partition", "wipe", "rollback")
@@ -35,11 +35,13 @@ class Scenario:
     # If set, crashes and wipes follow the rounds (see RoundInjector), the timed faults are partitions, and
     # `duration_s` is only an upper limit.
     wipe_count: int = 0
+    model_rollback_interval_s: float = 0
 
 
 SCENARIOS = {
     "tracers": Scenario(12, 90, f"{SYNTHETIC} --no-train --round-interval 1"),
     "float32": Scenario(12, 90, f"{SYNTHETIC} --no-train --encoding float32"),
+    "model-rollbacks": Scenario(12, 90, f"{SYNTHETIC} --no-train", model_rollback_interval_s=9),
     "training": Scenario(24, 90, "--paused-fraction 0.05"),
     "splits": Scenario(48, 150, "", "conflict", "--contributors 2", fault_interval_s=5),
     "large-experts": Scenario(
@@ -88,6 +90,9 @@ def run_scenario(scenario: Scenario, directory: Path, seed: int) -> bool:
     checker_options += scenario.checker_options.split()
     problems = []
     with run_cluster(directory, cluster_options) as cluster_path:
+        if interval_s := scenario.model_rollback_interval_s:
+            arguments = cluster_path, interval_s, scenario.duration_s
+            threading.Thread(target=request_rollbacks, args=arguments, daemon=True).start()
         if scenario.wipe_count:
             injector = RoundInjector(cluster_path, FAULT_ROUND_COUNT, scenario.wipe_count, seed)
             injector.start()

@@ -95,11 +95,22 @@ def test_contribution_listed_twice(builder):
 def test_branch_is_legal_only_after_a_split(builder):
     builder.append_record("lineage_split", expert=0, lineage=64, source=0)
     builder.commit_version([], lineage=64, digest="d1", is_sampled=False)
+    builder.append_record("clinics_moved", expert=0, lineage=64, clinics=["b"])
     builder.append_save("b", lineage=64, base_version=1)
     assert builder.get_broken_rules() == set()
     builder.append_save("c", lineage=0, base_version=2)
     builder.commit_version([], lineage=65, digest="d1", is_sampled=False)
-    assert builder.get_broken_rules() == {"P4 invalid_base", "P4 fork"}
+    builder.append_save("d", lineage=64, base_version=1)
+    assert builder.get_broken_rules() == {"P4 invalid_base", "P4 fork", "P4 wrong_lineage"}
+
+
+def test_rounds_close_in_order(builder):
+    sequence = builder.append_record("round_opened", round=1)["sequence"]
+    assert builder.get_broken_rules(sequence) == {"progress round_never_closed"}
+    builder.append_record("round_closed", round=1)
+    assert builder.get_broken_rules(sequence) == set()
+    builder.append_record("round_opened", round=1)
+    assert builder.get_broken_rules(sequence) == {"ledger round_order"}
 
 
 def test_rollback_retires_contributions_and_earlier_bases(builder):

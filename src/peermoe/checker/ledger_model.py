@@ -60,8 +60,11 @@ class LedgerModel:
         self.identities: dict[tuple[str, int, int], Contribution] = {}
         self.claims: dict[int, Claim] = {}  # by sequence
         self.open_claims: dict[str | tuple[int, int], Claim] = {}  # by contribution or (expert, version)
-        # By clinic: the sequence of each `clinic_joined`, and each expert's lowest open head at that point.
+        # By clinic: the sequence of each `clinic_joined`, and the heads of its lineages at that point.
         self.joins: dict[str, list[tuple[int, dict[int, int]]]] = defaultdict(list)
+        self.open_round: Record | None = None
+        self._round = 0
+        self._assignments: dict[tuple[str, int], int] = {}  # the lineage by clinic and expert, once moved
         self._split_sources: dict[tuple[int, int], int] = {}
 
     @property
@@ -71,6 +74,9 @@ class LedgerModel:
     def get_open_heads(self, expert: int) -> list[Version]:
         heads = self.heads[expert].items()
         return [head for lineage, head in heads if (expert, lineage) not in self.closed_lineages]
+
+    def get_lineage(self, clinic: str, expert: int) -> int:
+        return self._assignments.get((clinic, expert), expert)
 
     def apply_record(self, record: Record) -> None:
         previous_sequence = self.last_sequence
@@ -93,11 +99,16 @@ class LedgerModel:
             case "lineage_closed":
                 self._close_lineage(get_expert(record), record["lineage"])
             case "clinic_joined":
-                floors = {
-                    expert: min((head.number for head in self.get_open_heads(expert)), default=0)
-                    for expert in self.heads
-                }
-                self.joins[record["clinic"]].append((record["sequence"], floors))
+                self._join_clinic(record["clinic"])
+            case "clinics_moved":
+                moves = {(clinic, get_expert(record)): record["lineage"] for clinic in record["clinics"]}
+                self._assignments.update(moves)
+            case "round_opened":
+                if self.open_round or record["round"] != self._round + 1:
+                    self._reject("ledger round_order", f"opens round {record['round']} after {self._round}")
+                self.open_round, self._round = record, record["round"]
+            case "round_closed":
+                self.open_round = None
         for contribution_id in record.get("retired_contributions", ()):
             self.unmerged.pop(contribution_id, None)
             self._release_claim(contribution_id)
@@ -112,6 +123,12 @@ class LedgerModel:
             initial = Version(expert, 0, expert, digest, record["sequence"])
             self.versions[expert] = {0: initial}
             self.heads[expert] = {expert: initial}
+
+    def _join_clinic(self, clinic: str) -> None:
+        floors = {
+            expert: heads[self.get_lineage(clinic, expert)].number for expert, heads in self.heads.items()
+        }
+        self.joins[clinic].append((self.last_sequence, floors))
 
     def _open_claim(self, key: str | tuple[int, int], record: Record, author: str | None = None) -> None:
         if len(set(record["holders"]) - {author}) < 2:
@@ -143,6 +160,8 @@ class LedgerModel:
         contribution_id, identity = record["contribution_id"], get_identity(record)
         if identity in self.identities or contribution_id in self.contributions:
             self._reject("P2 saved_twice", f"repeats identity {identity} or id {contribution_id}")
+        if record["lineage"] != (lineage := self.get_lineage(record["clinic"], get_expert(record))):
+            self._reject("P4 wrong_lineage", f"is on lineage {record['lineage']}; its author is on {lineage}")
         self._check_base(get_expert(record), record["lineage"], record["base_version"])
         contribution = Contribution(record)
         self.contributions[contribution_id] = self.unmerged[contribution_id] = contribution

@@ -78,7 +78,10 @@ class Settlement:
     async def wait_for_merges(self) -> None:
         await catch_up_ledger(self.recorder)
         cutoff = self.footer.cutoff_sequence = self.ledger.last_sequence
-        while any(item.record["sequence"] <= cutoff for item in self.ledger.unmerged.values()):
+        open_round = self.ledger.open_round
+        while (open_round and self.ledger.open_round is open_round) or any(
+            item.record["sequence"] <= cutoff for item in self.ledger.unmerged.values()
+        ):
             await asyncio.sleep(POLL_INTERVAL_S)
 
     async def wait_for_delivery(self, contribution_id: str) -> None:

@@ -34,6 +34,8 @@ def check_settlement(footer: Footer | None, ledger: LedgerModel, report: Report)
     if footer is None or not footer.is_ledger_reread:
         report.add_violation("progress incomplete_history", "the ledger was not read again at the end")
         return
+    if ledger.open_round and ledger.open_round["sequence"] <= footer.cutoff_sequence:
+        report.add_violation("progress round_never_closed", str(ledger.open_round))
     for contribution in ledger.contributions.values():
         record = contribution.record
         if contribution.merged_version:

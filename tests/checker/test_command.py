@@ -1,0 +1,29 @@
+import json
+
+from tests.support.commands import run_peermoe
+
+FAULTS = [
+    {"at_s": 2, "action": "rollback", "target": "clinic-0001", "duration_s": 0.5},
+    {"at_s": 4, "action": "kill", "target": "server", "duration_s": 0.5},
+]
+
+
+def test_cluster_keeps_its_promises_and_an_edited_history_does_not(start_cluster, tmp_path):
+    options = ["--model", "synthetic", "--expert-size", "64KB", "--no-train"]
+    cluster = start_cluster(*options, clinic_count=8, inbound_count=6, faults=FAULTS)
+    history, report = tmp_path / "history.jsonl", tmp_path / "report.json"
+    paths = ["--cluster", cluster.manifest_file, "--history", history, "--report", report]
+    run_peermoe("check", *paths, "--disposable", "--duration", 8, "--readers", 2, "--seed", 1)
+    counts = json.loads(report.read_text())["counts"]
+    assert counts["contributions merged"] == counts["record contribution_saved"]
+    assert counts["tracers confirmed once in served weights"] > 0
+    assert counts["holdings confirmed on a peer"] > 0
+
+    run_peermoe("check", "--cluster", cluster.manifest_file, "--duration", 0.5)
+    assert len(cluster.read_ledger("contribution_saved")) == counts["record contribution_saved"]
+
+    events = [json.loads(line) for line in history.read_text().splitlines()]
+    read = next(event for event in events if event["event"] == "ExpertRead" and event["status"] == 200)
+    read["digest"] = "0" * 64
+    history.write_text("".join(json.dumps(event) + "\n" for event in events))
+    assert "P4 wrong_digest" in run_peermoe("check", "--history", history, expected_code=1).stdout
