@@ -31,10 +31,9 @@ from peermoe.protocol.reports import Status
 _LINKS = (Link(100, 100, True), Link(1, 5, False), Link(20, 1, False), Link(5, 5, True))
 _SERVER_LINK = Link(100, 100, True)
 _WINDOWS_S = (1.0, 5.0, 20.0)
-# A sender paces before its socket. A receiver paces behind its socket, so the counters see the input of its
-# queue, which runs ahead of the rate by as much as the clinic has requested.
-_CHECKED_WINDOWS_S = {"uplink": 5.0, "downlink": 20.0}
-# A frame is written at once, and TCP's acknowledgements are not paced.
+_CHECKED_WINDOW_S = 5.0
+# A frame is written at once, TCP's acknowledgements are not paced, and a receiver paces behind its socket,
+# so the wire runs ahead of its rate by the bytes that it has requested.
 _MAX_RATIO = 1.15
 _MIN_BUSY_RATIO = 0.85
 
@@ -99,7 +98,7 @@ def main() -> None:
     links["coordinator"] = _SERVER_LINK
     failures = []
     print(f"direction  limit Mbps  peak/limit over {', '.join(f'{window:g} s' for window in _WINDOWS_S)}")
-    for direction, checked_window_s in _CHECKED_WINDOWS_S.items():
+    for direction in ("uplink", "downlink"):
         counters_by_limit, checked_ratios = defaultdict(list), []
         for name, link in links.items():
             counters_by_limit[getattr(link, f"{direction}_mbps")].append(
@@ -110,7 +109,7 @@ def main() -> None:
                 max(compute_peak_mbps(sampler.intervals, counts, window_s) for counts in counters) / limit
                 for window_s in _WINDOWS_S
             ]
-            checked_ratios.append(ratios[_WINDOWS_S.index(checked_window_s)])
+            checked_ratios.append(ratios[_WINDOWS_S.index(_CHECKED_WINDOW_S)])
             print(f"{direction:9}  {limit:10g}  {'  '.join(f'{ratio:.2f}' for ratio in ratios)}")
         if not _MIN_BUSY_RATIO <= max(checked_ratios) <= _MAX_RATIO:
             failures.append(f"the busiest {direction} ran at {max(checked_ratios):.2f} x its limit")

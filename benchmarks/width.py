@@ -109,8 +109,10 @@ def measure_recovery(cluster_file: Path, *, is_wiped: bool) -> float:
 def measure_ledger(directory: Path, clinic_count: int, round_count: int) -> Timings:
     generate_data(directory, "skew", clinic_count, seed=0)
     with run_rounds(directory, round_count, "--model", "synthetic") as (cluster_file, startup_s):
+        coordinator = find_node(None, cluster_file)
         return {
             "start-up": startup_s,
+            "dashboard data": measure_seconds(lambda: coordinator.send_request("GET", "/v1/overview")),
             "audit": measure_seconds(lambda: audit_ledger(cluster=cluster_file)),
             "coordinator recovery": measure_recovery(cluster_file, is_wiped=False),
             "coordinator recovery, empty disk": measure_recovery(cluster_file, is_wiped=True),
@@ -121,7 +123,7 @@ def measure_ledger(directory: Path, clinic_count: int, round_count: int) -> Timi
 _DIMENSIONS: dict[str, tuple[int, str, Callable[[Path, int], Timings]]] = {
     "notes": (10_000, "notes", measure_notes),
     "experts": (500, "kB per expert", measure_experts),
-    "clinics": (100, "clinics", lambda directory, count: measure_ledger(directory, count, 2)),
+    "clinics": (120, "clinics", lambda directory, count: measure_ledger(directory, count, 2)),
     "rounds": (24, "rounds", lambda directory, count: measure_ledger(directory, 12, count)),
 }
 
