@@ -18,7 +18,9 @@ class Notes:
         self.labels = np.array(label_indices, np.intp)
         # A checksum keeps a note on its side of the split when other notes are appended. The index
         # spreads repeated texts over both sides.
-        checksums = [zlib.crc32(text.encode(errors="replace"), index) for index, text in enumerate(texts)]
+        checksums = [
+            zlib.crc32(text.encode(errors="replace") or b" ", index) for index, text in enumerate(texts)
+        ]
         draws = np.array(checksums) / 2**32
         self.is_validation = draws < options.validation_fraction
         self.is_held_out = self.is_validation | (draws < options.held_out_fraction)

@@ -1,0 +1,1 @@
+"""The model quality benchmark. See docs/quality.md."""

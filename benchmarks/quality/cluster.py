@@ -1,0 +1,85 @@
+"""The product on a real cluster, scored through `/v1/predict` and `peermoe export`."""
+
+import csv
+import json
+import subprocess
+import sys
+import tempfile
+import time
+from pathlib import Path
+
+import numpy as np
+
+from benchmarks.quality.datasets import Clinic, Dataset
+from benchmarks.quality.federated import ROUND_COUNT
+from benchmarks.quality.metrics import score_clinics
+from peermoe.cli.node_api import NodeApi
+from peermoe.model.export import load_offline_model
+
+_COMMAND = (sys.executable, "-m", "peermoe")
+_TIMEOUT_S = 3600
+
+
+def _write_training_notes(dataset: Dataset, directory: Path) -> None:
+    """The test notes are not written, so no node can have seen them."""
+    for clinic in dataset.clinics:
+        (directory / clinic.name).mkdir(parents=True)
+        with (directory / clinic.name / "train.csv").open("w", encoding="utf-8", newline="") as file:
+            labels = [dataset.labels[index] for index in clinic.train_labels]
+            csv.writer(file).writerows([("text", "label"), *zip(clinic.train_texts, labels, strict=True)])
+
+
+def _wait_for_report(process: subprocess.Popen, path: Path, round_count: int, log_path: Path) -> None:
+    deadline = time.monotonic() + _TIMEOUT_S
+    while not (path.exists() and len(json.loads(path.read_text())["rounds"]) >= round_count):
+        if process.poll() is not None or time.monotonic() > deadline:
+            raise RuntimeError(
+                f"the cluster did not finish {round_count} rounds: {log_path.read_text()[-2000:]}"
+            )
+        time.sleep(0.2)
+
+
+def _score_cluster(dataset: Dataset, manifest_path: Path) -> dict:
+    manifest = json.loads(manifest_path.read_text())
+    nodes = {node["name"]: NodeApi(node["api_url"], manifest["token"], False) for node in manifest["clinics"]}
+
+    def predict_online(clinic: Clinic) -> np.ndarray:
+        answer = nodes[clinic.name].request_json("POST", "/v1/predict", {"texts": clinic.test_texts})
+        return np.array([dataset.labels.index(prediction["label"]) for prediction in answer["predictions"]])
+
+    score = score_clinics(dataset.scored_clinics, predict_online)
+    model_path = manifest_path.with_name("shared.safetensors")
+    arguments = [
+        "export",
+        "--cluster",
+        manifest_path,
+        "--clinic",
+        dataset.clinics[0].name,
+        "--output",
+        model_path,
+    ]
+    subprocess.run([*_COMMAND, *arguments], check=True, stdout=subprocess.DEVNULL)
+    model = load_offline_model(model_path)
+    shared = score_clinics(
+        dataset.unseen_clinics, lambda c: model.predict_probabilities(c.test_texts).argmax(axis=1)
+    )
+    return score | {"shared": shared}
+
+
+def run_cluster(dataset: Dataset, round_count: int = ROUND_COUNT) -> dict:
+    with tempfile.TemporaryDirectory() as directory_name:
+        directory = Path(directory_name)
+        _write_training_notes(dataset, directory / "data")
+        report_path, log_path = directory / "report.json", directory / "cluster.log"
+        arguments = ["cluster", "up", "--data", directory / "data", "--state", directory / "state"]
+        arguments += ["--rounds", str(round_count), "--keep-running", "--report", report_path]
+        with (
+            log_path.open("w") as log,
+            subprocess.Popen([*_COMMAND, *arguments], stdout=log, stderr=log) as process,
+        ):
+            try:
+                _wait_for_report(process, report_path, round_count, log_path)
+                score = _score_cluster(dataset, directory / "state" / "cluster.json")
+            finally:
+                process.terminate()
+        return score | {"report": json.loads(report_path.read_text())}

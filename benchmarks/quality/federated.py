@@ -1,0 +1,173 @@
+"""The product in the simulator, and the baselines that are other configurations of the simulator."""
+
+import functools
+import time
+from collections.abc import Mapping
+
+import msgspec
+import numpy as np
+
+from benchmarks.quality.datasets import Clinic, Dataset
+from benchmarks.quality.metrics import score_clinics, select_best
+from peermoe.matching import DEFAULT_STRATEGY, create_matcher
+from peermoe.model.builtin import create_aggregator, create_model, create_spec
+from peermoe.model.layout import ModelLayout
+from peermoe.model.protocol import ModelSpec, Tensors, Trainer
+from peermoe.simulation.network import Settings, SimulatedNetwork
+from peermoe.sync.codec import DEFAULT_ENCODING
+from peermoe.sync.merge_rule import compute_coefficients
+
+ROUND_COUNT = 40
+_EARLY_CURVE_ROUNDS = (1, 2, 3, 4, 6, 8, 12, 16)
+# Every note trains, every used expert is sent, and every clinic sends the shared parts.
+FULL_PARTICIPATION = {"min_note_count": 1, "held_out_fraction": 0.0, "sample_size": 65536}
+
+
+def is_curve_round(round_number: int, round_count: int) -> bool:
+    return (
+        round_number in (*_EARLY_CURVE_ROUNDS, round_count) or round_number % max(10, round_count // 8) == 0
+    )
+
+
+def create_network(
+    spec: ModelSpec, clinics: list[Clinic], strategy: str, settings: Settings
+) -> SimulatedNetwork:
+    matcher = create_matcher(strategy, spec)
+    network = SimulatedNetwork(create_model(spec), create_aggregator(spec), matcher, settings)
+    for clinic in clinics:
+        network.add_clinic(clinic.name, clinic.train_texts, clinic.train_labels.tolist())
+    return network
+
+
+def predict_labels(
+    trainer: Trainer, shared: Tensors, experts: Mapping[int, Tensors], clinic: Clinic
+) -> np.ndarray:
+    return trainer.predict_batch(trainer.route_texts(clinic.test_texts, shared), shared, experts).argmax(
+        axis=1
+    )
+
+
+def _create_shared_predictor(network: SimulatedNetwork) -> functools.partial:
+    trainer = network.model.create_trainer("offline")
+    return functools.partial(predict_labels, trainer, network.shared, network.export_experts())
+
+
+def _train_network(network: SimulatedNetwork, dataset: Dataset, round_count: int) -> dict:
+    curve, cpu_seconds = [], 0.0
+    for round_number in range(1, round_count + 1):
+        start_time = time.process_time()
+        network.run_round(is_last=round_number == round_count)
+        cpu_seconds += time.process_time() - start_time
+        if is_curve_round(round_number, round_count):
+            score = score_clinics(
+                dataset.scored_clinics, lambda c: network.predict_texts(c.name, c.test_texts).argmax(axis=1)
+            )
+            curve.append([round_number, score["accuracy"], network.peer_bytes, network.server_bytes])
+    usage = sum(np.bincount(list(u), list(u.values()), 64) for u in _count_usage(network))[1:]
+    shares = usage[usage > 0] / usage.sum()
+    return score | {
+        "curve": curve,
+        "shared": score_clinics(dataset.unseen_clinics, _create_shared_predictor(network)),
+        "lineage_count": sum(map(len, network.lineages.values())),
+        "change_counts": dict(network.change_counts),
+        "clip_counts": dict(+network.clip_counts),
+        "effective_expert_count": float(np.exp(-(shares * np.log(shares)).sum())),
+        "personalised_fraction": float(
+            np.mean([trainer.export_personal()["offsets"].any() for trainer in network.trainers.values()])
+        ),
+        "cpu_ms_per_clinic_round": 1000 * cpu_seconds / round_count / len(dataset.clinics),
+    }
+
+
+def _count_usage(network: SimulatedNetwork) -> list[dict[int, int]]:
+    return [usage for trainer in network.trainers.values() if (usage := trainer.count_usage(network.shared))]
+
+
+def run_product(
+    dataset: Dataset,
+    round_count: int = ROUND_COUNT,
+    strategy: str = DEFAULT_STRATEGY,
+    encoding: str = DEFAULT_ENCODING,
+    expert_bytes: int | None = None,
+    paused_fraction: float = 0.0,
+    hundredfold_fraction: float = 0.0,
+    max_scale: float = 2.0,
+    clip_ratio: float = 3.0,
+    **options: object,
+) -> dict:
+    """`hundredfold_fraction` of the clinics multiply all their updates by 100."""
+    faulty_clinics = dataset.clinics[: round(hundredfold_fraction * len(dataset.clinics))]
+    settings = Settings(
+        encoding,
+        paused_fraction=paused_fraction,
+        delta_scales={clinic.name: 100.0 for clinic in faulty_clinics},
+        merge_rule=functools.partial(compute_coefficients, max_scale=max_scale, clip_ratio=clip_ratio),
+    )
+    spec = create_spec(dataset.labels, expert_bytes, options=options)
+    return _train_network(create_network(spec, dataset.clinics, strategy, settings), dataset, round_count)
+
+
+def _create_full_spec(dataset: Dataset, **options: object) -> ModelSpec:
+    spec = create_spec(dataset.labels, options=FULL_PARTICIPATION | options)
+    return msgspec.structs.replace(spec, experts_per_round=spec.expert_count)
+
+
+def run_pooled_moe(dataset: Dataset, round_count: int = 30) -> dict:
+    """The product's model with all notes in one clinic."""
+    spec = _create_full_spec(
+        dataset, max_training_note_count=65536, proximal_strength=0.03, shared_momentum=0.3, iteration_count=4
+    )
+    texts = [text for clinic in dataset.clinics for text in clinic.train_texts]
+    labels = np.concatenate([clinic.train_labels for clinic in dataset.clinics])
+    network = create_network(
+        spec, [Clinic("pooled", texts, labels, [], labels[:0])], "usage", Settings("float32")
+    )
+    scores = []
+    for round_number in range(1, round_count + 1):
+        network.run_round()
+        if round_number % 5 == 0:
+            predict = _create_shared_predictor(network)
+            shared = score_clinics(dataset.unseen_clinics, predict)
+            scores.append(score_clinics(dataset.scored_clinics, predict) | {"shared": shared})
+    return select_best(scores)
+
+
+def run_fedavg(dataset: Dataset, momentum: float = 0.85, max_scale: float = 1.0, **options: object) -> dict:
+    """Full-model FedAvg with server momentum, on the product's model and local solver.
+
+    The score has the best fine-tuning, and its `untuned` entry has none.
+    """
+    spec = _create_full_spec(dataset, **options)
+    merge_rule = functools.partial(compute_coefficients, max_scale=max_scale)
+    settings = Settings("float32", refresh_interval=1, expert_momentum=momentum, merge_rule=merge_rule)
+    network = create_network(spec, dataset.clinics, "usage", settings)
+    result = _train_network(network, dataset, ROUND_COUNT)
+    round_bytes = 2 * len(dataset.clinics) * ModelLayout(spec).model_bytes
+    result["curve"] = [
+        [number, accuracy, 0, number * round_bytes] for number, accuracy, *_ in result["curve"]
+    ]
+    experts = network.export_experts()
+    scores = [
+        score_clinics(
+            dataset.scored_clinics, functools.partial(_predict_fine_tuned, network, experts, factor)
+        )
+        for factor in (0.3, 0.6)
+    ]
+    untuned = score_clinics(dataset.scored_clinics, _create_shared_predictor(network))
+    return result | select_best([result, untuned, *scores]) | {"untuned": untuned}
+
+
+def _predict_fine_tuned(
+    network: SimulatedNetwork, experts: Mapping[int, Tensors], factor: float, clinic: Clinic
+) -> np.ndarray:
+    """Add `factor` x one local update to every expert, then fit the personal offsets."""
+    trainer = network.model.create_trainer(clinic.name)
+    trainer.set_notes(clinic.train_texts, clinic.train_labels.tolist())
+    tuned = dict(experts)
+    selected = sorted(trainer.select_experts(0, network.shared))
+    for update in trainer.train_experts(0, network.shared, selected, experts.__getitem__):
+        tuned[update.expert] = {
+            name: w + factor * update.delta[name] for name, w in experts[update.expert].items()
+        }
+    trainer.personalise_model(0, network.shared, tuned.__getitem__)
+    return predict_labels(trainer, network.shared, tuned, clinic)

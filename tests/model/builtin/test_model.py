@@ -1,0 +1,164 @@
+import numpy as np
+import pytest
+from blake3 import blake3
+
+from peermoe.data.generate import LABELS, generate_clinics
+from peermoe.errors import InputError
+from peermoe.model.builtin import create_aggregator, create_model, create_spec, score_local_only
+from peermoe.model.layout import ModelLayout
+from peermoe.model.protocol import SHARED, SharedUpdate
+
+CLINICS = generate_clinics("skew", 6, 0)
+
+
+def create_trainer(model, clinic):
+    trainer = model.create_trainer(clinic.name)
+    trainer.set_notes(clinic.train_texts, [LABELS.index(label) for label in clinic.train_labels])
+    return trainer
+
+
+def collect_updates(model, shared, clinics=CLINICS):
+    return [create_trainer(model, c).train_shared(1, shared, model.create_initial_weights) for c in clinics]
+
+
+@pytest.fixture(scope="module")
+def model():
+    return create_model(create_spec(LABELS))
+
+
+@pytest.fixture(scope="module")
+def initial(model):
+    return model.create_initial_weights(SHARED)
+
+
+@pytest.mark.parametrize("expert_bytes", [4096, 65536, 1_000_000, 20_000_000])
+@pytest.mark.parametrize("label_count", [2, 5, 77])
+def test_an_expert_has_the_requested_size(expert_bytes, label_count):
+    layout = ModelLayout(create_spec([str(index) for index in range(label_count)], expert_bytes))
+    assert 0 <= expert_bytes - 4 * layout.expert.element_count < 4 * label_count
+
+
+@pytest.mark.parametrize(
+    ("arguments", "message"),
+    [
+        ({"labels": ["a"]}, "at least two distinct"),
+        ({"labels": LABELS, "expert_bytes": 8}, "got 8"),
+        ({"labels": LABELS, "options": {"bigram": False}}, "unknown field `bigram`"),
+        ({"labels": LABELS, "options": {"shared_momentum": 1.0}}, "shared_momentum"),
+    ],
+)
+def test_an_invalid_spec_is_refused(arguments, message):
+    with pytest.raises(InputError, match=message):
+        create_spec(**arguments)
+
+
+def test_initial_weights_are_fixed_and_distinct(model):
+    digests = [
+        blake3(model.create_initial_weights(e)["linear"].tobytes()).hexdigest()[:16] for e in range(64)
+    ]
+    assert digests[7] == "e8dfc6ea8eb488b4"
+    assert len(set(digests)) == 64
+
+
+def test_a_large_expert_is_dense_and_its_interaction_weights_lower_the_loss():
+    model = create_model(create_spec(LABELS, 400_000))
+    shared, weights = model.create_initial_weights(SHARED), model.create_initial_weights(0)
+    trainer = create_trainer(model, CLINICS[0])
+    (update,) = trainer.train_experts(1, shared, list(trainer.select_experts(1, shared)), lambda _: weights)
+    assert np.mean(update.delta["interaction"] != 0) > 0.99
+
+    def compute_training_loss(expert):
+        probabilities = trainer.predict_batch(
+            trainer.route_texts(CLINICS[0].train_texts, shared), shared, {0: expert}
+        )
+        labels = [LABELS.index(label) for label in CLINICS[0].train_labels]
+        return -np.log(probabilities[np.arange(len(labels)), labels]).mean()
+
+    trained = {**weights, "interaction": weights["interaction"] + update.delta["interaction"]}
+    assert compute_training_loss(trained) < compute_training_loss(weights) - 1e-3
+
+
+def test_selection_respects_the_limits_and_starves_no_expert(model, initial):
+    shared = create_aggregator(model.spec).aggregate_updates(1, initial, collect_updates(model, initial))
+    trainer = create_trainer(model, max(CLINICS, key=lambda clinic: len(clinic.train_texts)))
+    selections = [trainer.select_experts(round_number, shared) for round_number in range(1, 41)]
+    assert selections[0] == trainer.select_experts(1, shared)
+    assert all(len(counts) == 8 and 0 in counts and min(counts.values()) >= 5 for counts in selections)
+    assert set().union(*selections) >= {e for e, count in trainer.count_usage(shared).items() if count >= 10}
+
+
+@pytest.mark.parametrize("texts", [[], [""], [""] * 30, ["fever"] * 30])
+def test_degenerate_notes_give_finite_results(model, initial, texts):
+    trainer, load_expert = model.create_trainer("clinic"), model.create_initial_weights
+    trainer.set_notes(texts, [2] * len(texts))
+    updates = list(trainer.train_experts(1, initial, list(trainer.select_experts(1, initial)), load_expert))
+    assert len(updates) == (len(texts) == 30)
+    update = trainer.train_shared(1, initial, load_expert)
+    shared = create_aggregator(model.spec).aggregate_updates(1, initial, [update] if update else [])
+    assert all(np.isfinite(tensor).all() for tensor in shared.values())
+    trainer.personalise_model(1, shared, load_expert)
+    trainer.compute_signatures(shared, load_expert)
+    experts = {expert: load_expert(expert) for expert in range(64)}
+    probabilities = trainer.predict_batch(trainer.route_texts(["", "fever"], shared), shared, experts)
+    assert np.allclose(probabilities.sum(axis=1), 1)
+    assert not updates or probabilities.argmax(axis=1).tolist() == [2, 2]
+
+
+def test_a_shared_update_fits_the_protocol_limit(model, initial):
+    update_bytes = sum(tensor.nbytes for tensor in collect_updates(model, initial)[0].tensors.values())
+    assert update_bytes <= 2 * ModelLayout(model.spec).shared.file_size
+
+
+def test_malformed_shared_updates_are_ignored(model, initial):
+    updates = collect_updates(model, initial)
+    tensors = updates[0].tensors
+    malformed = [
+        SharedUpdate({}, 10),
+        SharedUpdate({**tensors, "linear": tensors["linear"][:2]}, 10),
+        SharedUpdate({**tensors, "note_counts": 0 * tensors["note_counts"]}, 10),
+        SharedUpdate({**tensors, "word_counts": -tensors["word_counts"]}, 10),
+        SharedUpdate(tensors, 0),
+    ]
+    expected = create_aggregator(model.spec).aggregate_updates(1, initial, updates)
+    result = create_aggregator(model.spec).aggregate_updates(1, initial, updates + malformed)
+    assert all(np.array_equal(result[name], expected[name]) for name in expected)
+
+
+def test_a_scaled_shared_update_is_clipped(model, initial):
+    updates = collect_updates(model, initial)
+    scaled = SharedUpdate(
+        {name: 1000 * t for name, t in updates[0].tensors.items()}, updates[0].example_count
+    )
+    expected = create_aggregator(model.spec).aggregate_updates(1, initial, updates)
+    result = create_aggregator(model.spec).aggregate_updates(1, initial, [scaled, *updates[1:]])
+    assert np.linalg.norm(result["linear"]) < 2 * np.linalg.norm(expected["linear"])
+    assert np.allclose(result["linear_frequencies"], expected["linear_frequencies"], atol=1e-4)
+
+
+def test_a_network_that_grows_refits_its_gate(model, initial):
+    aggregator = create_aggregator(model.spec)
+    smallest = min(CLINICS, key=lambda clinic: len(clinic.train_texts))
+    shared = aggregator.aggregate_updates(1, initial, collect_updates(model, initial, [smallest]))
+    first_vectors, update_counts = shared["word_vectors"], []
+    for round_number in (2, 3, 4):
+        shared = aggregator.aggregate_updates(round_number, shared, collect_updates(model, shared))
+        update_counts.append(shared["update_count"][0])
+    assert 0 in update_counts[:-1]
+    assert np.count_nonzero(shared["word_vectors"]) > np.count_nonzero(first_vectors)
+
+
+def test_the_shared_parts_change_rarely_once_trained(model, initial):
+    trained = {**initial, "update_count": np.array([40], np.float32)}
+    sizes = [create_aggregator(model.spec).get_sample_size(number, trained) for number in range(41, 57)]
+    assert sizes == ([0] * 7 + [128]) * 2
+
+
+def test_personal_parts_of_another_shape_are_refused(model):
+    with pytest.raises(InputError, match=r"\(3, 5\)"):
+        model.create_trainer("clinic").import_personal({"offsets": np.zeros((3, 5), np.float32)})
+
+
+def test_local_only_training_learns_a_simple_rule():
+    texts = ["mild rash", "cardiac arrest", "itchy rash", "respiratory arrest"]
+    spec = create_spec(["urgent", "routine"])
+    assert score_local_only(spec, texts, [1, 0, 1, 0], ["new rash", "in arrest", "rash"], [1, 0, 0]) == 2 / 3

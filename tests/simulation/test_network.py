@@ -1,0 +1,119 @@
+"""Learning behaviour of the built-in model, matcher, codec and merge rule together."""
+
+import dataclasses
+
+import numpy as np
+import pytest
+
+from benchmarks.quality.cluster import run_cluster
+from benchmarks.quality.datasets import Clinic, generate_dataset
+from benchmarks.quality.federated import create_network, run_product
+from peermoe.matching import create_matcher
+from peermoe.model.builtin import create_aggregator, create_spec, score_local_only
+from peermoe.simulation.network import Settings
+
+
+@pytest.fixture(scope="module")
+def dataset():
+    return generate_dataset("first", "skew", 16, 0)
+
+
+@pytest.fixture(scope="module")
+def result(dataset):
+    return run_product(dataset, round_count=8)
+
+
+def test_the_network_beats_local_only_training_and_the_gate_does_not_collapse(dataset, result):
+    spec = create_spec(dataset.labels)
+    local_scores = [
+        score_local_only(spec, c.train_texts, c.train_labels, c.test_texts, c.test_labels)
+        for c in dataset.clinics
+    ]
+    assert result["accuracy"] > 100 * np.mean(local_scores) + 15
+    assert result["shared"]["accuracy"] > 100 * np.mean(local_scores) + 10
+    assert result["effective_expert_count"] > 30
+    assert result["lineage_count"] == 64
+
+
+def test_hundredfold_updates_are_attributed_and_cost_little(dataset, result):
+    faulty = run_product(dataset, round_count=8, hundredfold_fraction=1 / 16)
+    assert max(faulty["clip_counts"], key=faulty["clip_counts"].get) == dataset.clinics[0].name
+    assert faulty["accuracy"] > result["accuracy"] - 4
+
+
+def test_a_clinic_with_random_labels_reports_a_small_weight(dataset):
+    clinics = sorted(dataset.clinics, key=lambda clinic: -len(clinic.train_texts))
+    random_labels = np.random.default_rng(0).integers(5, size=len(clinics[3].train_labels))
+    clinics[3] = dataclasses.replace(clinics[3], train_labels=random_labels)
+    network = create_network(create_spec(dataset.labels), clinics, "usage", Settings())
+    for _ in range(3):
+        network.run_round()
+    load_expert = network.export_experts().__getitem__
+    weights = [
+        network.trainers[c.name].train_shared(4, network.shared, load_expert).example_count
+        / len(c.train_texts)
+        for c in clinics
+    ]
+    assert weights.pop(3) < 0.05
+    assert set(weights) == {1}
+
+
+@pytest.mark.parametrize(
+    "arguments",
+    [{"routed_expert_count": 2}, {"gate_learning_rate": 1.0}, {"encoding": "int2"}, {"paused_fraction": 0.2}],
+)
+def test_alternatives_learn_too(dataset, result, arguments):
+    accuracy = run_product(dataset, round_count=6, **arguments)["accuracy"]
+    assert accuracy != result["curve"][4][1]
+    assert accuracy > result["accuracy"] - 6
+
+
+def create_practice_clinic(index):
+    """Every third clinic rates the first six of twelve complaints two levels higher."""
+    generator = np.random.default_rng(index)
+    complaints = generator.integers(12, size=200)
+    names = [chr(ord("a") + complaint) * 4 for complaint in complaints]
+    texts = [f"{name} ache. {name}x sign{'abc'[generator.integers(3)]}" for name in names]
+    labels = complaints % 3 + 2 * (index % 3 == 0) * (complaints < 6)
+    return Clinic(f"clinic-{index:02d}", texts[:150], labels[:150], texts[150:], labels[150:])
+
+
+def test_cohorts_learn_conflicting_practices_across_restarts_and_place_a_late_clinic():
+    clinics = [create_practice_clinic(index) for index in range(19)]
+    spec = create_spec("12345", options={"personalise": False})
+    network = create_network(spec, clinics[:-1], "residual", Settings())
+    for round_number in range(1, 15):
+        if round_number == 8:
+            network.matcher, network.aggregator = create_matcher("residual", spec), create_aggregator(spec)
+            for clinic in (clinics[0], clinics[-1]):
+                network.add_clinic(clinic.name, clinic.train_texts, clinic.train_labels.tolist())
+        network.run_round(is_last=round_number == 14)
+    assert [name for name, lineages in network.assignments.items() if lineages] == [
+        c.name for c in clinics[::3]
+    ]
+    for clinic in clinics:
+        predictions = network.predict_texts(clinic.name, clinic.test_texts).argmax(axis=1)
+        assert np.mean(predictions == clinic.test_labels) > 0.95
+
+
+def test_label_order_is_detected_only_if_it_exists(dataset):
+    orders = []
+    for permutation in ([0, 1, 2, 3, 4], [1, 4, 2, 0, 3]):
+        clinics = [
+            dataclasses.replace(c, train_labels=np.array(permutation)[c.train_labels])
+            for c in dataset.clinics
+        ]
+        network = create_network(create_spec(dataset.labels), clinics, "usage", Settings())
+        for _ in range(4):
+            network.run_round()
+        orders.append(float(network.shared["label_order"][0]))
+    assert orders[0] > 0.9
+    assert orders[1] == 0
+
+
+def test_the_simulator_agrees_with_the_real_cluster(dataset):
+    # Until the third round, the two differ only by the rounding of partial sums.
+    # With fewer clinics, the coordinator's byte allowance would also shrink the shared sample.
+    real, simulated = run_cluster(dataset, round_count=2), run_product(dataset, round_count=2)
+    assert real["accuracy"] == pytest.approx(simulated["accuracy"], abs=0.5)
+    assert real["shared"]["accuracy"] == pytest.approx(simulated["shared"]["accuracy"], abs=0.2)
