@@ -1,0 +1,59 @@
+"""Downloads from throttled holders."""
+
+from concurrent.futures import ThreadPoolExecutor
+
+from tests.faults.cluster import TIMEOUT_S
+from tests.faults.promises import check_promises
+from tests.support.commands import wait_until
+
+
+def get_sent_bytes(cluster, name):
+    return cluster.get_json(name, "/v1/status")["peer_bytes_total"]
+
+
+def test_download_resumes_from_another_holder(start_tracer_cluster):
+    expert_bytes = 1 << 20
+    cluster = start_tracer_cluster(
+        "--shape-links", encoding="float32", expert_bytes=expert_bytes, holder_uplink_mbps=2
+    )
+    author, expert = cluster.outbound_names[0], cluster.allocate_expert()
+    holders = cluster.save_contribution(author, expert).receipt["holders"]
+    bytes_before = {name: get_sent_bytes(cluster, name) for name in holders}
+
+    def find_source():
+        sent = {name: get_sent_bytes(cluster, name) - count for name, count in bytes_before.items()}
+        return next(((name, count) for name, count in sent.items() if count > 0.4 * expert_bytes), None)
+
+    # The holders merge without a transfer, and the author then downloads the result from one of them.
+    cluster.allow_round()
+    source, source_bytes = wait_until(find_source, TIMEOUT_S, "a partial download")
+    cluster.kill_nodes(source)
+    assert source_bytes < 0.9 * expert_bytes
+    digest = cluster.read_weights(author, expert, min_version=1)[1]
+
+    # The other holder also repairs the head, but at a lower priority than the download.
+    (other,) = set(holders) - {source}
+    assert 0 < get_sent_bytes(cluster, other) - bytes_before[other] < expert_bytes
+    assert digest == cluster.get_head(expert)["digest"]
+
+
+def test_upload_slots_are_never_exceeded(start_tracer_cluster):
+    cluster = start_tracer_cluster(
+        "--shape-links",
+        encoding="float32",
+        expert_bytes=256 << 10,
+        inbound_count=3,
+        outbound_count=7,
+        holder_uplink_mbps=2,
+    )
+    cluster.reconfigure_clinics(cluster.inbound_names, upload_slots=2)
+    (author, *readers), expert = cluster.outbound_names, cluster.allocate_expert()
+    head = cluster.commit_version(author, expert)
+
+    with ThreadPoolExecutor(len(readers)) as executor:
+        digests = set(executor.map(lambda name: cluster.read_weights(name, expert, 1)[1], readers))
+    assert digests == {head["digest"]}
+    peaks = [cluster.get_json(name, "/v1/status")["peak_upload_slots"] for name in cluster.inbound_names]
+    # All readers get the same list of sources, so a second peer serves only after the first has refused.
+    assert max(peaks) == 2 < sum(peaks)
+    check_promises(cluster, expert)
