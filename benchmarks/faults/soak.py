@@ -25,7 +25,7 @@ PAUSE_S = 1.0
 ROUND_TIMEOUT_S = 120
 WINDOW_COUNT = 5
 # A resource has levelled off if its last window's median is at most this multiple of the middle window's.
-GROWTH_LIMIT = 1.1
+GROWTH_LIMIT = 1.03
 Sample = dict[str, float]
 
 
