@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 from collections.abc import Sequence
 from dataclasses import dataclass, field
 
@@ -69,6 +70,7 @@ class Author:
         self.submissions: list[Submission] = []
         self._context = context
         self._holder = holder
+        self._blocked_query_at = -math.inf
         self._upload_slots = asyncio.Semaphore(_CONCURRENT_UPLOADS)
 
     async def resume_submissions(self) -> None:
@@ -220,4 +222,13 @@ class Author:
                     self._withdraw_from_round(submission)
                 delay_s = min(_MIN_RETRY_S * 2 ** min(submission.failed_attempts - 1, 10), _MAX_RETRY_S)
                 await submission.changed.wait_for_change(delay_s)
-            await self._ask_for_holders(submission)
+            if not submission.is_blocked or self._claim_blocked_query():
+                await self._ask_for_holders(submission)
+
+    def _claim_blocked_query(self) -> bool:
+        """A clinic that is cut off from its peers for hours must not use up the coordinator's allowance."""
+        now = asyncio.get_running_loop().time()
+        if now - self._blocked_query_at < 2 * self._context.link.dialer.probe_interval_s:
+            return False
+        self._blocked_query_at = now
+        return True

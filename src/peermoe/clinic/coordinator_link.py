@@ -20,6 +20,8 @@ from peermoe.transport.liveness import TICK_S
 logger = logging.getLogger(__name__)
 
 _REDIAL_S = 0.3
+# A timeout may mean that the coordinator is overloaded.
+_TIMEOUT_REDIAL_S = 2.0
 # A refusal needs an operator, so it is retried rarely, which also spares the coordinator's allowance.
 _REFUSED_REDIAL_S = 30.0
 _SILENCE_TIMEOUT_S = 5.0
@@ -55,12 +57,15 @@ class CoordinatorDialer:
         return None
 
     async def pause_after_error(self, address: str, error: Exception) -> None:
-        message = f"{address}: {error or type(error).__name__}"
+        message = f"{address}: {str(error) or type(error).__name__}"
         is_refusal = isinstance(error, RefusalError)
         if message != self.last_error:
             logger.log(logging.ERROR if is_refusal else logging.INFO, "no coordinator at %s", message)
         self.last_error = message
-        await asyncio.sleep((_REFUSED_REDIAL_S if is_refusal else _REDIAL_S) * random.uniform(0.5, 1.5))
+        delay_s = _REFUSED_REDIAL_S if is_refusal else _REDIAL_S
+        await asyncio.sleep(
+            (_TIMEOUT_REDIAL_S if isinstance(error, TimeoutError) else delay_s) * random.uniform(0.5, 1.5)
+        )
 
     async def wait_for_disconnect(self, connection: Connection) -> None:
         loop = asyncio.get_running_loop()

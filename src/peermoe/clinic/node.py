@@ -40,7 +40,7 @@ _COORDINATOR_REQUEST_DECODER = msgspec.msgpack.Decoder(Fetch | Store | WitnessRe
 _MESSAGES_DECODER = msgspec.msgpack.Decoder(list[control.CoordinatorMessage])
 
 _WORKER_NICENESS = 2
-_CACHED_EXPERT_COUNT = 4
+_CACHED_EXPERT_COUNT = 3
 _MIN_CACHE_BYTES = 8 << 20
 
 

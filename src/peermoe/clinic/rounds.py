@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 import zlib
 from collections import defaultdict
 from collections.abc import Coroutine, Iterator
@@ -33,7 +34,7 @@ from peermoe.sync.exchange import Offer
 from peermoe.sync.messages import Priority
 from peermoe.transport.endpoint import Peer
 
-# An expert that the clinic does not train refreshes this often, which leaves a round for the download.
+# An expert that the clinic does not train refreshes at least this often, which leaves a round to download it.
 REFRESH_PERIOD = 7
 # Checkpoints are written only when the next round is at least this far away.
 _CHECKPOINT_IDLE_S = 30.0
@@ -62,8 +63,9 @@ class RoundRunner:
         self._assigned = Signal()
         self._reported_usage: dict[int, int] | None = None
         self._used_experts: set[int] = set()
-        # expert -> the round in which its head was last requested, and in which it last served that head
-        self._requested_rounds: dict[int, int] = {}
+        # expert -> version -> the last round in which it was the head, until the clinic serves it
+        self._head_rounds: dict[int, dict[int, int]] = defaultdict(dict)
+        # expert -> the last round in which the served version was known to be the head
         self._current_rounds: dict[int, int] = {}
         self._reported_upload_bytes = 0
         model.on_failure = lambda expert: context.link.send_message(Withdraw(self.round_number, expert, True))
@@ -109,9 +111,10 @@ class RoundRunner:
                 shared = await self._model.load_head(SHARED)
                 selection = await self._training.select_experts(opening.round, shared.tensors)
         experts = [expert for expert in opening.upload_order if expert in selection.example_counts]
-        holders = await self._declare_intent(opening.round, experts, selection)
-        if shared:
-            await self._train_experts(opening.round, shared.tensors, experts, holders)
+        with self._model.suspend_refresh():
+            holders = await self._declare_intent(opening.round, experts, selection)
+            if shared:
+                await self._train_experts(opening.round, shared.tensors, experts, holders)
         if opening.trains_shared:
             await self._offer_shared_update(opening.round, shared)
 
@@ -126,13 +129,7 @@ class RoundRunner:
         }
         model.set_priorities(dict.fromkeys(self.followed, int(Priority.FOREGROUND)) | ranked)
         self._used_experts = set(selection.usage) or self._used_experts
-        due = {
-            expert
-            for expert in self._used_experts.union(model.versions) - {SHARED}
-            if (round_number + zlib.crc32(f"{self._context.name}:{expert}".encode())) % REFRESH_PERIOD == 0
-            or round_number - self._current_rounds.get(expert, -REFRESH_PERIOD) > REFRESH_PERIOD
-        }
-        requested = due.union(model.priorities, selection.next_experts)
+        requested = self._choose_refreshes(round_number).union(model.priorities, selection.next_experts)
         is_usage_new = bool(selection.usage) and selection.usage != self._reported_usage
         intent = Intent(
             round_number,
@@ -145,8 +142,28 @@ class RoundRunner:
         self._context.link.send_message(intent, 0.0)
         await self._assigned.wait_until(lambda: self._assignment and self._assignment.round == round_number)
         assert self._assignment
-        self._requested_rounds |= dict.fromkeys(requested, round_number)
+        self._note_heads(requested, round_number)
         return self._assignment.holders
+
+    def _choose_refreshes(self, round_number: int) -> set[int]:
+        experts = self._used_experts.union(self._model.versions) - {SHARED} - self._model.priorities.keys()
+        if self._fetcher.max_step_count > 1:
+            # Steps cost the same bytes however often they are fetched, and relays still cache the latest.
+            return experts
+        # Small experts travel whole, so they take turns, the stalest first.
+        ordered = sorted(
+            experts,
+            key=lambda expert: (
+                self._current_rounds.get(expert, 0),
+                zlib.crc32(f"{self._context.name}:{expert}".encode()),
+            ),
+        )
+        overdue = (
+            expert
+            for expert in experts
+            if round_number - self._current_rounds.get(expert, -REFRESH_PERIOD) >= REFRESH_PERIOD
+        )
+        return {*ordered[: math.ceil(len(ordered) / REFRESH_PERIOD)], *overdue}
 
     async def _train_experts(
         self, round_number: int, shared: Tensors, experts: list[int], holders: dict[int, list[Peer]]
@@ -217,7 +234,7 @@ class RoundRunner:
     async def _refresh_all_experts(self, round_number: int) -> None:
         experts = self._used_experts.union(self._model.versions) - {SHARED}
         if experts and await self._model.request_heads(self._model.subscribe_experts(experts)):
-            self._requested_rounds |= dict.fromkeys(experts, round_number)
+            self._note_heads(experts, round_number)
             for expert in experts:
                 await self._model.load_head(expert)
 
@@ -237,10 +254,15 @@ class RoundRunner:
                 scores[head.expert][head.lineage] = score
         return MatchReport(signatures, dict(scores))
 
+    def _note_heads(self, experts: set[int], round_number: int) -> None:
+        for expert in experts & self._model.heads.keys():
+            self._head_rounds[expert][self._model.heads[expert].version] = round_number
+
     def _note_current_experts(self) -> None:
-        for expert, requested_round in self._requested_rounds.items():
-            if self._model.is_current(expert):
-                self._current_rounds[expert] = requested_round
+        for expert, served in self._model.versions.items():
+            head_rounds = self._head_rounds[expert]
+            for version in [version for version in head_rounds if version <= served.version]:
+                self._current_rounds[expert] = head_rounds.pop(version)
 
     def _send_finished(self, round_number: int, accuracy: float | None, report: MatchReport) -> None:
         self._note_current_experts()

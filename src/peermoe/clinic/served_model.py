@@ -1,9 +1,10 @@
 """The versions that this clinic serves. Each only ever rises, and is swapped in one assignment."""
 
 import asyncio
+import contextlib
 import itertools
 from collections import Counter
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
 from typing import NamedTuple
 
 from peermoe.clinic.context import ClinicContext
@@ -46,7 +47,7 @@ class ServedModel:
         self._requested = {SHARED}
         self._waiter_counts: Counter[int] = Counter()
         self._syncs: dict[int, asyncio.Task[None]] = {}
-        self._refreshing: set[int] = set()
+        self._suspension_count = 0
         self._request_ids = itertools.count()
         self._unanswered: dict[int, RequestHeads] = {}
         self._changed = Signal()
@@ -85,6 +86,16 @@ class ServedModel:
         self.priorities = priorities
         for expert in self._syncs:
             self._apply_priority(expert)
+
+    @contextlib.contextmanager
+    def suspend_refresh(self) -> Iterator[None]:
+        """Start no background download, whose steps would take CPU time from training."""
+        self._suspension_count += 1
+        try:
+            yield
+        finally:
+            self._suspension_count -= 1
+            self._changed.notify_waiters()
 
     def check_joined(self) -> None:
         if self.floors is None:
@@ -166,13 +177,12 @@ class ServedModel:
         is_awaited = expert == SHARED or self._waiter_counts[expert] > 0
         return Priority.FOREGROUND if is_awaited else self.priorities.get(expert, Priority.REFRESH)
 
-    def _claim_download(self, expert: int) -> bool:
-        """Background downloads take turns, so that each completes and none queues ahead of a raised one."""
+    def _has_turn(self, expert: int) -> bool:
+        """Background downloads run in order, so that each completes and few queue ahead of a raised one."""
         if self._get_priority(expert) != Priority.REFRESH:
             return True
-        if len(self._refreshing) < _CONCURRENT_REFRESHES:
-            self._refreshing.add(expert)
-        return expert in self._refreshing
+        waiting = (other for other in self._syncs if self._get_priority(other) == Priority.REFRESH)
+        return not self._suspension_count and expert in itertools.islice(waiting, _CONCURRENT_REFRESHES)
 
     def _start_sync(self, expert: int) -> None:
         if expert not in self._syncs and not self.is_current(expert):
@@ -182,7 +192,7 @@ class ServedModel:
         failure_count = 0
         try:
             while not self.is_current(expert):
-                await self._changed.wait_until(lambda: self._claim_download(expert))
+                await self._changed.wait_until(lambda: self._has_turn(expert))
                 head, served = self.heads[expert], self.versions.get(expert)
                 try:
                     current = (served.digest, served.weights) if served else None
@@ -204,7 +214,6 @@ class ServedModel:
                     self._swap_version(head, weights)
         finally:
             del self._syncs[expert]
-            self._refreshing.discard(expert)
             self._changed.notify_waiters()
 
     def _swap_version(self, head: Head, weights: Weights) -> None:

@@ -24,6 +24,11 @@ _RETRY_S = 2.0
 class VersionFetcher:
     def __init__(self, context: ClinicContext, directory: Path) -> None:
         self.refresh_bytes = 0
+        file_size = context.layout.expert.file_size
+        # Weights that fit in one chunk take one request, which beats several smaller ones.
+        self.max_step_count = min(
+            MAX_STEP_COUNT if file_size > MAX_CHUNK_BYTES else 1, file_size // context.step_size
+        )
         self._context = context
         self._directory = directory / "checkpoints"
         self._checkpoint_digests: dict[int, str] = {}
@@ -111,14 +116,9 @@ class VersionFetcher:
 
     def _list_steps(self, head: Head, from_digest: str) -> list[str] | None:
         """Return the steps from `from_digest` to the head, unless the full weights are cheaper to get."""
-        file_size = self._context.layout.expert.file_size
-        # Weights that fit in one chunk take one request, which beats several smaller ones.
-        limit = min(
-            MAX_STEP_COUNT if file_size > MAX_CHUNK_BYTES else 1, file_size // self._context.step_size
-        )
         steps: list[str] = []
         digest = head.digest
-        while len(steps) < limit and digest in self._steps[head.expert]:
+        while len(steps) < self.max_step_count and digest in self._steps[head.expert]:
             digest, step_digest = self._steps[head.expert][digest]
             steps.append(step_digest)
             if digest == from_digest:

@@ -81,6 +81,7 @@ class LedgerDriver:
         self.connections[name] = connection
         if self._machine:
             self._machine.handle_failure(name)
+            self._changed.notify_waiters()
         task = self._tasks.start_task(self._serve_witness(name, connection))
         connection.closed.add_done_callback(lambda _: self._forget_witness(name, connection, task))
 

@@ -4,7 +4,7 @@ import asyncio
 import logging
 import os
 import threading
-from collections.abc import Callable, Coroutine
+from collections.abc import Callable, Coroutine, Iterable
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any, ParamSpec, TypeVar
 
@@ -109,6 +109,13 @@ class Signal:
                 return False
             await self.wait_for_change(None if deadline is None else max(0.001, deadline - loop.time()))
         return True
+
+
+def discard_futures(futures: Iterable[asyncio.Future[Any]]) -> None:
+    """Cancel `futures`, and mark the errors of those already finished as seen."""
+    for future in futures:
+        if not future.cancel() and not future.cancelled():
+            future.exception()
 
 
 def _wake_waiter(waiter: asyncio.Future[None]) -> None:

@@ -22,6 +22,8 @@ FORMAT_VERSION: Final = 1
 BLOCK_LENGTH: Final = 64
 # Far above any useful update, and low enough that no sum of updates overflows float32.
 MAX_MAGNITUDE: Final = 1e12
+# No sum of contributions that holders accept reaches this, so none can block its lineage.
+MAX_SUM_MAGNITUDE: Final = 1e20
 DEFAULT_ENCODING: Final = "int4"
 
 _HEADER: Final = struct.Struct("<4sHHQ")  # magic, format version, bits, element count
@@ -57,18 +59,18 @@ class Encoding:
             return _HEADER.size + 4 * element_count
         return _HEADER.size + _count_blocks(element_count) * (2 + BLOCK_LENGTH * self.bits // 8)
 
-    def encode_vector(self, vector: Vector) -> memoryview:
-        """Raises ValueError if a value is not finite or exceeds `MAX_MAGNITUDE`."""
+    def encode_vector(self, vector: Vector, limit: float = MAX_MAGNITUDE) -> memoryview:
+        """Raises ValueError if a value is not finite or exceeds `limit`."""
         blob = np.empty(self.get_size(vector.size), np.uint8).data
         _HEADER.pack_into(blob, 0, _MAGIC, FORMAT_VERSION, self.bits, vector.size)
         if self.is_lossless:
-            _check_magnitude(vector)
+            _check_magnitude(vector, limit)
             np.frombuffer(blob, np.float32, offset=_HEADER.size)[:] = vector
             return blob.toreadonly()
         for start, scales, packed in self._iterate_passes(blob, vector.size):
             blocks = _pad_blocks(vector[start : start + _PASS_LENGTH])
             peaks = _find_block_peaks(blocks)
-            _check_magnitude(peaks)
+            _check_magnitude(peaks, limit)
             # The scale is rounded up to bfloat16, so no code exceeds max_code.
             exact_scales = np.maximum(peaks / np.float32(self.max_code), _MIN_SCALE)
             scales[:] = (exact_scales.view(np.uint32) + 0xFFFF) >> 16
@@ -184,7 +186,7 @@ def _expand_scales(scales: NDArray[np.uint16]) -> Vector:
     return (scales.astype(np.uint32) << 16).view(np.float32)[:, None]
 
 
-def _check_magnitude(values: Vector) -> None:
+def _check_magnitude(values: Vector, limit: float) -> None:
     peak = np.abs(values).max(initial=0.0)
-    if not peak <= MAX_MAGNITUDE:
-        raise ValueError(f"values must be finite and at most {MAX_MAGNITUDE:g} in magnitude, found {peak}")
+    if not peak <= limit:
+        raise ValueError(f"values must be finite and at most {limit:g} in magnitude, found {peak}")

@@ -9,7 +9,7 @@ from typing import NamedTuple
 import numpy as np
 
 from peermoe.errors import RefusalError
-from peermoe.runtime.tasks import Signal, Worker
+from peermoe.runtime.tasks import Signal, Worker, discard_futures
 from peermoe.storage.blob_store import compute_digest
 from peermoe.sync.messages import Fetch, Sources
 from peermoe.transport.connection import Connection
@@ -134,9 +134,7 @@ class Transfer:
                 self.received += len(chunk)
                 self.changed.notify_waiters()
         finally:
-            for future in in_flight:
-                if not future.cancel():
-                    future.exception()
+            discard_futures(in_flight)
 
 
 def _is_downlink_full(endpoint: Endpoint) -> bool:

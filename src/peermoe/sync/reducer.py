@@ -3,7 +3,9 @@
 import asyncio
 import contextlib
 import logging
-from collections.abc import Awaitable, Callable, Hashable
+from collections import deque
+from collections.abc import Awaitable, Callable, Hashable, Sequence
+from itertools import islice
 from typing import Any, NamedTuple, TypeVar, cast
 
 import numpy as np
@@ -11,9 +13,9 @@ import numpy as np
 from peermoe.errors import RefusalError
 from peermoe.model.protocol import Vector
 from peermoe.runtime.crash_points import reach_crash_point
-from peermoe.runtime.tasks import TaskOwner, Worker
+from peermoe.runtime.tasks import TaskOwner, Worker, discard_futures
 from peermoe.storage.blob_store import compute_digest
-from peermoe.sync.codec import BLOCK_LENGTH, Encoding
+from peermoe.sync.codec import BLOCK_LENGTH, MAX_SUM_MAGNITUDE, Encoding
 from peermoe.sync.download import Source, Transfer
 from peermoe.sync.exchange import BlobExchange, Offer
 from peermoe.sync.messages import PartialSum, Priority, Reduce, Sources
@@ -28,7 +30,8 @@ T = TypeVar("T")
 UNAVAILABLE_CODE = "contribution_unavailable"
 
 # How long a result stays in memory for the second root, and for the download that follows a request.
-_RESULT_RETENTION_S = 4.0
+_RESULT_RETENTION_S = 2.0
+_READ_AHEAD_BYTES = 12 << 20
 
 
 class Sum(NamedTuple):
@@ -82,14 +85,11 @@ class Reducer:
             )
             return Sum(whole.vector[start:stop].copy(), whole.contribution_ids)
         parts = _list_parts(node, start, stop)
-        blobs = [asyncio.ensure_future(self._fetch_term(term)) for term in node.terms]
         sums = [asyncio.ensure_future(self._obtain_partial_sum(*part)) for part in parts]
         try:
             total = np.zeros(stop - start, np.float32)
-            contribution_ids = []
-            for term, blob in zip(node.terms, blobs, strict=True):
-                await self._accumulate_blob(self._encoding, await blob, total, term.coefficient)
-                contribution_ids.append(term.contribution_id)
+            await self._accumulate_terms(node.terms, total)
+            contribution_ids = [term.contribution_id for term in node.terms]
             for (_, part_start, part_stop), pending_sum in zip(parts, sums, strict=True):
                 result = await pending_sum
                 target = total[part_start - start : part_stop - start]
@@ -99,9 +99,22 @@ class Reducer:
                     contribution_ids += result.contribution_ids
             return Sum(total, contribution_ids)
         finally:
-            for task in (*blobs, *sums):
-                if not task.cancel() and not task.cancelled():
-                    task.exception()
+            discard_futures(sums)
+
+    async def _accumulate_terms(self, terms: Sequence[Term], total: Vector) -> None:
+        """Reads run ahead of the sum by a bounded number of bytes."""
+        read_count = max(2, _READ_AHEAD_BYTES // self._encoding.get_size(self._element_count))
+        unread = iter(terms)
+        reads: deque[asyncio.Future[memoryview]] = deque()
+        try:
+            for term in terms:
+                reads.extend(
+                    asyncio.ensure_future(self._fetch_term(later))
+                    for later in islice(unread, read_count - len(reads))
+                )
+                await self._accumulate_blob(self._encoding, await reads.popleft(), total, term.coefficient)
+        finally:
+            discard_futures(reads)
 
     async def _accumulate_blob(
         self, encoding: Encoding, blob: memoryview, total: Vector, coefficient: float
@@ -142,7 +155,7 @@ class Reducer:
 
     async def _encode_node(self, node: SumNode, start: int, stop: int) -> _EncodedSum:
         def encode_vector(vector: Vector) -> Transfer:
-            blob = self._encoding.precise.encode_vector(vector)
+            blob = self._encoding.precise.encode_vector(vector, MAX_SUM_MAGNITUDE)
             return Transfer(compute_digest(blob), len(blob), Priority.MERGE, blob)
 
         async def compute_result() -> _EncodedSum:

@@ -2,7 +2,7 @@
 
 from peermoe.model.layout import Layout
 from peermoe.model.protocol import Vector
-from peermoe.sync.codec import Buffer, Encoding
+from peermoe.sync.codec import MAX_SUM_MAGNITUDE, Buffer, Encoding
 
 
 def encode_step(
@@ -11,11 +11,11 @@ def encode_step(
     """Return the step and its rounding error, given the parent's `remainder`. Overwrites `total`."""
     if remainder is not None:
         encoding.precise.accumulate_blob(remainder, total)
-    step = encoding.encode_vector(total)
+    step = encoding.encode_vector(total, MAX_SUM_MAGNITUDE)
     if encoding.is_lossless:
         return step, None
     encoding.accumulate_blob(step, total, -1.0)
-    return step, encoding.precise.encode_vector(total)
+    return step, encoding.precise.encode_vector(total, MAX_SUM_MAGNITUDE)
 
 
 def apply_step(encoding: Encoding, layout: Layout, parent: Buffer, step: Buffer) -> memoryview:

@@ -37,6 +37,9 @@ _HANDSHAKE_TIMEOUT_S = 30.0
 # TCP backs off exponentially in a partition, so a new connection recovers sooner than the old one.
 _STALLED_CLOSE_S = 10.0
 _IDLE_CLOSE_S = 300.0
+# A full queue must be worked off within the dialer's timeout.
+_BACKLOG = 1024
+_TCP_ESTABLISHED = 1
 
 
 class Peer(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -88,7 +91,7 @@ class Endpoint:
     def start_listening(self, address: str, meter: ByteMeter | None = None) -> None:
         self._get_context(self._credentials, is_server=True)
         try:
-            listener = socket.create_server(split_address(address), backlog=4096)
+            listener = socket.create_server(split_address(address), backlog=_BACKLOG)
         except (OSError, OverflowError) as error:
             raise InputError(f"cannot listen on {address}: {error}") from error
         listener.setblocking(False)
@@ -213,8 +216,12 @@ class Endpoint:
                 except OSError as error:
                     logger.warning("cannot accept a connection: %s", error)
                     await asyncio.sleep(TICK_S)
-                else:
+                    continue
+                # In a reconnection storm, handshakes with peers that have given up would crowd out the rest.
+                if accepted.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 1)[0] == _TCP_ESTABLISHED:
                     self._tasks.start_task(self._serve_socket(accepted, meter))
+                else:
+                    accepted.close()
 
     async def _serve_socket(self, accepted: socket.socket, meter: ByteMeter | None) -> None:
         context = self._get_context(self._credentials, is_server=True)

@@ -54,7 +54,7 @@ class Fleet:
         member.is_connected = True
         if hello.joined_sequence is None:
             member.served_versions.clear()
-            member.is_leaving = False
+            member.is_leaving, member.disk_full_until = False, -math.inf
         self.last_connected_at = self.now
         return member
 
