@@ -110,6 +110,10 @@ class Oracle:
                 self._refused[key] = message.code
                 assert key not in self._saved, f"a saved contribution of {clinic} got {message}"
 
+    def forget_refusal(self, clinic, declaration):
+        """A client's new request is judged anew: its clinic may since have moved to the base's lineage."""
+        self._refused.pop((declaration.get_pin(clinic), declaration.base_digest), None)
+
     def check_served(self, clinic, expert, served):
         previous = self._served.get((clinic, expert), 0)
         assert served.version >= previous, f"P2: {clinic} went from version {previous} to {served.version}"

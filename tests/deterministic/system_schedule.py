@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import tempfile
+from collections import Counter
 from pathlib import Path
 from unittest import mock
 
@@ -79,7 +80,10 @@ class SystemSchedule:
         }
         self.oracle = Oracle(self.genesis, self.clinics, self.blobs)
         rounds = RoundConfig(
-            interval_s=1.0, deadline_s=generator.choice((2.0, 8.0)), minimum_clinics=len(names)
+            interval_s=1.0,
+            deadline_s=generator.choice((2.0, 8.0)),
+            minimum_clinics=len(names),
+            start_timeout_s=10,
         )
         self.coordinators = [
             Coordinator(world, name, directory, rounds, self.oracle) for name in COORDINATOR_NAMES
@@ -128,8 +132,6 @@ class SystemSchedule:
 
     def run_faults(self, fault_names):
         generator, world = self.random, self.world
-        for node in (self.coordinators[0], *self.clinics.values()):
-            node.start_process({})
         # A few kinds of fault at a time reach deeper states than all kinds at once.
         fault_names = fault_names or generator.sample(FAULT_NAMES, generator.randint(2, 6))
         world.slow_share = generator.choice((0.0, 0.02, 0.1))
@@ -271,6 +273,7 @@ class SystemSchedule:
             self._submissions.append((node, declaration, data))
         if not node.is_running or node.service.model.floors is None:
             return None
+        self.oracle.forget_refusal(node.name, declaration)
         node.process.run_function(node.service.rounds.follow_expert, declaration.expert)
         node.process.run_function(node.service.author.submit_contribution, declaration, data, Priority.UPLOAD)
         return f"{node.name} {declaration}"
@@ -324,22 +327,31 @@ class SystemSchedule:
             self.advance_time(0.1)
 
 
+@contextlib.contextmanager
+def open_schedule(seed):
+    """Start the nodes of `seed`. An exception gets the faults so far as a note."""
+    with tempfile.TemporaryDirectory() as directory:
+        schedule = SystemSchedule(seed, Path(directory))
+        with substitute_environment(
+            schedule.world, schedule.genesis, schedule.matcher, schedule.max_staleness
+        ):
+            try:
+                for node in (schedule.coordinators[0], *schedule.clinics.values()):
+                    node.start_process({})
+                yield schedule
+            except Exception as error:
+                error.add_note(
+                    "\n".join([f"seed {seed} failed at {schedule.world.now:.3f} s", *schedule.trace])
+                )
+                raise
+            finally:
+                for node in schedule.list_nodes():
+                    node.stop_process()
+
+
 def run_system_schedule(seed, fault_names=()):
-    """Return event counts. An exception, which has the faults as notes, is a violation."""
-    with contextlib.ExitStack() as stack:
-        schedule = SystemSchedule(seed, Path(stack.enter_context(tempfile.TemporaryDirectory())))
-        stack.enter_context(
-            substitute_environment(schedule.world, schedule.genesis, schedule.matcher, schedule.max_staleness)
-        )
-        stack.enter_context(schedule.observe_nodes())
-        try:
-            schedule.run_faults(fault_names)
-            schedule.check_liveness()
-        except Exception as error:
-            error.add_note("\n".join([f"seed {seed} failed at {schedule.world.now:.3f} s", *schedule.trace]))
-            raise
-        finally:
-            for node in schedule.list_nodes():
-                node.stop_process()
-    schedule.oracle.counts["virtual_ms"] = round(1000 * schedule.world.now)
-    return schedule.oracle.counts
+    """Return event counts. Any exception is a violation."""
+    with open_schedule(seed) as schedule, schedule.observe_nodes():
+        schedule.run_faults(fault_names)
+        schedule.check_liveness()
+    return schedule.oracle.counts + Counter(virtual_ms=round(1000 * schedule.world.now))

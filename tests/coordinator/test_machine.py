@@ -1,0 +1,138 @@
+"""The coordinator's state machine, one message at a time. tests/deterministic covers whole networks."""
+
+import pytest
+
+from peermoe.config import RoundConfig
+from peermoe.coordinator.core.machine import CoordinatorMachine
+from peermoe.errors import RefusalError
+from peermoe.ledger.records import ContributionSaved, VersionCommitted
+from peermoe.ledger.state import create_state
+from peermoe.matching import create_matcher
+from peermoe.protocol import control
+from peermoe.storage.blob_store import Pin
+from peermoe.sync.plan import compute_plan_hash
+from tests.ledger.builders import CLINICS, create_digest, create_genesis
+
+DECLARATION = control.Declaration(0, 0, create_digest(0), create_digest("delta"), 10)
+PIN = DECLARATION.get_pin("a")
+
+
+class Driver:
+    def __init__(self):
+        self.genesis, self.records, self.messages = create_genesis(), [], []
+        matcher, config = create_matcher("usage", self.genesis.model), RoundConfig(interval_s=0)
+        self.machine = CoordinatorMachine(create_state(self.genesis), config, matcher, lambda *_: None, 0.0)
+        for clinic in CLINICS:
+            self.connect_clinic(clinic)
+
+    def connect_clinic(self, clinic):
+        hello = control.Hello(None, f"{clinic}:1", 100.0, 100.0, self.genesis.model, True, [])
+        self.machine.connect_clinic(clinic, f"key-{clinic}", hello)
+        self.send_messages(clinic)
+
+    def send_messages(self, clinic, *messages):
+        for message in messages:
+            self.machine.handle_message(clinic, message)
+        output = self.machine.take_output()
+        self.records += output.records
+        self.messages += [(name, message) for name, batch in output.messages.items() for message in batch]
+
+    def list_messages(self, message_type):
+        return [(name, message) for name, message in self.messages if isinstance(message, message_type)]
+
+    def list_records(self, record_type):
+        return [record for record in self.records if isinstance(record, record_type)]
+
+    def save_contribution(self):
+        self.send_messages("a", control.Declare(DECLARATION, True, False))
+        for holder in "bc":
+            self.send_messages(holder, control.Held(PIN, 1.0))
+
+    def seal_lineage(self):
+        """Return the plan's two roots and the plan."""
+        for clinic in CLINICS:
+            self.send_messages(clinic, control.Intent(1, {}, [], {}, None))
+        (first, merge), (second, _) = self.list_messages(control.Merge)
+        return first, second, merge.plan
+
+    def report_merge(self, root, plan, label):
+        result = control.MergeResult(*(create_digest((label, part)) for part in range(3)))
+        digests = (result.digest, result.step_digest, result.remainder_digest)
+        reports = [control.Held(Pin(0, 0, digest)) for digest in digests]
+        self.send_messages(root, *reports, control.Merged(compute_plan_hash(plan), result))
+
+
+@pytest.fixture
+def driver():
+    return Driver()
+
+
+def test_save_needs_the_declaration_and_two_holders_besides_the_author(driver):
+    driver.send_messages("a", control.Declare(DECLARATION, True, False), control.Held(PIN))
+    driver.send_messages("b", control.Held(PIN), control.Held(PIN))
+    assert not driver.list_messages(control.Receipt)
+    driver.send_messages("c", control.Held(PIN))
+    ((clinic, receipt),) = driver.list_messages(control.Receipt)
+    assert (clinic, receipt.holders) == ("a", ("b", "c"))
+    assert driver.records[receipt.sequence - 2].contribution_id == "a:0:0"
+
+
+def test_report_counts_neither_across_a_restart_nor_while_its_lease_is_expired(driver):
+    driver.send_messages("b", control.Held(PIN))
+    driver.connect_clinic("b")
+    driver.send_messages("c", control.Held(PIN))
+    driver.machine.set_liveness("c", False)
+    driver.send_messages("d", control.Held(PIN))
+    driver.send_messages("a", control.Declare(DECLARATION, True, False))
+    assert not driver.list_records(ContributionSaved)
+    driver.machine.set_liveness("c", True)
+    driver.send_messages("c")
+    assert [record.holders for record in driver.list_records(ContributionSaved)] == [("c", "d")]
+
+
+def test_retry_gets_the_same_receipt_and_another_digest_is_refused(driver):
+    driver.save_contribution()
+    other = control.Declaration(0, 0, create_digest(0), create_digest("other"), 10)
+    driver.send_messages("a", control.Declare(DECLARATION, True, True), control.Declare(other, True, True))
+    first, second = (receipt.sequence for _, receipt in driver.list_messages(control.Receipt))
+    assert first == second
+    assert [refusal.code for _, refusal in driver.list_messages(control.Refusal)] == [
+        "conflicting_contribution"
+    ]
+    assert len(driver.list_records(ContributionSaved)) == 1
+
+
+def test_merge_commits_only_on_two_equal_results_and_then_releases_the_contribution(driver):
+    driver.save_contribution()
+    first, second, plan = driver.seal_lineage()
+    driver.report_merge(first, plan, "correct")
+    driver.report_merge(second, plan, "wrong")
+    assert not driver.list_records(VersionCommitted)
+    assert not driver.list_messages(control.Release)
+    third = driver.list_messages(control.Merge)[2][0]
+    driver.report_merge(third, plan, "correct")
+    (version,) = driver.list_records(VersionCommitted)
+    assert (version.digest, version.holders) == (create_digest(("correct", 0)), (first, third))
+    assert {name for name, release in driver.list_messages(control.Release) if PIN in release.pins} == {
+        "a",
+        "b",
+        "c",
+    }
+
+
+def test_revoked_clinic_is_refused_and_its_contribution_is_retired(driver):
+    driver.save_contribution()
+    assert driver.machine.revoke_node("a", "test").retired_contributions == ("a:0:0",)
+    with pytest.raises(RefusalError, match="the key of a is revoked"):
+        driver.connect_clinic("a")
+
+
+@pytest.mark.parametrize("expert", [-2, 2])
+def test_unknown_expert_is_refused(driver, expert):
+    for message in (
+        control.Held(Pin(expert, 0, PIN.digest)),
+        control.Served(expert, 1),
+        control.RequestHeads(1, {expert: 0}),
+    ):
+        with pytest.raises(RefusalError, match=f"expert {expert} does not exist"):
+            driver.send_messages("a", message)

@@ -1,0 +1,82 @@
+import math
+from collections import Counter
+
+import pytest
+
+from peermoe.coordinator.core.fleet import Fleet
+from peermoe.coordinator.core.placement import Placement
+from peermoe.data.links import assign_links
+from peermoe.protocol.control import Hello
+from peermoe.sync.download import list_sources
+from tests.ledger.builders import create_genesis
+
+
+def create_placement(clinic_count, profile="reference"):
+    fleet, spec = Fleet(0.0), create_genesis().model
+    placement = Placement(fleet)
+    for index, link in enumerate(assign_links(profile, clinic_count, seed=1)):
+        hello = Hello(
+            None, "host:1" if link.inbound else None, link.uplink_mbps, link.downlink_mbps, spec, True, []
+        )
+        fleet.connect_member(name := f"clinic-{index}", hello).is_live = True
+        placement.add_peer(name)
+    return fleet, placement
+
+
+@pytest.mark.parametrize("profile", ["reference", "firewalled"])
+@pytest.mark.parametrize("clinic_count", [5, 30, 700, 7000])
+def test_download_paths_are_short_and_acyclic_with_bounded_fan_out(clinic_count, profile):
+    fleet, placement = create_placement(clinic_count, profile)
+    for name in fleet.members:
+        placement.rank_holders(name, 0)
+    holders = placement.list_first_holders(0)
+    router = placement.create_router(0, holders)
+    upstream = {
+        name: list_sources(router.get_sources(name), name)[0].node.name
+        for name in fleet.members
+        if name not in holders
+    }
+    for name in upstream:
+        path = [name]
+        while path[-1] in upstream:
+            assert upstream[path[-1]] not in path
+            path.append(upstream[path[-1]])
+        assert path[-1] in holders
+        assert len(path) - 1 <= 1 + math.ceil(math.log(clinic_count, 12))
+        assert {peer.name for peer in router.get_sources(name).holders} == set(holders)
+    assert max(Counter(upstream.values()).values()) <= 64
+
+
+def test_holders_are_live_inbound_peers_other_than_the_author_and_stay_the_same():
+    fleet, placement = create_placement(200)
+    first = {name: placement.rank_holders(name, 0) for name in fleet.members}
+    for name, holders in first.items():
+        assert len(set(holders)) == len(holders) >= 3
+        assert all(holder.name != name and fleet.members[holder.name].peer for holder in holders)
+    placement.start_round()
+    assert {name: placement.rank_holders(name, 0) for name in fleet.members} == first
+    lost, kept = placement.list_first_holders(0)
+    fleet.members[lost].is_live = False
+    assert all(holder.name != lost for name in fleet.members for holder in placement.rank_holders(name, 0))
+    assert kept in placement.list_first_holders(0)
+
+
+def test_load_follows_bandwidth():
+    fleet, placement = create_placement(1000)
+    for index, name in enumerate(fleet.members):
+        for expert in range(8):
+            placement.rank_holders(name, (index + expert) % 64)
+    loads = Counter()
+    for name, load in placement.loads.items():
+        loads[fleet.members[name].uplink_mbps] = max(load, loads[fleet.members[name].uplink_mbps])
+    assert loads[20] == 0
+    assert loads[100] <= 1
+    assert 4 <= loads[1000] <= 10
+
+
+def test_too_few_reachable_peers_give_fewer_holders():
+    fleet, placement = create_placement(5)
+    for name in ("clinic-2", "clinic-3"):
+        fleet.members[name].is_live = False
+    fleet.record_problem(fleet.members["clinic-4"], 1, "disk_full", "no space")
+    assert [peer.name for peer in placement.rank_holders("clinic-0", 0)] == ["clinic-1"]

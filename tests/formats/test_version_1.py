@@ -1,0 +1,90 @@
+"""Files as the first release stored them. Every later release must still open them."""
+
+import shutil
+from pathlib import Path
+from typing import get_args
+
+import msgspec
+import numpy as np
+import pytest
+
+from peermoe.coordinator.archive import Archive
+from peermoe.ledger.batch import Batch, create_genesis_batch, is_chained, replay_batches
+from peermoe.ledger.log import LOG_SCHEMA
+from peermoe.ledger.records import Record, load_genesis
+from peermoe.ledger.witness import Promise, ReadBatches, Witness
+from peermoe.model.layout import Layout
+from peermoe.protocol.control import Declaration
+from peermoe.runtime.tasks import TaskOwner
+from peermoe.storage.blob_store import BlobStore
+from peermoe.storage.database import open_database
+from peermoe.sync.codec import get_encoding
+from tests.formats.write_fixtures import VECTOR
+
+
+@pytest.fixture
+def directory(tmp_path):
+    return shutil.copytree(Path(__file__).parent / "version_1", tmp_path / "state")
+
+
+@pytest.fixture
+def batches(directory):
+    return msgspec.msgpack.decode((directory / "batches.msgpack").read_bytes(), type=list[Batch])
+
+
+def test_genesis_file_gives_the_first_batch_of_the_chain(directory, batches):
+    """A new field of the genesis record or of ModelSpec would change this hash for existing networks."""
+    genesis = load_genesis(directory / "genesis.json")
+    assert (genesis.encoding, genesis.model.expert_shapes) == ("int4", {"weight": (69,)})
+    assert create_genesis_batch(genesis).compute_hash() == batches[1].previous_hash
+    assert is_chained(batches)
+
+
+def test_records_and_snapshot_give_the_same_state(batches):
+    record_types = {type(record) for batch in batches for _, record in batch.decode_records()}
+    assert len(record_types & set(get_args(Record))) == 14
+    state = replay_batches(batches)
+    assert replay_batches(batches[2:]) == state
+    assert (state.sequence, state.round_number, state.revoked_keys) == (21, 1, {"key-e"})
+    assert {lineage: state.get_head(lineage).number for lineage in state.lineages} == {
+        -1: 0,
+        0: 3,
+        1: 0,
+        2: 2,
+    }
+    assert [identity for chain in state.lineages.values() for identity in chain.pending] == ["c:1:0", "b:0:2"]
+
+
+def test_witness_database_keeps_its_promise_and_log(directory, batches):
+    witness = Witness(open_database(directory / "witness.sqlite", LOG_SCHEMA, is_durable=True))
+    assert [witness.handle_request(Promise(2, nonce)).is_accepted for nonce in ("other", "nonce")] == [
+        False,
+        True,
+    ]
+    assert witness.handle_request(ReadBatches(1, 1 << 20)).batches == batches
+
+
+async def test_coordinator_database_keeps_its_log_and_identities(directory, batches):
+    archive = Archive(directory, batches[0], tasks := TaskOwner())
+    assert await archive.read_tail() == batches
+    sequence, record = archive.lookup_identity("a:0:0", 0)
+    assert (sequence, record.holders) == (9, ("b", "c"))
+    await tasks.cancel_tasks()
+
+
+async def test_blob_database_keeps_its_pins_and_their_metadata(directory):
+    store = BlobStore(directory, None, tasks := TaskOwner())
+    pins = {pin.clinic: pin for pin in store.pins}
+    assert msgspec.msgpack.decode(store.pins[pins["a"]], type=Declaration).get_pin("a") == pins["a"]
+    assert msgspec.msgpack.decode(store.pins[pins["b"]]) == 5.9
+    assert await store.read_blob(pins["b"].digest) == (directory / "contribution.int4").read_bytes()
+    assert (pins[""].base_version, pins[""].lineage) == (1, 2)
+    assert await store.read_blob(pins[""].digest) == Layout({"weight": (69,)}).build_file({"weight": VECTOR})
+    await tasks.cancel_tasks()
+
+
+@pytest.mark.parametrize("name", ["float32", "int16", "int8", "int4", "int2"])
+def test_contribution_decodes_and_is_encoded_to_the_same_bytes(directory, name):
+    blob = (directory / f"contribution.{name}").read_bytes()
+    np.testing.assert_allclose(get_encoding(name).decode_blob(blob, 69), VECTOR, rtol=2**-7)
+    assert get_encoding(name).encode_vector(VECTOR) == blob

@@ -1,0 +1,210 @@
+"""Witnesses, recovery and replication in chosen orders. tests/deterministic covers random ones."""
+
+import asyncio
+import sqlite3
+from types import SimpleNamespace
+
+import msgspec
+import pytest
+
+from peermoe.coordinator import ledger_driver
+from peermoe.coordinator.archive import Archive
+from peermoe.ledger.batch import create_genesis_batch, encode_payload, replay_batches
+from peermoe.ledger.log import LOG_SCHEMA
+from peermoe.ledger.records import ClinicJoined, EpochStarted
+from peermoe.ledger.recovery import Recovery
+from peermoe.ledger.replication import Replication
+from peermoe.ledger.witness import Append, PrependHistory, Promise, ReadBatches, Witness
+from peermoe.runtime.tasks import TaskOwner
+from tests.ledger.builders import create_genesis
+
+NAMES = ("a", "b", "c", "d", "e")
+GENESIS = create_genesis_batch(create_genesis(NAMES))
+
+
+def create_witness():
+    database = sqlite3.connect(":memory:")
+    database.executescript(LOG_SCHEMA)
+    return Witness(database)
+
+
+@pytest.fixture
+def witnesses():
+    return {name: create_witness() for name in NAMES}
+
+
+def exchange_requests(machine, witnesses, names):
+    """Serve the machine's requests to `names`, in that order, until it has none."""
+    for _ in range(50):
+        requests = {name: request for name in names if (request := machine.get_request(name))}
+        if not requests:
+            return machine
+        for name, request in requests.items():
+            machine.handle_reply(name, request, witnesses[name].handle_request(request))
+    raise AssertionError(f"the requests do not end; the epoch is {machine.epoch}")
+
+
+class Writer:
+    def __init__(self, witnesses, names=NAMES):
+        recovery = exchange_requests(Recovery(NAMES, [GENESIS], str(id(self))), witnesses, names)
+        self.state = replay_batches(recovery.adopted)
+        self.replication = Replication(NAMES, recovery.epoch, recovery.nonce, recovery.adopted)
+        self.batches = list(recovery.adopted)
+        self._witnesses = witnesses
+        self.append_record(EpochStarted(epoch=recovery.epoch))
+
+    def append_record(self, record):
+        self.batches.append(
+            self.replication.append_batch(encode_payload([record]), self.state.apply_record(record))
+        )
+
+    def append_snapshot(self):
+        self.batches.append(
+            self.replication.append_batch(encode_payload(self.state), self.state.sequence, is_snapshot=True)
+        )
+
+    def replicate_log(self, names):
+        """Return whether everything is committed."""
+        return (
+            exchange_requests(self.replication, self._witnesses, names).committed_index
+            == self.batches[-1].index
+        )
+
+    def commit_join(self, clinic, names):
+        self.append_record(ClinicJoined(clinic=clinic, key=clinic))
+        return self.replicate_log(names)
+
+
+def read_log(witness):
+    return witness.handle_request(ReadBatches(1, 1 << 30)).batches
+
+
+def test_witness_promises_only_a_higher_epoch_or_a_retry():
+    witness = create_witness()
+    promises = [(2, "x"), (2, "x"), (2, "y"), (1, "x"), (3, "y")]
+    assert [witness.handle_request(Promise(*promise)).is_accepted for promise in promises] == [
+        True,
+        True,
+        False,
+        False,
+        True,
+    ]
+
+
+def test_witness_accepts_only_a_chain_that_extends_its_log(witnesses):
+    writer = Writer(witnesses)
+    writer.commit_join("x", ())
+    first, second, third = writer.batches
+    altered = msgspec.structs.replace(second, last_sequence=9)
+    for request in (
+        Append(1, [third], False),
+        Append(1, [first, altered, third], True),
+        Append(1, [], True),
+        Append(0, [first], True),
+    ):
+        assert not witnesses["a"].handle_request(request).is_accepted
+    assert read_log(witnesses["a"]) == []
+    assert witnesses["a"].handle_request(Append(1, writer.batches, True)).is_accepted
+    # A delayed duplicate must not truncate what followed it.
+    assert witnesses["a"].handle_request(Append(1, [second], False)).is_accepted
+    assert read_log(witnesses["a"]) == writer.batches
+
+
+def test_commit_needs_a_majority_and_recovery_one_more(witnesses):
+    assert exchange_requests(Recovery(NAMES, [GENESIS], "x"), witnesses, "abc").adopted is None
+    writer = Writer(witnesses, "abcd")
+    assert not writer.commit_join("x", "ab")
+    assert writer.replicate_log("c")
+
+
+@pytest.mark.parametrize("absent", NAMES)
+def test_record_survives_a_wiped_witness_an_absent_one_and_the_coordinator_disk(witnesses, absent):
+    assert Writer(witnesses).commit_join("x", "abc")
+    witnesses["a"] = create_witness()
+    assert "x" in Writer(witnesses, [name for name in NAMES if name != absent]).state.joined_sequences
+
+
+def test_superseded_writer_is_fenced_and_its_suffix_is_replaced(witnesses):
+    old = Writer(witnesses)
+    assert old.commit_join("x", NAMES)
+    new = Writer(witnesses, "abcd")
+    assert not old.commit_join("lost", NAMES)
+    assert old.replication.is_fenced
+    assert new.commit_join("y", NAMES)
+    assert read_log(witnesses["e"]) == new.batches
+    assert set(replay_batches(new.batches).joined_sequences) == {"x", "y"}
+
+
+def test_batch_commits_although_its_acknowledgements_were_lost(witnesses):
+    writer = Writer(witnesses)
+    writer.replicate_log(NAMES)
+    writer.append_record(ClinicJoined(clinic="x", key="x"))
+    for name in NAMES:
+        assert witnesses[name].handle_request(writer.replication.get_request(name)).is_accepted
+        writer.replication.handle_failure(name)
+    assert writer.replicate_log(NAMES)
+
+
+@pytest.mark.parametrize("history_count", [0, 1])
+def test_recovery_from_a_witness_that_starts_at_the_newest_snapshot(witnesses, history_count):
+    writer = Writer(witnesses)
+    writer.commit_join("x", "bcd")
+    writer.append_snapshot()
+    writer.replicate_log("bcd")
+    writer.replicate_log("a")
+    witnesses["a"].handle_request(PrependHistory(writer.batches[3 - history_count : 3]))
+    assert read_log(witnesses["a"]) == writer.batches[3 - history_count :]
+    assert Writer(witnesses).state.joined_sequences == {"x": 3}
+
+
+def test_history_is_accepted_only_if_it_links_to_the_chain(witnesses):
+    writer = Writer(witnesses)
+    writer.append_snapshot()
+    writer.replicate_log("bcd")
+    writer.replicate_log("a")
+    altered = msgspec.structs.replace(writer.batches[1], last_sequence=9)
+    assert not witnesses["a"].handle_request(PrependHistory([GENESIS, altered])).is_accepted
+    assert witnesses["a"].handle_request(PrependHistory(writer.batches[:2])).position.first_index == 1
+    assert read_log(witnesses["a"]) == writer.batches
+
+
+class WitnessConnection:
+    """Answers while `is_open` is set. Like a half-open socket, it never reports that it has closed."""
+
+    def __init__(self, name):
+        self.identity = SimpleNamespace(name=name, key=name)
+        self.closed = asyncio.get_running_loop().create_future()
+        self.witness = create_witness()
+        self.is_open = asyncio.Event()
+        self.is_open.set()
+
+    async def call_peer(self, request, *_, **__):
+        await self.is_open.wait()
+        return self.witness.handle_request(request)
+
+
+async def test_old_acknowledgement_does_not_count_towards_a_majority(tmp_path, monkeypatch):
+    """Otherwise a superseded coordinator commits through two witnesses that lose their disks in turn."""
+    clock = SimpleNamespace(now=0.0)
+    monkeypatch.setattr(ledger_driver, "time", SimpleNamespace(monotonic=lambda: clock.now))
+    tasks, genesis = TaskOwner(), create_genesis("abc")
+    archive = Archive(tmp_path, create_genesis_batch(genesis), tasks)
+    driver = ledger_driver.LedgerDriver(genesis, archive, SimpleNamespace(revoke_keys=lambda _: None), tasks)
+    first, second, third = connections = [WitnessConnection(name) for name in "abc"]
+    for connection in connections:
+        driver.handle_notification(connection, b"")
+    state = await driver.start_epoch()
+    second.is_open.clear()
+    third.is_open.clear()
+    state.apply_record(record := ClinicJoined(clinic="x", key="x"))
+    commit = tasks.start_task(driver.commit_records([record], state))
+    await asyncio.sleep(0.05)
+    assert len(read_log(first.witness)) == 3
+    first.is_open.clear()
+    clock.now += ledger_driver.ACKNOWLEDGEMENT_LIFETIME_S + 1
+    second.is_open.set()
+    await asyncio.sleep(0.05)
+    assert not commit.done()
+    first.is_open.set()
+    await asyncio.wait_for(commit, 10)
+    await tasks.cancel_tasks()
