@@ -32,7 +32,7 @@ from peermoe.transport.tls import COORDINATOR_ROLE
 _MESSAGES_DECODER = msgspec.msgpack.Decoder(list[control.CoordinatorMessage])
 _REQUEST_DECODER = msgspec.msgpack.Decoder(WitnessRequest)
 _STORE_DECODER = msgspec.json.Decoder(tuple[str, Pin])
-_RECEIPT_TIMEOUT_S = 1.0
+_RECEIPT_TIMEOUT_S = 1.0 + control.MAX_RECEIPT_DELAY_S
 _MERGE_S = 0.5
 _DOWNLOAD_S = 0.3
 

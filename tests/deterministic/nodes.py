@@ -61,10 +61,8 @@ class Node:
         self.service = self.process.run_function(self._create_service)
 
     def _handle_stop(self, stopped):
-        if stopped.cancelled() or isinstance(stopped.exception(), FencedError):
-            return
-        if stopped.get_loop().is_alive:
-            self._world.errors.append(stopped.exception())
+        if not stopped.cancelled() and not isinstance(stopped.exception(), FencedError):
+            stopped.get_loop().report_error(stopped.exception())
 
 
 class Coordinator(Node):

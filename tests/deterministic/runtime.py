@@ -139,8 +139,12 @@ class Process(asyncio.AbstractEventLoop):
 
     def call_exception_handler(self, context):
         # A message about a future comes from its finaliser, at a time that the schedule does not control.
-        if self.is_alive and "handle" in context:
-            self.world.errors.append(context["exception"])
+        if "handle" in context:
+            self.report_error(context["exception"])
+
+    def report_error(self, error):
+        if self.is_alive:
+            self.world.errors.append(error)
 
     async def sock_connect(self, stream, address):
         world = self.world

@@ -64,14 +64,9 @@ class RandomMatcher:
 class _ErrorCollector(logging.Handler):
     """A logged traceback is a failure, although the product carries on."""
 
-    def __init__(self, world):
-        super().__init__()
-        self._world = world
-
     def emit(self, record):
-        process = asyncio._get_running_loop()
-        if record.exc_info and process.is_alive:
-            self._world.errors.append(record.exc_info[1])
+        if record.exc_info:
+            asyncio.get_running_loop().report_error(record.exc_info[1])
 
 
 def _get_identity(certificate_file):
@@ -138,5 +133,5 @@ def substitute_environment(world, genesis, matcher, max_staleness):
     with contextlib.ExitStack() as stack:
         for target, replacement in replacements.items():
             stack.enter_context(mock.patch(target, replacement))
-        stack.enter_context(mock.patch.multiple(logger, handlers=[_ErrorCollector(world)], propagate=False))
+        stack.enter_context(mock.patch.multiple(logger, handlers=[_ErrorCollector()], propagate=False))
         yield
