@@ -2,6 +2,7 @@
 
 import shutil
 import subprocess
+import time
 
 import pytest
 
@@ -35,3 +36,23 @@ def test_meter_agrees_with_an_outside_count(start_tracer_cluster):
     assert status["server_bytes"] - metered_before == pytest.approx(counted_bytes, rel=0.03)
     assert status["allowance_bytes"] == status["full_model_exchange_bytes"] // 10
     assert max(result["server_bytes"] for result in cluster.list_round_results()) < status["allowance_bytes"]
+
+
+def test_blocked_authors_stay_in_the_allowance_of_a_long_round(start_tracer_cluster):
+    """With all peer links cut, 56 contributions retry until the next round, an hour later."""
+    interval_s = 3600
+    cluster = start_tracer_cluster("--round-interval", interval_s, expert_bytes=64 << 10)
+    cluster.update_script(example_counts={name: dict.fromkeys(range(8), 10) for name in cluster.clinic_names})
+    for name in cluster.clinic_names:
+        cluster.partition_node(name, "peers")
+    cluster.allow_round()
+    first = cluster.wait_for_json(COORDINATOR, "/v1/status", lambda status: status["phase"] == "waiting")
+    started_at = time.monotonic()
+
+    # The sample covers the longest pause between two retries.
+    time.sleep(10)
+    sample_bytes = cluster.get_status()["server_bytes"] - first["server_bytes"]
+    round_bytes = first["server_bytes"] + sample_bytes * interval_s / (time.monotonic() - started_at)
+    for name in cluster.clinic_names:
+        assert cluster.get_json(name, "/v1/status")["unsaved_contribution_count"] == 8
+    assert round_bytes < first["allowance_bytes"]
