@@ -22,7 +22,7 @@ import uvloop
 
 from benchmarks import shaped_nodes
 from benchmarks.paced_relay import open_relay
-from peermoe.cluster.report import Report
+from peermoe.cluster.report import Report, RoundReport
 from peermoe.data.links import Link
 
 _MIN_INCLUSION_RATE = 0.99
@@ -50,7 +50,7 @@ async def measure_flower(options: argparse.Namespace) -> list[float]:
     return json.loads(output)
 
 
-def measure_peermoe(options: argparse.Namespace) -> list[float]:
+def measure_peermoe(options: argparse.Namespace) -> list[RoundReport]:
     arguments = (
         f"--clinics {options.clinics} --rounds {options.peermoe_rounds} --expert-size {options.expert_size} "
         f"--link-profile {options.link_profile} --seed {options.seed} --server-mbps {options.server_mbps} "
@@ -60,10 +60,14 @@ def measure_peermoe(options: argparse.Namespace) -> list[float]:
         report_file = Path(directory, "report.json")
         command = [sys.executable, "-m", "peermoe", "benchmark", "round", "--report", report_file]
         subprocess.run([*command, *arguments.split()], check=True, stdout=subprocess.DEVNULL)
-        rounds = msgspec.json.decode(report_file.read_bytes(), type=Report).rounds
-    if (inclusion_rate := min(item.inclusion_rate for item in rounds)) < _MIN_INCLUSION_RATE:
-        raise RuntimeError(f"a peermoe round merged only {inclusion_rate:.1%} of the contributions")
-    return [item.round_time_p99_s for item in rounds]
+        return msgspec.json.decode(report_file.read_bytes(), type=Report).rounds
+
+
+def print_run(label: str, times: list[float]) -> float:
+    """Return the median."""
+    median_s, rounds = statistics.median(times), " ".join(f"{seconds:.2f}" for seconds in times)
+    print(f"{label}: median {median_s:.2f} s (rounds: {rounds})", flush=True)
+    return median_s
 
 
 def main() -> None:
@@ -75,15 +79,17 @@ def main() -> None:
     parser.add_argument("--peermoe-rounds", type=int, default=10)
     parser.add_argument("--max-workers", type=int, default=0, help="Flower's threads; 0 is one per client")
     options = parser.parse_args()
-    medians: dict[str, list[float]] = {"Flower": [], "peermoe": []}
+    flower_medians, peermoe_medians, inclusion_rates = [], [], []
     for run in range(1, options.runs + 1):
-        for system, values in medians.items():
-            times = uvloop.run(measure_flower(options)) if system == "Flower" else measure_peermoe(options)
-            values.append(statistics.median(times))
-            rounds = " ".join(f"{seconds:.2f}" for seconds in times)
-            print(f"run {run}, {system}: median {values[-1]:.2f} s (rounds: {rounds})", flush=True)
-    flower_s, peermoe_s = map(statistics.median, medians.values())
+        flower_medians.append(print_run(f"run {run}, Flower", uvloop.run(measure_flower(options))))
+        rounds = measure_peermoe(options)
+        inclusion_rates.append(min(item.inclusion_rate for item in rounds))
+        label = f"run {run}, peermoe, worst inclusion {inclusion_rates[-1]:.1%}"
+        peermoe_medians.append(print_run(label, [item.round_time_p99_s for item in rounds]))
+    flower_s, peermoe_s = statistics.median(flower_medians), statistics.median(peermoe_medians)
     print(f"Flower {flower_s:.2f} s, peermoe {peermoe_s:.2f} s: ratio {flower_s / peermoe_s:.1f}")
+    if min(inclusion_rates) < _MIN_INCLUSION_RATE:
+        raise SystemExit(f"the ratio does not count: a peermoe round merged only {min(inclusion_rates):.1%}")
 
 
 if __name__ == "__main__":
