@@ -6,7 +6,9 @@ import os
 from concurrent.futures import ProcessPoolExecutor, as_completed
 from pathlib import Path
 
+from benchmarks.quality.plots import plot_curves
 from benchmarks.quality.runs import SEEDS, list_suites
+from benchmarks.quality.tables import Tables
 
 # One BLAS thread for each worker process, which reads this when it starts.
 _THREAD_LIMITS = {"OPENBLAS_NUM_THREADS": "1", "OMP_NUM_THREADS": "1"}
@@ -39,7 +41,11 @@ def main() -> None:
     for run in runs:
         if run.method == "cluster":
             print(run.execute(arguments.output, None).get_path(arguments.output), flush=True)
-    # REPORT
+    tables = Tables(arguments.output, arguments.seeds)
+    (arguments.output / "tables.md").write_text(tables.format_all(), encoding="utf-8")
+    plot_curves(tables, arguments.output / "quality-rounds.png", by_bytes=False)
+    plot_curves(tables, arguments.output / "quality-bytes.png", by_bytes=True)
+    print(tables.format_all())
 
 
 if __name__ == "__main__":

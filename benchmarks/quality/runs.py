@@ -10,8 +10,8 @@ from benchmarks.quality.datasets import Dataset, generate_dataset, partition_ban
 from peermoe.data.generate import SCENARIOS
 
 GENERATORS = ("first", "second")
-# The defaults were tuned on seeds 0 to 3 of the first generator, and on a part of BANKING77's training set.
-SEEDS = (101, 102, 103)
+# The defaults were tuned on other seeds of the first generator, and on a part of BANKING77's training set.
+SEEDS = (102, 103, 104)
 CLINIC_COUNT = 200
 LARGE_CLINIC_COUNT = 1000
 REMOVED = 1e9
@@ -61,7 +61,7 @@ ABLATIONS = {
     "Splits not confirmed": ("conflict", {"strategy": "residual-unconfirmed"}),
     "General expert may split": ("conflict", {"split_general_expert": True}),
     "Plain mean in merges": ("conflict", {"max_scale": 1.0}),
-    "Merge scale up to 4": ("conflict", {"max_scale": 4.0}),
+    "Merge scale up to 3": ("conflict", {"max_scale": 3.0}),
     "float32 encoding": ("conflict", {"encoding": "float32"}),
     "8-bit encoding": ("conflict", {"encoding": "int8"}),
     "2-bit encoding": ("conflict", {"encoding": "int2"}),

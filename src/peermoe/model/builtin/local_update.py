@@ -38,7 +38,7 @@ _MAX_GROWTH_UPDATE_COUNT: Final = 60
 # The proximal term treats rarer terms as this frequent, and the bias as this frequent.
 _MIN_FREQUENCY: Final = 0.003
 # A routed expert sees few of a clinic's notes, and would otherwise fit them exactly.
-_ROUTED_PROXIMAL_FACTOR: Final = 10.0
+_ROUTED_PROXIMAL_FACTOR: Final = 5.0
 _BIAS_FREQUENCY: Final = 0.05
 _MAX_INTERACTION_NOTE_COUNT: Final = 256
 _INTERACTION_PRECISION: Final = 1.0

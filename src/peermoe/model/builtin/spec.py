@@ -59,14 +59,14 @@ class Options(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=T
     # How fast the priors follow the model's overconfidence on validation notes. 0 keeps them fixed.
     prior_adaptation_rate: NonNegative = 1.0
     proximal_strength: Positive = 0.08
-    proximal_growth: NonNegative = 0.1
+    proximal_growth: NonNegative = 0.02
     iteration_count: Count = 3
     max_training_note_count: Count = 1500
     min_note_count: Count = 5
     min_signature_note_count: Count = 3
     # Held-out notes train no expert. Validation notes, a part of them, train no shared weight either.
-    held_out_fraction: Fraction = 0.15
-    validation_fraction: Fraction = 0.05
+    held_out_fraction: Fraction = 0.1
+    validation_fraction: Fraction = 0.04
 
     sample_size: Count = 128
     shared_momentum: Fraction = 0.7
