@@ -6,7 +6,7 @@ from pathlib import Path
 from peermoe.clinic.coordinator_link import CoordinatorDialer
 from peermoe.config import Credentials
 from peermoe.errors import RefusalError
-from peermoe.ledger.log import LOG_SCHEMA
+from peermoe.ledger.log import LOG_SCHEMA, check_log_tail
 from peermoe.ledger.witness import Append, Witness, WitnessReply, WitnessRequest
 from peermoe.runtime.tasks import TaskOwner, Worker
 from peermoe.storage.database import open_database
@@ -22,7 +22,8 @@ class WitnessLink:
         dialer: CoordinatorDialer,
         tasks: TaskOwner,
     ) -> None:
-        self._witness = Witness(open_database(directory / "witness.sqlite", LOG_SCHEMA, is_durable=True))
+        path = directory / "witness.sqlite"
+        self._witness = Witness(open_database(path, LOG_SCHEMA, is_durable=True, check=check_log_tail))
         self._credentials = credentials
         self._dialer = dialer
         self._worker = Worker("witness")

@@ -8,7 +8,7 @@ from pathlib import Path
 
 from peermoe.errors import InputError, RefusalError
 from peermoe.ledger.batch import Batch, is_chained
-from peermoe.ledger.log import LOG_SCHEMA, BatchLog
+from peermoe.ledger.log import LOG_SCHEMA, BatchLog, check_log_tail
 from peermoe.ledger.records import ContributionSaved, Record
 from peermoe.runtime.tasks import TaskOwner, Worker
 from peermoe.storage.database import open_database
@@ -31,7 +31,7 @@ NumberedRecords = Sequence[tuple[int, Record]]
 class Archive:
     def __init__(self, directory: Path, genesis: Batch, tasks: TaskOwner) -> None:
         path = directory / "ledger.sqlite"
-        self._database = open_database(path, _SCHEMA, is_durable=False)
+        self._database = open_database(path, _SCHEMA, is_durable=False, check=check_log_tail)
         with self._database:
             self._database.execute(
                 "INSERT INTO network SELECT ? WHERE NOT EXISTS (SELECT * FROM network)",

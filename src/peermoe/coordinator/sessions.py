@@ -132,7 +132,15 @@ class Sessions:
             now, budget, current = self._loop.time(), machine.get_budget(), machine.scheduler.round
             machine.set_time(now)
             urgent = machine.scheduler.list_urgent_clinics()
-            timeout_s = self._endpoint.link.estimator.compute_timeout()
+            estimator = self._endpoint.link.estimator
+            timeout_s = estimator.compute_timeout()
+            # While nobody at all answers, the coordinator itself is the likelier one to be cut off.
+            is_isolated = now - estimator.heard_at > timeout_s and any(
+                members[name].is_live and self.connections[name].lease.unanswered_s + TICK_S > timeout_s
+                for name in self.connections.keys() & probed
+            )
+            if is_isolated:
+                urgent = set(self.connections)
             names = (
                 self.connections.keys() & (urgent | probed) if tick % _FULL_SCAN_TICKS else self.connections
             )
@@ -147,8 +155,9 @@ class Sessions:
                 lease = connection.lease
                 if lease.is_probing:
                     probed.add(name)
-                if (lease.unanswered_s <= timeout_s) != members[name].is_live:
-                    machine.set_liveness(name, lease.unanswered_s <= timeout_s)
+                is_live = lease.unanswered_s <= timeout_s
+                if is_live != members[name].is_live and not is_isolated:
+                    machine.set_liveness(name, is_live)
                 elif lease.unanswered_s > _SESSION_TIMEOUT_S:
                     connection.abort()
             self._send_overdue_messages(now)

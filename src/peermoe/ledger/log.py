@@ -4,6 +4,7 @@ import sqlite3
 from collections.abc import Sequence
 
 import msgspec
+from blake3 import blake3
 
 from peermoe.ledger.batch import Batch
 
@@ -27,6 +28,18 @@ class LogPosition(msgspec.Struct, frozen=True, array_like=True):
     last_epoch: int = 0
     last_hash: bytes = b""
     snapshot_index: int = 1
+
+
+def check_log_tail(database: sqlite3.Connection) -> None:
+    """Raise sqlite3.DatabaseError if a batch that recovery reads no longer has its stored hash."""
+    query = "SELECT batch_index, hash, content FROM batches ORDER BY batch_index DESC"
+    snapshot_index = None
+    for index, batch_hash, content in database.execute(query):
+        if not isinstance(content, bytes) or blake3(content).digest() != batch_hash:
+            raise sqlite3.DatabaseError(f"batch {index} does not have its stored hash")
+        snapshot_index = snapshot_index or _BATCH_DECODER.decode(content).snapshot_index
+        if index <= snapshot_index:
+            return
 
 
 class BatchLog:

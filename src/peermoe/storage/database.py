@@ -4,6 +4,7 @@ import logging
 import os
 import sqlite3
 import time
+from collections.abc import Callable
 from pathlib import Path
 
 from peermoe.errors import InputError
@@ -12,21 +13,26 @@ logger = logging.getLogger(__name__)
 
 FORMAT_VERSION = 1
 
+# Raises sqlite3.DatabaseError if the content is damaged.
+ContentCheck = Callable[[sqlite3.Connection], None]
 
-def open_database(path: Path, schema: str, *, is_durable: bool) -> sqlite3.Connection:
+
+def open_database(
+    path: Path, schema: str, *, is_durable: bool, check: ContentCheck | None = None
+) -> sqlite3.Connection:
     """Open or create a database. With `is_durable`, a commit returns only after an fsync.
 
     Every database is a replica, so a corrupt one is set aside and the node catches up as from an empty disk.
     """
     try:
-        return _connect_database(path, schema, is_durable)
+        return _connect_database(path, schema, is_durable, check)
     except sqlite3.OperationalError as error:
         raise InputError(f"cannot open {path}: {error}") from error
     except sqlite3.DatabaseError as error:
         logger.error("%s is corrupt (%s); it is renamed and rebuilt from other nodes", path, error)
         for file in path.parent.glob(f"{path.name}*"):
             file.rename(file.with_name(f"corrupt-{time.time():.0f}-{file.name}"))
-        return _connect_database(path, schema, is_durable)
+        return _connect_database(path, schema, is_durable, check)
 
 
 def sync_directory(directory: Path) -> None:
@@ -37,7 +43,9 @@ def sync_directory(directory: Path) -> None:
         os.close(descriptor)
 
 
-def _connect_database(path: Path, schema: str, is_durable: bool) -> sqlite3.Connection:
+def _connect_database(
+    path: Path, schema: str, is_durable: bool, check: ContentCheck | None
+) -> sqlite3.Connection:
     database = sqlite3.connect(path, check_same_thread=False)
     try:
         (version,) = database.execute("PRAGMA user_version").fetchone()
@@ -52,6 +60,8 @@ def _connect_database(path: Path, schema: str, is_durable: bool) -> sqlite3.Conn
             sync_directory(path.parent.parent)
         elif is_durable and database.execute("PRAGMA quick_check(1)").fetchone() != ("ok",):
             raise sqlite3.DatabaseError("the integrity check failed")
+        if check:
+            check(database)
     except BaseException:
         database.close()
         raise

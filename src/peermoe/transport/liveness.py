@@ -14,6 +14,8 @@ class RoundTripEstimator:
 
     def __init__(self, sample_count: int) -> None:
         self._samples: deque[float] = deque(maxlen=sample_count)
+        # When any connection last received a byte.
+        self.heard_at = 0.0
 
     def add_sample(self, seconds: float) -> None:
         if seconds < _MAX_SAMPLE_S:
@@ -44,7 +46,7 @@ class Lease:
             self._estimator.add_sample(now - self._probed_at)
             self._probed_at = None
             self.unanswered_s = 0.0
-        self.renewed_at = now
+        self.renewed_at = self._estimator.heard_at = now
 
     def advance_tick(self, now: float, probe_after_s: float) -> bool:
         """Return True if a probe is due.

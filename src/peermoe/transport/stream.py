@@ -57,7 +57,7 @@ class TlsStream:
     def start_reading(
         self, buffer: memoryview, on_data: Callable[[memoryview], None], on_lost: Callable[[str], None]
     ) -> None:
-        """All streams of a loop may share `buffer`: the view passed to `on_data` is valid only in that call."""
+        """Streams may share `buffer`: the view passed to `on_data` is valid only in that call."""
         self._loop.add_reader(self._descriptor, self._read_records, buffer, on_data, on_lost)
 
     def write_data(self, data: bytes) -> None:

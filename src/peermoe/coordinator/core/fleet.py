@@ -43,6 +43,7 @@ class Fleet:
         self.now = now
         self.started_at = now
         self.last_connected_at = now
+        self.last_disconnected_at = -math.inf
         self.members: dict[str, Member] = {}
         self.problem_counts: Counter[str] = Counter()
 

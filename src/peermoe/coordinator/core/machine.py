@@ -105,7 +105,7 @@ class CoordinatorMachine:
     def disconnect_clinic(self, name: str) -> None:
         if member := self.fleet.members.get(name):
             self.set_liveness(name, False)
-            member.is_connected = False
+            member.is_connected, self.fleet.last_disconnected_at = False, self.fleet.now
             self._saves.forget_clinic(name)
             self.scheduler.merges.forget_clinic(name)
 

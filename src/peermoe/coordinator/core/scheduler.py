@@ -117,6 +117,8 @@ class Scheduler:
             self.detail = self._explain_wait()
             if not self.detail:
                 self._open_round()
+        elif self._is_fleet_reconnecting(self.round):
+            return
         elif self._closing is None:
             self.merges.advance_merges()
             self.round.advance_lineages()
@@ -141,6 +143,17 @@ class Scheduler:
         self._next_open_at = self.round.opened_at + self._get_period_s(self.round)
         self.round = self._closing = self.match_reports = None
         return result
+
+    def _is_fleet_reconnecting(self, current: Round) -> bool:
+        """Sealing while many sessions are down for a moment would waste the round."""
+        fleet = self._fleet
+        if fleet.now - fleet.last_disconnected_at >= _RECONNECT_QUIET_S or fleet.now >= current.seal_deadline:
+            return False
+        dropped_count = sum(
+            not member.is_connected and fleet.now - member.absent_since < _RECONNECT_QUIET_S
+            for member in fleet.members.values()
+        )
+        return dropped_count > max(1, len(fleet.members) // 10)
 
     def _is_same_run(self) -> bool:
         return self._state.round is not None and self._state.round.run == self._config.run
