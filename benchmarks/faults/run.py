@@ -126,12 +126,14 @@ def main() -> None:
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--clinics", type=int, help="overrides the scenario's clinic count")
     parser.add_argument("--duration", type=int, help="overrides the scenario's duration in seconds")
+    parser.add_argument("--cluster-options", default="", help="further options of `cluster up`")
     arguments = parser.parse_args()
     scenario = SCENARIOS[arguments.scenario]
     scenario = replace(
         scenario,
         clinic_count=arguments.clinics or scenario.clinic_count,
         duration_s=arguments.duration or scenario.duration_s,
+        cluster_options=f"{scenario.cluster_options} {arguments.cluster_options}",
     )
     arguments.output.mkdir(parents=True)
     sys.exit(0 if run_scenario(scenario, arguments.output.resolve(), arguments.seed) else 1)

@@ -51,7 +51,7 @@ class HistoryBuilder:
         self.events.append(page)
 
     def read_ledger_end(self):
-        self.read_ledger(len(self.records) - 1, self.records[-1:])
+        self.read_ledger(len(self.records), [])
 
     def append_record(self, record_type, **fields):
         record = {"sequence": len(self.records) + 1, "type": record_type, **fields}

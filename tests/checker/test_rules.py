@@ -134,6 +134,13 @@ def test_ledger_rewrite_and_truncation(builder):
     assert builder.get_broken_rules() == {"ledger rewritten", "ledger truncated"}
 
 
+def test_short_page_is_not_the_end_of_the_ledger(builder):
+    builder.read_expert("a", 2)
+    builder.read_ledger(2, builder.records[2:])
+    builder.commit_version([builder.append_save()])
+    assert builder.get_broken_rules() == set()
+
+
 def test_only_sequential_reads_must_be_monotonic(builder):
     builder.read_expert("a", 1)
     builder.read_expert("a", 0, start_s=builder.time_s - 0.5)

@@ -56,9 +56,8 @@ class Recorder:
         return len(records)
 
     async def update_ledger(self) -> int | None:
-        """Read the next page, overlapping by one record to reveal truncation."""
         async with self._ledger_lock:
-            return await self.read_ledger_page(max(0, len(self.ledger.records) - 1))
+            return await self.read_ledger_page(len(self.ledger.records))
 
     async def reread_ledger_page(self, start_index: int) -> int | None:
         async with self._ledger_lock:

@@ -55,7 +55,7 @@ async def map_concurrently(function: Callable[[Item], Awaitable[object]], items:
 
 async def catch_up_ledger(recorder: Recorder) -> None:
     """Read until the end of the ledger, through any outage of the coordinator."""
-    while (page_size := await recorder.update_ledger()) not in (0, 1):
+    while (page_size := await recorder.update_ledger()) != 0:
         if page_size is None:
             await asyncio.sleep(POLL_INTERVAL_S)
 

@@ -73,7 +73,9 @@ class Workload:
             await self.recorder.probe_holder(self.random.choice(self.random.choice(claims).holders))
 
     async def step_ledger_rereader(self) -> None:
-        await self.recorder.reread_ledger_page(self.random.randrange(len(self.ledger.records)))
+        """Reread a random page, and the last record, which a recovering coordinator is likeliest to lose."""
+        for index in (self.random.randrange(len(self.ledger.records)), len(self.ledger.records) - 1):
+            await self.recorder.reread_ledger_page(index)
 
     def get_unsampled_heads(self) -> list[Version]:
         heads = (head for expert in self.traced_experts for head in self.ledger.get_open_heads(expert))

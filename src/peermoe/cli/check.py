@@ -4,6 +4,7 @@ import asyncio
 import dataclasses
 import json
 import secrets
+import signal
 import tempfile
 from collections import Counter
 from pathlib import Path
@@ -67,6 +68,8 @@ def check_promises(
                 is_counting_bytes=count_bytes,
                 seed=secrets.randbits(32) if seed is None else seed,
             )
+            # The default action of SIGTERM would leave the nftables table and the temporary history behind.
+            signal.signal(signal.SIGTERM, lambda *_: signal.raise_signal(signal.SIGINT))
             asyncio.run(record_history(read_cluster(cluster), history_path, options))
         result = check_history(read_history(history_path))
     print_report(result)

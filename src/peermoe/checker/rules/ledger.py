@@ -41,7 +41,7 @@ def replay_ledger(pages: list[LedgerPage], report: Report) -> tuple[LedgerModel,
             ledger.apply_record(record)
             report.counts[f"record {record['type']}"] += 1
         timeline.shown.append((page.end_s, ledger.last_sequence))
-        # Only a page that has nothing after the last known record proves where the ledger ended.
-        if page.start_index == len(ledger.records) - 1 and not page.new_records:
+        # Pages are limited in bytes, so only an empty one proves where the ledger ended.
+        if not repeated and not page.new_records:
             timeline.ends.append((page.start_s, ledger.last_sequence))
     return ledger, timeline
