@@ -1,5 +1,6 @@
 """Links fail while every process keeps running."""
 
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 from tests.faults.cluster import TIMEOUT_S
@@ -132,6 +133,31 @@ def test_commit_completes_after_its_acknowledgements_are_lost(cluster):
     cluster.partition_node(COORDINATOR, "none")
     cluster.wait_for_ready(restarted, TIMEOUT_S)
     cluster.save_contribution(restarted, expert)
+    check_promises(cluster, expert)
+
+
+def test_short_partition_of_the_coordinator_defers_no_lineage(cluster):
+    """Nobody answers the coordinator while the main contributors are still training."""
+    expert, (fast, *slow_names) = cluster.allocate_expert(), cluster.clinic_names
+    cluster.update_script(
+        example_counts={name: {expert: 10} for name in cluster.clinic_names}, blocked_trainers=slow_names
+    )
+    round_number = cluster.allow_round()
+    wait_until(lambda: cluster.list_records("contribution_saved", clinic=fast, expert=expert))
+
+    log_length = len(cluster.read_log(fast))
+    cluster.partition_node(COORDINATOR)
+    # The duration of the fault, after which one absent clinic would no longer be awaited.
+    time.sleep(3)
+    cluster.partition_node(COORDINATOR, "none")
+    wait_until(lambda: "no coordinator at" in cluster.read_log(fast)[log_length:])
+    cluster.wait_for_clinics()
+    cluster.update_script(blocked_trainers=[])
+    cluster.wait_for_round(round_number + 1)
+    cluster.update_script(example_counts={})
+
+    (version,) = cluster.list_records("version_committed", expert=expert, round=round_number)
+    assert len(version["contributions"]) == len(cluster.clinic_names)
     check_promises(cluster, expert)
 
 

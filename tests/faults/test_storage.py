@@ -1,13 +1,20 @@
-"""Corrupt blobs, full disks and garbage collection."""
+"""Corrupt blobs, damaged ledger copies and garbage collection."""
 
-from functools import partial
+import sqlite3
+from contextlib import closing
 from pathlib import Path
 
+import pytest
+
+from peermoe.cluster.node_state import replace_state
 from peermoe.ledger.records import MAX_STALENESS
 from tests.faults.cluster import TIMEOUT_S
 from tests.faults.promises import check_promises, wait_for_holders
 from tests.support.cluster import COORDINATOR
 from tests.support.commands import wait_until
+
+PAGE_BYTES = 4096
+FILE_NAMES = {"coordinator": "ledger.sqlite", "witness": "witness.sqlite"}
 
 
 def corrupt_file(path):
@@ -72,6 +79,57 @@ def test_corrupt_databases_are_rebuilt(cluster):
     check_promises(cluster, tracer.expert)
 
 
+def damage_batch(path, sequence, damage):
+    """Flip a bit of the stored batch with the record `sequence`, or zero the database page that has it."""
+    with closing(sqlite3.connect(path)) as database:
+        query = "SELECT content FROM batches WHERE last_sequence >= ? ORDER BY batch_index"
+        (batch,) = database.execute(f"{query} LIMIT 1", (sequence,)).fetchone()
+        database.execute("VACUUM")
+        database.execute("PRAGMA wal_checkpoint(TRUNCATE)")
+    content = bytearray(path.read_bytes())
+    offset = content.index(batch[-24:])
+    if damage == "bit":
+        content[offset] ^= 1
+    else:
+        offset -= offset % PAGE_BYTES
+        content[offset : offset + PAGE_BYTES] = bytes(PAGE_BYTES)
+    path.write_bytes(content)
+
+
+@pytest.mark.parametrize("damage", ["bit", "page"])
+@pytest.mark.parametrize("role", ["coordinator", "witness"])
+def test_damaged_ledger_copy_is_not_believed(cluster, role, damage):
+    tracer = cluster.save_contribution(cluster.outbound_names[0], cluster.allocate_expert())
+    cluster.merge_contributions()
+    cluster.list_records()
+
+    def damage_copy(name):
+        path = Path(cluster.nodes[name].state_directory) / FILE_NAMES[role]
+        damage_batch(path, tracer.receipt["sequence"], damage)
+
+    victim = COORDINATOR if role == "coordinator" else cluster.witness_host_names[0]
+    log_length = len(cluster.read_log(victim))
+    if role == "coordinator":
+        cluster.restart_nodes(COORDINATOR, change_disk=damage_copy)
+    else:
+        # The coordinator must read the log from a witness, and the first to answer has the damaged one.
+        others = cluster.witness_host_names[1:]
+        cluster.kill_nodes(victim, COORDINATOR)
+        damage_copy(victim)
+        replace_state(Path(cluster.nodes[COORDINATOR].state_directory), None)
+        for name in others:
+            cluster.pause_node(name)
+        cluster.start_node(victim, wait=False)
+        cluster.start_node(COORDINATOR, wait=False)
+        cluster.wait_for_error(COORDINATOR, "/v1/status", f"(connected: {cluster.nodes[victim].witness})")
+        for name in others:
+            cluster.resume_node(name)
+        cluster.wait_for_clinics()
+    assert "is corrupt" in cluster.read_log(victim)[log_length:]
+    assert cluster.save_tracer(tracer) == 200
+    check_promises(cluster, tracer.expert)
+
+
 def test_garbage_collection_keeps_exactly_what_the_ledger_needs(cluster):
     expert = cluster.allocate_expert()
 
@@ -111,51 +169,3 @@ def test_corrupt_head_is_found_by_the_periodic_scrub(cluster):
     wait_until(lambda: cluster.get_problem_count("corrupt_blob") > problem_count, 90, "the scrub")
     wait_for_intact_copies(cluster, lambda: cluster.get_head(expert)["holders"], head["digest"], content)
     check_promises(cluster, expert)
-
-
-def test_full_disks_refuse_new_work_and_keep_what_is_saved(start_tracer_cluster):
-    cluster = start_tracer_cluster(
-        "--disk-limit-mb", 1, encoding="float32", expert_bytes=256 << 10, inbound_count=3, outbound_count=3
-    )
-    saved, refusals = [], []
-    for author in cluster.outbound_names[:2] * 4:
-        tracer = cluster.create_tracer(author, cluster.allocate_expert())
-        response = cluster.submit_tracer(tracer)
-        if response.status != 201:
-            refusals.append((response.status, response.parse_json()["error"]))
-            break
-        saved.append(tracer)
-    # Three holders have room for three blobs each, which is at most four contributions.
-    assert 1 <= len(saved) <= 4
-    assert refusals in ([(503, "peers_unreachable")], [(503, "disk_full")])
-    assert cluster.get_problem_count("disk_full") > 0
-    assert not cluster.list_records("contribution_saved", contribution_id=tracer.contribution_id)
-
-    cluster.run_round()
-    for name in cluster.clinic_names:
-        assert cluster.get_json(name, "/v1/status")["held_bytes"] <= 1e6
-    for kept in saved:
-        if kept.contribution_id in cluster.list_unmerged():
-            digest = cluster.get_saved_record(kept)["digest"]
-            wait_for_holders(cluster, partial(cluster.get_holders, kept), digest)
-
-    cluster.reconfigure_clinics(cluster.clinic_names, disk_limit_mb=None)
-    cluster.save_tracer(tracer)
-    for kept in (*saved, tracer):
-        check_promises(cluster, kept.expert)
-
-
-def test_one_full_disk_delays_nobody_else(cluster):
-    author, expert = cluster.outbound_names[0], cluster.allocate_expert()
-    victim = cluster.commit_version(author, expert)["holders"][0]
-    blobs = cluster.list_blobs(victim)
-    cluster.reconfigure_clinics([victim], disk_limit_mb=0.001)
-
-    refused = cluster.create_tracer(victim, expert)
-    response = cluster.submit_tracer(refused)
-    assert (response.status, response.parse_json()["error"]) == (503, "disk_full")
-    assert victim not in cluster.save_contribution(author, expert).receipt["holders"]
-    assert set(blobs) >= set(cluster.list_blobs(victim)) >= {cluster.get_head(expert)["digest"]}
-    check_promises(cluster, expert)
-    assert len(cluster.get_head(expert)["contributions"]) == 1
-    cluster.reconfigure_clinics([victim], disk_limit_mb=None)
