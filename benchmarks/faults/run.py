@@ -36,14 +36,17 @@ class Scenario:
     # `duration_s` is only an upper limit.
     wipe_count: int = 0
     model_rollback_interval_s: float = 0
+    # If set, each pause, kill and partition of a clinic hits this fraction of the clinics at once.
+    group_fraction: float = 0
 
 
 SCENARIOS = {
     "tracers": Scenario(12, 90, f"{SYNTHETIC} --no-train --round-interval 1"),
     "float32": Scenario(12, 90, f"{SYNTHETIC} --no-train --encoding float32"),
     "model-rollbacks": Scenario(12, 90, f"{SYNTHETIC} --no-train", model_rollback_interval_s=9),
+    "group-failures": Scenario(16, 120, SYNTHETIC, fault_interval_s=4, group_fraction=0.4),
     "training": Scenario(24, 90, "--paused-fraction 0.05"),
-    "splits": Scenario(48, 150, "", "conflict", "--contributors 2", fault_interval_s=5),
+    "splits": Scenario(48, 150, "", "conflict", "--contributors 6 --traced-experts 64", fault_interval_s=5),
     "large-experts": Scenario(
         8, 90, "--model synthetic --expert-size 20MB --no-train", "skew", "--contributors 2 --readers 2", 8
     ),
@@ -76,6 +79,8 @@ def draw_faults(scenario: Scenario, clinics: list[str], seed: int) -> list[dict[
             disk_loss_s = at_s + DISK_LOSS_INTERVAL_S
         duration_s = rng.uniform(0.2, 3 if target == "server" else 8)
         available_s[target] = at_s + duration_s + 1
+        if scenario.group_fraction and target != "server" and action in MIXED_ACTIONS[:3]:
+            target = f"random:{scenario.group_fraction}"
         faults.append(create_fault(at_s, action, target, duration_s))
     return faults
 
