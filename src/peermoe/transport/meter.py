@@ -1,4 +1,4 @@
-"""Counts the IP-level bytes of TCP sockets from the kernel's own statistics."""
+"""The kernel's own statistics of TCP sockets: their IP-level bytes and their state."""
 
 import socket
 import struct
@@ -7,6 +7,7 @@ import struct
 _TCP_INFO = struct.Struct("=128xQII56xQ")
 # IPv4 and TCP headers with the timestamp option.
 _SEGMENT_HEADER_BYTES = 52
+_TCP_ESTABLISHED = 1
 
 
 class ByteMeter:
@@ -24,6 +25,11 @@ class ByteMeter:
 
     def count_bytes(self) -> int:
         return self._closed_bytes + sum(map(_count_socket_bytes, self._sockets))
+
+
+def is_established(connection: socket.socket) -> bool:
+    """False once the peer has closed or reset the connection, even if received data is still unread."""
+    return connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 1)[0] == _TCP_ESTABLISHED
 
 
 def _count_socket_bytes(connection: socket.socket) -> int:

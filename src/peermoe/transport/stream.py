@@ -12,7 +12,7 @@ from collections import deque
 from collections.abc import Callable
 from typing import Any
 
-from peermoe.transport.meter import ByteMeter
+from peermoe.transport.meter import ByteMeter, is_established
 
 READ_BUFFER_BYTES = 272 << 10
 
@@ -83,6 +83,14 @@ class TlsStream:
     def _read_records(
         self, buffer: memoryview, on_data: Callable[[memoryview], None], on_lost: Callable[[str], None]
     ) -> None:
+        # After a reset uvloop calls a reader only once more, so that call must read to the end.
+        while self._fill_buffer(buffer, on_data, on_lost) and not is_established(self._socket):
+            pass
+
+    def _fill_buffer(
+        self, buffer: memoryview, on_data: Callable[[memoryview], None], on_lost: Callable[[str], None]
+    ) -> bool:
+        """Return whether more data may follow."""
         filled, reason = 0, None
         # Every read has room for a whole record, so OpenSSL never keeps data that the poller cannot see.
         while len(buffer) - filled >= _MAX_RECORD_BYTES:
@@ -102,6 +110,7 @@ class TlsStream:
             on_data(buffer[:filled])
         if reason:
             on_lost(reason)
+        return filled > 0 and not reason and not self.is_closed
 
     def _resume_writing(self) -> None:
         if self._send_queued():

@@ -1,0 +1,64 @@
+"""What the TLS stream assumes about uvloop and OpenSSL."""
+
+import asyncio
+import select
+
+import pytest
+import uvloop
+
+from peermoe.enrolment.authority import Authority, load_certificate, load_key
+from tests.transport.nodes import open_network
+
+
+class NotificationRecorder:
+    max_frame_bytes = 1 << 20
+
+    def __init__(self):
+        self.bodies = []
+
+    def handle_notification(self, connection, body):
+        self.bodies.append(body)
+
+
+def wait_for_event(connection, event):
+    """Blocks the event loop, so that it reads nothing in the meantime."""
+    poller = select.poll()
+    poller.register(connection._stream._socket, event)
+    assert poller.poll(60_000)
+
+
+@pytest.mark.parametrize("run_loop", [uvloop.run, asyncio.run])
+def test_reset_delivers_the_queued_frames_and_closes_the_connection(tmp_path, run_loop):
+    async def reset_connection():
+        async with open_network(tmp_path) as network, asyncio.timeout(20):
+            recorder = NotificationRecorder()
+            server, peer = network.start_endpoint("server", {"clinic": recorder})
+            client, _ = network.start_endpoint("client", {"clinic": NotificationRecorder()})
+            dialled = await client.dial_node(peer.address)
+            (accepted,) = server.connections
+            await accepted.greeted
+            for number in range(3):
+                dialled.send_notification(number)
+            # Closing a socket with unread data resets its connection.
+            accepted.send_notification(None)
+            wait_for_event(dialled, select.POLLIN)
+            dialled.abort()
+            wait_for_event(accepted, select.POLLERR)
+            await accepted.closed
+            return recorder.bodies
+
+    assert run_loop(reset_connection()) == [b"\0", b"\1", b"\2"]
+
+
+async def test_certificate_that_a_clinic_has_issued_is_refused(tmp_path):
+    async with open_network(tmp_path) as network:
+        server, peer = network.start_endpoint("server", {"coordinator": NotificationRecorder()})
+        client, _ = network.start_endpoint("client", {"clinic": NotificationRecorder()})
+        clinic, forged = network.issue_credentials("issuer"), network.issue_credentials("forged")
+        issuer = Authority(load_certificate(clinic.certificate_file), load_key(clinic.key_file))
+        issuer.issue_credentials("coordinator", "coordinator", forged, 1)
+        with forged.certificate_file.open("ab") as chain:
+            chain.write(clinic.certificate_file.read_bytes())
+        with pytest.raises(OSError, match=r"(?i)certificate|alert|lost"):
+            await client.dial_node(peer.address, forged)
+        assert not server.connections
