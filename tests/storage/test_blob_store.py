@@ -1,8 +1,15 @@
 import asyncio
 import contextlib
+import errno
 import random
+import resource
+import shutil
 import sqlite3
+import threading
+from pathlib import Path
+from unittest import mock
 
+import msgspec
 import pytest
 
 from peermoe.errors import InputError, RefusalError
@@ -131,3 +138,84 @@ def test_database_of_a_later_release_is_refused_and_left_unchanged(tmp_path):
     with pytest.raises(InputError, match="format version 99"):
         open_database(path, "CREATE TABLE example (value)", is_durable=True)
     assert path.read_bytes() == content
+
+
+async def test_descriptor_exhaustion_drops_no_blob(tmp_path):
+    entry, lost = create_entry(100_000), []
+    async with open_store(tmp_path) as store:
+        store.on_lost = lost.extend
+        await store.put_blobs([entry])
+        limits = resource.getrlimit(resource.RLIMIT_NOFILE)
+        resource.setrlimit(resource.RLIMIT_NOFILE, (0, limits[1]))
+        try:
+            data = await store.read_blob(entry.pin.digest)
+        finally:
+            resource.setrlimit(resource.RLIMIT_NOFILE, limits)
+        await store.put_blobs([])
+        assert (data, lost) == (None, [])
+        assert await store.read_blob(entry.pin.digest) == entry.data
+
+
+async def test_unreadable_blob_stops_the_start_and_is_kept(tmp_path):
+    async with open_store(tmp_path) as store:
+        await store.put_blobs([entry := create_entry(100_000)])
+    error = OSError(errno.EACCES, "Permission denied")
+    with mock.patch.object(Path, "read_bytes", side_effect=error), pytest.raises(InputError, match="denied"):
+        async with open_store(tmp_path):
+            pass
+    async with open_store(tmp_path) as store:
+        assert await store.read_blob(entry.pin.digest) == entry.data
+
+
+async def test_read_only_file_system_refuses_a_write_and_keeps_serving(tmp_path):
+    stored, refused = create_entry(100_000), create_entry(100_000, 1)
+    error = OSError(errno.EROFS, "Read-only file system")
+    async with open_store(tmp_path) as store, asyncio.timeout(60):
+        await store.put_blobs([stored])
+        with (
+            mock.patch.multiple(Path, open=mock.Mock(side_effect=error), unlink=mock.Mock(side_effect=error)),
+            pytest.raises(RefusalError, match="Read-only"),
+        ):
+            await store.put_blobs([refused])
+        assert await store.read_blob(stored.pin.digest) == stored.data
+
+
+async def test_pin_that_is_released_during_its_write_is_listed_only_if_it_is_stored(tmp_path):
+    entry, is_writing, may_finish = create_entry(10), threading.Event(), threading.Event()
+    disk_usage = shutil.disk_usage
+
+    def block_writer(path):
+        is_writing.set()
+        may_finish.wait()
+        return disk_usage(path)
+
+    async with open_store(tmp_path) as store:
+        await store.put_blobs([entry])
+        with mock.patch("shutil.disk_usage", block_writer):
+            write = asyncio.ensure_future(store.put_blobs([entry]))
+            await asyncio.to_thread(is_writing.wait)
+            store.release_pins([entry.pin])
+            may_finish.set()
+            await write
+        await store.put_blobs([])
+        listed_pins = list(store.pins)
+    async with open_store(tmp_path) as store:
+        assert list(store.pins) == listed_pins
+
+
+def test_opening_makes_the_commits_of_a_killed_process_durable(tmp_path):
+    schema, path = "CREATE TABLE example (value)", tmp_path / "example.sqlite"
+    with contextlib.closing(open_database(path, schema, is_durable=True)) as killed:
+        killed.executescript("PRAGMA synchronous = OFF; INSERT INTO example VALUES (7)")
+        with contextlib.closing(open_database(path, schema, is_durable=True)):
+            # A checkpoint fsyncs the database file, which is all that this copy has.
+            shutil.copy(path, tmp_path / "copy.sqlite")
+    with contextlib.closing(sqlite3.connect(tmp_path / "copy.sqlite")) as copy:
+        assert copy.execute("SELECT * FROM example").fetchall() == [(7,)]
+
+
+def test_pin_with_an_oversized_clinic_name_is_not_decoded():
+    """Its holder would repeat it in every Hello, whose size is limited."""
+    encoded = msgspec.msgpack.encode(Pin(0, 0, "0" * 64, "x" * 65))
+    with pytest.raises(msgspec.ValidationError, match="length <= 64"):
+        msgspec.msgpack.decode(encoded, type=Pin)

@@ -52,10 +52,10 @@ def run_node(config: NodeConfig, start_node: Callable[[TaskOwner], Awaitable[Non
 
 def _configure_allocator() -> None:
     """By default glibc keeps freed experts in one heap per thread; see journal/memory.md."""
-    set_option = ctypes.CDLL(None).mallopt
-    set_option(_M_ARENA_MAX, 1)
-    set_option(_M_MMAP_THRESHOLD, 2 << 20)
-    set_option(_M_TRIM_THRESHOLD, 2 << 20)
+    if set_option := getattr(ctypes.CDLL(None), "mallopt", None):
+        set_option(_M_ARENA_MAX, 1)
+        set_option(_M_MMAP_THRESHOLD, 2 << 20)
+        set_option(_M_TRIM_THRESHOLD, 2 << 20)
 
 
 def _lock_state_directory(config: NodeConfig) -> int:

@@ -1,7 +1,10 @@
 """Durable, content-addressed blobs, kept for as long as a pin names them."""
 
 import asyncio
+import contextlib
+import errno
 import logging
+import math
 import os
 import shutil
 import sqlite3
@@ -12,7 +15,7 @@ from typing import Annotated, NamedTuple
 import msgspec
 from blake3 import blake3
 
-from peermoe.errors import RefusalError
+from peermoe.errors import InputError, RefusalError
 from peermoe.runtime.tasks import Signal, TaskOwner, Worker
 from peermoe.storage.database import open_database, sync_directory
 
@@ -28,6 +31,11 @@ CREATE TABLE blobs (digest TEXT PRIMARY KEY, size INTEGER, content BLOB)
 _MAX_INLINE_BYTES = 48 << 10
 # Left free so that releases and the witness's log can still be written.
 _RESERVED_BYTES = 16 << 20
+# A commit that takes longer is refused, so that the sender turns to another holder. It may still complete.
+_WRITE_TIMEOUT_S = 10.0
+_MIN_WRITE_BYTES_PER_S = 2 << 20
+# Any other error of a read, such as EMFILE or EACCES, says nothing about the stored bytes.
+_DAMAGE_ERRNOS = (errno.ENOENT, errno.EIO, errno.EBADMSG, errno.EUCLEAN)
 _MIN_SCRUB_PERIOD_S = 30.0
 _SCRUB_BYTES_PER_S = 2 << 20
 
@@ -41,7 +49,7 @@ class Pin(msgspec.Struct, frozen=True, array_like=True, gc=False):
     expert: int
     base_version: int
     digest: Digest
-    clinic: str = ""
+    clinic: Annotated[str, msgspec.Meta(max_length=64)] = ""
     lineage: int = 0
 
 
@@ -63,24 +71,34 @@ class BlobStore:
         self.sizes: dict[str, int] = {}
         self.on_lost: Callable[[list[Pin]], None] = lambda _: None
         self._directory = directory / "blobs"
-        self._directory.mkdir(exist_ok=True)
         self._limit_bytes = limit_bytes
-        self._database = open_database(directory / "blobs.sqlite", _SCHEMA, is_durable=True)
         self._writer = Worker("blob-writer")
         self._reader = Worker("blob-reader", 2)
         self._puts: list[tuple[Sequence[Entry], asyncio.Future[RefusalError | None]]] = []
         self._releases: set[Pin] = set()
         self._queued = Signal()
-        self._load_verified_blobs()
+        self._write_deadline = math.inf
+        try:
+            self._directory.mkdir(exist_ok=True)
+            self._database = open_database(directory / "blobs.sqlite", _SCHEMA, is_durable=True)
+            self._load_verified_blobs()
+        except (OSError, sqlite3.OperationalError) as error:
+            raise InputError(f"cannot load the blobs in {directory}: {error}") from error
         tasks.start_service(self._commit_writes())
         tasks.start_service(self._scrub_blobs())
 
     async def put_blobs(self, entries: Sequence[Entry]) -> None:
         """Return once `entries` are fsynced. Raises RefusalError if the disk is full or failing."""
-        result = asyncio.get_running_loop().create_future()
-        self._puts.append((entries, result))
-        self._queued.notify_waiters()
-        if error := await asyncio.shield(result):
+        loop = asyncio.get_running_loop()
+        result = loop.create_future()
+        if loop.time() < self._write_deadline:
+            self._puts.append((entries, result))
+            self._queued.notify_waiters()
+        while not result.done():
+            if loop.time() >= self._write_deadline:
+                raise RefusalError("disk_full", f"a write to {self._directory.parent} does not complete")
+            await asyncio.wait([result], timeout=1.0)
+        if error := result.result():
             raise error
 
     def release_pins(self, pins: Iterable[Pin]) -> None:
@@ -90,12 +108,16 @@ class BlobStore:
         self._queued.notify_waiters()
 
     async def read_blob(self, digest: str) -> bytes | None:
-        """Return the verified blob. A corrupt one is dropped and reported through `on_lost`."""
+        """Return the verified blob, or None. A corrupt one is dropped and reported through `on_lost`."""
         size = self.sizes.get(digest)
         if size is None:
             return None
         worker = self._writer if size <= _MAX_INLINE_BYTES else self._reader
-        data = await worker.run_function(self._read_verified, digest, size)
+        try:
+            data = await worker.run_function(self._read_verified, digest, size)
+        except (OSError, sqlite3.OperationalError) as error:
+            logger.warning("cannot read blob %s: %s", digest, error)
+            return None
         if data is None and (lost := [pin for pin in self.pins if pin.digest == digest]):
             logger.error("blob %s is corrupt or missing", digest)
             self.release_pins(lost)
@@ -103,13 +125,20 @@ class BlobStore:
         return data
 
     def _read_verified(self, digest: str, size: int) -> bytes | None:
+        """Return None if the blob is damaged or missing. Raises if the read fails for another reason."""
         try:
             if size > _MAX_INLINE_BYTES:
                 data = (self._directory / digest).read_bytes()
             else:
                 query = "SELECT content FROM blobs WHERE digest = ?"
                 (data,) = self._database.execute(query, (digest,)).fetchone() or (b"",)
-        except (OSError, sqlite3.Error):
+        except OSError as error:
+            if error.errno not in _DAMAGE_ERRNOS:
+                raise
+            return None
+        except sqlite3.DatabaseError as error:
+            if isinstance(error, sqlite3.OperationalError) and error.sqlite_errorname != "SQLITE_IOERR_READ":
+                raise
             return None
         return data if isinstance(data, bytes) and compute_digest(data) == digest else None
 
@@ -142,12 +171,17 @@ class BlobStore:
                 entry.pin.digest: entry.data for entry in entries if entry.pin.digest not in self.sizes
             }
             used_bytes = sum(self.sizes.values())
+            timeout_s = _WRITE_TIMEOUT_S + sum(map(len, new_blobs.values())) / _MIN_WRITE_BYTES_PER_S
+            self._write_deadline = asyncio.get_running_loop().time() + timeout_s
             error = await self._writer.run_function(
                 self._write_batch, releases, freed, entries, new_blobs, used_bytes
             )
+            self._write_deadline = math.inf
             if error is None:
                 self.sizes.update({digest: len(data) for digest, data in new_blobs.items()})
                 self.pins.update({entry.pin: entry.metadata for entry in entries})
+                # A release during the write would delete the row of a pin that is listed again.
+                self._releases.difference_update(entry.pin for entry in entries)
             for _, result in puts:
                 result.set_result(error)
 
@@ -171,7 +205,8 @@ class BlobStore:
                 self._database.executemany("INSERT OR REPLACE INTO pins VALUES (?, ?)", rows)
         except (OSError, sqlite3.Error) as error:
             for digest in new_blobs:
-                (self._directory / digest).unlink(missing_ok=True)
+                with contextlib.suppress(OSError):
+                    (self._directory / digest).unlink()
             return RefusalError("disk_full", f"cannot write to {self._directory.parent}: {error}")
         return None
 

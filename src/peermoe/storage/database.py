@@ -60,6 +60,9 @@ def _connect_database(
             sync_directory(path.parent.parent)
         elif is_durable and database.execute("PRAGMA quick_check(1)").fetchone() != ("ok",):
             raise sqlite3.DatabaseError("the integrity check failed")
+        elif is_durable:
+            # A process that was killed before its fsync leaves a commit that is readable but not durable.
+            database.execute("PRAGMA wal_checkpoint(TRUNCATE)")
         if check:
             check(database)
     except BaseException:
