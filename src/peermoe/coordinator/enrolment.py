@@ -23,7 +23,7 @@ from peermoe.ledger.records import Record
 from peermoe.ledger.state import LedgerState
 from peermoe.runtime.tasks import TaskOwner
 from peermoe.transport import tls
-from peermoe.transport.api_server import create_json_response, decode_body
+from peermoe.transport.api_server import create_json_response, create_runner, decode_body
 from peermoe.transport.connection import PROTOCOL_VERSION
 
 if TYPE_CHECKING:
@@ -101,8 +101,7 @@ class EnrolmentListener:
         application.router.add_post("/v1/enrolments", self._enrol_clinic)
         application.router.add_post("/v1/renewals", self._renew_certificate)
         application.router.add_post("/v1/probes", self._probe_port)
-        runner = web.AppRunner(application, access_log=None, shutdown_timeout=0.2)
-        await runner.setup()
+        runner = await create_runner(application)
         try:
             listener = socket.create_server(split_address(self._config.listen_address), backlog=1024)
         except (OSError, OverflowError) as error:

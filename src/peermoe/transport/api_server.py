@@ -1,6 +1,7 @@
 """The loopback HTTP server: bearer token, JSON errors, metrics and fault injection."""
 
 import asyncio
+import codecs
 import hmac
 import logging
 from collections.abc import Callable, Iterable, Mapping
@@ -25,6 +26,9 @@ logger = logging.getLogger(__name__)
 
 T = TypeVar("T")
 
+# aiohttp has no timeout for a body, and never wakes the reader of one with a malformed chunk.
+_BODY_TIMEOUT_S = 30.0
+_PARSER_ERRORS = (HttpProcessingError, web.RequestPayloadError)
 # Any other refusal is temporary, and answered with 503.
 _STATUS_BY_CODE = {
     "bad_request": 400,
@@ -52,9 +56,17 @@ class _Crash(msgspec.Struct):
 
 def _redact_parser_error(record: logging.LogRecord) -> bool:
     """aiohttp's parser errors quote the request, which may hold a note."""
-    if record.exc_info and isinstance(error := record.exc_info[1], HttpProcessingError):
+    if record.exc_info and isinstance(error := record.exc_info[1], _PARSER_ERRORS):
         record.msg, record.args, record.exc_info = "malformed HTTP request: %s", (type(error).__name__,), None
     return True
+
+
+async def create_runner(application: web.Application) -> web.AppRunner:
+    logging.getLogger("aiohttp.server").addFilter(_redact_parser_error)
+    # aiohttp would inflate a compressed body far beyond the size limit, even while it discards it.
+    runner = web.AppRunner(application, access_log=None, shutdown_timeout=0.2, auto_decompress=False)
+    await runner.setup()
+    return runner
 
 
 def create_json_response(content: object, status: int = 200) -> web.Response:
@@ -72,15 +84,24 @@ async def read_body(request: web.Request, max_bytes: int) -> bytes:
     too_large = RefusalError("request_too_large", f"the body exceeds the limit of {max_bytes} bytes")
     if (request.content_length or 0) > max_bytes:
         raise too_large
+    if (encoding := request.headers.get("Content-Encoding", "identity")).lower() != "identity":
+        raise RefusalError(
+            "bad_request", f"Content-Encoding is {encoding[:40]!r}; send the body uncompressed"
+        )
     try:
-        return await request.clone(client_max_size=max_bytes + 1).read()
+        async with asyncio.timeout(_BODY_TIMEOUT_S):
+            return await request.clone(client_max_size=max_bytes + 1).read()
     except web.HTTPRequestEntityTooLarge as error:
         raise too_large from error
+    except (OSError, *_PARSER_ERRORS) as error:
+        message = f"the body is malformed, or incomplete after {_BODY_TIMEOUT_S:g} s ({type(error).__name__})"
+        raise RefusalError("bad_request", message) from None
 
 
 async def decode_body(request: web.Request, body_type: type[T], max_bytes: int = 1 << 16) -> T:
+    body = await read_body(request, max_bytes)
     try:
-        return msgspec.json.decode(await read_body(request, max_bytes), type=body_type)
+        return msgspec.json.decode(body.removeprefix(codecs.BOM_UTF8), type=body_type)
     except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
         raise RefusalError("bad_request", f"invalid JSON body: {error}") from error
 
@@ -117,9 +138,7 @@ class ApiServer(Collector):
             self.application.router.add_post("/v1/faults/crash", self._arm_crash_point)
 
     async def start_serving(self, tasks: TaskOwner) -> None:
-        logging.getLogger("aiohttp.server").addFilter(_redact_parser_error)
-        runner = web.AppRunner(self.application, access_log=None, shutdown_timeout=0.2)
-        await runner.setup()
+        runner = await create_runner(self.application)
         try:
             await web.TCPSite(runner, "127.0.0.1", self._port).start()
         except OSError as error:
@@ -150,8 +169,6 @@ class ApiServer(Collector):
         except web.HTTPException as error:
             code, status = error.reason.lower().replace(" ", "_"), error.status
             message = f"{request.method} {request.path[:200]}: {error.reason}"
-        except ConnectionResetError:
-            code, message, status = "bad_request", "the client closed the connection", 400
         except Exception:
             logger.exception("%s %s failed", request.method, request.path)
             code, message, status = "internal_error", "see the node's log", 500
