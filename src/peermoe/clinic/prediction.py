@@ -10,6 +10,9 @@ from peermoe.clinic.training import redact_trainer_errors
 from peermoe.model.protocol import SHARED, RoutedBatch, Trainer
 from peermoe.runtime.tasks import Worker
 
+# Other requests take their turn between the batches of a large one.
+_BATCH_LENGTH = 1024
+
 
 class Predictor:
     """It has its own thread, so that a prediction never queues behind training."""
@@ -26,21 +29,31 @@ class Predictor:
         for expert, version in min_versions.items():
             await self._model.load_version(expert, version)
         shared = await self._model.load_version(SHARED)
-        if not texts:
-            return b'{"predictions":[]}'
+        versions: dict[int, ServedVersion] = {}
+        parts = [
+            await self._predict_batch(texts[start : start + _BATCH_LENGTH], shared, versions)
+            for start in range(0, len(texts), _BATCH_LENGTH)
+        ]
+        return b'{"predictions":[%b],"shared_version":%d}' % (b",".join(parts), shared.version)
+
+    async def _predict_batch(
+        self, texts: Sequence[str], shared: ServedVersion, versions: dict[int, ServedVersion]
+    ) -> bytes:
+        """Adds to `versions`, so that one request uses one version of each expert."""
         with redact_trainer_errors():
             batch = await self._worker.run_function(self._trainer.route_texts, texts, shared.tensors)
         experts = {int(expert) for route in batch.experts for expert in route}
         if missing := experts - self._model.versions.keys():
             await asyncio.gather(*map(self._model.load_version, missing))
         self.note_count += len(texts)
-        versions = {expert: self._model.versions[expert] for expert in experts}
+        used = {expert: versions.setdefault(expert, self._model.versions[expert]) for expert in experts}
         with redact_trainer_errors():
-            return await self._worker.run_function(self._encode_predictions, batch, shared, versions)
+            return await self._worker.run_function(self._encode_predictions, batch, shared, used)
 
     def _encode_predictions(
         self, batch: RoutedBatch, shared: ServedVersion, versions: dict[int, ServedVersion]
     ) -> bytes:
+        """Return the elements of a JSON array, without its brackets."""
         tensors = {expert: served.tensors for expert, served in versions.items()}
         probabilities = self._trainer.predict_batch(batch, shared.tensors, tensors)
         references = {
@@ -55,4 +68,4 @@ class Predictor:
             }
             for index, row, route in rows
         ]
-        return msgspec.json.encode({"predictions": predictions, "shared_version": shared.version})
+        return msgspec.json.encode(predictions)[1:-1]
