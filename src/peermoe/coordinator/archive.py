@@ -30,7 +30,7 @@ NumberedRecords = Sequence[tuple[int, Record]]
 
 class Archive:
     def __init__(self, directory: Path, genesis: Batch, tasks: TaskOwner) -> None:
-        path = directory / "ledger.sqlite"
+        self._path = path = directory / "ledger.sqlite"
         self._database = open_database(path, _SCHEMA, is_durable=False, check=check_log_tail)
         with self._database:
             self._database.execute(
@@ -60,7 +60,11 @@ class Archive:
         self._unwritten.append((batch, records, starts_at_snapshot))
 
     async def prepend_history(self, batches: Sequence[Batch]) -> None:
-        await self._worker.run_function(self._prepend_history, batches)
+        """After a failed write `first_index` is unchanged, so the caller fetches the batches again."""
+        try:
+            await self._worker.run_function(self._prepend_history, batches)
+        except sqlite3.OperationalError as error:
+            logger.error("cannot write the ledger's local copy: %s", error)
 
     async def read_batches(self, index: int, max_bytes: int, *, is_backward: bool = False) -> list[Batch]:
         await self._write_batches()
@@ -78,7 +82,9 @@ class Archive:
     def lookup_identity(self, contribution_id: str, horizon: int) -> tuple[int, ContributionSaved] | None:
         clinic, expert, base_version = contribution_id.rsplit(":", 2)
         # Read before the query, so that a concurrent write cannot make an absence look certain.
-        is_complete = self._written_sequence >= horizon and self.first_index == 1
+        # Before this process's first write, `first_index` does not show a gap behind an adopted snapshot.
+        has_history = self._written_sequence > 0 and self.first_index == 1
+        last_sequence = self._unwritten[-1][0].last_sequence if self._unwritten else self._written_sequence
         query = "SELECT sequence FROM identities WHERE expert = ? AND base_version = ? AND clinic = ?"
         log = BatchLog(self._lookup_database)
         for (sequence,) in self._lookup_database.execute(query, (expert, base_version, clinic)).fetchall():
@@ -90,7 +96,7 @@ class Archive:
             for sequence, record in records:
                 if isinstance(record, ContributionSaved) and record.contribution_id == contribution_id:
                     return sequence, record
-        if not is_complete:
+        if not has_history or last_sequence < horizon:
             raise _create_incomplete_error()
         return None
 
@@ -118,6 +124,12 @@ class Archive:
                 await self._write_batches()
             except RefusalError as error:
                 logger.error("%s", error)
+            except sqlite3.DatabaseError as error:
+                # Only the tail is checked at start, so a restart alone would fail in the same way.
+                raise InputError(
+                    f"{self._path} is corrupt ({error}); delete it and restart, which rebuilds it from the "
+                    "witnesses"
+                ) from error
 
     async def _write_batches(self) -> None:
         async with self._write_lock:

@@ -1,0 +1,101 @@
+import asyncio
+import sqlite3
+from unittest import mock
+
+import pytest
+
+from peermoe.coordinator.archive import Archive
+from peermoe.errors import InputError, RefusalError
+from peermoe.ledger.batch import create_genesis_batch, encode_payload
+from peermoe.ledger.log import BatchLog
+from peermoe.ledger.replication import Replication
+from peermoe.runtime.tasks import TaskOwner
+from tests.ledger.builders import build_save, create_genesis, create_joined_state
+
+GENESIS = create_genesis_batch(create_genesis())
+SAVE = build_save(create_joined_state())
+SAVE_BATCH = Replication(["w1"], 1, "nonce", [GENESIS]).append_batch(encode_payload([SAVE]), 2)
+
+
+@pytest.fixture
+async def tasks():
+    yield (tasks := TaskOwner())
+    await tasks.cancel_tasks()
+
+
+@pytest.fixture
+async def archive(tmp_path, tasks):
+    archive = Archive(tmp_path, GENESIS, tasks)
+    archive.add_batch(GENESIS, GENESIS.decode_records(), starts_at_snapshot=True)
+    return archive
+
+
+async def test_lookup_covers_the_batches_that_are_not_written_yet(archive):
+    with pytest.raises(RefusalError, match="still copying"):
+        archive.lookup_identity("b:0:0", 1)
+    await archive.read_tail()
+    archive.add_batch(SAVE_BATCH, SAVE_BATCH.decode_records())
+    assert archive.lookup_identity("a:0:0", 2) == (2, SAVE)
+    assert archive.lookup_identity("b:0:0", 2) is None
+    with pytest.raises(RefusalError, match="still copying"):
+        archive.lookup_identity("b:0:0", 3)
+
+
+async def test_full_disk_does_not_stop_the_copy_of_the_history(tmp_path, tasks):
+    archive = Archive(tmp_path, GENESIS, tasks)
+    archive.add_batch(SAVE_BATCH, (), starts_at_snapshot=True)
+    await archive.read_tail()
+    with mock.patch.object(BatchLog, "_insert_batch", side_effect=sqlite3.OperationalError("disk is full")):
+        await archive.prepend_history([GENESIS])
+    assert archive.first_index == 2
+    await archive.prepend_history([GENESIS])
+    assert await archive.read_batches(1, 1 << 20) == [GENESIS, SAVE_BATCH]
+
+
+async def test_corruption_during_a_write_names_the_remedy(archive, tasks):
+    with (
+        mock.patch.object(BatchLog, "extend_chain", side_effect=sqlite3.DatabaseError("malformed")),
+        pytest.raises(InputError, match=r"ledger\.sqlite is corrupt \(malformed\); delete it"),
+    ):
+        await asyncio.wait_for(tasks.stopped, 60)
+
+
+import pytest
+
+from peermoe.coordinator.archive import Archive
+from peermoe.errors import RefusalError
+from peermoe.runtime.tasks import TaskOwner
+from tests.formats.write_fixtures import create_batches
+from tests.ledger.builders import create_genesis
+
+GENESIS, RECORDS, SNAPSHOT, LAST = create_batches(create_genesis())
+
+
+@pytest.fixture
+async def archive(tmp_path):
+    yield Archive(tmp_path, GENESIS, tasks := TaskOwner())
+    await tasks.cancel_tasks()
+
+
+def add_batches(archive, *batches):
+    for batch in batches:
+        archive.add_batch(batch, batch.decode_records(), starts_at_snapshot=batch in (GENESIS, SNAPSHOT))
+
+
+async def test_batches_that_are_not_written_yet_count_as_history(archive):
+    add_batches(archive, GENESIS, RECORDS, SNAPSHOT)
+    await archive.read_tail()
+    add_batches(archive, LAST)
+    assert archive.lookup_identity("c:1:0", LAST.last_sequence)[0] == LAST.last_sequence
+    assert archive.lookup_identity("d:0:0", LAST.last_sequence) is None
+
+
+async def test_absence_is_not_claimed_until_the_history_behind_a_snapshot_is_copied(archive):
+    add_batches(archive, SNAPSHOT, LAST)
+    for _ in ("before the write", "after the write"):
+        with pytest.raises(RefusalError, match="still copying"):
+            archive.lookup_identity("a:0:0", LAST.last_sequence)
+        await archive.read_tail()
+    await archive.prepend_history([GENESIS, RECORDS])
+    assert archive.lookup_identity("a:0:0", LAST.last_sequence)[1].holders == ("b", "c")
+    assert archive.lookup_identity("d:0:0", LAST.last_sequence) is None
