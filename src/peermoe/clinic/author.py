@@ -108,6 +108,8 @@ class Author:
         for submission in self.submissions:
             if submission.round_number not in (None, round_number):
                 submission.offer.priority = Priority.BACKLOG
+            if submission.is_blocked:
+                submission.restart_attempts()
         self._upload_slots = asyncio.Semaphore(_CONCURRENT_UPLOADS)
 
     def adopt_submission(self, expert: int, base_version: int, round_number: int, priority: int) -> bool:

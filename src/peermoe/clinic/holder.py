@@ -75,9 +75,9 @@ class Holder:
             }
             if not offers:
                 raise RefusalError("bad_request", "the request has no blobs")
-            forwarding = asyncio.ensure_future(
-                place_blobs(context.exchange, offers, request.candidates, request.forward_count)
-            )
+            if request.forward_count:
+                placing = place_blobs(context.exchange, offers, request.candidates, request.forward_count)
+                forwarding = asyncio.ensure_future(placing)
             reports, entries = [], []
             for pin, offer in offers.items():
                 data = await offer.transfer.wait_for_data()
@@ -89,7 +89,7 @@ class Holder:
             for report in reports:
                 context.link.send_message(report)
             context.link.reach_point_after_send("holder.after_report")
-            return Stored([context.name, *await forwarding])
+            return Stored([context.name, *(await forwarding if forwarding else ())])
         except RefusalError as error:
             return error
         finally:

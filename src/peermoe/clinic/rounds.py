@@ -187,10 +187,13 @@ class RoundRunner:
                 self._training.trainer.train_experts, round_number, shared, list(remaining), load_expert
             )
             updates = await self._training.run_trainer(train) if remaining else iter(())
-            while remaining and (encoded := await self._training.encode_next_update(updates, bases)):
-                expert = encoded[0].expert
-                remaining.remove(expert)
-                self._author.submit_contribution(*encoded, priorities[expert], round_number, holders[expert])
+            while remaining and (batch := await self._training.encode_next_updates(updates, bases)):
+                for declaration, data in batch:
+                    expert = declaration.expert
+                    remaining.remove(expert)
+                    self._author.submit_contribution(
+                        declaration, data, priorities[expert], round_number, holders[expert]
+                    )
         for expert in remaining:
             self._context.link.send_message(Withdraw(round_number, expert))
 

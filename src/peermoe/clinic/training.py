@@ -4,6 +4,7 @@ import asyncio
 import concurrent.futures
 import contextlib
 import logging
+import time
 import traceback
 from collections.abc import Callable, Iterator, Sequence
 from typing import NamedTuple, TypeVar
@@ -27,6 +28,8 @@ T = TypeVar("T")
 
 _TRAINER_NICENESS = 10
 _EVALUATION_BATCH = 1024
+_BATCH_BYTES = 96 << 10
+_BATCH_CPU_S = 0.05
 
 
 class Selection(NamedTuple):
@@ -121,12 +124,12 @@ class Training:
 
         return load_expert
 
-    async def encode_next_update(
+    async def encode_next_updates(
         self, updates: Iterator[ExpertUpdate], bases: dict[int, ServedVersion]
-    ) -> tuple[Declaration, memoryview] | None:
-        def encode() -> tuple[Declaration, memoryview] | None:
-            if (update := next(updates, None)) is None:
-                return None
+    ) -> list[tuple[Declaration, memoryview]]:
+        """Return at least one update, or none at the end. Small, quick ones share a frame and an fsync."""
+
+        def encode_update(update: ExpertUpdate) -> tuple[Declaration, memoryview]:
             try:
                 data = self._context.encoding.encode_vector(
                     self._context.layout.expert.flatten_tensors(update.delta)
@@ -138,7 +141,17 @@ class Training:
                 int(update.expert), base.version, base.digest, compute_digest(data), count
             ), data
 
-        return await self.run_trainer(encode)
+        def encode_batch() -> list[tuple[Declaration, memoryview]]:
+            encoded: list[tuple[Declaration, memoryview]] = []
+            started_at = time.thread_time()
+            for update in updates:
+                encoded.append(encode_update(update))
+                is_large = len(encoded) * self._context.step_size >= _BATCH_BYTES
+                if is_large or time.thread_time() - started_at > _BATCH_CPU_S:
+                    break
+            return encoded
+
+        return await self.run_trainer(encode_batch)
 
     async def train_shared(self, round_number: int, shared: Tensors) -> tuple[bytes, int] | None:
         def train() -> tuple[bytes, int] | None:

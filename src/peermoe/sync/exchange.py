@@ -59,6 +59,7 @@ class BlobExchange:
         self._loop = asyncio.get_running_loop()
         self._downloads: dict[tuple[str, int], Transfer] = {}
         self._cache: dict[tuple[str, int], _Use] = {}
+        self._cached_bytes = 0
         self._offers: dict[str, list[Offer]] = {}
         self._slots: dict[tuple[Connection, str], _Use] = {}
         tasks.start_service(self._expire_periodically())
@@ -92,10 +93,10 @@ class BlobExchange:
 
     def cache_transfer(self, transfer: Transfer) -> None:
         """Keep a complete blob in memory for the peers that are about to ask for it."""
-        self._cache[transfer.digest, transfer.size] = _Use(transfer, self._loop.time())
-        cached_bytes = sum(size for _, size in self._cache)
-        while cached_bytes > self._cache_bytes:
-            cached_bytes -= self._cache.pop(next(iter(self._cache))).transfer.size
+        key = (transfer.digest, transfer.size)
+        self._cached_bytes += transfer.size * (self._cache.pop(key, None) is None)
+        self._cache[key] = _Use(transfer, self._loop.time())
+        self._trim_cache()
 
     @contextlib.contextmanager
     def offer_blob(self, offer: Offer) -> Iterator[None]:
@@ -173,8 +174,16 @@ class BlobExchange:
         while True:
             await asyncio.sleep(_SLOT_IDLE_S)
             self._expire_slots()
-            oldest = self._loop.time() - _SLOT_IDLE_S
-            self._cache = {key: cached for key, cached in self._cache.items() if cached.used_at > oldest}
+            self._trim_cache()
+
+    def _trim_cache(self) -> None:
+        oldest = self._loop.time() - _SLOT_IDLE_S
+        while self._cache:
+            key, cached = next(iter(self._cache.items()))
+            if self._cached_bytes <= self._cache_bytes and cached.used_at > oldest:
+                return
+            del self._cache[key]
+            self._cached_bytes -= cached.transfer.size
 
     async def _run_transfer(self, transfer: Transfer, retry_s: float) -> None:
         try:

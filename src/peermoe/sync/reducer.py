@@ -32,6 +32,8 @@ UNAVAILABLE_CODE = "contribution_unavailable"
 # How long a result stays in memory for the second root, and for the download that follows a request.
 _RESULT_RETENTION_S = 2.0
 _READ_AHEAD_BYTES = 12 << 20
+_MAX_HEDGED_BYTES = 128 << 10
+_HEDGE_AFTER_S = 0.3
 
 
 class Sum(NamedTuple):
@@ -134,13 +136,32 @@ class Reducer:
             raise RefusalError(UNAVAILABLE_CODE, term.contribution_id) from error
 
     async def _obtain_partial_sum(self, node: SumNode, start: int, stop: int) -> _EncodedSum:
-        if all(peer.name != self._exchange.endpoint.identity.name for peer in node.reducers):
-            for peer in node.reducers:
-                try:
-                    return await self._request_partial_sum(peer, node, start, stop)
-                except (ConnectionError, RefusalError) as error:
-                    logger.info("reducer %s failed: %s", peer.name, error)
-        return await self._encode_node(node, start, stop)
+        is_own = any(peer.name == self._exchange.endpoint.identity.name for peer in node.reducers)
+        result = None if is_own else await self._ask_reducers(node, start, stop)
+        return result or await self._encode_node(node, start, stop)
+
+    async def _ask_reducers(self, node: SumNode, start: int, stop: int) -> _EncodedSum | None:
+        # A small sum is cheaper to compute twice than to wait for a stall to be detected.
+        is_small = self._encoding.precise.get_size(stop - start) <= _MAX_HEDGED_BYTES
+        requests: list[asyncio.Future[_EncodedSum]] = []
+        unasked = deque(node.reducers)
+        try:
+            while requests or unasked:
+                if unasked:
+                    requests.append(
+                        asyncio.ensure_future(self._request_partial_sum(unasked.popleft(), node, start, stop))
+                    )
+                timeout_s = _HEDGE_AFTER_S if unasked and is_small else None
+                done, _ = await asyncio.wait(requests, timeout=timeout_s, return_when=asyncio.FIRST_COMPLETED)
+                for request in [request for request in requests if request in done]:
+                    requests.remove(request)
+                    try:
+                        return request.result()
+                    except (ConnectionError, RefusalError) as error:
+                        logger.info("a reducer failed: %s", error)
+        finally:
+            discard_futures(requests)
+        return None
 
     async def _request_partial_sum(self, peer: Peer, node: SumNode, start: int, stop: int) -> _EncodedSum:
         connection = await self._exchange.endpoint.connect_peer(peer)

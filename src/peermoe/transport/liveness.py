@@ -14,16 +14,20 @@ class RoundTripEstimator:
 
     def __init__(self, sample_count: int) -> None:
         self._samples: deque[float] = deque(maxlen=sample_count)
+        self._timeout_s: float | None = None
         # When any connection last received a byte.
         self.heard_at = 0.0
 
     def add_sample(self, seconds: float) -> None:
         if seconds < _MAX_SAMPLE_S:
             self._samples.append(seconds)
+            self._timeout_s = None
 
     def compute_timeout(self) -> float:
-        samples = sorted(self._samples) or [0.0]
-        return _BASE_TIMEOUT_S + 2 * samples[(len(samples) - 1) * 9 // 10]
+        if self._timeout_s is None:
+            samples = sorted(self._samples) or [0.0]
+            self._timeout_s = _BASE_TIMEOUT_S + 2 * samples[(len(samples) - 1) * 9 // 10]
+        return self._timeout_s
 
 
 class Lease:

@@ -85,8 +85,32 @@ class Holdings:
                 for clinic in table.pop(pin):
                     self.pins_by_clinic[clinic].remove(pin)
                     released[clinic].append(pin)
+        for clinic, pin in self._list_duplicate_pins(expert):
+            self.pins_by_clinic[clinic].remove(pin)
+            del self._versions[expert][pin][clinic]
+            if not self._versions[expert][pin]:
+                del self._versions[expert][pin]
+            released[clinic].append(pin)
         for clinic, pins in released.items():
             self._outbox.send_message(clinic, Release(pins))
+
+    def _list_duplicate_pins(self, expert: int) -> list[tuple[str, Pin]]:
+        """A digest that recurs in every merge, such as an all-zero remainder, needs only its newest pin."""
+        pinned: set[tuple[str, str]] = set()
+        duplicates = []
+        for pin in sorted(self._versions[expert], key=lambda pin: -pin.base_version):
+            for clinic in self._versions[expert][pin]:
+                if (clinic, pin.digest) in pinned and not self._may_commit(pin):
+                    duplicates.append((clinic, pin))
+                pinned.add((clinic, pin.digest))
+        return duplicates
+
+    def _may_commit(self, pin: Pin) -> bool:
+        """Whether a version's pin may still become part of a head, as far as this coordinator knows."""
+        state = self._state
+        if pin.base_version > state.last_numbers[pin.expert] or pin.lineage >= state.next_lineage:
+            return True
+        return pin.lineage in state.lineages and state.get_head(pin.lineage).number <= pin.base_version
 
     def _get_table(self, pin: Pin) -> dict[Pin, dict[str, float]]:
         return (self._contributions if pin.clinic else self._versions)[pin.expert]
@@ -98,11 +122,7 @@ class Holdings:
                 return False
             pending = state.find_pending(pin.clinic, pin.expert, pin.base_version)
             return pending is None or pending.record.digest != pin.digest
-        if pin.base_version > state.last_numbers[pin.expert] or pin.lineage >= state.next_lineage:
-            return False
-        if pin.lineage in state.lineages and state.get_head(pin.lineage).number <= pin.base_version:
-            return False
-        return not any(
+        return not self._may_commit(pin) and not any(
             pin.digest == state.get_head(lineage).remainder_digest
             or any(
                 pin.digest in (version.digest, version.step_digest)

@@ -154,7 +154,6 @@ class CoordinatorMachine:
             case control.Merged():
                 self.scheduler.merges.handle_merged(name, message)
             case control.MergeFailed():
-                self.fleet.record_problem(member, self.state.round_number, "merge_failed", message.reason)
                 self.scheduler.merges.handle_failure(name, message)
             case control.Lost():
                 self.fleet.record_problem(

@@ -1,4 +1,4 @@
-"""Seals merge plans, keeps two roots working on each, and commits the result on which two agree."""
+"""Seals merge plans, keeps at least two roots working on each, and commits the result on which two agree."""
 
 import math
 from collections import Counter, defaultdict
@@ -20,7 +20,8 @@ from peermoe.sync.plan import MergePlan, ReductionShape, Term, build_reduction, 
 # A tree node receives its children's partial sums within this time.
 _GATHER_S = 0.5
 _MIN_FAN_IN, _MAX_FAN_IN = 3, 32
-_MAX_ROOTS = 5
+_MAX_ROOTS = 6
+_MIN_CLINICS_FOR_SPARE_ROOT = 100
 _MAX_PLANS = 4
 _MIN_COEFFICIENT = 1e-30
 
@@ -119,6 +120,8 @@ class MergeTracker:
         attempt = self._attempts.get(message.plan_hash)
         if attempt is None or clinic not in attempt.roots:
             return
+        fleet = self._context.fleet
+        fleet.record_problem(fleet.members[clinic], self._state.round_number, "merge_failed", message.reason)
         attempt.failed_roots[clinic] = message.reason
         if unavailable := message.unavailable_contribution:
             attempt.unavailable_counts[unavailable] += 1
@@ -173,8 +176,15 @@ class MergeTracker:
         names = filter(
             fleet.can_hold, dict.fromkeys([*parent_holders, *placement.list_first_holders(lineage)])
         )
-        roots = sorted(names, key=lambda name: -fleet.members[name].bandwidth_mbps)[:2]
-        return roots + placement.choose_peers(2 - len(roots), roots)
+        roots = sorted(names, key=lambda name: -fleet.members[name].bandwidth_mbps)[:3]
+        roots += placement.choose_peers(3 - len(roots), roots)
+        # A third root covers the pause of one without a timeout, and leaves a spare copy of the head.
+        # It is worth its traffic only where it is as fast as the others and peers are plentiful.
+        is_spare_fast = (
+            len(roots) == 3
+            and 2 * fleet.members[roots[2]].bandwidth_mbps >= fleet.members[roots[1]].bandwidth_mbps
+        )
+        return roots if is_spare_fast and len(fleet.members) >= _MIN_CLINICS_FOR_SPARE_ROOT else roots[:2]
 
     def _add_roots(self, attempt: _Attempt, roots: list[str]) -> None:
         attempt.roots += roots
