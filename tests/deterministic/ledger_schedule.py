@@ -265,7 +265,7 @@ class LedgerSchedule:
         return self.witnesses[name].witness.handle_request(ReadBatches(1, 1 << 30)).batches
 
 
-def run_ledger_schedule(seed):
+def run_ledger_schedule(seed: int) -> Counter[str]:
     """Return event counts. Raises AssertionError if an invariant is violated."""
     schedule = LedgerSchedule(seed)
     # Small limits split reads and appends into several calls, as a long log does.

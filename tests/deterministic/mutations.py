@@ -113,7 +113,7 @@ MUTATIONS = {
 }
 
 
-def apply_mutation(name):
+def apply_mutation(name: str | None) -> contextlib.AbstractContextManager:
     if name is None:
         return contextlib.nullcontext()
     mutation = MUTATIONS[name]

@@ -349,7 +349,7 @@ def open_schedule(seed):
                     node.stop_process()
 
 
-def run_system_schedule(seed, fault_names=()):
+def run_system_schedule(seed: int, fault_names: tuple[str, ...] = ()) -> Counter[str]:
     """Return event counts. Any exception is a violation."""
     with open_schedule(seed) as schedule, schedule.observe_nodes():
         schedule.run_faults(fault_names)

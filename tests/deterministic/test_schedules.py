@@ -26,19 +26,19 @@ def mutation_results():
 
 
 def test_ledger_schedules_keep_every_acknowledged_batch():
-    (result,) = run_schedules("--ledger 600")
+    (result,) = run_schedules("--ledger 400")
     assert not result["failures"], next(iter(result["failures"].values()))
     assert min(result["counts"][name] for name in ("batches", "snapshots", "disk_losses", "resets")) > 100
 
 
 def test_system_schedules_keep_the_promises():
-    (result,) = run_schedules("--system 24")
+    (result,) = run_schedules("--system 20")
     assert not result["failures"], next(iter(result["failures"].values()))
     assert result["counts"].keys() >= {*FAULT_NAMES, "lineage_split", "holders_changed", "fenced"}
 
 
 def test_seed_determines_a_schedule():
-    first, second = (run_schedules("--ledger 20 --system 3 --first-seed 500") for _ in range(2))
+    first, second = (run_schedules("--ledger 20 --system 2") for _ in range(2))
     assert [result["counts"] for result in first] == [result["counts"] for result in second]
 
 

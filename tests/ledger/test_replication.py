@@ -182,14 +182,45 @@ class WitnessConnection:
         await self.is_open.wait()
         return self.witness.handle_request(request)
 
+    def abort(self):
+        self.is_open.clear()
+
+
+def create_driver(directory, genesis, tasks):
+    archive = Archive(directory, create_genesis_batch(genesis), tasks)
+    return ledger_driver.LedgerDriver(genesis, archive, SimpleNamespace(revoke_keys=lambda _: None), tasks)
+
+
+async def test_recovery_completes_when_its_source_reconnects(tmp_path, witnesses):
+    """Without the source's uncommitted batch, the coordinator's own copy is the newest."""
+
+    class StallingConnection(WitnessConnection):
+        async def call_peer(self, request, *_, **__):
+            if isinstance(request, ReadBatches):
+                self.is_open.clear()
+                is_reading.set()
+            return await super().call_peer(request)
+
+    assert not Writer(witnesses).replicate_log("a")
+    tasks, is_reading = TaskOwner(), asyncio.Event()
+    driver = create_driver(tmp_path, create_genesis(NAMES), tasks)
+    for name in NAMES:
+        connection = StallingConnection(name)
+        connection.witness = witnesses[name]
+        driver.handle_notification(connection, b"")
+    start = tasks.start_task(driver.start_epoch())
+    await asyncio.wait_for(is_reading.wait(), 10)
+    await asyncio.sleep(0.05)
+    driver.handle_notification(WitnessConnection("a"), b"")
+    assert (await asyncio.wait_for(start, 10)).sequence == 2
+    await tasks.cancel_tasks()
+
 
 async def test_old_acknowledgement_does_not_count_towards_a_majority(tmp_path, monkeypatch):
     """Otherwise a superseded coordinator commits through two witnesses that lose their disks in turn."""
     clock = SimpleNamespace(now=0.0)
     monkeypatch.setattr(ledger_driver, "time", SimpleNamespace(monotonic=lambda: clock.now))
-    tasks, genesis = TaskOwner(), create_genesis("abc")
-    archive = Archive(tmp_path, create_genesis_batch(genesis), tasks)
-    driver = ledger_driver.LedgerDriver(genesis, archive, SimpleNamespace(revoke_keys=lambda _: None), tasks)
+    driver = create_driver(tmp_path, create_genesis("abc"), tasks := TaskOwner())
     first, second, third = connections = [WitnessConnection(name) for name in "abc"]
     for connection in connections:
         driver.handle_notification(connection, b"")
