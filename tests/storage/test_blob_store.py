@@ -219,3 +219,21 @@ def test_pin_with_an_oversized_clinic_name_is_not_decoded():
     encoded = msgspec.msgpack.encode(Pin(0, 0, "0" * 64, "x" * 65))
     with pytest.raises(msgspec.ValidationError, match="length <= 64"):
         msgspec.msgpack.decode(encoded, type=Pin)
+
+
+async def test_released_file_outlives_its_committed_pin(tmp_path):
+    entry, unlink, pin_counts = create_entry(100_000), Path.unlink, []
+
+    def count_pins_and_unlink(path):
+        with contextlib.closing(sqlite3.connect(tmp_path / "blobs.sqlite")) as database:
+            pin_counts.extend(database.execute("SELECT count(*) FROM pins").fetchone())
+        unlink(path)
+
+    async with open_store(tmp_path) as store, asyncio.timeout(60):
+        await store.put_blobs([entry])
+        with mock.patch.object(Path, "unlink", count_pins_and_unlink):
+            # No put follows, so the release commits by itself.
+            store.release_pins([entry.pin])
+            while (tmp_path / "blobs" / entry.pin.digest).exists():
+                await asyncio.sleep(0.05)
+    assert pin_counts == [0]

@@ -36,6 +36,8 @@ _WRITE_TIMEOUT_S = 10.0
 _MIN_WRITE_BYTES_PER_S = 2 << 20
 # Any other error of a read, such as EMFILE or EACCES, says nothing about the stored bytes.
 _DAMAGE_ERRNOS = (errno.ENOENT, errno.EIO, errno.EBADMSG, errno.EUCLEAN)
+# A release waits this long for a put whose commit it can share.
+_RELEASE_DELAY_S = 2.0
 _MIN_SCRUB_PERIOD_S = 30.0
 _SCRUB_BYTES_PER_S = 2 << 20
 
@@ -157,10 +159,12 @@ class BlobStore:
                     logger.error("the blob of %s is corrupt or missing", pin)
                     self._database.execute("DELETE FROM pins WHERE pin = ?", (key,))
             self.sizes = {pin.digest: self.sizes[pin.digest] for pin in self.pins}
-            self._delete_blobs({*stored, *os.listdir(self._directory)} - self.sizes.keys())
+            self._delete_rows(stored.keys() - self.sizes.keys())
+        self._delete_files(os.listdir(self._directory) - self.sizes.keys())
 
     async def _commit_writes(self) -> None:
         while await self._queued.wait_until(lambda: self._puts or self._releases):
+            await self._queued.wait_until(lambda: self._puts, _RELEASE_DELAY_S)
             puts, self._puts = self._puts, []
             releases, self._releases = self._releases, set()
             freed = self.sizes.keys() - {pin.digest for pin in self.pins} if releases else set()
@@ -197,17 +201,18 @@ class BlobStore:
             with self._database:
                 keys = [(msgspec.msgpack.encode(pin),) for pin in releases]
                 self._database.executemany("DELETE FROM pins WHERE pin = ?", keys)
-                self._delete_blobs(freed)
+                self._delete_rows(freed)
                 if refusal := self._check_space(used_bytes, sum(map(len, new_blobs.values()))):
                     return refusal
                 self._write_blobs(new_blobs)
                 rows = [(msgspec.msgpack.encode(entry.pin), entry.metadata) for entry in entries]
                 self._database.executemany("INSERT OR REPLACE INTO pins VALUES (?, ?)", rows)
         except (OSError, sqlite3.Error) as error:
-            for digest in new_blobs:
-                with contextlib.suppress(OSError):
-                    (self._directory / digest).unlink()
+            self._delete_files(new_blobs)
             return RefusalError("disk_full", f"cannot write to {self._directory.parent}: {error}")
+        finally:
+            # Only now, so that a crash leaves no pin without its file. A full disk needs the space anyway.
+            self._delete_files(freed - new_blobs.keys())
         return None
 
     def _check_space(self, used_bytes: int, new_bytes: int) -> RefusalError | None:
@@ -233,10 +238,14 @@ class BlobStore:
         rows = [(digest, len(data), None if digest in files else data) for digest, data in blobs.items()]
         self._database.executemany("INSERT OR REPLACE INTO blobs VALUES (?, ?, ?)", rows)
 
-    def _delete_blobs(self, digests: set[str]) -> None:
-        for digest in digests:
-            (self._directory / digest).unlink(missing_ok=True)
+    def _delete_rows(self, digests: Iterable[str]) -> None:
         self._database.executemany("DELETE FROM blobs WHERE digest = ?", [(digest,) for digest in digests])
+
+    def _delete_files(self, digests: Iterable[str]) -> None:
+        """A file that cannot be deleted now is deleted at the next start."""
+        for digest in digests:
+            with contextlib.suppress(OSError):
+                (self._directory / digest).unlink()
 
     async def _scrub_blobs(self) -> None:
         while True:
