@@ -24,7 +24,7 @@ async def post_body(tmp_path):
     host, port = split_address(find_free_address())
     (token_file := tmp_path / "token").write_text("secret")
 
-    async def post(body, *headers):
+    async def send_post(body, *headers):
         reader, writer = await asyncio.open_connection(host, port)
         lines = ["POST / HTTP/1.1", "Host: node", "Authorization: Bearer secret", "Expect: 100-continue"]
         writer.write("\r\n".join([*lines, *headers, "", ""]).encode())
@@ -46,7 +46,7 @@ async def post_body(tmp_path):
         server = api_server.ApiServer(config, endpoint, dict)
         server.application.add_routes([web.post("/", echo_body)])
         await server.start_serving(network.tasks)
-        yield post
+        yield send_post
 
 
 async def test_byte_order_mark_is_accepted(post_body):

@@ -11,6 +11,6 @@ app = typer.Typer(help="Run one coordinator node.", no_args_is_help=True)
 
 
 @app.command("run")
-def run_node(config: Annotated[Path, typer.Option(help="The node's TOML configuration.")]) -> None:
+def start_coordinator(config: Annotated[Path, typer.Option(help="The node's TOML configuration.")]) -> None:
     """Run until SIGTERM or SIGINT, and log JSON lines to stderr."""
     run_coordinator(config)

@@ -1,15 +1,17 @@
 """`peermoe data`: generate synthetic clinics, and check real exports."""
 
 from collections import Counter
+from collections.abc import Sequence
 from pathlib import Path
 from typing import Annotated
 
 import typer
 
+from peermoe.cli import options
 from peermoe.data.exports import check_exports
-from peermoe.data.generate import LABELS, SCENARIOS, generate_clinics, write_data_directory
+from peermoe.data.generate import SCENARIOS, generate_clinics, write_data_directory
 from peermoe.data.links import LINK_PROFILES, read_links
-from peermoe.data.notes import NoteFormat, Notes, read_notes
+from peermoe.data.notes import DEFAULT_LABELS, Notes, read_notes
 
 app = typer.Typer(help="Generate synthetic notes, and check exports.", no_args_is_help=True)
 
@@ -32,7 +34,7 @@ def generate_data(
     )
 
 
-def _describe_notes(notes: Notes, labels: list[str]) -> str:
+def _describe_notes(notes: Notes, labels: Sequence[str]) -> str:
     counts = sorted(Counter(notes.label_indices).items())
     distribution = ", ".join(f"{labels[index]}: {count}" for index, count in counts)
     return f"{len(notes.texts)} notes ({distribution}), {notes.skipped_row_count} rows skipped"
@@ -41,16 +43,14 @@ def _describe_notes(notes: Notes, labels: list[str]) -> str:
 @app.command("check")
 def check_data(
     path: Annotated[Path, typer.Argument(help="An export file, a clinic's directory or a data directory.")],
-    text_column: Annotated[
-        list[str] | None, typer.Option(help="Repeat to join several columns.", show_default="text")
-    ] = None,
-    label_column: Annotated[str, typer.Option(help="The column that holds the label.")] = "label",
-    labels: Annotated[str, typer.Option(help="The label set, comma-separated.")] = ",".join(LABELS),
-    encoding: Annotated[str, typer.Option(help="The files' character encoding.")] = "utf-8",
+    text_column: options.TextColumnOption = None,
+    label_column: options.LabelColumnOption = "label",
+    labels: options.LabelsOption = None,
+    encoding: options.FileEncodingOption = "utf-8",
 ) -> None:
     """Read exports as a clinic would, and print their counts. No note is printed."""
-    note_format = NoteFormat(tuple(text_column or ["text"]), label_column, encoding)
-    label_set = [label.strip() for label in labels.split(",")]
+    note_format = options.create_note_format(text_column, label_column, encoding)
+    label_set = DEFAULT_LABELS if labels is None else options.parse_labels(labels)
     if not path.is_dir():
         typer.echo(_describe_notes(read_notes(path, label_set, note_format), label_set))
         return

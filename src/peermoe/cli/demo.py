@@ -60,7 +60,7 @@ def _make_half_outbound_only(clinics: Sequence[GeneratedClinic]) -> list[Generat
     ]
 
 
-def _score_alone(clinic: GeneratedClinic) -> float:
+def _score_local_only(clinic: GeneratedClinic) -> float:
     train_indices = list(map(LABELS.index, clinic.train_labels))
     test_indices = list(map(LABELS.index, clinic.test_labels))
     return score_local_only(
@@ -81,7 +81,7 @@ def _print_summary(console: Console, clinics: Sequence[GeneratedClinic], report:
     scored = sorted(
         (item for item in clinics if item.name in federated), key=lambda item: len(item.train_texts)
     )
-    alone = {clinic.name: _score_alone(clinic) for clinic in scored}
+    local_only = {clinic.name: _score_local_only(clinic) for clinic in scored}
     table = Table(
         "Accuracy on held-out notes", "Local-only", "peermoe", "Gain", box=None, padding=(0, 2, 0, 0)
     )
@@ -91,11 +91,11 @@ def _print_summary(console: Console, clinics: Sequence[GeneratedClinic], report:
     }
     for title, group in groups.items():
         before, after = (
-            statistics.fmean(scores[item.name] for item in group) for scores in (alone, federated)
+            statistics.fmean(scores[item.name] for item in group) for scores in (local_only, federated)
         )
         table.add_row(title, f"{before:.1%}", f"{after:.1%}", f"{100 * (after - before):+.1f} points")
     summary = compute_summary(report)
-    improved_count = sum(federated[name] > accuracy for name, accuracy in alone.items())
+    improved_count = sum(federated[name] > accuracy for name, accuracy in local_only.items())
     console.print()
     console.print(table)
     console.print(

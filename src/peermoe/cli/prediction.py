@@ -1,7 +1,6 @@
 """`peermoe predict` and `export`: use the trained model, on a running clinic or offline."""
 
 import sys
-import unicodedata
 from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import Annotated, Any, Final
@@ -20,7 +19,7 @@ from peermoe.cli.node_api import (
 )
 from peermoe.cluster.manifest import load_manifest
 from peermoe.config import ClinicConfig
-from peermoe.data.notes import NoteFormat
+from peermoe.data.notes import NoteFormat, join_text_columns
 from peermoe.data.table import iterate_rows, read_text
 from peermoe.enrolment.files import replace_file
 from peermoe.errors import InputError
@@ -50,12 +49,6 @@ def _create_online_predictor(api: NodeApi) -> Predictor:
     return lambda texts: api.request_json("POST", "/v1/predict", {"texts": texts})["predictions"]
 
 
-def _join_text_columns(columns: Sequence[str], values: Sequence[str]) -> str:
-    """Return the text that `data.notes.parse_rows` gives the trainer for the same row."""
-    details = [f"{name} {value}" for name, value in zip(columns[1:], values[1:], strict=True) if value]
-    return unicodedata.normalize("NFC", " ".join(" ".join([values[0], *details]).split()))
-
-
 def _read_rows(
     texts: Sequence[str], input_file: Path | None, note_format: NoteFormat
 ) -> list[tuple[int, str]]:
@@ -65,10 +58,10 @@ def _read_rows(
     columns = note_format.text_columns
     if input_file:
         rows = iterate_rows(input_file, read_text(input_file, note_format.encoding), columns)
-        notes = [(number, _join_text_columns(columns, values)) for number, values in rows]
+        notes = [(number, join_text_columns(columns, values)) for number, values in rows]
     else:
         lines = texts or sys.stdin.buffer.read().decode("utf-8-sig", errors="replace").split("\n")
-        notes = [(number, _join_text_columns(columns[:1], [line])) for number, line in enumerate(lines, 1)]
+        notes = [(number, join_text_columns(columns[:1], [line])) for number, line in enumerate(lines, 1)]
     return [(number, text) for number, text in notes if text]
 
 

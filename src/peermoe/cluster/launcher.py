@@ -21,6 +21,7 @@ from peermoe.cluster.provision import ProvisionedCluster, lock_state_directory, 
 from peermoe.cluster.report import Report, RoundReport, Workload, compute_round_report
 from peermoe.cluster.supervisor import Program, Supervisor
 from peermoe.coordinator.main import run_coordinator
+from peermoe.data.links import FAULT_TOLERANT_INBOUND_COUNT
 from peermoe.enrolment.files import replace_file
 from peermoe.errors import InputError
 from peermoe.model.layout import ModelLayout
@@ -230,9 +231,11 @@ def run_cluster(options: ClusterOptions, observer: Observer) -> Report:
         _kill_orphaned_nodes(options.state_directory)
         cluster = provision_cluster(options, resources)
         resources.callback(shutil.rmtree, _get_copy_parent(options), ignore_errors=True)
-        if (inbound_count := sum(node.inbound for node in cluster.manifest.clinics)) < 5:
+        inbound_count = sum(node.inbound for node in cluster.manifest.clinics)
+        if inbound_count < FAULT_TOLERANT_INBOUND_COUNT:
             observer.show_warning(
-                f"only {inbound_count} clinics are inbound; progress through a failure needs 5"
+                f"only {inbound_count} clinics are inbound; progress through a failure needs "
+                f"{FAULT_TOLERANT_INBOUND_COUNT}"
             )
         programs = [Program(node, run_clinic) for node in cluster.manifest.clinics]
         programs.append(Program(cluster.manifest.coordinator, run_coordinator))

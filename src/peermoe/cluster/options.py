@@ -7,13 +7,13 @@ from typing import Any
 
 from peermoe.cluster.schedule import Fault
 from peermoe.config import RoundConfig
+from peermoe.coordinator.core.scheduler import MIN_INBOUND_CLINICS
 from peermoe.data.exports import check_exports
-from peermoe.data.links import Link, read_links
+from peermoe.data.links import FAULT_TOLERANT_INBOUND_COUNT, Link, read_links
 from peermoe.data.notes import NoteFormat
 from peermoe.enrolment.authority import check_clinic_name
 from peermoe.errors import InputError
 
-MINIMUM_INBOUND_COUNT = 3
 # Without links.csv all clinics are equal, so the rates only have to be plausible.
 _DEFAULT_LINK = Link(100, 100, inbound=True)
 
@@ -75,10 +75,11 @@ def list_clinics(data_directory: Path, *, require_links: bool) -> list[ClinicInp
 
 def check_clinics(options: ClusterOptions, labels: Sequence[str]) -> None:
     inbound_count = sum(clinic.link.inbound for clinic in options.clinics)
-    if inbound_count < MINIMUM_INBOUND_COUNT:
+    if inbound_count < MIN_INBOUND_CLINICS:
         raise InputError(
             f"{inbound_count} of the {len(options.clinics)} clinics are inbound; a network needs "
-            f"{MINIMUM_INBOUND_COUNT} inbound clinics to start, and 5 to make progress through a failure"
+            f"{MIN_INBOUND_CLINICS} inbound clinics to start, and {FAULT_TOLERANT_INBOUND_COUNT} to make "
+            "progress through a failure"
         )
     for clinic in options.clinics:
         check_clinic_name(clinic.name)

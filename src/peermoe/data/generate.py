@@ -11,11 +11,12 @@ from numpy.typing import NDArray
 
 from peermoe.data.complaints import COMPLAINTS
 from peermoe.data.links import Link, assign_links, write_links
+from peermoe.data.notes import DEFAULT_LABELS
 from peermoe.data.rendering import Indices, render_notes
 from peermoe.errors import InputError
 
 SCENARIOS = ("skew", "conflict", "hot-rare", "iid", "garbage")
-LABELS = ("1", "2", "3", "4", "5")
+LABELS = DEFAULT_LABELS
 MAXIMUM_CLINIC_COUNT = 100_000
 PRACTICE_GROUP_COUNT = 4
 

@@ -12,8 +12,8 @@ from peermoe.data.table import iterate_rows, read_text
 from peermoe.errors import InputError
 
 LINK_COLUMNS = ("clinic", "uplink_mbps", "downlink_mbps", "inbound")
-# Five inbound clinics let a network make progress through one failure.
-MINIMUM_INBOUND_COUNT = 5
+# The inbound clinics that a network needs to make progress through one failure.
+FAULT_TOLERANT_INBOUND_COUNT = 5
 
 _BOOLEANS = {
     "true": True,
@@ -62,7 +62,8 @@ def assign_links(profile: str, clinic_count: int, seed: int) -> list[Link]:
     counts, remainders = np.divmod(clinic_count * np.array(list(tiers.values())), 100)
     counts[np.argsort(-remainders, kind="stable")[: clinic_count - counts.sum()]] += 1
     links = [link for link, count in zip(tiers, counts, strict=True) for _ in range(count)]
-    links[:MINIMUM_INBOUND_COUNT] = [replace(link, inbound=True) for link in links[:MINIMUM_INBOUND_COUNT]]
+    fastest = slice(FAULT_TOLERANT_INBOUND_COUNT)
+    links[fastest] = [replace(link, inbound=True) for link in links[fastest]]
     return [links[index] for index in np.random.default_rng(seed).permutation(clinic_count)]
 
 

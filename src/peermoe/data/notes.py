@@ -11,6 +11,9 @@ import msgspec
 from peermoe.data.table import iterate_rows, read_text
 from peermoe.errors import InputError
 
+# Acuity levels.
+DEFAULT_LABELS = ("1", "2", "3", "4", "5")
+
 # How databases, spreadsheets and statistics packages write a missing value.
 _MISSING_VALUES = frozenset(["", "-", "?", ".", "na", "n/a", "#n/a", "<na>", "nan", "none", "null", "\\n"])
 _NUMBER_PATTERN = re.compile(r"[+-]?\d{1,15}([.,]\d*)?(e[+-]?\d{1,2})?")
@@ -75,6 +78,15 @@ def _describe_unknown_label(label: str, text: str, labels: Sequence[str]) -> str
     return f"unknown label {value}; expected one of: {', '.join(labels[:20])}{', ...' * (len(labels) > 20)}"
 
 
+def join_text_columns(columns: Sequence[str], values: Sequence[str]) -> str:
+    """Return a row's note. A value such as a vital sign means nothing without the name of its column."""
+    text = values[0]
+    for name, value in zip(columns[1:], values[1:], strict=True):
+        if value:
+            text += f" {name} {value}"
+    return unicodedata.normalize("NFC", " ".join(text.split()))
+
+
 def parse_rows(
     path: Path, content: str, labels: Sequence[str], note_format: NoteFormat
 ) -> Iterator[tuple[str, int] | None]:
@@ -86,15 +98,10 @@ def parse_rows(
         )
     indices = dict.fromkeys(_MISSING_VALUES) | index_labels(labels)
     columns = [note_format.label_column, *note_format.text_columns]
-    for row_number, (label, text, *details) in iterate_rows(path, content, columns):
+    for row_number, (label, *values) in iterate_rows(path, content, columns):
         if (key := label if label in indices else _normalise_label(label)) not in indices:
-            raise InputError(f"{path}, row {row_number}: {_describe_unknown_label(label, text, labels)}")
-        # A value such as a vital sign means nothing without the name of its column.
-        for name, value in zip(columns[2:], details, strict=True):
-            if value:
-                text += f" {name} {value}"
-        text = unicodedata.normalize("NFC", " ".join(text.split()))
-        label_index = indices[key]
+            raise InputError(f"{path}, row {row_number}: {_describe_unknown_label(label, values[0], labels)}")
+        text, label_index = join_text_columns(note_format.text_columns, values), indices[key]
         yield (text, label_index) if text and label_index is not None else None
 
 

@@ -31,7 +31,7 @@ _RESERVED_NAME_PATTERN: Final = re.compile(r"coordinator|server|witness-\d+")
 
 
 def check_clinic_name(name: str) -> None:
-    """A name is also a directory name, a fault target a spreadsheet cell and part of a contribution id."""
+    """A name is also a directory name, a fault target, a spreadsheet cell and part of a contribution id."""
     is_valid = name.isprintable() and 0 < len(name.encode()) <= _MAX_NAME_BYTES
     if not is_valid or not name[0].isalnum() or ":" in name or "/" in name:
         raise InputError(

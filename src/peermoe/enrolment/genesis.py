@@ -4,15 +4,15 @@ from collections.abc import Mapping
 from pathlib import Path
 
 import msgspec
-from blake3 import blake3
 
-from peermoe.data.notes import index_labels
+from peermoe.data.notes import DEFAULT_LABELS, index_labels
 from peermoe.enrolment.files import replace_file
 from peermoe.errors import InputError
 from peermoe.ledger.records import NetworkCreated, format_expert
 from peermoe.model.layout import ModelLayout
 from peermoe.model.protocol import SHARED, ModelSpec
 from peermoe.model.registry import BUILTIN_MODEL, PACKAGED_MODELS, create_spec, load_model
+from peermoe.storage.blob_store import compute_digest
 from peermoe.sync.codec import DEFAULT_ENCODING, get_encoding
 
 
@@ -20,7 +20,7 @@ class ModelSettings(msgspec.Struct, frozen=True, kw_only=True):
     """The user's choices from which the genesis record's model and encoding follow."""
 
     model: str = BUILTIN_MODEL
-    labels: tuple[str, ...] = ("1", "2", "3", "4", "5")
+    labels: tuple[str, ...] = DEFAULT_LABELS
     expert_bytes: int | None = None
     seed: int = 0
     options: dict[str, float | int | str | bool] = {}
@@ -50,7 +50,7 @@ def compute_initial_digests(spec: ModelSpec, factory: str | None) -> dict[int, s
                 f"model {spec.name!r} has no initial weights for expert {format_expert(expert)} on this "
                 "machine; creating a network requires all of them"
             )
-        digests[expert] = blake3(layout.get_layout(expert).build_file(tensors)).hexdigest()
+        digests[expert] = compute_digest(layout.get_layout(expert).build_file(tensors))
     return digests
 
 

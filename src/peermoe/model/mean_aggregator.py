@@ -1,5 +1,6 @@
 """Aggregates the shared parts of any model whose shared updates are plain deltas."""
 
+import statistics
 from collections.abc import Sequence
 from typing import Final
 
@@ -11,14 +12,9 @@ from peermoe.model.protocol import ModelSpec, SharedUpdate, Tensors
 SAMPLE_SIZE_OPTION: Final = "shared_sample_size"
 DEFAULT_SAMPLE_SIZE: Final = 32
 
-# Multiples of the sample's median, which bound the influence of one clinic.
+# Multiples of the sample's lower median, which one outlier cannot raise even in a sample of two.
 _MAX_NORM_RATIO: Final = 3.0
 _MAX_COUNT_RATIO: Final = 20.0
-
-
-def _get_lower_median(values: Sequence[float]) -> float:
-    """Unlike the mean of the middle pair, this is not raised by one outlier in a sample of two."""
-    return sorted(values)[(len(values) - 1) // 2]
 
 
 class MeanAggregator:
@@ -38,14 +34,14 @@ class MeanAggregator:
         if not updates:
             return shared
         counts = [float(update.example_count) for update in updates]
-        shares = np.minimum(counts, _MAX_COUNT_RATIO * _get_lower_median(counts))
+        shares = np.minimum(counts, _MAX_COUNT_RATIO * statistics.median_low(counts))
         shares /= shares.sum()
         # The square of a finite float32 can overflow float32.
         norms = [
             float(np.linalg.norm(self._layout.flatten_tensors(update.tensors).astype(np.float64)))
             for update in updates
         ]
-        max_norm = _MAX_NORM_RATIO * _get_lower_median(norms)
+        max_norm = _MAX_NORM_RATIO * statistics.median_low(norms)
         step = np.zeros(self._layout.element_count, np.float32)
         for update, share, norm in zip(updates, shares.tolist(), norms, strict=True):
             coefficient = share * max_norm / norm if norm > max_norm else share
