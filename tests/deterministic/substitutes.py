@@ -15,7 +15,7 @@ from peermoe.transport.tls import Identity
 from tests.deterministic.runtime import Stream, get_serial_hash
 
 _connect_database = sqlite3.connect
-_encode_next_update = Training.encode_next_update
+_encode_next_updates = Training.encode_next_updates
 _SOCKET_MODULE = SimpleNamespace(
     socket=lambda **_: Stream(asyncio.get_running_loop()), SOCK_STREAM=0, SOCK_NONBLOCK=0
 )
@@ -100,7 +100,7 @@ async def _load_bases_and_encode(training, updates, bases):
     """The trainer has no thread that could block on a download, so its bases are loaded first."""
     for expert in list(training._model.priorities):
         await training._model.load_head(expert)
-    return await _encode_next_update(training, updates, bases)
+    return await _encode_next_updates(training, updates, bases)
 
 
 @contextlib.contextmanager
@@ -108,6 +108,7 @@ def substitute_environment(world, genesis, matcher, max_staleness):
     replacements = {
         "sqlite3.connect": lambda path, **_: asyncio.get_running_loop().disk.open_database(path.name),
         "time.monotonic": lambda: world.now,
+        "time.thread_time": lambda: 0.0,
         "time.time": lambda: world.now,
         "peermoe.storage.database.sync_directory": lambda _: None,
         "peermoe.runtime.tasks.Worker.__init__": lambda *_, **__: None,
@@ -119,7 +120,7 @@ def substitute_environment(world, genesis, matcher, max_staleness):
         "peermoe.transport.endpoint.Endpoint.start_listening": _start_listening,
         "peermoe.transport.connection.Connection.__hash__": get_serial_hash,
         "peermoe.clinic.node.load_genesis": lambda _: genesis,
-        "peermoe.clinic.training.Training.encode_next_update": _load_bases_and_encode,
+        "peermoe.clinic.training.Training.encode_next_updates": _load_bases_and_encode,
         "peermoe.clinic.training.Training._wait_for_head": lambda self, expert: self._model.versions[expert],
         "peermoe.coordinator.service.load_genesis": lambda _: genesis,
         "peermoe.coordinator.service.create_matcher": lambda *_: matcher,
