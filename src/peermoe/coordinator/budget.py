@@ -11,9 +11,9 @@ from peermoe.sync.codec import get_encoding
 ALLOWANCE_SHARE = 0.1
 
 # Upper estimates of IP-level bytes, ledger replication included; see journal/byte-allowance.md.
-_CLINIC_BYTES = 12_000
-_CONTRIBUTION_BYTES = 4_000
-_MERGE_BYTES = 10_000
+_CLINIC_BYTES = 10_000
+_CONTRIBUTION_BYTES = 3_000
+_MERGE_BYTES = 7_000
 _PROBE_BYTES = 330
 
 _MIN_URGENT_PROBE_S = 0.4
@@ -56,8 +56,8 @@ def compute_budget(
         clinic_count * _CLINIC_BYTES
         + contribution_count * _CONTRIBUTION_BYTES
         + min(contribution_count, genesis.model.expert_count) * _MERGE_BYTES
-        # The shared parts go to two holders, and come back from one after a restart.
-        + 3 * layout.shared.file_size
+        # The shared parts go to one holder, which streams them on, and come back after a restart.
+        + 2 * layout.shared.file_size
     )
     spare = allowance - reserved
     period_s = max(interval_s, deadline_s)
