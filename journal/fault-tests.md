@@ -48,3 +48,9 @@ detected, because the old coordinator learns of the takeover from the promise th
   garbage collection test took that for a missing blob, and the disk loss test needs two contributions to have a remainder.
 - The first download test throttled the holders after the merge by restarting them. No throttled holder sent the blob,
   most likely because repair had moved the head meanwhile. The links are now shaped from the start.
+- The clinics' `test.csv` made them load and refresh experts that no test had asked for, so in one run the readers of the
+  upload slot test already had the version. The tracer cluster now has no test notes.
+- A log line was the proof of a reconnection, but the clinic does not repeat an equal message. The tests now compare sockets.
+- The weight check first used the deltas as submitted. A trainer repeats its tracer, so its `int4` error adds up over
+  the rounds: 5 merges gave 0.34 tracer norms, and with the remainder exceeded the limit of 0.35. The check now uses the
+  encoded deltas, as the protocol specifies, which leaves only the remainder and allows a limit of 0.2.

@@ -82,6 +82,9 @@ class TracerCluster(LocalCluster):
             note_limit=10,
         )
         names = sorted(path.name for path in self.data_directory.iterdir() if path.is_dir())
+        # Scoring them would make every clinic fetch experts that no test has asked it for.
+        for path in self.data_directory.glob("*/test.csv"):
+            path.unlink()
         # The inbound clinics have the faster downlinks, which makes them the witness hosts.
         rows = [f"{name},{holder_uplink_mbps},200,true" for name in names[:inbound_count]]
         rows += [f"{name},100,100,false" for name in names[inbound_count:]]

@@ -5,12 +5,14 @@ from collections import Counter
 
 import numpy as np
 
+from peermoe.sync.codec import get_encoding
 from tests.faults.cluster import TIMEOUT_S
 from tests.faults.scripted_model import TENSOR_NAME, create_tracer
 from tests.support.commands import wait_until
 
 # By encoding: the largest error of the weights, as a share of one tracer's norm, and of one coefficient.
-_TOLERANCES = {"float32": (1e-4, 1e-4), "int4": (0.35, 0.02)}
+# Under int4 that error is the head's remainder, which does not grow with the number of merges.
+_TOLERANCES = {"float32": (1e-4, 1e-4), "int4": (0.2, 0.01)}
 
 
 def check_promises(cluster, expert, clinics=None):
@@ -61,6 +63,7 @@ def _list_merged(versions):
 
 def _check_weights(cluster, expert, versions, weights):
     """A refused tracer must be absent, and each other one present with the ledger's coefficient."""
+    encoding = get_encoding(cluster.encoding)
     submitted = [tracer for tracer in cluster.tracers if tracer.expert == expert]
     saved = {tracer.contribution_id: tracer.delta for tracer in submitted if tracer.receipt}
     deltas = [tracer.delta for tracer in submitted]
@@ -71,7 +74,7 @@ def _check_weights(cluster, expert, versions, weights):
             clinic = entry["contribution_id"].partition(":")[0]
             deltas.append(delta := create_tracer(cluster.element_count, clinic, expert))
         assert 0.02 < entry["coefficient"] <= 1
-        error -= entry["coefficient"] * delta
+        error -= entry["coefficient"] * encoding.decode_blob(encoding.encode_vector(delta), delta.size)
     norm_tolerance, coefficient_tolerance = _TOLERANCES[cluster.encoding]
     assert np.linalg.norm(error) < norm_tolerance * np.linalg.norm(deltas[0])
     for delta in deltas:

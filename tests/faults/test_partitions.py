@@ -1,15 +1,41 @@
 """Links fail while every process keeps running."""
 
+import socket
+import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 from tests.faults.cluster import TIMEOUT_S
 from tests.faults.promises import check_promises
 from tests.support.cluster import COORDINATOR
 from tests.support.commands import wait_until
 
+TCP_ESTABLISHED = "01"
 EXPERT_BYTES = 1 << 20
 CLUSTER_OPTIONS = {"encoding": "float32", "expert_bytes": EXPERT_BYTES}
+
+
+def list_coordinator_sockets(cluster, clinic):
+    """Return the local addresses of the clinic's established connections to the coordinator."""
+    local, remote = (socket.inet_aton(cluster.nodes[name].address) for name in (clinic, COORDINATOR))
+    local_prefix, remote_prefix = (f"{int.from_bytes(host, sys.byteorder):08X}:" for host in (local, remote))
+    rows = (line.split() for line in Path("/proc/net/tcp").read_text().splitlines())
+    return {
+        row[1]
+        for row in rows
+        if row[1].startswith(local_prefix) and row[2].startswith(remote_prefix) and row[3] == TCP_ESTABLISHED
+    }
+
+
+def cut_off_node(cluster, name, clinic, duration_s):
+    """Healing closes every connection that was cut, so return once `clinic` has new ones."""
+    old_sockets = wait_until(lambda: list_coordinator_sockets(cluster, clinic))
+    cluster.partition_node(name)
+    time.sleep(duration_s)
+    cluster.partition_node(name, "none")
+    wait_until(lambda: (sockets := list_coordinator_sockets(cluster, clinic)) and not sockets & old_sockets)
+    cluster.wait_for_clinics()
 
 
 def test_all_peer_links_are_cut(cluster):
@@ -145,13 +171,8 @@ def test_short_partition_of_the_coordinator_defers_no_lineage(cluster):
     round_number = cluster.allow_round()
     wait_until(lambda: cluster.list_records("contribution_saved", clinic=fast, expert=expert))
 
-    log_length = len(cluster.read_log(fast))
-    cluster.partition_node(COORDINATOR)
-    # The duration of the fault, after which one absent clinic would no longer be awaited.
-    time.sleep(3)
-    cluster.partition_node(COORDINATOR, "none")
-    wait_until(lambda: "no coordinator at" in cluster.read_log(fast)[log_length:])
-    cluster.wait_for_clinics()
+    # After this long, one absent clinic would no longer be awaited.
+    cut_off_node(cluster, COORDINATOR, fast, duration_s=3)
     cluster.update_script(blocked_trainers=[])
     cluster.wait_for_round(round_number + 1)
     cluster.update_script(example_counts={})
@@ -168,12 +189,8 @@ def test_connections_drop_during_training(cluster):
     cluster.update_script(example_counts={clinic: {expert: 10}}, blocked_trainers=[clinic])
     cluster.allow_round()
     wait_until(marker_file.exists)
-    log_length = len(cluster.read_log(clinic))
 
-    # Healing closes every connection that was cut.
-    cluster.partition_node(clinic)
-    cluster.partition_node(clinic, "none")
-    wait_until(lambda: "no coordinator at" in cluster.read_log(clinic)[log_length:])
+    cut_off_node(cluster, clinic, clinic, duration_s=0)
     cluster.update_script(blocked_trainers=[])
     cluster.run_rounds_until(lambda: cluster.list_records("contribution_saved", expert=expert), "the save")
     cluster.update_script(example_counts={})

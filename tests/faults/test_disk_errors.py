@@ -1,0 +1,125 @@
+"""Disks that are full, that fail every write, or that never complete one."""
+
+import os
+import resource
+from contextlib import contextmanager
+from functools import partial
+from pathlib import Path
+
+from peermoe.storage.blob_store import compute_digest
+from peermoe.sync.codec import get_encoding
+from tests.faults.promises import check_promises, wait_for_holders
+from tests.support.cluster import COORDINATOR
+
+
+@contextmanager
+def fail_writes(pid):
+    """Every write to a file fails with EFBIG, as it would with ENOSPC."""
+    _, hard_limit = limits = resource.prlimit(pid, resource.RLIMIT_FSIZE)
+    resource.prlimit(pid, resource.RLIMIT_FSIZE, (0, hard_limit))
+    try:
+        yield
+    finally:
+        resource.prlimit(pid, resource.RLIMIT_FSIZE, limits)
+
+
+def test_full_disks_refuse_new_work_and_keep_what_is_saved(start_tracer_cluster):
+    cluster = start_tracer_cluster(
+        "--disk-limit-mb", 1, encoding="float32", expert_bytes=256 << 10, inbound_count=3, outbound_count=3
+    )
+    saved, refusals = [], []
+    for author in cluster.outbound_names[:2] * 4:
+        tracer = cluster.create_tracer(author, cluster.allocate_expert())
+        response = cluster.submit_tracer(tracer)
+        if response.status != 201:
+            refusals.append((response.status, response.parse_json()["error"]))
+            break
+        saved.append(tracer)
+    # Three holders have room for three blobs each, which is at most four contributions.
+    assert 1 <= len(saved) <= 4
+    assert refusals in ([(503, "peers_unreachable")], [(503, "disk_full")])
+    assert cluster.get_problem_count("disk_full") > 0
+    assert not cluster.list_records("contribution_saved", contribution_id=tracer.contribution_id)
+
+    cluster.run_round()
+    for name in cluster.clinic_names:
+        assert cluster.get_json(name, "/v1/status")["held_bytes"] <= 1e6
+    for kept in saved:
+        if kept.contribution_id in cluster.list_unmerged():
+            digest = cluster.get_saved_record(kept)["digest"]
+            wait_for_holders(cluster, partial(cluster.get_holders, kept), digest)
+
+    cluster.reconfigure_clinics(cluster.clinic_names, disk_limit_mb=None)
+    cluster.save_tracer(tracer)
+    for kept in (*saved, tracer):
+        check_promises(cluster, kept.expert)
+
+
+def test_one_full_disk_delays_nobody_else(cluster):
+    author, expert = cluster.outbound_names[0], cluster.allocate_expert()
+    victim = cluster.commit_version(author, expert)["holders"][0]
+    blobs = cluster.list_blobs(victim)
+    cluster.reconfigure_clinics([victim], disk_limit_mb=0.001)
+
+    refused = cluster.create_tracer(victim, expert)
+    response = cluster.submit_tracer(refused)
+    assert (response.status, response.parse_json()["error"]) == (503, "disk_full")
+    assert victim not in cluster.save_contribution(author, expert).receipt["holders"]
+    assert set(blobs) >= set(cluster.list_blobs(victim)) >= {cluster.get_head(expert)["digest"]}
+    check_promises(cluster, expert)
+    assert len(cluster.get_head(expert)["contributions"]) == 1
+    cluster.reconfigure_clinics([victim], disk_limit_mb=None)
+
+
+def test_writes_fail_on_a_holder_that_is_also_a_witness(cluster):
+    author, expert = cluster.outbound_names[0], cluster.allocate_expert()
+    victim = cluster.commit_version(author, expert)["holders"][0]
+    problem_count = cluster.get_problem_count("disk_full")
+    with fail_writes(cluster.get_pid(victim)):
+        assert victim not in cluster.save_contribution(author, expert).receipt["holders"]
+        check_promises(cluster, expert)
+    assert cluster.get_problem_count("disk_full") > problem_count
+
+    # Without two other witnesses, a commit needs this one to have caught up.
+    paused_names = [name for name in cluster.witness_host_names if name != victim][:2]
+    for name in paused_names:
+        cluster.pause_node(name)
+    cluster.save_contribution(author, expert)
+    for name in paused_names:
+        cluster.resume_node(name)
+    cluster.restart_nodes(victim)
+    check_promises(cluster, expert)
+
+
+def test_writes_fail_on_the_coordinator(cluster):
+    """Its database is only a copy, so saves and merges go on."""
+    author, expert = cluster.outbound_names[0], cluster.allocate_expert()
+    tracer = cluster.create_tracer(author, expert)
+    with fail_writes(cluster.get_pid(COORDINATOR)):
+        assert cluster.save_tracer(tracer) == 201
+        cluster.run_round()
+        assert cluster.read_weights(author, expert, min_version=1)[0] == 1
+        assert cluster.save_tracer(tracer) == 200
+        response = cluster.send_request(COORDINATOR, "GET", "/v1/ledger")
+        assert (response.status, response.parse_json()["error"]) == (503, "disk_full")
+    check_promises(cluster, expert)
+
+
+def test_holder_with_a_hung_disk_is_hedged(cluster):
+    """Its event loop still answers every probe."""
+    author, expert = cluster.outbound_names[0], cluster.allocate_expert()
+    victim = cluster.commit_version(author, expert)["holders"][0]
+    tracer = cluster.create_tracer(author, expert)
+    digest = compute_digest(get_encoding(cluster.encoding).encode_vector(tracer.delta))
+    # Opening a named pipe for writing blocks until it has a reader.
+    pipe_file = Path(cluster.nodes[victim].state_directory) / "blobs" / digest
+    os.mkfifo(pipe_file)
+    try:
+        cluster.save_tracer(tracer)
+        cluster.merge_contributions()
+        assert cluster.get_clinic_state(victim) == "live"
+    finally:
+        cluster.kill_nodes(victim)
+    assert victim not in tracer.receipt["holders"] + cluster.get_head(expert)["holders"]
+    cluster.start_node(victim)
+    check_promises(cluster, expert)
