@@ -26,9 +26,9 @@ from peermoe.cli.prediction import export_model
 from peermoe.cluster.manifest import load_manifest
 from peermoe.cluster.node_state import replace_state
 from peermoe.cluster.processes import kill_processes
+from peermoe.config import NoteFormat
 from peermoe.data.exports import check_exports
 from peermoe.data.generate import generate_clinics, write_data_directory
-from peermoe.data.notes import NoteFormat
 from peermoe.model.export import load_offline_model
 
 _MAX_RATIO = 20

@@ -15,9 +15,9 @@ from peermoe.cli.benchmark import _create_clinics, format_summary
 from peermoe.cli.progress import LinePrinter
 from peermoe.cluster.options import ClusterOptions
 from peermoe.config import RoundConfig
-from peermoe.enrolment.files import replace_file
 from peermoe.errors import InputError
 from peermoe.model.registry import SYNTHETIC_MODEL
+from peermoe.storage.files import replace_file
 
 app = typer.Typer(no_args_is_help=True, add_completion=False, pretty_exceptions_enable=False)
 

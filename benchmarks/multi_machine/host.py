@@ -27,8 +27,8 @@ from peermoe.cluster.supervisor import Program, Supervisor
 from peermoe.coordinator.main import run_coordinator
 from peermoe.enrolment.authority import COORDINATOR_NAME
 from peermoe.enrolment.config_file import write_config
-from peermoe.enrolment.files import replace_file
 from peermoe.errors import InputError
+from peermoe.storage.files import replace_file
 
 _POLL_INTERVAL_S: Final = 0.5
 _SAMPLE_INTERVAL_S: Final = 2.0

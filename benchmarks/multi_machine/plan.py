@@ -6,7 +6,7 @@ from typing import Final
 import msgspec
 
 from peermoe.cluster.report import FaultEvent, Workload
-from peermoe.enrolment.files import read_file
+from peermoe.storage.files import read_file
 
 PLAN_NAME: Final = "plan.json"
 ROUNDS_NAME: Final = "rounds.jsonl"

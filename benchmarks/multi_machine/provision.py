@@ -18,8 +18,8 @@ from peermoe.cluster.report import Workload
 from peermoe.config import ClinicConfig, CoordinatorConfig, load_config
 from peermoe.enrolment.authority import COORDINATOR_NAME
 from peermoe.enrolment.config_file import write_config
-from peermoe.enrolment.files import replace_file
 from peermoe.model.layout import ModelLayout
+from peermoe.storage.files import replace_file
 from peermoe.sync.codec import get_encoding
 
 

@@ -9,8 +9,9 @@ from pathlib import Path
 import numpy as np
 
 from benchmarks import second_generator
+from peermoe.config import NoteFormat
 from peermoe.data.generate import LABELS, generate_clinics, write_data_directory
-from peermoe.data.notes import NoteFormat, read_notes
+from peermoe.data.notes import read_notes
 
 UNSEEN_CLINIC_COUNT = 50
 # Each label's notes are divided among the clinics by a Dirichlet draw with this concentration.

@@ -6,7 +6,6 @@ from typing import Annotated, Literal, TypeVar
 import msgspec
 from msgspec import Meta
 
-from peermoe.data.notes import NoteFormat
 from peermoe.errors import InputError
 
 Positive = Annotated[float, Meta(gt=0)]
@@ -39,6 +38,14 @@ class LinkConfig(Section, frozen=True, kw_only=True):
     enforce: bool = False
     # Delay added to every frame sent, to emulate distance in benchmarks.
     latency_ms: NonNegative = 0.0
+
+
+class NoteFormat(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """The columns and encoding of a clinic's exports. A byte-order mark is always accepted."""
+
+    text_columns: tuple[str, ...] = ("text",)
+    label_column: str = "label"
+    encoding: str = "utf-8"
 
 
 class RoundConfig(Section, frozen=True, kw_only=True):

@@ -8,7 +8,8 @@ import pytest
 import safetensors.numpy
 
 from peermoe.cli.prediction import _read_rows
-from peermoe.data.notes import NoteFormat, read_notes
+from peermoe.config import NoteFormat
+from peermoe.data.notes import read_notes
 from tests.support.cluster import COORDINATOR, LocalCluster
 from tests.support.commands import run_peermoe, wait_until
 

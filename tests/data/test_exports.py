@@ -2,6 +2,7 @@ import os
 
 import pytest
 
+from peermoe.config import NoteFormat
 from peermoe.data.exports import (
     RETRY_SECONDS,
     SETTLE_SECONDS,
@@ -9,7 +10,7 @@ from peermoe.data.exports import (
     ExportDirectory,
     check_exports,
 )
-from peermoe.data.notes import NoteFormat, Notes
+from peermoe.data.notes import Notes
 from peermoe.errors import InputError
 
 LABELS = ("1", "2", "3")

@@ -4,11 +4,11 @@ from collections import Counter
 import numpy as np
 import pytest
 
+from peermoe.config import NoteFormat
 from peermoe.data.complaints import COMPLAINTS
 from peermoe.data.exports import check_exports
 from peermoe.data.generate import LABELS, SCENARIOS, generate_clinics, write_data_directory
 from peermoe.data.links import read_links
-from peermoe.data.notes import NoteFormat
 from peermoe.data.rendering import render_notes
 from peermoe.errors import InputError
 

@@ -7,8 +7,9 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
+from peermoe.config import NoteFormat
 from peermoe.data import table
-from peermoe.data.notes import NoteFormat, Notes, index_labels, parse_rows, read_notes
+from peermoe.data.notes import Notes, index_labels, parse_rows, read_notes
 from peermoe.errors import InputError
 
 LABELS = ("1", "2", "3", "4", "5")

@@ -13,7 +13,7 @@ from blake3 import blake3
 
 from peermoe.config import ClinicConfig, load_config
 from peermoe.enrolment.config_file import write_config
-from peermoe.enrolment.files import replace_file
+from peermoe.storage.files import replace_file
 from tests.faults import scripted_model
 from tests.faults.scripted_model import TENSOR_NAME
 from tests.support.cluster import COORDINATOR, LocalCluster

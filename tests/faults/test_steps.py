@@ -8,7 +8,7 @@ from pathlib import Path
 import msgspec
 import pytest
 
-from peermoe.enrolment.files import replace_file
+from peermoe.storage.files import replace_file
 from tests.faults.promises import check_promises
 from tests.support.cluster import COORDINATOR
 from tests.support.commands import wait_until

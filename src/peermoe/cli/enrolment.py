@@ -15,7 +15,6 @@ from peermoe.config import CoordinatorConfig, LinkConfig, RoundConfig, load_conf
 from peermoe.coordinator.budget import check_budget
 from peermoe.data.table import iterate_rows, read_text
 from peermoe.enrolment.authority import check_clinic_name, load_authority
-from peermoe.enrolment.files import replace_file
 from peermoe.enrolment.founding import NetworkOptions, initialise_network
 from peermoe.enrolment.genesis import ModelSettings
 from peermoe.enrolment.invitation import create_invitation, encode_token, format_time
@@ -24,6 +23,7 @@ from peermoe.errors import InputError
 from peermoe.ledger.records import load_genesis
 from peermoe.matching import create_matcher
 from peermoe.model.registry import resolve_factory
+from peermoe.storage.files import replace_file
 
 _MAX_LIFETIME_DAYS = 3650
 _HOST_PATTERN = re.compile(r"[\w.-]+")

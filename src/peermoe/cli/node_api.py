@@ -13,8 +13,8 @@ import typer
 
 from peermoe.cluster.manifest import load_manifest
 from peermoe.config import ClinicConfig, CoordinatorConfig, load_config
-from peermoe.enrolment.files import read_file
 from peermoe.errors import InputError, RefusalError
+from peermoe.storage.files import read_file
 
 ConfigOption = Annotated[Path | None, typer.Option(help="The configuration of a node on this machine.")]
 ClusterOption = Annotated[Path | None, typer.Option(help="Or the cluster.json of a local cluster.")]

@@ -12,8 +12,7 @@ from typing import Annotated, Any, Final
 import msgspec
 import typer
 
-from peermoe.config import RoundConfig
-from peermoe.data.notes import NoteFormat
+from peermoe.config import NoteFormat, RoundConfig
 from peermoe.errors import InputError
 from peermoe.model.registry import resolve_factory
 

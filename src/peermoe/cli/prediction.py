@@ -18,13 +18,13 @@ from peermoe.cli.node_api import (
     load_node_config,
 )
 from peermoe.cluster.manifest import load_manifest
-from peermoe.config import ClinicConfig
-from peermoe.data.notes import NoteFormat, join_text_columns
+from peermoe.config import ClinicConfig, NoteFormat
+from peermoe.data.notes import join_text_columns
 from peermoe.data.table import iterate_rows, read_text
-from peermoe.enrolment.files import replace_file
 from peermoe.errors import InputError
 from peermoe.model.export import load_offline_model
 from peermoe.model.registry import resolve_factory
+from peermoe.storage.files import replace_file
 
 _BATCH_LENGTH: Final = 512
 _EXPORT_TIMEOUT_S: Final = 3600.0

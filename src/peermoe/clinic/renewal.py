@@ -10,9 +10,9 @@ from typing import Final
 from peermoe.config import ClinicConfig, Credentials
 from peermoe.enrolment.authority import compute_renewal_time, load_certificate
 from peermoe.enrolment.client import EnrolmentClient, create_node_context
-from peermoe.enrolment.files import replace_file
 from peermoe.enrolment.messages import IssuedCertificate
 from peermoe.errors import InputError, RefusalError
+from peermoe.storage.files import replace_file
 
 logger = logging.getLogger(__name__)
 

@@ -22,10 +22,10 @@ from peermoe.cluster.report import Report, RoundReport, Workload, compute_round_
 from peermoe.cluster.supervisor import Program, Supervisor
 from peermoe.coordinator.main import run_coordinator
 from peermoe.data.links import FAULT_TOLERANT_INBOUND_COUNT
-from peermoe.enrolment.files import replace_file
 from peermoe.errors import InputError
 from peermoe.model.layout import ModelLayout
 from peermoe.protocol.reports import RoundResult, Status
+from peermoe.storage.files import replace_file
 from peermoe.sync.codec import get_encoding
 
 _POLL_INTERVAL_S: Final = 0.1

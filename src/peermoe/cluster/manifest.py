@@ -5,8 +5,8 @@ from typing import Final
 
 import msgspec
 
-from peermoe.enrolment.files import read_file
 from peermoe.errors import InputError
+from peermoe.storage.files import read_file
 
 MANIFEST_NAME: Final = "cluster.json"
 

@@ -9,12 +9,12 @@ import msgspec
 from peermoe.cluster.options import ClusterOptions
 from peermoe.config import Credentials
 from peermoe.enrolment.authority import AUTHORITY_LIFETIME_DAYS, create_authority
-from peermoe.enrolment.files import read_file, replace_file
 from peermoe.enrolment.founding import write_api_token
 from peermoe.enrolment.genesis import ModelSettings, create_genesis, list_witness_names, write_genesis
 from peermoe.errors import InputError
 from peermoe.ledger.records import load_genesis
 from peermoe.model.registry import describe_spec_mismatch
+from peermoe.storage.files import read_file, replace_file
 from peermoe.transport.tls import WITNESS_ROLE
 
 

@@ -6,11 +6,10 @@ from pathlib import Path
 from typing import Any
 
 from peermoe.cluster.schedule import Fault
-from peermoe.config import RoundConfig
+from peermoe.config import NoteFormat, RoundConfig
 from peermoe.coordinator.core.scheduler import MIN_INBOUND_CLINICS
 from peermoe.data.exports import check_exports
 from peermoe.data.links import FAULT_TOLERANT_INBOUND_COUNT, Link, read_links
-from peermoe.data.notes import NoteFormat
 from peermoe.enrolment.authority import check_clinic_name
 from peermoe.errors import InputError
 

@@ -22,11 +22,11 @@ from peermoe.coordinator.budget import check_budget
 from peermoe.data.links import Link
 from peermoe.enrolment.authority import AUTHORITY_LIFETIME_DAYS, COORDINATOR_NAME, load_authority
 from peermoe.enrolment.config_file import write_config
-from peermoe.enrolment.files import read_file
 from peermoe.enrolment.genesis import ModelSettings
 from peermoe.errors import InputError
 from peermoe.ledger.records import NetworkCreated, load_genesis
 from peermoe.matching import create_matcher
+from peermoe.storage.files import read_file
 from peermoe.transport.tls import CLINIC_ROLE, COORDINATOR_ROLE
 
 _LOCK_NAME: Final = "launcher.lock"

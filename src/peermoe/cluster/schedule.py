@@ -8,8 +8,8 @@ from typing import Annotated, Final, Literal
 import msgspec
 
 from peermoe.enrolment.authority import COORDINATOR_NAME
-from peermoe.enrolment.files import read_file
 from peermoe.errors import InputError
+from peermoe.storage.files import read_file
 
 _RANDOM_PREFIX: Final = "random:"
 

@@ -6,7 +6,8 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
-from peermoe.data.notes import NoteFormat, Notes, collect_notes, parse_rows, read_notes
+from peermoe.config import NoteFormat
+from peermoe.data.notes import Notes, collect_notes, parse_rows, read_notes
 from peermoe.data.table import read_text
 from peermoe.errors import InputError
 

@@ -6,8 +6,7 @@ from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
-import msgspec
-
+from peermoe.config import NoteFormat
 from peermoe.data.table import iterate_rows, read_text
 from peermoe.errors import InputError
 
@@ -30,14 +29,6 @@ _TRIAGE_TERMS = frozenset(
         *("unknown", "other", "pending", "total", "true", "false", "yes", "no"),
     ]
 )
-
-
-class NoteFormat(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    """The columns and encoding of a clinic's exports. A byte-order mark is always accepted."""
-
-    text_columns: tuple[str, ...] = ("text",)
-    label_column: str = "label"
-    encoding: str = "utf-8"
 
 
 @dataclass(frozen=True, repr=False)

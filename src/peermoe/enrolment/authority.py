@@ -16,8 +16,8 @@ from cryptography.hazmat.primitives.asymmetric.types import PublicKeyTypes
 from cryptography.x509.oid import NameOID
 
 from peermoe.config import Credentials
-from peermoe.enrolment.files import read_file, replace_file
 from peermoe.errors import InputError
+from peermoe.storage.files import read_file, replace_file
 
 PrivateKey = ec.EllipticCurvePrivateKey
 

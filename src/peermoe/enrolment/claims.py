@@ -5,9 +5,9 @@ from pathlib import Path
 import msgspec
 
 from peermoe.config import EnrolmentConfig
-from peermoe.enrolment.files import read_file, replace_file
 from peermoe.errors import InputError
 from peermoe.ledger.records import NodeEnrolled
+from peermoe.storage.files import read_file, replace_file
 
 
 class Claim(msgspec.Struct, frozen=True):

@@ -7,8 +7,8 @@ import msgspec
 import tomli_w
 
 from peermoe.config import NodeConfig, Section
-from peermoe.enrolment.files import read_file, replace_file
 from peermoe.errors import InputError
+from peermoe.storage.files import read_file, replace_file
 
 _COMMENTS: Final = {
     "format_version": "Relative paths start at this file's directory. Changes need a restart.",

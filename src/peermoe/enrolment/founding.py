@@ -18,10 +18,10 @@ from peermoe.enrolment.authority import (
 )
 from peermoe.enrolment.claims import ClaimStore
 from peermoe.enrolment.config_file import check_config, write_config
-from peermoe.enrolment.files import replace_file
 from peermoe.enrolment.genesis import ModelSettings, create_genesis, list_witness_names, write_genesis
 from peermoe.errors import InputError
 from peermoe.ledger.records import NetworkCreated
+from peermoe.storage.files import replace_file
 from peermoe.transport.tls import COORDINATOR_ROLE
 
 COORDINATOR_CONFIG_NAME: Final = "coordinator.toml"

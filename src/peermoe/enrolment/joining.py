@@ -8,13 +8,11 @@ from typing import Final
 
 import msgspec
 
-from peermoe.config import ApiConfig, ClinicConfig, Credentials, LinkConfig, load_config
+from peermoe.config import ApiConfig, ClinicConfig, Credentials, LinkConfig, NoteFormat, load_config
 from peermoe.data.exports import check_exports
-from peermoe.data.notes import NoteFormat
 from peermoe.enrolment import authority
 from peermoe.enrolment.client import EnrolmentClient, create_pinned_context
 from peermoe.enrolment.config_file import append_table, check_config, write_config
-from peermoe.enrolment.files import read_file, replace_file
 from peermoe.enrolment.founding import create_credentials, write_api_token
 from peermoe.enrolment.genesis import write_genesis
 from peermoe.enrolment.invitation import Invitation, decode_token
@@ -22,6 +20,7 @@ from peermoe.enrolment.messages import EnrolmentReply, EnrolmentRequest, Network
 from peermoe.errors import InputError
 from peermoe.model.protocol import ModelSpec
 from peermoe.model.registry import PACKAGED_MODELS, load_model
+from peermoe.storage.files import read_file, replace_file
 from peermoe.transport.tls import load_identity
 
 CLINIC_CONFIG_NAME: Final = "clinic.toml"

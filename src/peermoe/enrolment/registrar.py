@@ -12,12 +12,12 @@ from cryptography.hazmat.primitives.asymmetric.ec import EllipticCurvePublicKey
 from peermoe.config import EnrolmentConfig
 from peermoe.enrolment import authority
 from peermoe.enrolment.claims import Claim, ClaimStore
-from peermoe.enrolment.files import read_file
 from peermoe.enrolment.invitation import Invitation, verify_token
 from peermoe.enrolment.messages import EnrolmentReply, EnrolmentRequest, IssuedCertificate
 from peermoe.errors import RefusalError
 from peermoe.ledger.records import NodeEnrolled, NodeRevoked, Record
 from peermoe.ledger.state import LedgerState
+from peermoe.storage.files import read_file
 from peermoe.transport.tls import CLINIC_ROLE, WITNESS_ROLE, Identity
 
 logger = logging.getLogger(__name__)

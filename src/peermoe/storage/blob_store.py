@@ -17,7 +17,8 @@ from blake3 import blake3
 
 from peermoe.errors import InputError, RefusalError
 from peermoe.runtime.tasks import Signal, TaskOwner, Worker
-from peermoe.storage.database import open_database, sync_directory
+from peermoe.storage.database import open_database
+from peermoe.storage.files import sync_directory
 
 logger = logging.getLogger(__name__)
 

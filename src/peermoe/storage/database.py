@@ -1,13 +1,13 @@
 """Opens a node's SQLite databases."""
 
 import logging
-import os
 import sqlite3
 import time
 from collections.abc import Callable
 from pathlib import Path
 
 from peermoe.errors import InputError
+from peermoe.storage.files import sync_directory
 
 logger = logging.getLogger(__name__)
 
@@ -33,14 +33,6 @@ def open_database(
         for file in path.parent.glob(f"{path.name}*"):
             file.rename(file.with_name(f"corrupt-{time.time():.0f}-{file.name}"))
         return _connect_database(path, schema, is_durable, check)
-
-
-def sync_directory(directory: Path) -> None:
-    descriptor = os.open(directory, os.O_RDONLY)
-    try:
-        os.fsync(descriptor)
-    finally:
-        os.close(descriptor)
 
 
 def _connect_database(

@@ -7,8 +7,9 @@ import numpy as np
 import pytest
 import safetensors.numpy
 
+from peermoe.config import NoteFormat
 from peermoe.data.generate import LABELS
-from peermoe.data.notes import NoteFormat, read_notes
+from peermoe.data.notes import read_notes
 from tests.support.commands import run_peermoe
 
 torch = pytest.importorskip("torch")

@@ -1,11 +1,18 @@
-"""Atomic replacement of keys, configuration and reports."""
+"""Durable, atomic replacement of small files, such as keys, configuration and reports."""
 
 import os
 import tempfile
 from pathlib import Path
 
 from peermoe.errors import InputError
-from peermoe.storage.database import sync_directory
+
+
+def sync_directory(directory: Path) -> None:
+    descriptor = os.open(directory, os.O_RDONLY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)
 
 
 def replace_file(path: Path, content: bytes, mode: int = 0o600) -> None:

@@ -1,0 +1,88 @@
+"""The structure that docs/architecture.md describes: the order of imports, and rules without I/O."""
+
+import ast
+import graphlib
+import re
+from collections import defaultdict
+from pathlib import Path
+
+import pytest
+
+ROOT_DIRECTORY = Path(__file__).parent.parent
+PACKAGE_DIRECTORY = ROOT_DIRECTORY / "src" / "peermoe"
+RULE_PATTERNS = [
+    "coordinator/core/*.py",
+    "coordinator/budget.py",
+    "matching/*.py",
+    *(f"ledger/{name}.py" for name in ("batch", "recovery", "replication", "state")),
+    *(f"sync/{name}.py" for name in ("codec", "merge_rule", "plan", "step")),
+    "transport/liveness.py",
+]
+# Files, sockets, threads and clocks.
+IO_MODULES = {
+    *("aiohttp", "asyncio", "concurrent", "datetime", "http", "io", "os", "pathlib", "shutil", "socket"),
+    *("sqlite3", "ssl", "subprocess", "sys", "threading", "time"),
+}
+
+
+def list_imports(path):
+    """Return every imported name in full, such as `peermoe.errors.InputError`."""
+    names = []
+    for node in ast.walk(ast.parse(path.read_text())):
+        if isinstance(node, ast.Import):
+            names += [alias.name for alias in node.names]
+        elif isinstance(node, ast.ImportFrom):
+            assert node.level == 0, f"{path} has a relative import"
+            names += [f"{node.module}.{alias.name}" for alias in node.names]
+    return names
+
+
+@pytest.fixture(scope="module")
+def dependencies():
+    """package -> the other packages that it imports"""
+    graph = defaultdict(set)
+    for path in PACKAGE_DIRECTORY.glob("**/*.py"):
+        package = path.relative_to(PACKAGE_DIRECTORY).parts[0].removesuffix(".py")
+        if not package.startswith("__"):
+            imported = {name.split(".")[1] for name in list_imports(path) if name.startswith("peermoe.")}
+            graph[package] |= imported - {package}
+    return dict(graph)
+
+
+def test_imports_point_downwards_in_the_documented_table(dependencies):
+    section = (ROOT_DIRECTORY / "docs" / "architecture.md").read_text().split("## Packages")[1].split("##")[0]
+    cells = re.findall(r"^\| (`.+?`) \|", section, re.MULTILINE)
+    row_indices = {name: index for index, cell in enumerate(cells) for name in re.findall(r"\w+", cell)}
+    assert row_indices.keys() == dependencies.keys()
+    upward_imports = [
+        (package, imported)
+        for package in dependencies
+        for imported in dependencies[package]
+        if row_indices[imported] < row_indices[package]
+    ]
+    assert upward_imports == []
+
+
+def test_packages_have_no_import_cycle(dependencies):
+    assert set(graphlib.TopologicalSorter(dependencies).static_order()) == dependencies.keys()
+
+
+def test_coordinator_and_clinic_do_not_import_each_other(dependencies):
+    assert "clinic" not in dependencies["coordinator"]
+    assert "coordinator" not in dependencies["clinic"]
+
+
+def test_checker_shares_no_rule_with_the_nodes(dependencies):
+    assert dependencies["checker"] == {"errors"}
+
+
+@pytest.mark.parametrize("pattern", RULE_PATTERNS)
+def test_rule_modules_do_no_io(pattern):
+    paths = list(PACKAGE_DIRECTORY.glob(pattern))
+    assert paths
+    for path in paths:
+        names, nodes = list_imports(path), list(ast.walk(ast.parse(path.read_text())))
+        assert not {name.split(".")[0] for name in names} & IO_MODULES, path
+        assert not any(name.startswith("peermoe.runtime") for name in names), path
+        assert not {node.id for node in nodes if isinstance(node, ast.Name)} & {"open", "print"}, path
+        assert not any(isinstance(node, ast.AsyncFunctionDef) for node in nodes), path
