@@ -10,7 +10,7 @@ from peermoe.errors import InputError
 
 Positive = Annotated[float, Meta(gt=0)]
 NonNegative = Annotated[float, Meta(ge=0)]
-Address = Annotated[str, Meta(pattern=r"^[^\s:]+:\d{1,5}$")]
+Address = Annotated[str, Meta(pattern=r"^[^\s:]+:\d{1,5}$", max_length=259)]
 
 
 class Section(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):

@@ -50,3 +50,7 @@ def test_deadline_covers_the_slowest_upload_unless_configured():
     upload_s = 8 * 2.66e6 * 8 / 3e6
     assert compute_deadline(FULL_SIZE, RoundConfig(interval_s=0), 3.0) > 2 * upload_s
     assert compute_deadline(FULL_SIZE, RoundConfig(deadline_s=7.0), 3.0) == 7.0
+
+
+def test_one_tiny_declared_uplink_leaves_the_deadline_bounded():
+    assert compute_deadline(create_genesis(), RoundConfig(interval_s=0), 1e-320) < 3700

@@ -132,3 +132,32 @@ async def test_busy_port_is_named(network):
     client, _, peer = start_pair(network)
     with pytest.raises(InputError, match=f"cannot listen on {peer.address}"):
         client.start_listening(peer.address)
+
+
+async def test_deeply_nested_message_closes_the_connection(network):
+    client, _, peer = start_pair(network)
+    connection = await client.dial_node(peer.address)
+    nested = msgspec.Raw(b"\x81\xa5other" + b"\x91" * 100_000 + b"\xc0")
+    with pytest.raises(ConnectionError):
+        await connection.call_peer(nested, Echo)
+    assert connection.closed.done()
+    assert connection.close_reason.code == "malformed_message"
+
+
+async def test_failing_handler_closes_the_connection_and_sees_no_frame_twice(network):
+    class FailingHandler(EchoHandler):
+        def handle_request(self, connection, body):
+            super().handle_request(connection, body)
+            raise KeyError("a bug")
+
+    client, _, peer = start_pair(network, handler := FailingHandler())
+    connection = await client.dial_node(peer.address)
+    with pytest.raises(ConnectionError):
+        await connection.call_peer(Echo(bytes(1 << 20)), Echo)
+    assert (len(handler.callers), connection.closed.done()) == (1, True)
+
+
+async def test_greeting_with_an_invalid_rate_is_refused(network):
+    client, server, peer = start_pair(network)
+    server.link.greeting = msgspec.structs.replace(server.link.greeting, uplink_bytes_per_s=float("nan"))
+    assert (await get_dial_refusal(client, peer))[0] == "malformed_message"

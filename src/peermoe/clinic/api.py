@@ -101,8 +101,10 @@ class ClinicApi:
         )
 
     async def _get_status(self, _: web.Request) -> web.Response:
-        self._node.model.check_joined()
         link = self._context.link
+        if link.is_revoked and link.joined_sequence is None:
+            raise RefusalError("revoked", f"the key of {self._context.name} is revoked, so it cannot join")
+        self._node.model.check_joined()
         detail = "" if link.is_welcomed else link.dialer.last_error
         return create_json_response({"name": self._context.name, "detail": detail, **self._get_metrics()})
 

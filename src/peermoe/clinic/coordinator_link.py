@@ -41,20 +41,16 @@ class CoordinatorDialer:
 
     async def dial_coordinator(
         self, address: str, credentials: Credentials | None = None
-    ) -> Connection | None:
-        """Return None, after a pause, if `address` is not an accepting coordinator."""
+    ) -> Connection | Exception:
+        """Return the reason if `address` is not an accepting coordinator."""
         try:
             connection = await self._endpoint.dial_node(address, credentials)
-        except (OSError, OverflowError, RefusalError) as error:
-            await self.pause_after_error(address, error)
-            return None
+        except (OSError, OverflowError, UnicodeError, RefusalError) as error:
+            return error
         if connection.identity.role == tls.COORDINATOR_ROLE:
             return connection
         connection.abort()
-        await self.pause_after_error(
-            address, RefusalError("forbidden", "the node there is not a coordinator")
-        )
-        return None
+        return RefusalError("forbidden", "the node there is not a coordinator")
 
     async def pause_after_error(self, address: str, error: Exception) -> None:
         message = f"{address}: {str(error) or type(error).__name__}"
@@ -93,17 +89,11 @@ class CoordinatorLink:
 
     async def maintain_session(self, create_hello: Callable[[], Hello]) -> None:
         for address in itertools.cycle(self._addresses):
-            connection = self.connection = await self.dialer.dial_coordinator(address)
-            if connection is None:
-                continue
-            self._queue = []
-            connection.send_notification([create_hello()])
-            self._loop.call_later(_STANDBY_WELCOME_TIMEOUT_S, self._leave_if_unwelcomed, connection)
-            await self.dialer.wait_for_disconnect(connection)
-            self.connection, self.is_welcomed = None, False
-            self.is_revoked = getattr(connection.close_reason, "code", None) == "revoked"
+            result = await self.dialer.dial_coordinator(address)
+            error = result if isinstance(result, Exception) else await self._run_session(result, create_hello)
+            self.is_revoked |= isinstance(error, RefusalError) and error.code == "revoked"
             self.changed.notify_waiters()
-            await self.dialer.pause_after_error(address, connection.close_reason)
+            await self.dialer.pause_after_error(address, error)
 
     def handle_welcome(self, welcome: Welcome) -> None:
         self.joined_sequence, self.is_welcomed = welcome.joined_sequence, True
@@ -131,6 +121,15 @@ class CoordinatorLink:
     def reach_point_after_send(self, point: CrashPoint) -> None:
         if point in armed_points:
             self._loop.call_later(4 * _BATCH_DELAY_S, reach_crash_point, point)
+
+    async def _run_session(self, connection: Connection, create_hello: Callable[[], Hello]) -> Exception:
+        """Return the reason why the session ended."""
+        self.connection, self._queue = connection, []
+        connection.send_notification([create_hello()])
+        self._loop.call_later(_STANDBY_WELCOME_TIMEOUT_S, self._leave_if_unwelcomed, connection)
+        await self.dialer.wait_for_disconnect(connection)
+        self.connection, self.is_welcomed = None, False
+        return connection.close_reason
 
     def _leave_if_unwelcomed(self, connection: Connection) -> None:
         if self.connection is connection and not self.is_welcomed:

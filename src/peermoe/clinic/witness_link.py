@@ -49,9 +49,14 @@ class WitnessLink:
 
     async def _maintain_connection(self, address: str) -> None:
         while True:
-            if connection := await self._dialer.dial_coordinator(address, self._credentials):
-                self._connections.add(connection)
-                connection.send_notification(None)
-                await self._dialer.wait_for_disconnect(connection)
-                self._connections.remove(connection)
-                await self._dialer.pause_after_error(address, connection.close_reason)
+            result = await self._dialer.dial_coordinator(address, self._credentials)
+            error = result if isinstance(result, Exception) else await self._serve_coordinator(result)
+            await self._dialer.pause_after_error(address, error)
+
+    async def _serve_coordinator(self, connection: Connection) -> Exception:
+        """Return the reason why the connection closed."""
+        self._connections.add(connection)
+        connection.send_notification(None)
+        await self._dialer.wait_for_disconnect(connection)
+        self._connections.remove(connection)
+        return connection.close_reason

@@ -33,7 +33,7 @@ class NodeClient:
             async with self._session.get(f"{node.api_url}/v1/status") as response:
                 if response.ok:
                     return "ready"
-                if f"the key of {node.name} is revoked" in (await response.json())["message"]:
+                if (await response.json())["error"] == "revoked":
                     return "revoked"
         return None
 

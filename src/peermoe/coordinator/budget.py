@@ -16,6 +16,8 @@ _CONTRIBUTION_BYTES = 3_000
 _MERGE_BYTES = 7_000
 _PROBE_BYTES = 330
 
+# One clinic's declared uplink must not stretch every deadline, and with it the probes, without limit.
+_MAX_UPLOAD_S = 1800.0
 _MIN_URGENT_PROBE_S = 0.4
 _MIN_IDLE_PROBE_S = 8.0
 _MAX_IDLE_PROBE_S = 600.0
@@ -40,7 +42,7 @@ def compute_deadline(genesis: NetworkCreated, rounds: RoundConfig, slowest_uplin
         return rounds.deadline_s
     element_count = ModelLayout(genesis.model).expert.element_count
     upload_bytes = genesis.model.experts_per_round * get_encoding(genesis.encoding).get_size(element_count)
-    upload_s = upload_bytes / (slowest_uplink_mbps * 125_000)
+    upload_s = min(upload_bytes / (slowest_uplink_mbps * 125_000), _MAX_UPLOAD_S)
     training_s = 30 + 3 * (4 * element_count / 1e6)
     return max(training_s + 2 * upload_s, rounds.interval_s / 2)
 

@@ -7,7 +7,7 @@ import socket
 import ssl
 import time
 from collections.abc import Collection
-from typing import TYPE_CHECKING, Final
+from typing import Final
 
 from aiohttp import web
 from aiohttp.typedefs import Handler
@@ -15,6 +15,7 @@ from cryptography import x509
 from cryptography.hazmat.primitives.asymmetric.ec import EllipticCurvePublicKey
 
 from peermoe.config import split_address
+from peermoe.coordinator.service import CoordinatorService
 from peermoe.enrolment import authority, messages
 from peermoe.enrolment.invitation import verify_token
 from peermoe.enrolment.registrar import Registrar
@@ -25,9 +26,6 @@ from peermoe.runtime.tasks import TaskOwner
 from peermoe.transport import tls
 from peermoe.transport.api_server import create_json_response, create_runner, decode_body
 from peermoe.transport.connection import PROTOCOL_VERSION
-
-if TYPE_CHECKING:
-    from peermoe.coordinator.service import CoordinatorService
 
 logger = logging.getLogger(__name__)
 
@@ -58,7 +56,7 @@ async def _answer_refusals(request: web.Request, handler: Handler) -> web.Stream
 
 
 class _ServiceLedger:
-    def __init__(self, service: "CoordinatorService") -> None:
+    def __init__(self, service: CoordinatorService) -> None:
         self._service = service
 
     def get_state(self) -> LedgerState | None:
@@ -78,7 +76,7 @@ class _ServiceLedger:
 
 
 class EnrolmentListener:
-    def __init__(self, service: "CoordinatorService") -> None:
+    def __init__(self, service: CoordinatorService) -> None:
         """Renews the coordinator's certificate if it is due, so that a long-unused standby can start."""
         config = service.config
         assert config.enrolment

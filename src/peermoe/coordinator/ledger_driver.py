@@ -11,7 +11,7 @@ from peermoe.coordinator.archive import Archive
 from peermoe.errors import FencedError, RefusalError
 from peermoe.ledger.batch import Batch, encode_payload, replay_batches
 from peermoe.ledger.records import EpochStarted, NetworkCreated, Record, RoundClosed
-from peermoe.ledger.recovery import Recovery
+from peermoe.ledger.recovery import Recovery, count_majority
 from peermoe.ledger.replication import Replication
 from peermoe.ledger.state import LedgerState
 from peermoe.ledger.witness import PrependHistory, ReadBatches, WitnessReply
@@ -60,7 +60,9 @@ class LedgerDriver:
 
     def describe_wait(self) -> str:
         needed = (
-            self._machine.quorum if isinstance(self._machine, Recovery) else len(self._witnesses) // 2 + 1
+            self._machine.quorum
+            if isinstance(self._machine, Recovery)
+            else count_majority(len(self._witnesses))
         )
         connected = ", ".join(sorted(self.connections)) or "none"
         return f"waiting for {needed} of {len(self._witnesses)} witnesses to answer (connected: {connected})"

@@ -5,6 +5,7 @@ from pathlib import Path
 
 from peermoe.config import CoordinatorConfig, load_config
 from peermoe.coordinator.api import CoordinatorApi
+from peermoe.coordinator.enrolment import EnrolmentListener
 from peermoe.coordinator.service import CoordinatorService
 from peermoe.runtime.process import run_node
 from peermoe.runtime.tasks import TaskOwner
@@ -17,6 +18,9 @@ def run_coordinator(config_path: Path) -> None:
     gc.set_threshold(20_000)
 
     async def start_node(tasks: TaskOwner) -> None:
-        await CoordinatorApi(CoordinatorService(config, tasks)).server.start_serving(tasks)
+        service = CoordinatorService(config, tasks)
+        if config.enrolment:
+            await EnrolmentListener(service).start_serving(tasks)
+        await CoordinatorApi(service).server.start_serving(tasks)
 
     run_node(config, start_node)

@@ -13,7 +13,6 @@ from peermoe.coordinator.budget import check_budget
 from peermoe.coordinator.core.cohorts import describe_cohorts
 from peermoe.coordinator.core.machine import CoordinatorMachine
 from peermoe.coordinator.core.outbox import Output
-from peermoe.coordinator.enrolment import EnrolmentListener
 from peermoe.coordinator.ledger_driver import LedgerDriver
 from peermoe.coordinator.sessions import Sessions
 from peermoe.errors import InputError, RefusalError
@@ -89,8 +88,6 @@ class CoordinatorService:
         self.endpoint.handlers = {tls.CLINIC_ROLE: self, tls.WITNESS_ROLE: self.ledger}
         self.endpoint.start_listening(config.listen_address, self.meter)
         tasks.start_service(self._run_epochs())
-        if config.enrolment:
-            tasks.start_service(EnrolmentListener(self).start_serving(tasks))
 
     def get_machine(self) -> CoordinatorMachine:
         """Its state runs ahead of the ledger: call `wait_for_commit` before showing anything read from it."""
@@ -98,12 +95,6 @@ class CoordinatorService:
             raise RefusalError("catching_up", self.ledger.describe_wait())
         self._epoch[0].set_time(self._loop.time())
         return self._epoch[0]
-
-    async def commit_record(self, record: Record) -> int:
-        """Return the record's sequence once it is committed. Raises RuleViolationError or RefusalError."""
-        sequence = self.get_machine().context.outbox.append_record(record)
-        await self.wait_for_commit()
-        return sequence
 
     async def wait_for_commit(self) -> None:
         """Wait until everything applied so far is committed. A RefusalError leaves the outcome unknown."""

@@ -7,7 +7,7 @@ import struct
 from collections.abc import Callable, Coroutine
 from dataclasses import dataclass, field
 from functools import partial
-from typing import Any, Final, Protocol, TypeVar
+from typing import Annotated, Any, Final, Protocol, TypeVar
 
 import msgspec
 
@@ -48,7 +48,7 @@ class _Kind(enum.IntEnum):
 class Greeting(msgspec.Struct, frozen=True, array_like=True):
     protocol_version: int
     network: str
-    uplink_bytes_per_s: float | None
+    uplink_bytes_per_s: Annotated[float, msgspec.Meta(gt=0)] | None
 
 
 class BulkData(msgspec.Struct, frozen=True, gc=False):
@@ -132,7 +132,7 @@ class Connection:
         body = await self.start_call(request, is_watched=is_watched)
         try:
             return msgspec.msgpack.decode(body, type=response_type)
-        except msgspec.DecodeError as error:
+        except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
             raise ConnectionAbortedError(f"malformed response from {self.identity.name}: {error}") from error
 
     def send_notification(self, content: object) -> None:
@@ -223,11 +223,15 @@ class Connection:
                 self._send_frame(_Kind.PONG, b"")
             elif kind in (_Kind.RESPONSE, _Kind.REFUSAL):
                 self._resolve_call(call_id, _decode_refusal(body) if kind == _Kind.REFUSAL else body)
-        except (msgspec.DecodeError, UnicodeDecodeError) as error:
+        except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
             logger.warning("malformed message from %s: %s", self.identity.name, error)
             self.reject_peer("malformed_message", str(error))
         except RefusalError as error:
             self.reject_peer(error.code, str(error))
+        except Exception:
+            # An escaping error would repeat or lose frames, under a bandwidth cap those of other peers too.
+            logger.exception("a message from %s failed", self.identity.name)
+            self.abort()
 
     def _resolve_call(self, call_id: int, result: bytes | RefusalError) -> None:
         future = self._calls.pop(call_id, None)

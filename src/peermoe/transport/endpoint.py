@@ -23,7 +23,7 @@ from peermoe.transport.connection import (
     PeerStalledError,
 )
 from peermoe.transport.liveness import TICK_S, RoundTripEstimator
-from peermoe.transport.meter import ByteMeter
+from peermoe.transport.meter import ByteMeter, is_established
 from peermoe.transport.pacer import Pacer
 from peermoe.transport.stream import TlsStream
 
@@ -39,7 +39,6 @@ _STALLED_CLOSE_S = 10.0
 _IDLE_CLOSE_S = 300.0
 # A full queue must be worked off within the dialer's timeout.
 _BACKLOG = 1024
-_TCP_ESTABLISHED = 1
 
 
 class Peer(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -218,7 +217,7 @@ class Endpoint:
                     await asyncio.sleep(TICK_S)
                     continue
                 # In a reconnection storm, handshakes with peers that have given up would crowd out the rest.
-                if accepted.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 1)[0] == _TCP_ESTABLISHED:
+                if is_established(accepted):
                     self._tasks.start_task(self._serve_socket(accepted, meter))
                 else:
                     accepted.close()
