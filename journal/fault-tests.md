@@ -54,3 +54,5 @@ detected, because the old coordinator learns of the takeover from the promise th
 - The weight check first used the deltas as submitted. A trainer repeats its tracer, so its `int4` error adds up over
   the rounds: 5 merges gave 0.34 tracer norms, and with the remainder exceeded the limit of 0.35. The check now uses the
   encoded deltas, as the protocol specifies, which leaves only the remainder and allows a limit of 0.2.
+- The download test next used the author as its reader. Under `float32` the step of a merge of one contribution is that
+  contribution, so the author downloaded nothing whenever it still had its copy. Another clinic now reads.

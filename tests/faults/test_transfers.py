@@ -16,20 +16,21 @@ def test_download_resumes_from_another_holder(start_tracer_cluster):
     cluster = start_tracer_cluster(
         "--shape-links", encoding="float32", expert_bytes=expert_bytes, holder_uplink_mbps=2
     )
-    author, expert = cluster.outbound_names[0], cluster.allocate_expert()
-    holders = cluster.save_contribution(author, expert).receipt["holders"]
+    # The author is no use as the reader: the step of a merge of one contribution is that contribution.
+    (author, reader), expert = cluster.outbound_names, cluster.allocate_expert()
+    holders = cluster.commit_version(author, expert)["holders"]
     bytes_before = {name: get_sent_bytes(cluster, name) for name in holders}
 
     def find_source():
         sent = {name: get_sent_bytes(cluster, name) - count for name, count in bytes_before.items()}
         return next(((name, count) for name, count in sent.items() if count > 0.4 * expert_bytes), None)
 
-    # The holders merge without a transfer, and the author then downloads the result from one of them.
-    cluster.allow_round()
-    source, source_bytes = wait_until(find_source, TIMEOUT_S, "a partial download")
-    cluster.kill_nodes(source)
-    assert source_bytes < 0.9 * expert_bytes
-    digest = cluster.read_weights(author, expert, min_version=1)[1]
+    with ThreadPoolExecutor(1) as executor:
+        download = executor.submit(cluster.read_weights, reader, expert, min_version=1)
+        source, source_bytes = wait_until(find_source, TIMEOUT_S, "a partial download")
+        cluster.kill_nodes(source)
+        assert source_bytes < 0.9 * expert_bytes
+        digest = download.result()[1]
 
     # The other holder also repairs the head, but at a lower priority than the download.
     (other,) = set(holders) - {source}
