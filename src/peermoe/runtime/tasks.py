@@ -78,10 +78,10 @@ class Worker:
 
 
 class Signal:
-    """Wakes every current waiter each time some state changes."""
+    """Wakes every current waiter, in order of arrival, each time some state changes."""
 
     def __init__(self) -> None:
-        self._waiters: set[asyncio.Future[None]] = set()
+        self._waiters: dict[asyncio.Future[None], None] = {}
 
     def notify_waiters(self) -> None:
         for waiter in self._waiters:
@@ -91,12 +91,12 @@ class Signal:
         """Return after the next notification, or after `timeout_s`."""
         loop = asyncio.get_running_loop()
         waiter = loop.create_future()
-        self._waiters.add(waiter)
+        self._waiters[waiter] = None
         timer = None if timeout_s is None else loop.call_later(timeout_s, _wake_waiter, waiter)
         try:
             await waiter
         finally:
-            self._waiters.remove(waiter)
+            del self._waiters[waiter]
             if timer:
                 timer.cancel()
 
