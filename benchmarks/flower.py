@@ -83,8 +83,9 @@ def main() -> None:
     for run in range(1, options.runs + 1):
         flower_medians.append(print_run(f"run {run}, Flower", uvloop.run(measure_flower(options))))
         rounds = measure_peermoe(options)
-        inclusion_rates.append(min(item.inclusion_rate for item in rounds))
-        label = f"run {run}, peermoe, worst inclusion {inclusion_rates[-1]:.1%}"
+        worst = min(rounds, key=lambda item: item.inclusion_rate)
+        inclusion_rates.append(worst.inclusion_rate)
+        label = f"run {run}, peermoe, worst inclusion {worst.inclusion_rate:.1%} in round {worst.round}"
         peermoe_medians.append(print_run(label, [item.round_time_p99_s for item in rounds]))
     flower_s, peermoe_s = statistics.median(flower_medians), statistics.median(peermoe_medians)
     print(f"Flower {flower_s:.2f} s, peermoe {peermoe_s:.2f} s: ratio {flower_s / peermoe_s:.1f}")
