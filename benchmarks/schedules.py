@@ -1,6 +1,6 @@
 """Runs seeded fault schedules on a virtual clock, and checks the promises in each. See docs/simulation.md.
 
-python -m benchmarks.schedules --ledger 100000 --system 4000
+python -m benchmarks.schedules --ledger 100000 --system 3000
 """
 
 import argparse
@@ -11,20 +11,19 @@ import sys
 import time
 import traceback
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from functools import partial
 from typing import Any
 
 from tests.deterministic.ledger_schedule import run_ledger_schedule
 from tests.deterministic.mutations import MUTATIONS, apply_mutation
-from tests.deterministic.system_schedule import run_system_schedule
+from tests.deterministic.system_schedule import FAULT_NAMES, run_system_schedule
 
 Outcome = tuple[int, Counter[str], str | None]
 
 
-def run_schedule(kind: str, mutation: str | None, seed: int) -> Outcome:
+def run_schedule(kind: str, mutation: str | None, fault_names: tuple[str, ...], seed: int) -> Outcome:
     """Return the seed, its event counts, and the traceback of its violation if there is one."""
-    fault_names = MUTATIONS[mutation].fault_names if mutation else ()
     try:
         with apply_mutation(mutation):
             counts = run_ledger_schedule(seed) if kind == "ledger" else run_system_schedule(seed, fault_names)
@@ -33,19 +32,22 @@ def run_schedule(kind: str, mutation: str | None, seed: int) -> Outcome:
     return seed, counts, None
 
 
-def iterate_outcomes(kind: str, mutation: str | None, seeds: range, job_count: int) -> Iterator[Outcome]:
-    run = partial(run_schedule, kind, mutation)
+def iterate_outcomes(run: Callable[[int], Outcome], seeds: range, job_count: int) -> Iterator[Outcome]:
     if job_count == 1:
         yield from map(run, seeds)
         return
     with multiprocessing.Pool(job_count) as pool:
-        yield from pool.imap(run, seeds, chunksize=50 if kind == "ledger" else 1)
+        yield from pool.imap(run, seeds, chunksize=1 + len(seeds) // 2000)
 
 
-def run_schedules(kind: str, mutation: str | None, seeds: range, job_count: int) -> dict[str, Any]:
+def run_schedules(
+    kind: str, mutation: str | None, seeds: range, arguments: argparse.Namespace
+) -> dict[str, Any]:
     """With a mutation, stop at the first violation."""
     started_at, totals, failures = time.monotonic(), Counter[str](), {}
-    for seed, counts, failure in iterate_outcomes(kind, mutation, seeds, job_count):
+    fault_names = MUTATIONS[mutation].fault_names if mutation else tuple(arguments.faults)
+    run = partial(run_schedule, kind, mutation, fault_names)
+    for seed, counts, failure in iterate_outcomes(run, seeds, arguments.jobs):
         totals += counts + Counter(schedules=1)
         if failure:
             failures[seed] = failure
@@ -65,6 +67,7 @@ def main() -> None:
     parser.add_argument("--ledger", type=int, default=0, help="the number of ledger schedules")
     parser.add_argument("--system", type=int, default=0, help="the number of whole-system schedules")
     parser.add_argument("--first-seed", type=int, default=0)
+    parser.add_argument("--faults", nargs="+", choices=FAULT_NAMES, default=(), help="default: some per seed")
     parser.add_argument("--jobs", type=int, default=len(os.sched_getaffinity(0)))
     parser.add_argument(
         "--mutations", nargs="+", choices=["all", *MUTATIONS], help="bugs to introduce in turn"
@@ -86,7 +89,7 @@ def main() -> None:
     is_passed = True
     for kind, mutation in runs:
         if seeds := range(arguments.first_seed, arguments.first_seed + getattr(arguments, kind)):
-            result = run_schedules(kind, mutation, seeds, arguments.jobs)
+            result = run_schedules(kind, mutation, seeds, arguments)
             print(json.dumps(result), flush=True)
             if not mutation:
                 print(*list(result["failures"].values())[:3], sep="\n", end="", file=sys.stderr)

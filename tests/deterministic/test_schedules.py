@@ -32,9 +32,12 @@ def test_ledger_schedules_keep_every_acknowledged_batch():
 
 
 def test_system_schedules_keep_the_promises():
-    (result,) = run_schedules("--system 20")
-    assert not result["failures"], next(iter(result["failures"].values()))
-    assert result["counts"].keys() >= {*FAULT_NAMES, "lineage_split", "holders_changed", "fenced"}
+    # A rollback takes effect only inside the retention window, so it gets schedules of its own.
+    results = [*run_schedules("--system 20"), *run_schedules("--system 6 --faults roll_back_model")]
+    for result in results:
+        assert not result["failures"], next(iter(result["failures"].values()))
+    event_names = {name for result in results for name in result["counts"]}
+    assert event_names >= {*FAULT_NAMES, "lineage_split", "holders_changed", "fenced"}
 
 
 def test_seed_determines_a_schedule():

@@ -204,12 +204,13 @@ async def test_recovery_completes_when_its_source_reconnects(tmp_path, witnesses
     assert not Writer(witnesses).replicate_log("a")
     tasks, is_reading = TaskOwner(), asyncio.Event()
     driver = create_driver(tmp_path, create_genesis(NAMES), tasks)
-    for name in NAMES:
+    for name in "abcd":
         connection = StallingConnection(name)
         connection.witness = witnesses[name]
         driver.handle_notification(connection, b"")
     start = tasks.start_task(driver.start_epoch())
     await asyncio.wait_for(is_reading.wait(), 10)
+    driver.handle_notification(WitnessConnection("e"), b"")
     await asyncio.sleep(0.05)
     driver.handle_notification(WitnessConnection("a"), b"")
     assert (await asyncio.wait_for(start, 10)).sequence == 2

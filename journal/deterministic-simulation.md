@@ -1,0 +1,50 @@
+# Deterministic simulation
+
+## Problem
+
+Tests on real processes take seconds for each fault and cannot be replayed. The ledger's bugs need several
+faults in one particular order: the rarest below appeared once in 2,500 random schedules.
+
+## Options
+
+| Option | CPU for one schedule | Outcome |
+|---|---|---|
+| The ledger's state machines, interleaved without a clock | 3 ms at 40 to 360 steps, 6 to 9 ms at 50 to 700 | Chosen for the ledger. Only this is cheap enough for 100,000 schedules. |
+| `CoordinatorMachine` with model clinics and a model of its driver | not built | The control protocol kept changing while the simulation was being written. A model would have gone on passing while it described an older product. |
+| The real `CoordinatorService` and `ClinicNode`, each on an event loop with a virtual clock | about 0.25 s | Chosen for everything else. The event loop and the stream substitute take about 250 lines, and the oracle can compare real weights. |
+
+Determinism needed three things: `PYTHONHASHSEED=0`; serial numbers as the hash of futures, tasks and
+connections, because the product keeps them in sets; and unwinding a killed node's tasks at once, because the
+garbage collector would otherwise run their `finally` blocks inside another node.
+
+## Bugs found
+
+| Bug | Rate | Fix | Test |
+|---|---|---|---|
+| Recovery raised its epoch for ever if its source witness started at a snapshot newer than the one that its last batch named. | 6 in 4,000 ledger schedules | Read from the later of the two. | `test_recovery_from_a_witness_that_starts_at_the_newest_snapshot` |
+| A superseded coordinator committed with acknowledgements from two witnesses that had lost their disks one after the other. | 1 in 2,500 | An acknowledgement expires 10 s after its request. A rolled-back witness looks intact, so we found no rule without a clock that prevents this. | `test_old_acknowledgement_does_not_count_towards_a_majority` |
+| A batch whose acknowledgements were lost with their connections never committed. A run on real processes found it at the same time. | 13 in 280 system schedules | Count the position in the reply to a promise. | `test_batch_commits_although_its_acknowledgements_were_lost` |
+| A witness's failure can complete recovery, and one caller did not wake the waiting task. | 1 in 20,000 ledger schedules, which had the same omission | Notify there. | `test_recovery_completes_when_its_source_reconnects` |
+| The archive answered `catching_up` for a history that it had in memory. | seen in one slow schedule | Count the unwritten batches. | `tests/coordinator/test_archive.py` |
+| Blocked submissions shared one query for holders every 16 s, so a backlog outlasted the 120 s limit. We first blamed the archive; with only that fixed, 6 of the 8 seeds still failed. | 8 in 3,000 system schedules | Each round restarts the blocked submissions. | the same 3,000 seeds pass; no test of its own |
+
+The control-plane benchmark found one more. When 12,000 clinics connected at once, 2,281 got in and the rest
+never did: a connection waited in the accept queue for longer than the clinic's connect timeout, so every
+handshake was with a peer that had left. The listener now skips such sockets, and clinics back off. The one
+run after that fix closed no round in 330 s, on a machine with a load average above 200; the witnesses'
+connections were closed after three minutes. Its cause is not established.
+
+## Wrong guesses
+
+- The ledger schedules first checked liveness only with a fresh coordinator, and so missed the lost
+  acknowledgement. They now also let the running coordinators finish.
+- Faults at random times, and an oracle that excused a wiped holder until its repair, missed the mutation
+  `reports-survive-restart` in 30 schedules. The oracle now excuses only records from before the holder
+  rejoined, and faults follow protocol steps. The first schedule then caught it.
+- Removing the parent check from `MergeTracker._commit_merge` changed nothing in 100 schedules. After a
+  rollback the roots' pins are obsolete, so no two roots count as holders; and the ledger would refuse the
+  retired contributions. The mutation `no-parent-check` has to bypass all three.
+- Seven liveness failures were the schedule's own: it revoked a clinic before the first round, and the
+  coordinator then waited its configured 120 s for `minimum_clinics`. The schedules now configure 10 s.
+- The oracle took a refusal as final even when the client submitted the same delta again after its clinic had
+  moved to that base's lineage. A refusal now stands until the client's next request.
