@@ -2,7 +2,7 @@
 
 All figures are measured unless marked, on 6 cores of a 32-vCPU AMD EPYC VM with 128 GiB, with state in memory (`/dev/shm`).
 **Other jobs kept the load average between 100 and 880, and used those 6 cores too.** Link-bound figures (the star, fan-out,
-Flower at scale 0.05, shaping) are within a few percent of their limits and can be relied on. CPU-bound figures (every peermoe
+Flower at scale 0.05, shaping) are within 8% of their limits, bar one run noted below. CPU-bound figures (every peermoe
 round below, unshaped Flower, prediction, width) are pessimistic by an unknown factor and should be repeated on an idle machine.
 
 ## The best star
@@ -15,8 +15,8 @@ received step with a merge computed without a network.
 |---|---|
 | 1,063 MB each way over the server's link (calculated) | 85.0 s; 88.2 s with TLS and TCP/IP headers |
 | Upload, then download (calculated) | 176 s |
-| Overlapped, merging whole experts (calculated) | about 96 s: the hottest expert's 8.75% of the bytes overlap with nothing |
-| Overlapped, merging in about 220 stripes | **91.5, 95.1, 94.2 s** |
+| Overlapped, merging whole experts (calculated) | about 96 s: the hottest expert's 9% of the bytes overlap with nothing |
+| Overlapped, merging in 225 stripes | **91.5, 95.1, 94.2 s** |
 
 Only the last was built. Its deltas are encoded before the clock starts, it has no fsync, ledger, pause or refresh, and its
 server may reorder an unbounded receive queue. All of that favours the star.
