@@ -20,13 +20,15 @@ from peermoe.sync.exchange import BlobExchange
 from peermoe.sync.messages import Fetch
 from peermoe.transport.connection import Connection, Response
 from peermoe.transport.endpoint import Endpoint
-from peermoe.transport.liveness import TICK_S
+from peermoe.transport.liveness import SUSPICION_S, TICK_S
 
 _MESSAGES_DECODER = msgspec.msgpack.Decoder(list[control.ClinicMessage])
 _REQUEST_DECODER = msgspec.msgpack.Decoder(Fetch | control.ListSharedHeads)
 # A session that has been silent this long is closed, which frees the messages queued for it.
 _SESSION_TIMEOUT_S = 120.0
 _FULL_SCAN_TICKS = 10
+_MAX_SUSPECT_SHARE = 0.08
+_OVERLOAD_FACTOR = 6
 _UPLOADING_PROBE_RATIO = 6
 
 
@@ -133,11 +135,19 @@ class Sessions:
             machine.set_time(now)
             urgent = machine.scheduler.list_urgent_clinics()
             estimator = self._endpoint.link.estimator
+            silences = [
+                self.connections[name].lease.unanswered_s
+                for name in self.connections.keys() & probed
+                if members[name].is_live
+            ]
+            suspect_count = sum(silence > SUSPICION_S for silence in silences)
+            estimator.note_suspects(
+                now, suspect_count, _MAX_SUSPECT_SHARE * len(self.connections), _OVERLOAD_FACTOR
+            )
             timeout_s = estimator.compute_timeout()
             # While nobody at all answers, the coordinator itself is the likelier one to be cut off.
-            is_isolated = now - estimator.heard_at > timeout_s and any(
-                members[name].is_live and self.connections[name].lease.unanswered_s + TICK_S > timeout_s
-                for name in self.connections.keys() & probed
+            is_isolated = (
+                now - estimator.heard_at > timeout_s and max(silences, default=0.0) + TICK_S > timeout_s
             )
             if is_isolated:
                 urgent = set(self.connections)
@@ -155,7 +165,8 @@ class Sessions:
                 lease = connection.lease
                 if lease.is_probing:
                     probed.add(name)
-                is_live = lease.unanswered_s <= timeout_s
+                # A timeout that has grown does not revive a clinic; only its answer does.
+                is_live = lease.unanswered_s <= (timeout_s if members[name].is_live else 0.0)
                 if is_live != members[name].is_live and not is_isolated:
                     machine.set_liveness(name, is_live)
                 elif lease.unanswered_s > _SESSION_TIMEOUT_S:

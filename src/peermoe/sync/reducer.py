@@ -34,6 +34,7 @@ _RESULT_RETENTION_S = 2.0
 _READ_AHEAD_BYTES = 12 << 20
 _MAX_HEDGED_BYTES = 128 << 10
 _HEDGE_AFTER_S = 0.3
+_OFFER_IDLE_S, _SMALL_OFFER_IDLE_S = 3.0, 15.0
 
 
 class Sum(NamedTuple):
@@ -218,7 +219,9 @@ async def _withdraw_idle_offer(offer: Offer, registration: contextlib.ExitStack)
         served_bytes = -1
         while offer.served_bytes > served_bytes:
             served_bytes = offer.served_bytes
-            await asyncio.sleep(_RESULT_RETENTION_S)
+            await asyncio.sleep(
+                _SMALL_OFFER_IDLE_S if offer.transfer.size <= _MAX_HEDGED_BYTES else _OFFER_IDLE_S
+            )
 
 
 def _list_parts(node: SumNode, start: int, stop: int) -> list[tuple[SumNode, int, int]]:

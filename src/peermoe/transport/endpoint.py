@@ -6,7 +6,7 @@ import logging
 import socket
 import ssl
 from collections.abc import Mapping
-from typing import Literal
+from typing import Any, Literal
 
 import msgspec
 
@@ -22,7 +22,7 @@ from peermoe.transport.connection import (
     Link,
     PeerStalledError,
 )
-from peermoe.transport.liveness import TICK_S, RoundTripEstimator
+from peermoe.transport.liveness import SUSPICION_S, TICK_S, RoundTripEstimator
 from peermoe.transport.meter import ByteMeter, is_established
 from peermoe.transport.pacer import Pacer
 from peermoe.transport.stream import TlsStream
@@ -32,6 +32,8 @@ logger = logging.getLogger(__name__)
 PartitionScope = Literal["all", "peers", "none"]
 
 _PROBE_AFTER_S = 0.35
+_MAX_SUSPECT_SHARE = 0.3
+_OVERLOAD_FACTOR = 20
 _CONNECT_TIMEOUT_S = 10.0
 _HANDSHAKE_TIMEOUT_S = 30.0
 # TCP backs off exponentially in a partition, so a new connection recovers sooner than the old one.
@@ -44,6 +46,14 @@ _BACKLOG = 1024
 class Peer(msgspec.Struct, frozen=True, array_like=True, gc=False):
     name: str
     address: str
+
+
+class _Dial:
+    def __init__(self, task: asyncio.Task[Connection | Exception]) -> None:
+        self.task = task
+        self.stalled: asyncio.Future[None] = task.get_loop().create_future()
+        # A handshake gets the time that an open connection has before it is probed.
+        self.unanswered_s = -_PROBE_AFTER_S
 
 
 class Endpoint:
@@ -67,7 +77,7 @@ class Endpoint:
         self._loop = asyncio.get_running_loop()
         self._contexts: dict[tuple[Credentials, bool], ssl.SSLContext] = {}
         self._pool: dict[str, Connection] = {}
-        self._dials: dict[Peer, tuple[asyncio.Task[Connection | Exception], float]] = {}
+        self._dials: dict[Peer, _Dial] = {}
         self._watched: set[Connection] = set()
         self._has_watched = asyncio.Event()
         self._partition: PartitionScope = "none"
@@ -100,17 +110,23 @@ class Endpoint:
         """Use the current certificate files for new connections."""
         self._contexts.clear()
 
-    async def dial_node(self, address: str, credentials: Credentials | None = None) -> Connection:
+    async def dial_node(
+        self,
+        address: str,
+        credentials: Credentials | None = None,
+        handshake_timeout_s: float = _CONNECT_TIMEOUT_S,
+    ) -> Connection:
         """Open a connection outside the pool. Raises OSError, or RefusalError if either side refuses."""
         if self._partition == "all":
             raise ConnectionRefusedError("this node is partitioned")
         context = self._get_context(credentials or self._credentials, is_server=False)
         with contextlib.ExitStack() as cleanup:
-            async with asyncio.timeout(_CONNECT_TIMEOUT_S):
+            async with asyncio.timeout(_CONNECT_TIMEOUT_S) as timeout:
                 plain = cleanup.enter_context(socket.socket(type=socket.SOCK_STREAM | socket.SOCK_NONBLOCK))
                 if self._source_address:
                     plain.bind(self._source_address)
                 await self._loop.sock_connect(plain, split_address(address))
+                timeout.reschedule(self._loop.time() + handshake_timeout_s)
                 connection = await self._open_connection(TlsStream(plain, context))
                 cleanup.callback(connection.abort)
                 if error := await asyncio.shield(connection.greeted):
@@ -124,13 +140,12 @@ class Endpoint:
         if connection and connection.greeted.done() and not connection.closed.done():
             return connection
         if peer not in self._dials:
-            self._dials[peer] = (self._tasks.start_task(self._dial_peer(peer)), self._loop.time())
-        dial, started_at = self._dials[peer]
+            self._dials[peer] = _Dial(self._tasks.start_task(self._dial_peer(peer)))
+            self._has_watched.set()
         # A slow handshake goes on in the background, while the caller turns to another peer.
-        remaining_s = started_at + _PROBE_AFTER_S + self.link.estimator.compute_timeout() - self._loop.time()
-        while remaining_s > 0 and not dial.done():
-            await asyncio.wait([dial], timeout=TICK_S)
-            remaining_s -= TICK_S
+        dial, stalled = self._dials[peer].task, self._dials[peer].stalled
+        outcomes: list[asyncio.Future[Any]] = [dial, stalled]
+        await asyncio.wait(outcomes, return_when=asyncio.FIRST_COMPLETED)
         if not dial.done():
             raise PeerStalledError(f"{peer.name} at {peer.address} does not complete the handshake")
         result = dial.result()
@@ -195,7 +210,7 @@ class Endpoint:
     async def _dial_peer(self, peer: Peer) -> Connection | Exception:
         started_at = self._loop.time()
         try:
-            connection = await self.dial_node(peer.address)
+            connection = await self.dial_node(peer.address, None, _HANDSHAKE_TIMEOUT_S)
         except (OSError, OverflowError, ValueError, RefusalError) as error:
             return error
         finally:
@@ -247,17 +262,35 @@ class Endpoint:
     async def _detect_stalls(self) -> None:
         while await self._has_watched.wait():
             await asyncio.sleep(TICK_S)
-            now, timeout = self._loop.time(), self.link.estimator.compute_timeout()
-            for connection in list(self._watched):
-                if connection.closed.done() or not (connection.has_calls or connection.is_stalled):
-                    self._watched.remove(connection)
-                    continue
+            now = self._loop.time()
+            self._watched = {
+                connection
+                for connection in self._watched
+                if not connection.closed.done() and (connection.has_calls or connection.is_stalled)
+            }
+            for connection in self._watched:
                 connection.probe_if_silent(now, _PROBE_AFTER_S)
-                if connection.lease.unanswered_s > _STALLED_CLOSE_S:
+            dials = [dial for dial in self._dials.values() if not dial.stalled.done()]
+            for dial in dials:
+                dial.unanswered_s += TICK_S
+            silences = [
+                connection.lease.unanswered_s for connection in self._watched if not connection.is_stalled
+            ]
+            silences += [dial.unanswered_s for dial in dials]
+            suspect_count = sum(silence > SUSPICION_S for silence in silences)
+            self.link.estimator.note_suspects(
+                now, suspect_count, _MAX_SUSPECT_SHARE * len(silences), _OVERLOAD_FACTOR
+            )
+            timeout = self.link.estimator.compute_timeout()
+            for dial in dials:
+                if dial.unanswered_s > timeout:
+                    dial.stalled.set_result(None)
+            for connection in list(self._watched):
+                if connection.is_stalled and connection.lease.unanswered_s > _STALLED_CLOSE_S:
                     connection.abort()
                 elif connection.lease.unanswered_s > timeout:
                     connection.mark_stalled()
-            if not self._watched:
+            if not self._watched and not dials:
                 self._has_watched.clear()
 
     async def _close_idle_connections(self) -> None:

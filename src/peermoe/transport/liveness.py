@@ -1,5 +1,6 @@
 """Failure detection by probing silent connections, with a timeout that follows measured round trips."""
 
+import math
 from collections import deque
 
 TICK_S = 0.1
@@ -7,6 +8,10 @@ TICK_S = 0.1
 _BASE_TIMEOUT_S = 0.6
 # A longer delay is a pause, not load, and must not raise the timeout.
 _MAX_SAMPLE_S = 3.0
+# A peer is suspected after this much silence, and stalled only after the timeout.
+SUSPICION_S = 0.35
+_MIN_OVERLOAD_COUNT = 3
+_OVERLOAD_MEMORY_S = 2.0
 
 
 class RoundTripEstimator:
@@ -15,6 +20,8 @@ class RoundTripEstimator:
     def __init__(self, sample_count: int) -> None:
         self._samples: deque[float] = deque(maxlen=sample_count)
         self._timeout_s: float | None = None
+        self._overloaded_until = -math.inf
+        self._factor = 1
         # When any connection last received a byte.
         self.heard_at = 0.0
 
@@ -27,7 +34,13 @@ class RoundTripEstimator:
         if self._timeout_s is None:
             samples = sorted(self._samples) or [0.0]
             self._timeout_s = _BASE_TIMEOUT_S + 2 * samples[(len(samples) - 1) * 9 // 10]
-        return self._timeout_s
+        return self._factor * self._timeout_s
+
+    def note_suspects(self, now: float, suspect_count: int, max_expected_count: float, factor: int) -> None:
+        """Pauses are independent, so many silent peers at once mean overload, which hedging would worsen."""
+        if suspect_count >= max(_MIN_OVERLOAD_COUNT, max_expected_count):
+            self._overloaded_until = now + _OVERLOAD_MEMORY_S
+        self._factor = factor if now < self._overloaded_until else 1
 
 
 class Lease:
