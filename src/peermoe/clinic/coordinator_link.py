@@ -63,14 +63,16 @@ class CoordinatorDialer:
             (_TIMEOUT_REDIAL_S if isinstance(error, TimeoutError) else delay_s) * random.uniform(0.5, 1.5)
         )
 
-    async def wait_for_disconnect(self, connection: Connection) -> None:
+    async def wait_for_disconnect(
+        self, connection: Connection, timeout_s: float = _SILENCE_TIMEOUT_S
+    ) -> None:
         loop = asyncio.get_running_loop()
         while not connection.closed.done():
             probe_after_s = 1.25 * self.probe_interval_s
             quiet_s = connection.lease.renewed_at + probe_after_s - loop.time()
             await asyncio.wait([connection.closed], timeout=max(quiet_s, TICK_S))
             connection.probe_if_silent(loop.time(), probe_after_s)
-            if connection.lease.unanswered_s > _SILENCE_TIMEOUT_S:
+            if connection.lease.unanswered_s > timeout_s:
                 connection.abort()
 
 

@@ -12,6 +12,9 @@ from peermoe.runtime.tasks import TaskOwner, Worker
 from peermoe.storage.database import open_database
 from peermoe.transport.connection import Connection
 
+# Longer than a clinic's: a witness that leaves a merely busy coordinator queues behind every clinic.
+_SILENCE_TIMEOUT_S = 15.0
+
 
 class WitnessLink:
     def __init__(
@@ -57,6 +60,6 @@ class WitnessLink:
         """Return the reason why the connection closed."""
         self._connections.add(connection)
         connection.send_notification(None)
-        await self._dialer.wait_for_disconnect(connection)
+        await self._dialer.wait_for_disconnect(connection, _SILENCE_TIMEOUT_S)
         self._connections.remove(connection)
         return connection.close_reason

@@ -161,7 +161,9 @@ class BlobExchange:
                 "busy", f"all {limit} upload slots of {self.endpoint.identity.name} are in use"
             )
         sources = list_sources(upstream, self.endpoint.identity.name)
-        transfer = self.start_transfer(request.digest, request.size, sources, request.priority)
+        # A whole group waits for a relay, so its own download goes ahead of the source's other members.
+        priority = Priority.MERGE if request.priority < Priority.UPLOAD else request.priority - 1
+        transfer = self.start_transfer(request.digest, request.size, sources, priority)
         self._slots[key] = _Use(transfer, self._loop.time())
         self.peak_slot_count = max(self.peak_slot_count, len(self._slots))
         return transfer
