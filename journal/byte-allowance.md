@@ -1,0 +1,26 @@
+# The coordinator's byte allowance
+
+**Problem.** P3 must hold for any configuration that is accepted, and with a tiny model the protocol's own messages come
+near 10% of a full exchange.
+
+**Metering.** Counting in the application would miss TLS and TCP/IP headers, which are about half of a small message. The
+meter reads each socket's `TCP_INFO` instead, and adds 52 bytes a segment.
+
+**Reservation.** 10 KB a clinic, 3 KB a contribution and 7 KB a merge, plus twice the shared parts. Probes get up to 45%
+of the rest and history copies 10%; the shared sample gets what remains.
+
+The first estimates (12, 4 and 10 KB, with fixed shares) refused the default model on 3 to 5 clinics, although such a
+network uses 2.1 to 4.6%. With the present ones, measured over 12 rounds with pauses at or near the smallest accepted size:
+
+| Clinics | Expert | Median share | Worst |
+|---|---|---|---|
+| 8 | 8 KB | 2.8% | 4.5% |
+| 24 | 5 KB | 4.4% | 6.3% |
+| 100 | 4 KB | 4.8% | 6.9% |
+
+**A leak that the budget missed.** With peer links cut and hourly rounds, each blocked contribution asked for new holders
+every 8 s: 3.4 kB/s measured, or 12 MB a round against an allowance of 5.9 MB. A clinic now asks once per round for each,
+and otherwise once per two idle probe intervals in all.
+
+**Not covered.** The reservation assumes 8 contributions per clinic and round. Clients that submit many more through the
+API, with experts of a few KB, can exceed it.

@@ -1,0 +1,36 @@
+# Coordinator CPU and clinic CPU
+
+**Problem.** The coordinator took 7.4 to 8.5 CPU-seconds a round at 1,200 clinics (on a loaded machine), against a target
+of 3. A profile showed the cost in frames, not in rules: about half of all frames were probes.
+
+| Change | Why |
+|---|---|
+| Three probe rates: 0.4 s for holders and for the last 15% of a lineage, 2.4 s while uploading, 8 s otherwise | A failure matters only when something is about to wait for it. |
+| A trainer's receipts, and releases, join the next frame or wait 2.5 s | Nobody waits for them. |
+| The flush pause grows to 0.4% of the round's elapsed time | Each batch costs ten frames with the witnesses. |
+| Repair looks only at contributions whose holder is absent or has lost something | It was 6% of the profile. |
+
+These went in together; timings.md has their joint result, and we have no figure for each by itself.
+
+## Clinic CPU with the default model
+
+Per clinic and round, 150 clinics: 115 ms, of which 74 ms were on the event loop and 15 ms training. Summing the cache's
+sizes on every insertion, a thread hop and an fsync per small update, and a task for an empty forward were avoidable;
+without them it is 91 ms. The largest single item left is TLS handshakes (8.5 ms), as rotating selections meet new
+holders.
+
+## Hedging under overload
+
+200 clinics on two shared cores: every slow handshake was hedged with another handshake, 17,000 uploads failed, and no
+report came within 120 s. Three or more peers falling silent together now lengthen the timeout. A factor of 6 changed
+nothing (17,244 failures); with 20 there were 190, and inclusion was 99.9 to 100%.
+
+## Background refresh
+
+| Scheme | Bytes per expert and round | Result at full size |
+|---|---|---|
+| Full weights every 7th round | 2.86 MB | A refresh never caught up with the next head; relays held 20 MB blobs. |
+| One step every round | 2.66 MB | Staleness at most 8 over 11 rounds. |
+
+Steps cost the same however often they are fetched, which we had missed. A rural downlink needs 21.5 s for its 24 steps,
+so back-to-back rounds of that length leave it no slack.

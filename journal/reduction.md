@@ -1,0 +1,23 @@
+# Tree or stripes for a hot expert
+
+**Problem.** 700 contributions make 29 partial sums of 10 MB. One root would need 2.3 s to receive them (calculated).
+
+**Options.** A tree whose fan-in keeps each level within 0.5 s, or stripes: up to 12 peers each sum one range of all 29,
+and the root receives 10 MB in all. On paper stripes take 0.3 s against 0.8 s.
+
+Measured on a dedicated 32-vCPU VM, 700 clinics, 5% paused, median round time p99 of three runs each:
+
+| Size | Tree | Striped |
+|---|---|---|
+| 1 MB at link scale 0.05 | 6.28, 6.20, 6.37 s | 6.25, 6.93, 6.55 s |
+| 20 MB (bound by page faults on one machine) | 8.3, 9.4, 11.6 s | 7.7, 10.5, 13.1 s |
+
+The guess on paper was wrong. Stripes need 348 transfers instead of 34, and we suspect that their handshakes and their
+greater exposure to pauses eat the gain; we did not isolate it. The tree is the default, and `reduction = "striped"` stays.
+
+## Pauses during a merge
+
+With the default model at 1,000 clinics, a paused reducer or root added 2 to 3 s to about 40% of the rounds. A partial sum
+of up to 128 KB is now also requested from the group's other holder after 0.3 s. From 100 clinics on, a third root runs as
+well. That also leaves a third copy of the head: in a fault run, the hottest lineage had merged nothing for five rounds
+because one holder was wiped while the other was paused.
