@@ -1,4 +1,6 @@
-"""Holders that were chosen before faster peers connected."""
+"""The choice of holders as peers connect and groups form."""
+
+from collections import Counter
 
 import pytest
 
@@ -20,3 +22,17 @@ def test_only_much_faster_peers_replace_the_first_holders(later_mbps, expected_p
         assert all(name.startswith("first") for name in placement.list_first_holders(SHARED))
     placement.start_round()
     assert [name.partition("-")[0] for name in placement.list_first_holders(SHARED)] == [expected_prefix] * 2
+
+
+def test_no_pair_of_holders_shares_most_of_its_groups():
+    fleet = Fleet(now=0)
+    placement = Placement(fleet)
+    for name in (f"clinic-{index:04d}" for index in range(100)):
+        fleet.members[name] = Member(name, Peer(name, f"{name}:1"), 1000, 1000, is_live=True)
+        placement.add_peer(name)
+    pair_counts = Counter(
+        frozenset(peer.name for peer in placement.rank_holders("author", lineage)[:2])
+        for lineage in range(400)
+    )
+    assert set(placement.loads.values()) == {8}
+    assert max(pair_counts.values()) <= 3

@@ -25,6 +25,8 @@ _CHUNK_S = 0.1
 _WINDOW_S = 0.15
 _MAX_BACKLOG_S = 0.25
 _MIN_WINDOW, _MAX_WINDOW = 3, 24
+# For all transfers on one connection. The source buffers every chunk that is requested of it.
+_SHARED_WINDOW = 64
 _RETRY_INTERVAL_S = 0.25
 # A source that answers with one of these codes is alive, so it is asked again.
 _TEMPORARY_CODES = ("busy", "no_progress")
@@ -119,7 +121,7 @@ class Transfer:
         try:
             while self.received < self.size:
                 while requested < self.size and len(in_flight) < (
-                    1 if _is_downlink_full(endpoint) else window
+                    1 if _is_downlink_full(endpoint) or connection.call_count >= _SHARED_WINDOW else window
                 ):
                     length = min(chunk_bytes, self.size - requested)
                     request = Fetch(self.digest, self.size, requested, length, self.priority, upstream)

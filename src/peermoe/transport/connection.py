@@ -110,8 +110,8 @@ class Connection:
         self.sent_bytes = 0
 
     @property
-    def has_calls(self) -> bool:
-        return bool(self._calls)
+    def call_count(self) -> int:
+        return len(self._calls)
 
     def start_call(self, request: msgspec.Struct, *, is_watched: bool = True) -> asyncio.Future[bytes]:
         """A watched call has no timeout while the peer answers probes, and fails once it does not."""

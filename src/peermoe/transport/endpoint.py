@@ -266,7 +266,7 @@ class Endpoint:
             self._watched = {
                 connection
                 for connection in self._watched
-                if not connection.closed.done() and (connection.has_calls or connection.is_stalled)
+                if not connection.closed.done() and (connection.call_count or connection.is_stalled)
             }
             for connection in self._watched:
                 connection.probe_if_silent(now, _PROBE_AFTER_S)

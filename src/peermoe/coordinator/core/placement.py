@@ -9,6 +9,7 @@ import zlib
 from collections import Counter, defaultdict
 from collections.abc import Collection
 from dataclasses import dataclass, field
+from hashlib import blake2s
 
 from peermoe.coordinator.core.fleet import Fleet
 from peermoe.model.protocol import SHARED
@@ -48,7 +49,7 @@ class Placement:
         self.loads: Counter[str] = Counter()
         self._groups: dict[int, list[_Group]] = defaultdict(list)
         self._memberships: dict[tuple[str, int], _Group] = {}
-        self._heap: list[tuple[float, int, str]] = []
+        self._heap: list[tuple[float, bytes, str]] = []
 
     def add_peer(self, name: str) -> None:
         """Rank a clinic that has connected, possibly with a new link."""
@@ -117,10 +118,11 @@ class Placement:
         relays = [self._refresh_candidates(group)[:1] for group in self._groups[lineage]]
         return Router(self._fleet, self._memberships, lineage, relays, holders)
 
-    def _rank_peer(self, name: str) -> tuple[float, int, str]:
-        # The checksum breaks ties, so that the first names do not collect every role.
+    def _rank_peer(self, name: str) -> tuple[float, bytes, str]:
+        # The hash breaks ties, so that the first names do not collect every role. Its order changes
+        # with the load, or two peers would share all their groups, and forward them over one connection.
         load = (self.loads[name] + _BASE_LOAD) / self._fleet.members[name].bandwidth_mbps
-        return load, _hash_name(name), name
+        return load, blake2s(f"{name}/{self.loads[name]}".encode()).digest(), name
 
     def _replace_slow_holders(self, group: _Group) -> None:
         """A group that formed before the fast peers connected would otherwise keep its slow holders."""
