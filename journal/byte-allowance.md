@@ -22,5 +22,6 @@ network uses 2.1 to 4.6%. With the present ones, measured over 12 rounds with pa
 every 8 s: 3.4 kB/s measured, or 12 MB a round against an allowance of 5.9 MB. A clinic now asks once per round for each,
 and otherwise once per two idle probe intervals in all.
 
-**Not covered.** The reservation assumes 8 contributions per clinic and round. Clients that submit many more through the
-API, with experts of a few KB, can exceed it.
+**API floods.** The reservation assumes 8 contributions per clinic and round, and even a refused one costs 1.8 kB. A fixed
+quota per clinic would have refused a client that contributes to all 64 experts while the network had bytes to spare. The
+coordinator watches its meter instead, and throttles the clinics' APIs at 70% of the allowance.

@@ -56,3 +56,17 @@ def test_blocked_authors_stay_in_the_allowance_of_a_long_round(start_tracer_clus
     for name in cluster.clinic_names:
         assert cluster.get_json(name, "/v1/status")["unsaved_contribution_count"] == 8
     assert round_bytes < first["allowance_bytes"]
+
+
+def test_flood_of_refused_contributions_is_throttled_within_the_allowance(start_tracer_cluster):
+    cluster = start_tracer_cluster("--round-interval", 3600, expert_bytes=16 << 10)
+    cluster.allow_round()
+    first = cluster.wait_for_json(COORDINATOR, "/v1/status", lambda status: status["phase"] == "waiting")
+    tracer = cluster.create_tracer(cluster.clinic_names[0], 0, {"version": 99, "digest": "0" * 64})
+
+    # Each refusal costs more than 1,000 bytes, so these would exceed the allowance.
+    statuses = [cluster.submit_tracer(tracer).status for _ in range(first["allowance_bytes"] // 1000)]
+
+    assert statuses[0] == 409
+    assert statuses[-1] == 503
+    assert cluster.get_status()["server_bytes"] - first["server_bytes"] < first["allowance_bytes"]

@@ -141,6 +141,7 @@ class ClinicApi:
         body = await read_body(request, 2 * context.layout.expert.file_size + (1 << 20))
         data = await context.worker.run_sized(len(body), self._encode_delta, body)
         self._node.model.check_joined()
+        context.link.check_allowance()
         declaration = Declaration(
             expert, query.base_version, query.base_digest, compute_digest(data), query.example_count, True
         )
@@ -215,6 +216,7 @@ class ClinicApi:
 
     async def _list_shared_heads(self) -> SharedHeads:
         link = self._context.link
+        link.check_allowance()
         try:
             if link.connection is None:
                 raise ConnectionError(link.dialer.last_error)

@@ -83,6 +83,7 @@ class CoordinatorLink:
         self.joined_sequence: int | None = None
         self.is_revoked = False
         self.is_welcomed = False
+        self.is_throttled = False
         self.changed = Signal()
         self._addresses = addresses
         self._loop = asyncio.get_running_loop()
@@ -102,6 +103,12 @@ class CoordinatorLink:
         self.dialer.probe_interval_s = welcome.probe_interval_s
         self.changed.notify_waiters()
         self._flush_messages()
+
+    def check_allowance(self) -> None:
+        if self.is_throttled:
+            raise RefusalError(
+                "coordinator_unreachable", "the coordinator's byte allowance is used up until the next round"
+            )
 
     def try_standby(self) -> None:
         if self.connection and len(self._addresses) > 1:
@@ -127,6 +134,7 @@ class CoordinatorLink:
     async def _run_session(self, connection: Connection, create_hello: Callable[[], Hello]) -> Exception:
         """Return the reason why the session ended."""
         self.connection, self._queue = connection, []
+        self.is_throttled = False
         connection.send_notification([create_hello()])
         self._loop.call_later(_STANDBY_WELCOME_TIMEOUT_S, self._leave_if_unwelcomed, connection)
         await self.dialer.wait_for_disconnect(connection)

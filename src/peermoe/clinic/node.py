@@ -119,6 +119,8 @@ class ClinicNode:
                 context.tasks.start_task(self.holder.replicate_blobs(message))
             case control.KeysRevoked():
                 self.endpoint.revoke_keys(set(message.keys))
+            case control.Throttle():
+                context.link.is_throttled = message.is_active
             case control.LedgerUnavailable():
                 context.link.try_standby()
             case control.Welcome():

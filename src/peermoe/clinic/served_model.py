@@ -148,6 +148,8 @@ class ServedModel:
     async def _advance_version(self, expert: int, min_version: int) -> None:
         subject = f"expert {format_expert(expert)}"
         if expert not in self.heads or self.heads[expert].version < min_version:
+            if expert in self.heads:
+                self._context.link.check_allowance()
             is_answered = await self.request_heads(self.subscribe_experts([expert]))
             if expert not in self.heads or (self.heads[expert].version < min_version and not is_answered):
                 raise RefusalError(

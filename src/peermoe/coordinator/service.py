@@ -26,7 +26,7 @@ from peermoe.ledger.records import (
     load_genesis,
 )
 from peermoe.matching import DEFAULT_STRATEGY, create_matcher
-from peermoe.protocol.control import LedgerUnavailable, Merge
+from peermoe.protocol.control import LedgerUnavailable, Merge, Throttle
 from peermoe.protocol.reports import RoundResult
 from peermoe.runtime.crash_points import CrashPoint, armed_points, reach_crash_point
 from peermoe.runtime.tasks import Signal, TaskOwner, Worker
@@ -46,6 +46,9 @@ _OUTAGE_NOTICE_S = 10.0
 _COMMIT_TIMEOUT_S = 10.0
 _SUPERSEDED_RESTART_S = 15.0
 _RESULT_COUNT = 64
+# API requests are refused once this share of a round's allowance is used.
+_THROTTLE_SHARE = 0.7
+_MIN_METER_PERIOD_S, _METER_PERIOD_S_PER_CLINIC = 0.1, 0.001
 
 
 class Progress(NamedTuple):
@@ -136,6 +139,7 @@ class CoordinatorService:
             epoch_tasks.start_service(self._flush_outputs(machine, sessions, epoch_tasks))
             epoch_tasks.start_service(self._close_rounds(machine, sessions))
             epoch_tasks.start_service(self._announce_outages(sessions))
+            epoch_tasks.start_service(self._enforce_allowance(machine, sessions))
             epoch_tasks.start_service(self.ledger.copy_history(self._get_history_quota))
             try:
                 await epoch_tasks.stopped
@@ -232,6 +236,28 @@ class CoordinatorService:
                 logger.warning("the ledger cannot commit: %s", self.ledger.describe_wait())
                 for connection in sessions.connections.values():
                     connection.send_notification([LedgerUnavailable()])
+
+    async def _enforce_allowance(self, machine: CoordinatorMachine, sessions: Sessions) -> None:
+        """The budget plans the protocol's own bytes, but not what the clinics' API clients cause."""
+        period_start_bytes, period_started_at = self._reported_bytes, self._loop.time()
+        throttled: set[Connection] = set()
+        while True:
+            # Reading the meter takes a system call per connection.
+            await asyncio.sleep(
+                max(_MIN_METER_PERIOD_S, _METER_PERIOD_S_PER_CLINIC * len(sessions.connections))
+            )
+            now, total_bytes = self._loop.time(), self.meter.count_bytes()
+            if self._reported_bytes > period_start_bytes:
+                period_start_bytes, period_started_at = self._reported_bytes, now
+            elif now - period_started_at > self.config.rounds.interval_s + 2 * machine.scheduler.deadline_s:
+                # No round closes during a ledger outage or after the last round.
+                period_start_bytes, period_started_at = total_bytes, now
+            is_active = (
+                total_bytes - period_start_bytes > _THROTTLE_SHARE * machine.get_budget().allowance_bytes
+            )
+            previous, throttled = throttled, set(sessions.connections.values()) if is_active else set()
+            for connection in previous ^ throttled:
+                connection.send_notification([Throttle(connection in throttled)])
 
     def _get_history_quota(self) -> tuple[object, int]:
         machine = self.get_machine()

@@ -196,6 +196,12 @@ class LedgerUnavailable(_Message, frozen=True):
     """This coordinator cannot commit; a clinic that knows a standby tries that."""
 
 
+class Throttle(_Message, frozen=True):
+    """While active, the clinic refuses API requests that would cost the coordinator bytes."""
+
+    is_active: bool
+
+
 class Head(_Message, frozen=True, gc=False):
     expert: int
     lineage: int
@@ -279,6 +285,7 @@ CoordinatorMessage = (
     Welcome
     | KeysRevoked
     | LedgerUnavailable
+    | Throttle
     | Head
     | HeadsSent
     | RoundOpen
