@@ -35,8 +35,8 @@ from peermoe.protocol.reports import FleetView, Status
 
 MINIMUM_INCLUSION_RATE: Final = 0.99
 MINIMUM_ROUND_COUNT: Final = 10
-# A steady round of failure-at-peak takes about 20 s, so both kills land in the middle of a round.
-_COORDINATOR_KILL: Final = Fault(at_s=32, action="kill", target=COORDINATOR_NAME, duration_s=2)
+# The first round of failure-at-peak takes about 28 s and the others 25 s, so this is inside round 2.
+_COORDINATOR_KILL: Final = Fault(at_s=38, action="kill", target=COORDINATOR_NAME, duration_s=2)
 _REDUCER_KILL_ROUND: Final = 4
 _REDUCER_KILL_DELAY_S: Final = 10
 _DEFAULT_UPLOAD_SLOT_COUNT: Final = 64
