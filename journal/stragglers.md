@@ -14,4 +14,7 @@ must enter the round's merge. Any clinic that is awaited delays all 8 of its lin
 Deferral does not wait for the deadline. Once the live members have saved, a lineage with under half of its expected
 examples defers at once, since waiting would hold the round open for a named peer.
 
-The 0.5% rule applies only when the next round is due, so hourly rounds wait for everyone until the deadline.
+The straggler share began at 0.5%. On starved cores that cut 1.5% of the rural tier, which is a quarter of the clinics, so
+it is now 0.25%: at most 1% of that tier.
+
+The rule applies only when the next round is due, so hourly rounds wait for everyone until the deadline.

@@ -23,7 +23,7 @@ _MAX_ABSENCE_S = 2.0
 _LAST_MEMBER_SHARE = 0.15
 # When the next round is due and only this share of the contributions is outstanding, their authors get a
 # last grace period, provided that their own uplinks do not explain the delay.
-_STRAGGLER_SHARE = 0.005
+_STRAGGLER_SHARE = 0.0025
 _STRAGGLER_GRACE_SHARE, _MIN_STRAGGLER_GRACE_S = 0.08, 1.5
 _UPLOAD_TIME_MARGIN = 1.15
 
