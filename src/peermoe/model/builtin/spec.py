@@ -45,9 +45,11 @@ class Options(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=T
     own_phrase_weight: NonNegative = 0.1
     label_context_weight: NonNegative = 0.15
     gate_update_count: Count = 4
-    # With 2, a note also reads its second-nearest expert.
+    # With 2, a note also reads its second-nearest expert. It gained nothing and cost 20% more peer bytes; try
+    # it if notes mix topics. See journal/gate.md.
     routed_expert_count: Literal[1, 2] = 1
-    # Above 0, prototypes keep moving along the loss's gradient after k-means.
+    # Above 0, prototypes keep moving along the loss's gradient after k-means. Its gain of 0.5 points was within
+    # the noise and cost 13% more peer bytes; try it if topics drift. See journal/gate.md.
     gate_learning_rate: NonNegative = 0.0
 
     # Precisions of the Gaussian priors on the weights. A precision of 1e9 removes a layer.
@@ -71,8 +73,8 @@ class Options(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=T
     sample_size: Count = 128
     shared_momentum: Fraction = 0.7
     max_rare_term_scale: Annotated[float, msgspec.Meta(ge=1, le=8)] = 6.0
-    # Lets cohorts have their own general expert. It is off because the exported model then takes one
-    # cohort's bias; turn it on if no exported model is needed. See journal/matching.md.
+    # Lets cohorts have their own general expert, which gains 0.2 points. It is off because the exported model
+    # takes one cohort's bias; turn it on if no exported model is needed. See journal/matching.md.
     split_general_expert: bool = False
     # The weight, in merges, of a clinic whose labels look unrelated to its notes.
     random_label_weight: Annotated[float, msgspec.Meta(gt=0, le=1)] = 0.03

@@ -1,0 +1,47 @@
+# Matching
+
+**Problem.** Under conflict, one cohort per expert is limited to the majority's labels. The preliminary study found groups from
+residuals, but left a spurious split, a purity of 0.69 to 0.80, and no way back or in for a clinic.
+
+**Design.** A residual against the clinic's own experts vanishes once its cohort is right, so it could propose a split but never check
+one. The residual here is against the shared layer alone. It is comparable across cohorts, so the coordinator refits all groups from
+scratch and reconciles the ledger with the result. Splits, moves, rejoins and placement are then one mechanism, with no downloads
+and no state to lose in a restart. Scoring heads on held-out notes is only a veto.
+
+**Finding the groups.** Measured on signatures from round 6. "Gain" is the leave-one-out log-likelihood of one more group.
+
+| Mixture | Purity, `conflict`, 150 clinics | Gains of the three true splits | Largest gain without conflict |
+|---|---|---|---|
+| Whitened residuals | 0.84 | 160, 120, 52 | 28 |
+| Residuals weighted by the label order | 0.87 | 157, 90, 47 | 16 |
+| **And variances re-estimated within groups** | **0.94** | 311, 342, 256 | 18 |
+
+Wrong guesses:
+
+- *Leave-one-out likelihood needs no penalty.* Clinics confirm each other's chance similarity, and noise gains about 10 per group at any
+  network size. The threshold is 20 + 0.05 per clinic. A true conflict among 24 clinics gains 15 to 28, so small networks may stay
+  unsplit; a split gained them only about 0.5 points over personal offsets (59.0 against 58.5).
+- *Whitening is harmless.* It divides by the total variance, which includes the signal.
+- *Signatures can use all notes.* Then the held-out notes help to choose the split that they are to confirm. They are now left out, and
+  a split must show a gain, not merely no loss.
+- *The general expert should split too.* It gained the clinics -0.3 to 0.5 points, but the exported model took one cohort's bias: under-triage was
+  47.9% against 39.8% on noisy conflicting labels, and 37.1% against 29.1% after a spurious split of 24 near-IID clinics. It stays
+  available as `split_general_expert`.
+
+**Final ablations** (`conflict`, 200 clinics, 40 rounds, one seed, points of accuracy):
+
+| Change | Scenario | Accuracy | Exported model | Peer bytes x |
+| --- | --- | --- | --- | --- |
+| No personalisation, no splitting | conflict | -14.6 | -4.5 | 0.99 |
+| Proxy matching | conflict | -9.8 | -4.5 | 1.01 |
+| Splits not confirmed | conflict | +0.0 | +0.0 | 0.99 |
+| General expert may split | conflict | +0.2 | -0.8 | 1.00 |
+
+Never splitting costs 10.0 points, and random cohorts of the same sizes 9.9. Confirmation changes nothing here, where the groups are true.
+
+Proxies cannot see this conflict, because the groups write the same notes.
+
+**Cost,** measured on one core of a loaded VM: a refit takes 1.2 s for 1,200 clinics and 10.4 s for 12,000, in one round of four.
+
+**Open.** Clinics with few notes have few experts with three notes, and are misplaced more often: under conflict the smallest quarter is
+about 4 points below the mean on the first generator.
