@@ -1,6 +1,7 @@
 """The coordinator's copy of the committed ledger. It serves reads, and may be lost at any time."""
 
 import asyncio
+import functools
 import logging
 import sqlite3
 from collections.abc import Iterable, Sequence
@@ -23,6 +24,7 @@ CREATE TABLE identities (
 CREATE TABLE network (genesis_hash BLOB)
 """
 _WRITE_PERIOD_S = 0.5
+_CACHED_BATCH_COUNT = 32
 _UNLIMITED_BYTES = 1 << 62
 
 NumberedRecords = Sequence[tuple[int, Record]]
@@ -45,6 +47,9 @@ class Archive:
         self._log = BatchLog(self._database)
         self._worker = Worker("archive")
         self._unwritten: list[tuple[Batch, NumberedRecords, bool]] = []
+        self._unwritten_saves: dict[str, tuple[int, ContributionSaved]] = {}
+        # Retries come in bursts, and mostly concern the same few batches.
+        self._decode_batch = functools.lru_cache(_CACHED_BATCH_COUNT)(self._decode_stored_batch)
         self._write_lock = asyncio.Lock()
         self._written_sequence = 0
         # The history before this batch is still to be copied from the witnesses.
@@ -58,6 +63,7 @@ class Archive:
 
     def add_batch(self, batch: Batch, records: NumberedRecords, *, starts_at_snapshot: bool = False) -> None:
         self._unwritten.append((batch, records, starts_at_snapshot))
+        self._unwritten_saves.update(_list_saves(records))
 
     async def prepend_history(self, batches: Sequence[Batch]) -> None:
         """After a failed write `first_index` is unchanged, so the caller fetches the batches again."""
@@ -87,18 +93,19 @@ class Archive:
         last_sequence = self._unwritten[-1][0].last_sequence if self._unwritten else self._written_sequence
         query = "SELECT sequence FROM identities WHERE expert = ? AND base_version = ? AND clinic = ?"
         log = BatchLog(self._lookup_database)
+        if unwritten := self._unwritten_saves.get(contribution_id):
+            return unwritten
         for (sequence,) in self._lookup_database.execute(query, (expert, base_version, clinic)).fetchall():
-            (batch,) = log.read_batches(log.find_batch_after(sequence - 1) or 1, 0)
-            record = dict(batch.decode_records()).get(sequence)
+            record = self._decode_batch(log.find_batch_after(sequence - 1) or 1).get(sequence)
             if isinstance(record, ContributionSaved) and record.contribution_id == contribution_id:
                 return sequence, record
-        for _, records, _ in self._unwritten:
-            for sequence, record in records:
-                if isinstance(record, ContributionSaved) and record.contribution_id == contribution_id:
-                    return sequence, record
         if not has_history or last_sequence < horizon:
             raise _create_incomplete_error()
         return None
+
+    def _decode_stored_batch(self, index: int) -> dict[int, Record]:
+        (batch,) = BatchLog(self._lookup_database).read_batches(index, 0)
+        return dict(batch.decode_records())
 
     def _read_tail(self) -> list[Batch]:
         position = self._log.get_position()
@@ -141,6 +148,9 @@ class Archive:
                         "disk_full", f"cannot write the ledger's local copy: {error}"
                     ) from error
                 del self._unwritten[: len(entries)]
+                self._unwritten_saves = dict(
+                    save for _, records, _ in self._unwritten for save in _list_saves(records)
+                )
 
     def _store_batches(self, entries: list[tuple[Batch, NumberedRecords, bool]]) -> None:
         with self._database:
@@ -158,11 +168,18 @@ class Archive:
 
     def _index_identities(self, records: Iterable[tuple[int, Record]]) -> None:
         rows = [
-            (record.expert, record.base_version, record.clinic, sequence)
-            for sequence, record in records
-            if isinstance(record, ContributionSaved)
+            (saved.expert, saved.base_version, saved.clinic, sequence)
+            for _, (sequence, saved) in _list_saves(records)
         ]
         self._database.executemany("INSERT OR REPLACE INTO identities VALUES (?, ?, ?, ?)", rows)
+
+
+def _list_saves(records: Iterable[tuple[int, Record]]) -> list[tuple[str, tuple[int, ContributionSaved]]]:
+    return [
+        (record.contribution_id, (sequence, record))
+        for sequence, record in records
+        if isinstance(record, ContributionSaved)
+    ]
 
 
 def _create_incomplete_error() -> RefusalError:
