@@ -177,7 +177,9 @@ class MergeTracker:
             fleet.can_hold, dict.fromkeys([*parent_holders, *placement.list_first_holders(lineage)])
         )
         roots = sorted(names, key=lambda name: -fleet.members[name].bandwidth_mbps)[:3]
-        roots += placement.choose_peers(3 - len(roots), roots)
+        roots += placement.choose_peers(2 - len(roots), roots)
+        # A root is not counted as load, so the least loaded peer would be the spare of every lineage.
+        roots += placement.choose_peers(3 - len(roots), self.list_roots().union(roots))
         # A third root covers the pause of one without a timeout, and leaves a spare copy of the head.
         # It is worth its traffic only where it is as fast as the others and peers are plentiful.
         is_spare_fast = (
