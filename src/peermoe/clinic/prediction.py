@@ -1,7 +1,10 @@
 """Answers prediction requests from the served model."""
 
 import asyncio
-from collections.abc import Mapping, Sequence
+import math
+import time
+from collections.abc import Callable, Mapping, Sequence
+from typing import TypeVar
 
 import msgspec
 
@@ -12,6 +15,10 @@ from peermoe.runtime.tasks import Worker
 
 # Other requests take their turn between the batches of a large one.
 _BATCH_LENGTH = 1024
+_MAX_INLINE_TEXTS = 4
+_MAX_INLINE_CPU_S = 0.003
+
+T = TypeVar("T")
 
 
 class Predictor:
@@ -22,6 +29,7 @@ class Predictor:
         self._model = model
         self._trainer = trainer
         self._labels = labels
+        self._cpu_times: dict[object, float] = {}
         self._worker = Worker("predictor")
 
     async def predict_texts(self, texts: Sequence[str], min_versions: Mapping[int, int]) -> bytes:
@@ -41,14 +49,28 @@ class Predictor:
     ) -> bytes:
         """Adds to `versions`, so that one request uses one version of each expert."""
         with redact_trainer_errors():
-            batch = await self._worker.run_function(self._trainer.route_texts, texts, shared.tensors)
+            batch = await self._run_model(len(texts), self._trainer.route_texts, texts, shared.tensors)
         experts = {int(expert) for route in batch.experts for expert in route}
         if missing := experts - self._model.versions.keys():
             await asyncio.gather(*map(self._model.load_version, missing))
         self.note_count += len(texts)
         used = {expert: versions.setdefault(expert, self._model.versions[expert]) for expert in experts}
         with redact_trainer_errors():
-            return await self._worker.run_function(self._encode_predictions, batch, shared, used)
+            return await self._run_model(len(texts), self._encode_predictions, batch, shared, used)
+
+    async def _run_model(self, text_count: int, function: Callable[..., T], *arguments: object) -> T:
+        """A quick call runs on the event loop: a thread would wait for the GIL after each array operation."""
+
+        def run_timed() -> T:
+            started_at = time.thread_time()
+            result = function(*arguments)
+            if text_count <= _MAX_INLINE_TEXTS:
+                self._cpu_times[function] = time.thread_time() - started_at
+            return result
+
+        last_cpu_s = self._cpu_times.get(function, math.inf)
+        is_quick = text_count <= _MAX_INLINE_TEXTS and last_cpu_s < _MAX_INLINE_CPU_S
+        return run_timed() if is_quick else await self._worker.run_function(run_timed)
 
     def _encode_predictions(
         self, batch: RoutedBatch, shared: ServedVersion, versions: dict[int, ServedVersion]
