@@ -84,7 +84,6 @@ class CoordinatorMachine:
             context.outbox.append_record(ClinicJoined(clinic=name, key=key))
         context.outbox.require_commit()
         member = self.fleet.connect_member(name, hello)
-        context.placement.add_peer(name)
         context.placement.join_group(name, SHARED)
         state = self.state
         floors = {expert: state.get_head(state.get_lineage(name, expert)).number for expert in state.versions}
@@ -117,6 +116,7 @@ class CoordinatorMachine:
         absence_s = self.fleet.get_absence_s(name)
         member.is_live, member.absent_since = is_live, self.fleet.now
         if is_live:
+            self.context.placement.add_peer(name)
             if self.scheduler.round:
                 self.scheduler.round.handle_return(name, absence_s, is_new_process)
             for pin in list(self.context.holdings.pins_by_clinic[name]):

@@ -52,7 +52,7 @@ class Placement:
         self._heap: list[tuple[float, bytes, str]] = []
 
     def add_peer(self, name: str) -> None:
-        """Rank a clinic that has connected, possibly with a new link."""
+        """Rank a clinic that has become live, possibly with a new link."""
         if self._fleet.members[name].peer:
             heapq.heappush(self._heap, self._rank_peer(name))
 
@@ -74,7 +74,8 @@ class Placement:
         while self._heap and len(chosen) < count:
             entry = heapq.heappop(self._heap)
             name = entry[2]
-            if entry == self._rank_peer(name) and entry not in popped:
+            # An absent peer leaves the heap until it returns, so that a mass failure costs no scans.
+            if members[name].is_live and entry == self._rank_peer(name) and entry not in popped:
                 popped.add(entry)
                 if name not in excluded and self._fleet.can_hold(name):
                     chosen.append(name)
