@@ -18,6 +18,7 @@ from peermoe.model.protocol import ModelSpec
 
 _FIRST_SIGNATURE_ROUND: Final = 6
 _INTERVAL: Final = 4
+_ESTABLISHED_AGE: Final = 40
 # In standard deviations of the chi-square statistic. Separating two groups takes more evidence than
 # keeping them separate.
 _SPLIT_THRESHOLD: Final = 5.0
@@ -89,7 +90,13 @@ class SignatureMatcher:
         self, round_number: int, cohorts: Cohorts, table: SignatureTable
     ) -> list[Split | Move]:
         mixture = Mixture(table)
-        groups = mixture.find_groups()
+        ages = [
+            round_number - created_round
+            for expert, lineages in cohorts.lineages.items()
+            for lineage, created_round in lineages.items()
+            if lineage != expert
+        ]
+        groups = mixture.find_groups(is_established=max(ages, default=0) >= _ESTABLISHED_AGE)
         memberships = np.eye(groups.max() + 1, dtype=np.float32)[groups]
         sums, totals = mixture.compute_group_sums(memberships)
         user_counts = memberships.T @ (table.weights > 0)

@@ -23,6 +23,8 @@ _VARIANCE_PRIOR: Final = 5.0
 # Leave-one-out log-likelihood that one more group must gain: a constant, and a part per clinic.
 # Pure noise gains up to about 15.
 _MIN_GAIN: Final = 20.0
+# Once cohorts have lasted, a dip in the evidence must not dissolve them.
+_MIN_ESTABLISHED_GAIN: Final = 8.0
 _MIN_GAIN_PER_CLINIC: Final = 0.05
 
 
@@ -45,9 +47,12 @@ class Mixture:
         self.dimensions = total_squares / np.maximum(is_present.sum(axis=0), 1)
         self._signature_dimensions = is_present * self.dimensions
 
-    def find_groups(self) -> NDArray[np.intp]:
+    def find_groups(self, is_established: bool) -> NDArray[np.intp]:
         """Return each clinic's group. Groups are bisected while that predicts left-out clinics better."""
         clinic_count = len(self._weights)
+        min_gain = (
+            _MIN_ESTABLISHED_GAIN if is_established else _MIN_GAIN
+        ) + _MIN_GAIN_PER_CLINIC * clinic_count
         best = self._refine_fit(np.ones((clinic_count, 1), np.float32), 1)
         while best.responsibilities.shape[1] < _MAX_GROUP_COUNT:
             trials = [
@@ -58,7 +63,7 @@ class Mixture:
             trial = self._refine_fit(trial.responsibilities, _ITERATION_COUNT)
             sizes = np.bincount(trial.responsibilities.argmax(axis=1), minlength=len(trials) + 1)
             gain = trial.log_likelihood - best.log_likelihood
-            if gain < _MIN_GAIN + _MIN_GAIN_PER_CLINIC * clinic_count or sizes.min() < _MIN_GROUP_SIZE:
+            if gain < min_gain or sizes.min() < _MIN_GROUP_SIZE:
                 break
             best = trial
         groups: NDArray[np.intp] = best.responsibilities.argmax(axis=1)

@@ -48,8 +48,8 @@ class Options(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=T
     # With 2, a note also reads its second-nearest expert. It gained nothing and cost 20% more peer bytes; try
     # it if notes mix topics. See journal/gate.md.
     routed_expert_count: Literal[1, 2] = 1
-    # Above 0, prototypes keep moving along the loss's gradient after k-means. Its gain of 0.5 points was within
-    # the noise and cost 13% more peer bytes; try it if topics drift. See journal/gate.md.
+    # Above 0, prototypes keep moving along the loss's gradient after k-means. Its gain of 0.5 points was
+    # within the noise and cost 13% more peer bytes; try it if topics drift. See journal/gate.md.
     gate_learning_rate: NonNegative = 0.0
 
     # Precisions of the Gaussian priors on the weights. A precision of 1e9 removes a layer.
