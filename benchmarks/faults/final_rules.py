@@ -1,0 +1,143 @@
+"""Checks of documented behaviour that `peermoe check` and `peermoe audit` do not make."""
+
+import json
+import time
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+from itertools import pairwise
+from pathlib import Path
+
+import numpy as np
+import psutil
+import safetensors.numpy
+from blake3 import blake3
+
+from benchmarks.faults.final_injector import SERVER, ClusterView
+
+CANARY = "Zbigniewska-MRN-77301942"
+UPLOAD_SLOT_LIMIT = 64
+# A clinic can be paused for 60 s, twice in a row.
+ANSWER_TIMEOUT_S = 130
+
+
+class ExtraRules:
+    def __init__(self, view: ClusterView) -> None:
+        self.view = view
+        self.counts: Counter[str] = Counter()
+        self.violations: list[str] = []
+
+    def check_rule(self, rule: str, is_satisfied: bool, detail: object) -> None:
+        self.counts[rule] += 1
+        if not is_satisfied:
+            self.violations.append(f"{rule}: {detail}")
+
+    def probe_partition(self, name: str, was_serving: bool) -> None:
+        """A clinic that is cut off keeps serving the shared parts, and cannot save a new contribution."""
+        status, body = self.view.send_request(name, "/v1/experts/shared/weights")
+        if status and was_serving:
+            self.check_rule("cut_off_clinic_serves", status == 200, (name, status, body[:200]))
+        self.view.send_request(name, "/v1/predict", json.dumps({"texts": [f"{CANARY} pain"]}).encode(), 1)
+        with self.view.lock:
+            saves = [r for r in self.view.records[-20000:] if r.get("clinic") == name and "base_digest" in r]
+        if not saves:
+            return
+        path = f"/v1/experts/{saves[-1]['expert']}"
+        base = self.view.fetch_json(name, path)
+        status, body = self.view.send_request(name, f"{path}/weights")
+        if not base or status != 200:
+            return
+        rng = np.random.default_rng([len(self.view.records), *name.encode()])
+        tensors = safetensors.numpy.load(body)
+        delta = {key: rng.normal(0, 1e-4, value.shape).astype(np.float32) for key, value in tensors.items()}
+        path += f"/contributions?base_version={base['version']}&base_digest={base['digest']}&example_count=1"
+        status, body = self.view.send_request(name, path, safetensors.numpy.save(delta), 3)
+        self.counts[f"answers of cut-off authors with status {status}"] += 1
+        self.check_rule("cut_off_clinic_cannot_save", status not in (200, 201), (name, body))
+
+    def check_ledger(self, coordinator_start_count: int) -> None:
+        self.view.update_ledger()
+        epochs = [record["epoch"] for record in self.view.records if record["type"] == "epoch_started"]
+        is_rising = all(earlier < later for earlier, later in pairwise(epochs))
+        self.check_rule("epochs_rise", is_rising and 1 < len(epochs) <= coordinator_start_count, epochs)
+        for record in self.view.records:
+            self.counts[f"records of type {record['type']}"] += 1
+            if holders := record.get("holders"):
+                is_inbound = all(self.view.clinics[name]["inbound"] for name in holders)
+                self.check_rule("holders_are_inbound", is_inbound, record)
+            if record["type"] == "holders_changed":
+                self.check_rule("remainder_survives", not record["remainder_lost"], record)
+            if "retired_contributions" in record:
+                self.check_rule("nothing_is_retired", not record["retired_contributions"], record)
+
+    def wait_for_answer(self, name: str, path: str) -> tuple[int, bytes]:
+        deadline_s = time.monotonic() + ANSWER_TIMEOUT_S
+        while (answer := self.view.send_request(name, path))[0] != 200 and time.monotonic() < deadline_s:
+            time.sleep(0.5)
+        return answer
+
+    def check_heads(self, running_names: set[str]) -> None:
+        """The last contributor to each lineage, traced or not, serves committed weights at its last merge."""
+        authors: dict[str, str] = {}
+        merges: dict[tuple[str, int], tuple[str, int]] = {}
+        for record in self.view.records:
+            if record["type"] == "contribution_saved":
+                authors[record["contribution_id"]] = record["clinic"]
+            elif record["type"] == "version_committed" and record["expert"] != "shared":
+                for entry in record["contributions"]:
+                    if (name := authors[entry["contribution_id"]]) in running_names:
+                        merges[record["expert"], record["lineage"]] = name, record["version"]
+        reads = [(name, expert, version) for (expert, _), (name, version) in merges.items()]
+
+        def fetch_digest(read: tuple[str, str, int]) -> str:
+            status, body = self.wait_for_answer(
+                read[0], f"/v1/experts/{read[1]}/weights?min_version={read[2]}"
+            )
+            return blake3(body).hexdigest() if status == 200 else f"status {status}"
+
+        with ThreadPoolExecutor(64) as pool:
+            digests = list(pool.map(fetch_digest, reads))
+        self.view.update_ledger()
+        commits = [record for record in self.view.records if record["type"] == "version_committed"]
+        for (name, expert, version), digest in zip(reads, digests, strict=True):
+            valid = {r["digest"] for r in commits if r["expert"] == expert and r["version"] >= version}
+            self.check_rule("every_lineage_is_served", digest in valid, (name, expert, version, digest))
+
+    def check_nodes(self) -> set[str]:
+        """Check every node's process, listeners and token check. Return the names of those not paused."""
+        listeners: dict[int | None, set[str]] = {}
+        for connection in psutil.net_connections("tcp"):
+            if connection.status == psutil.CONN_LISTEN and connection.laddr:
+                listeners.setdefault(connection.pid, set()).add(connection.laddr.ip)
+        running_names = set()
+        for name, node in self.view.nodes.items():
+            pid = int(Path(node["pid_file"]).read_text())
+            if pid not in listeners and self.wait_for_answer(name, "/v1/status")[0] == 200:
+                # It was paused while it started.
+                connections = psutil.Process(pid).net_connections("tcp")
+                listeners[pid] = {
+                    entry.laddr.ip for entry in connections if entry.status == psutil.CONN_LISTEN
+                }
+            expected = {"127.0.0.1", *([node["address"]] if name == SERVER or node["inbound"] else [])}
+            self.check_rule(
+                "listens_as_documented", listeners.get(pid) == expected, (name, listeners.get(pid))
+            )
+            if pid in listeners and psutil.Process(pid).status() != psutil.STATUS_STOPPED:
+                running_names.add(name)
+        with ThreadPoolExecutor(64) as pool:
+            answers = pool.map(
+                lambda name: self.view.send_request(name, "/metrics", token="x"), running_names
+            )
+        for status, body in answers:
+            if status:
+                self.check_rule("wrong_token_is_refused", status == 401, (status, body[:200]))
+        return running_names
+
+    def check_files(self, directory: Path) -> None:
+        """Check the launcher's report and the logs, after the cluster has stopped."""
+        report = json.loads((directory / "report.json").read_text())
+        for entry in report["rounds"]:
+            is_light = entry["server_bytes"] < 0.1 * report["full_model_exchange_bytes"]
+            self.check_rule("reported_bytes_in_allowance", is_light, entry["round"])
+            self.check_rule("upload_slots", entry["peak_upload_slots"] <= UPLOAD_SLOT_LIMIT, entry["round"])
+        for node in self.view.nodes.values():
+            self.check_rule("no_text_in_log", CANARY not in Path(node["log_file"]).read_text(), node["name"])
