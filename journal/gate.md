@@ -36,4 +36,4 @@ nothing here, and are there for notes of one phrase, which have no other sentenc
 The learned gate's gain is within the noise, and moving routes cost bytes. Top-2 routing gains nothing.
 
 **Choice.** Word vectors from co-occurrence, top-1 routing, and a fixed gate. The gate does not collapse: the exponential of
-the entropy of its usage is 43 to 58 of 63 experts in every scenario and on both generators.
+the entropy of its usage is above 40 of 63 experts in every scenario and on both generators.

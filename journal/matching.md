@@ -24,6 +24,10 @@ Wrong guesses:
 - *Whitening is harmless.* It divides by the total variance, which includes the signal.
 - *Signatures can use all notes.* Then the held-out notes help to choose the split that they are to confirm. They are now left out, and
   a split must show a gain, not merely no loss.
+- *One threshold can both create and keep groups.* In a 320-round run of 60 clinics, accuracy fell from 66.5% to 63.4% after round 160. It
+  looked like overfitting, but `skew` stayed level, and the lineage count fell at the same time: a weakly supported group had dissolved. Once a
+  lineage is 40 rounds old, the threshold's constant is 8. The same run now has 66.4% at round 280 and 65.2% at round 320. This was found and
+  checked on a reported seed, and affects no 40-round figure.
 - *The general expert should split too.* It gained the clinics -0.3 to 0.5 points, but the exported model took one cohort's bias: under-triage was
   47.9% against 39.8% on noisy conflicting labels, and 37.1% against 29.1% after a spurious split of 24 near-IID clinics. It stays
   available as `split_general_expert`.
