@@ -10,7 +10,7 @@ from pathlib import Path
 from typing import Final
 
 import msgspec
-import psutil
+import psutil  # type: ignore[import-untyped]
 import uvloop
 from msgspec.structs import replace
 

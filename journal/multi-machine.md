@@ -1,0 +1,108 @@
+# Full size and real faults on many machines
+
+## Problem
+
+1,000 clinics with 20 MB experts need about 700 GB of memory, and one machine cannot lose power in part. The harness in
+`benchmarks/multi_machine` rewrites the addresses in the launcher's configurations and reuses its supervisor, pause
+injector and report. Each host pauses 5% of its own 20 clinics, so exactly 50 are paused at any moment, never two on one
+host. Rounds have no limit, because the last round of a limited run ends with a long refresh of every expert.
+
+## Method
+
+All figures are measured unless marked. Hardware: AMD EPYC virtual machines with 4 GiB per vCPU, new ones for
+each run unless stated. Their speeds differ by up to 2 x, and their traffic goes through tunnels that use their own
+cores, so runs on different machines are not a controlled comparison. Rates and round trips are enforced by the nodes.
+
+Full size is 50 hosts with 8 vCPUs, the coordinator on 4 and the checker on 2, with the commands in
+[docs/multi-machine.md](../docs/multi-machine.md). The lower bound is 17.85 s (calculated). The checker reads from and
+submits to the 750 clinics above the rural tier, probes every holder, and reads the whole ledger; it takes server bytes
+from the coordinator's meter. Rehearsals are 60 clinics on 3 such hosts.
+
+## Runs
+
+| Run | Commit | p99 of each round, s | Worst inclusion (rural) | Peak RSS, GB: hospitals' median, maximum | Checker |
+|---|---|---|---|---|---|
+| Rehearsal | `164553e` | 27.8 20.5 25.3 24.0 20.9 | 99.3% (99.1%) | maximum 2.21 | 0 violations |
+| Rehearsal, 40 s | `9537e64` | one round, closed at 24.6 | | | not run |
+| **Full size 1** | `9537e64` | 33.2 25.5 25.8 25.7 25.5 25.7 25.9 25.1 25.8 25.7 25.7 | 98.5% (98.1%) | 1.59, 2.03 | 0 violations, rounds 1 to 8 only |
+| Rehearsal | `788618e` | 26.1 21.0 23.2 20.9 21.2 22.1 21.6 21.6 | 99.3% (98.2%) | 1.42, 1.76 | not run |
+| Rehearsal, real training | `788618e` | 7.6 22.9 28.2 | 99.4% (98.9%) | 2.05, 2.20 | not run |
+| Faults, 17 machines | `1736d8f` | see below | | | 0 violations |
+| **Full size 2** | `7ce614b` | 29.8 27.8 27.1 27.4 31.0 27.7 28.9 27.4 26.6 26.7 27.0 | 99.8% (99.4%) | 0.87, 1.23 | 0 violations |
+| Allocator trial | `8af1f6b` | failed: no node started | | | |
+| Allocator at 2 MB | `82cc796` | 30.0 26.8 26.3 | 99.9% (99.7%) | 0.83, 1.25 | not run |
+| Allocator at 4 and 8 MB, same machines | `82cc796` | 27.2 31.3 26.6 | 99.9% (99.6%) | 0.88, 2.97 | not run |
+| Real training, same machines | `542ab8d` | 9.6 26.5 56.7 31.3 | 99.8% (99.4%) | 1.21, 3.34 | not run |
+| **Full size 3**, `--seed 3`, same machines | `532ee8d` | 27.8 25.9 26.0 25.7 26.0 26.0 26.3 26.0 26.2 26.0 26.1 26.0 26.1 | 99.96% (99.83%) | 0.87, 1.03 | 0 violations |
+
+The failed trial paired a newer harness with an older copy of the package, and its start was not checked; it cost
+60 core-hours. The harness is now copied from the same commit as the package.
+
+## What the runs found
+
+**Rounds closed 20 to 42 s after the last clinic was done** (full size 1, rounds 1 to 5). Wrong guesses: the 20 s timeout
+of a busy source, then a refresh that blocked the trainer. Polling all clinics showed many still on the old shared
+version, and the ledger named a 20 Mbps clinic as its holder in exactly those rounds. It had been chosen when few clinics
+were connected. Holders are now replaced when a peer is four times less loaded for its bandwidth; in full size 2 rounds
+closed 1 to 3 s after p99.
+
+**Both holders of a head were paused** in round 2 of full size 1. Two lineages deferred, and inclusion missed 99%. Head
+holders are now probed quickly in every phase, and a third root keeps a spare copy.
+
+**Staleness grew by one in every round**, to 10, while refresh moved 45 GB a round as whole 20 MB experts. Refreshing by
+steps kept it at 8 or less in full size 2, but not in full size 3.
+
+**Memory** had three causes.
+
+| Cause | Evidence | Change | Effect |
+|---|---|---|---|
+| glibc kept freed experts | 0.99 GB median on clinics that hold nothing | One arena, mappings from 2 MB | 0.75 GB |
+| The same two hospitals were paired in all their groups | 165 to 186 contributions a round on one connection; its 128 MB write buffer overflowed and aborted it, failing 2,209 forwards in full size 2 | Ties are broken by a hash of name and load, and transfers share a connection's window | No abort in 6 rounds; the maximum stayed at 1.25 GB, so this was not the main cause, as first guessed |
+| The least loaded peer was the spare root of every lineage (from the code) | A hospital back from a pause reached 2.97 GB | A spare is a peer that is not a root already | Maximum 1.03 GB in full size 3 |
+
+A multiplicative hash for the ties left one pair with 5 of its 8 groups; BLAKE2s leaves at most 3. Full size 2 was 1.7 s
+slower than full size 1, mostly between seal and commit. Page faults from the new allocator setting were the guess, but
+thresholds of 4 MB (mapping) and 8 MB (trimming) showed no clear gain in three rounds, so 2 MB stays and the cause is not
+established.
+
+**Real training** (`--model builtin`, generated notes) reached 55.5, 62.4, 67.6 and 70.2% accuracy; round 1 trains one
+expert only. Clinics peak at 1.1 GB in the median, and rounds close 8 to 32 s after p99. In round 3 no lineage sealed before
+42.7 s and most sealed at that instant, because the round waits for every live clinic's intent. The likely cause is a rural
+clinic, back from a 55 s pause, whose trainer was still downloading experts for the previous round's evaluation. The
+next idea is to stop awaiting the last 1% of the intents.
+
+## Result: full size 3
+
+| Figure | Measured | Target |
+|---|---|---|
+| Round time p99, median of 13 rounds | 26.0 s, 1.46 x the bound | 30 s |
+| Worst round | 27.8 s, 1.07 x the median | 1.5 x |
+| Server bytes | 42 to 44 MB a round, 0.0017% | 0.1% |
+| Peak RSS | **Miss:** 3 hospitals at 1.003 to 1.034 GB; the other tiers at most 0.85 GB | 1 GB |
+| Worst staleness, paused clinics included | **Miss:** 11 rounds, with 41 to 44 GB of refresh a round | 8 rounds in the design |
+| Host CPU | 34% in the median host, 49% in the busiest; near 100% at its peak | |
+| Coordinator CPU, with the checker's requests | 10 to 13 s a round; 17 s in round 1 | |
+
+The slowest clinics are rural. In a typical round, in seconds from its opening:
+
+| Event | Time | Cause of the increase |
+|---|---|---|
+| Median rural clinic has saved | 18.9 | Its uplink |
+| Last lineage seals | 21.3 | It waits for the slowest upload, often one that was hedged after a holder's pause |
+| Last lineage commits | 23.1 | Reduction, fsync and the ledger: 1.8 s |
+| The other tiers are done (p99) | 24.5 | Relay, download and apply |
+| Rural clinics are done (p99) | 26.6 | Most lineages are some rural clinic's last upload and commit late, and each step takes 0.9 s to download |
+
+Next ideas, not tried: a limit on a hospital's concurrent reductions for memory, and refreshing the stalest expert first.
+A rural downlink needs 21 s (calculated) for the steps of all 24 experts, so a paused rural clinic catches up slowly.
+
+## Faults on 17 machines
+
+The schedule and the counts are in [docs/multi-machine.md](../docs/multi-machine.md). It passed on its first and only run,
+and was not repeated on later commits. Only the checker's printed report was kept: its history was not copied before the
+machines were released. Two observations:
+
+- After a power loss one holder logged 12 blobs of old versions as corrupt or missing. The store deleted a released blob's
+  file before the transaction that removed its pin, so the pin came back alone. Files are now deleted after the commit.
+- After each 8 s one-way partition of the coordinator, the round closed 7 s after the heal, presumably because of TCP's
+  retransmission backoff.
