@@ -20,7 +20,7 @@ from typing import Final
 
 import msgspec
 
-from peermoe.cli.benchmark import _create_clinics, format_summary
+from peermoe.cli.benchmark import create_clinics, format_summary
 from peermoe.cli.options import parse_model_overrides
 from peermoe.cli.progress import LinePrinter, create_temporary_directory
 from peermoe.cluster.launcher import run_cluster
@@ -103,7 +103,7 @@ def run_preset(preset: Preset, seed: int, report_file: Path | None) -> Report:
     with create_temporary_directory(None) as directory:
         options = ClusterOptions(
             state_directory=directory / "state",
-            clinics=_create_clinics(
+            clinics=create_clinics(
                 preset.model, preset.clinic_count, preset.link_profile, seed, directory / "data"
             ),
             model_overrides=parse_model_overrides(

@@ -25,3 +25,8 @@ and otherwise once per two idle probe intervals in all.
 **API floods.** The reservation assumes 8 contributions per clinic and round, and even a refused one costs 1.8 kB. A fixed
 quota per clinic would have refused a client that contributes to all 64 experts while the network had bytes to spare. The
 coordinator watches its meter instead, and throttles the clinics' APIs at 70% of the allowance.
+
+That was not enough. The last independent check let clients poll for a future version between two rounds, up to the 70%;
+the next round then added its own 37%, for 10.72% of a full exchange. Optional traffic now stops wherever a whole round
+would no longer fit behind it, shared updates are accepted against the live meter, and a clinic repeats a futile head query
+at most once per probe interval.

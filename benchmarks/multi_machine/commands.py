@@ -11,7 +11,7 @@ from benchmarks.multi_machine.host import run_host
 from benchmarks.multi_machine.plan import load_plan
 from benchmarks.multi_machine.provision import place_nodes, write_bundle
 from peermoe.cli import options
-from peermoe.cli.benchmark import _create_clinics, format_summary
+from peermoe.cli.benchmark import create_clinics, format_summary
 from peermoe.cli.progress import LinePrinter
 from peermoe.cluster.options import ClusterOptions
 from peermoe.config import RoundConfig
@@ -49,7 +49,7 @@ def provision_bundle(
         raise InputError(f"--bundle {bundle} exists; expected a new directory")
     cluster_options = ClusterOptions(
         state_directory=bundle,
-        clinics=_create_clinics(model, clinics, link_profile, seed or 0, bundle / "data"),
+        clinics=create_clinics(model, clinics, link_profile, seed or 0, bundle / "data"),
         model_overrides=options.parse_model_overrides(model, None, None, expert_size, encoding, seed),
         rounds=RoundConfig(interval_s=round_interval),
         shape_links=shape_links,

@@ -70,3 +70,34 @@ def test_flood_of_refused_contributions_is_throttled_within_the_allowance(start_
     assert statuses[0] == 409
     assert statuses[-1] == 503
     assert cluster.get_status()["server_bytes"] - first["server_bytes"] < first["allowance_bytes"]
+
+
+def test_round_after_a_flood_stays_within_the_allowance(start_tracer_cluster):
+    cluster = start_tracer_cluster(expert_bytes=16 << 10)
+    tracer = cluster.create_tracer(cluster.clinic_names[0], 0, {"version": 99, "digest": "0" * 64})
+    example_counts = {
+        name: dict.fromkeys(range(8 * index, 8 * index + 8), 10)
+        for index, name in enumerate(cluster.clinic_names)
+    }
+    cluster.update_script(example_counts=example_counts, trains_shared=True)
+    allowance_bytes = cluster.get_status()["allowance_bytes"]
+    assert any(cluster.submit_tracer(tracer).status == 503 for _ in range(allowance_bytes // 1000))
+
+    cluster.run_round()
+
+    (result,) = cluster.list_round_results()
+    assert sum(lineage["merged_count"] for lineage in result["lineages"]) == 8 * len(cluster.clinic_names)
+    assert result["server_bytes"] < allowance_bytes
+
+
+def test_polling_for_a_future_version_does_not_throttle_other_clients(start_tracer_cluster):
+    cluster = start_tracer_cluster(expert_bytes=16 << 10)
+    poller, before = cluster.clinic_names[0], cluster.get_status()["server_bytes"]
+
+    statuses = {
+        cluster.send_request(poller, "GET", "/v1/experts/0?min_version=999").status for _ in range(2000)
+    }
+
+    assert statuses == {503}
+    # One query costs the coordinator about 190 bytes.
+    assert cluster.get_status()["server_bytes"] - before < 2000 * 190 / 2

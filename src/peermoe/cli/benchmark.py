@@ -37,7 +37,7 @@ def format_summary(report: Report) -> str:
     )
 
 
-def _create_clinics(
+def create_clinics(
     model: str, clinic_count: int, link_profile: str, seed: int, data_directory: Path
 ) -> list[ClinicInput]:
     if model == SYNTHETIC_MODEL:
@@ -74,7 +74,7 @@ def measure_rounds(
     with create_temporary_directory(state_parent) as directory:
         cluster_options = ClusterOptions(
             state_directory=directory / "state",
-            clinics=_create_clinics(model, clinics, link_profile, seed or 0, directory / "data"),
+            clinics=create_clinics(model, clinics, link_profile, seed or 0, directory / "data"),
             model_overrides=options.parse_model_overrides(
                 model, model_options, None, expert_size, encoding, seed
             ),

@@ -47,7 +47,7 @@ def format_fleet(status: Status, fleet: FleetView, *, list_all: bool) -> str:
         f"Contributions: {status.saved_contribution_count} of {status.expected_contribution_count} saved in "
         f"this round, {status.unmerged_contribution_count} unmerged",
         f"Under-replicated blobs: {status.under_replicated_count}",
-        f"Server bytes: {format_bytes(status.server_bytes)}; the allowance is "
+        f"Server bytes since the start: {format_bytes(status.server_bytes)}; the allowance is "
         f"{format_bytes(status.allowance_bytes)} a round",
     ]
     if fleet.lineages:

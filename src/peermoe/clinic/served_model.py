@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import itertools
+import math
 from collections import Counter
 from collections.abc import Callable, Iterable, Iterator
 from typing import NamedTuple
@@ -20,6 +21,7 @@ _HEADS_TIMEOUT_S = 5.0
 _RETRY_S = 0.25
 # A download is given up after this many failures in a row; the next head or request starts it again.
 _MAX_FAILURES = 4
+_MAX_FUTILE_QUERIES = 30
 _CONCURRENT_REFRESHES = 2
 
 
@@ -48,6 +50,8 @@ class ServedModel:
         self._waiter_counts: Counter[int] = Counter()
         self._syncs: dict[int, asyncio.Task[None]] = {}
         self._suspension_count = 0
+        self._futile_query_counts: Counter[int] = Counter()
+        self._queried_times: dict[int, float] = {}
         self._request_ids = itertools.count()
         self._unanswered: dict[int, RequestHeads] = {}
         self._changed = Signal()
@@ -84,6 +88,7 @@ class ServedModel:
 
     def set_priorities(self, priorities: dict[int, int]) -> None:
         self.priorities = priorities
+        self._futile_query_counts.clear()
         for expert in self._syncs:
             self._apply_priority(expert)
 
@@ -150,12 +155,14 @@ class ServedModel:
         if expert not in self.heads or self.heads[expert].version < min_version:
             if expert in self.heads:
                 self._context.link.check_allowance()
+                self._limit_futile_queries(expert, min_version)
             is_answered = await self.request_heads(self.subscribe_experts([expert]))
             if expert not in self.heads or (self.heads[expert].version < min_version and not is_answered):
                 raise RefusalError(
                     "catching_up", f"the coordinator does not answer with the head of {subject}"
                 )
             if (version := self.heads[expert].version) < min_version:
+                self._futile_query_counts[expert] += 1
                 raise RefusalError(
                     "catching_up", f"{subject} is at version {version} here, below {min_version}"
                 )
@@ -170,6 +177,18 @@ class ServedModel:
                 raise RefusalError(
                     "catching_up", f"no peer delivers version {self.heads[expert].version} of {subject}"
                 )
+
+    def _limit_futile_queries(self, expert: int, min_version: int) -> None:
+        """A client that polls for a future version must not use up the coordinator's allowance."""
+        now = asyncio.get_running_loop().time()
+        is_recent = (
+            now - self._queried_times.get(expert, -math.inf) < self._context.link.dialer.probe_interval_s
+        )
+        if is_recent and self._futile_query_counts[expert] >= _MAX_FUTILE_QUERIES:
+            raise RefusalError(
+                "catching_up", f"expert {format_expert(expert)} is below version {min_version} here"
+            )
+        self._queried_times[expert] = now
 
     def _apply_priority(self, expert: int) -> None:
         self._fetcher.raise_priority(expert, self._get_priority(expert))

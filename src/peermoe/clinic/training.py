@@ -4,6 +4,7 @@ import asyncio
 import concurrent.futures
 import contextlib
 import logging
+import threading
 import time
 import traceback
 from collections.abc import Callable, Iterator, Sequence
@@ -68,12 +69,23 @@ class Training:
         self._model = model
         self._exports = exports
         self._test_notes: Notes | None = None
+        self._is_job_abandoned = threading.Event()
         self._loop = asyncio.get_running_loop()
         self._worker = Worker("trainer", niceness=_TRAINER_NICENESS)
 
     async def run_trainer(self, function: Callable[[], T]) -> T:
-        with redact_trainer_errors():
-            return await self._worker.run_function(function)
+        is_abandoned = threading.Event()
+
+        def run_job() -> T:
+            self._is_job_abandoned = is_abandoned
+            return function()
+
+        try:
+            with redact_trainer_errors():
+                return await self._worker.run_function(run_job)
+        finally:
+            # A job that outlives its round must not keep the next round waiting behind its downloads.
+            is_abandoned.set()
 
     async def reload_notes(self) -> None:
         def poll_exports() -> list[str]:
@@ -189,6 +201,6 @@ class Training:
         future = asyncio.run_coroutine_threadsafe(self._model.load_head(int(expert)), self._loop)
         # Polling lets the thread end if the event loop stops before it runs the coroutine.
         while not concurrent.futures.wait([future], 0.5).done:
-            if self._loop.is_closed() or future.cancelled():
-                raise RefusalError("catching_up", "the clinic is stopping")
+            if self._loop.is_closed() or future.cancelled() or self._is_job_abandoned.is_set():
+                raise RefusalError("catching_up", "the round has ended, or the clinic is stopping")
         return future.result()

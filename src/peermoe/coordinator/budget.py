@@ -35,6 +35,7 @@ class Budget(NamedTuple):
     idle_probe_s: float
     max_shared_sample: int
     backfill_bytes: int
+    probe_bytes: int
 
 
 def compute_deadline(genesis: NetworkCreated, rounds: RoundConfig, slowest_uplink_mbps: float) -> float:
@@ -77,6 +78,7 @@ def compute_budget(
         idle_probe_s=_MIN_IDLE_PROBE_S * slowdown,
         max_shared_sample=int((spare - probe_bytes - backfill_bytes) / get_max_shared_update_bytes(layout)),
         backfill_bytes=backfill_bytes,
+        probe_bytes=int(probe_bytes),
     )
 
 

@@ -8,6 +8,7 @@ from collections.abc import Coroutine
 from typing import Any, NamedTuple
 
 from peermoe.config import CoordinatorConfig
+from peermoe.coordinator.allowance import Allowance
 from peermoe.coordinator.archive import Archive
 from peermoe.coordinator.budget import check_budget
 from peermoe.coordinator.core.cohorts import describe_cohorts
@@ -46,8 +47,6 @@ _OUTAGE_NOTICE_S = 10.0
 _COMMIT_TIMEOUT_S = 10.0
 _SUPERSEDED_RESTART_S = 15.0
 _RESULT_COUNT = 64
-# API requests are refused once this share of a round's allowance is used.
-_THROTTLE_SHARE = 0.7
 _MIN_METER_PERIOD_S, _METER_PERIOD_S_PER_CLINIC = 0.1, 0.001
 
 
@@ -130,7 +129,8 @@ class CoordinatorService:
                 state, self.config.rounds, self._matcher, self.archive.lookup_identity, now, time.time() - now
             )
             epoch_tasks = TaskOwner()
-            sessions = Sessions(machine, self.endpoint, epoch_tasks, self._worker)
+            allowance = Allowance(machine.get_budget, self._reported_bytes, now)
+            sessions = Sessions(machine, allowance, self.endpoint, epoch_tasks, self._worker)
             self._epoch, self._closed_result = (machine, sessions), None
             self.progress = _describe_progress(machine)
             for connection, body in list(self._early_frames.items()):
@@ -172,6 +172,7 @@ class CoordinatorService:
                 reach_crash_point("coordinator.after_plan")
             if result:
                 self._publish_result(result)
+                sessions.allowance.start_period(self._reported_bytes, self._loop.time())
             self.progress, self._committed_count = progress, self._taken_count
             self._committed.notify_waiters()
             sessions.flushed.notify_waiters()
@@ -239,22 +240,19 @@ class CoordinatorService:
 
     async def _enforce_allowance(self, machine: CoordinatorMachine, sessions: Sessions) -> None:
         """The budget plans the protocol's own bytes, but not what the clinics' API clients cause."""
-        period_start_bytes, period_started_at = self._reported_bytes, self._loop.time()
+        allowance = sessions.allowance
         throttled: set[Connection] = set()
         while True:
             # Reading the meter takes a system call per connection.
             await asyncio.sleep(
                 max(_MIN_METER_PERIOD_S, _METER_PERIOD_S_PER_CLINIC * len(sessions.connections))
             )
-            now, total_bytes = self._loop.time(), self.meter.count_bytes()
-            if self._reported_bytes > period_start_bytes:
-                period_start_bytes, period_started_at = self._reported_bytes, now
-            elif now - period_started_at > self.config.rounds.interval_s + 2 * machine.scheduler.deadline_s:
+            now, allowance.total_bytes = self._loop.time(), self.meter.count_bytes()
+            longest_period_s = self.config.rounds.interval_s + 2 * machine.scheduler.deadline_s
+            if now - allowance.period_started_at > longest_period_s:
                 # No round closes during a ledger outage or after the last round.
-                period_start_bytes, period_started_at = total_bytes, now
-            is_active = (
-                total_bytes - period_start_bytes > _THROTTLE_SHARE * machine.get_budget().allowance_bytes
-            )
+                allowance.start_period(allowance.total_bytes, now)
+            is_active = allowance.is_api_throttled(sessions.shared.count_expected_bytes())
             previous, throttled = throttled, set(sessions.connections.values()) if is_active else set()
             for connection in previous ^ throttled:
                 connection.send_notification([Throttle(connection in throttled)])

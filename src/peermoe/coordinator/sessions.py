@@ -7,6 +7,7 @@ from typing import Any
 
 import msgspec
 
+from peermoe.coordinator.allowance import Allowance
 from peermoe.coordinator.budget import get_max_shared_update_bytes
 from peermoe.coordinator.core.machine import CoordinatorMachine
 from peermoe.coordinator.core.views import list_shared_heads
@@ -34,12 +35,18 @@ _UPLOADING_PROBE_RATIO = 6
 
 class Sessions:
     def __init__(
-        self, machine: CoordinatorMachine, endpoint: Endpoint, tasks: TaskOwner, worker: Worker
+        self,
+        machine: CoordinatorMachine,
+        allowance: Allowance,
+        endpoint: Endpoint,
+        tasks: TaskOwner,
+        worker: Worker,
     ) -> None:
         self.connections: dict[str, Connection] = {}
         self.has_input = asyncio.Event()
         # Notified after each commit.
         self.flushed = Signal()
+        self.allowance = allowance
         self._machine = machine
         self._endpoint = endpoint
         self._held_back: dict[Connection, tuple[float, list[control.CoordinatorMessage]]] = {}
@@ -54,8 +61,10 @@ class Sessions:
             cache_bytes=0,
             slot_count=0,
         )
-        self._shared = SharedReducer(machine, self.connections, self._exchange, worker, self.flushed)
-        tasks.start_service(self._shared.run_rounds())
+        self.shared = SharedReducer(
+            machine, allowance, self.connections, self._exchange, worker, self.flushed
+        )
+        tasks.start_service(self.shared.run_rounds())
         tasks.start_service(self._renew_leases())
 
     def handle_request(self, connection: Connection, body: bytes) -> Response | Coroutine[Any, Any, Response]:
@@ -76,9 +85,9 @@ class Sessions:
             elif self.connections.get(name) is not connection:
                 raise RefusalError("bad_request", "the first message must be Hello")
             elif isinstance(message, control.SharedOffer):
-                self._shared.handle_offer(name, message, message.round)
+                self.shared.handle_offer(name, message, message.round)
             elif isinstance(message, control.Withdraw) and message.expert == SHARED:
-                self._shared.handle_offer(name, None, message.round)
+                self.shared.handle_offer(name, None, message.round)
             else:
                 machine.set_liveness(name, True)
                 machine.handle_message(name, message)

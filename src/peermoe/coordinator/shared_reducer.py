@@ -8,6 +8,7 @@ import numpy as np
 import safetensors
 import safetensors.numpy
 
+from peermoe.coordinator.allowance import Allowance
 from peermoe.coordinator.budget import get_max_shared_update_bytes
 from peermoe.coordinator.core.machine import CoordinatorMachine
 from peermoe.coordinator.core.round import Round
@@ -34,12 +35,14 @@ class SharedReducer:
     def __init__(
         self,
         machine: CoordinatorMachine,
+        allowance: Allowance,
         sessions: Mapping[str, Connection],
         exchange: BlobExchange,
         worker: Worker,
         changed: Signal,
     ) -> None:
         self._machine = machine
+        self._allowance = allowance
         self._scheduler = machine.scheduler
         self._sessions = sessions
         self._exchange = exchange
@@ -63,16 +66,22 @@ class SharedReducer:
         ):
             return
         self._offers[clinic] = None
+        # The meter's last reading may or may not include the accepted updates, so all of them count.
+        accepted_bytes = sum(accepted[0].size for accepted in self._offers.values() if accepted)
         if (
             offer
             and offer.base_version == state.get_head(SHARED).number
-            and offer.size <= self._max_update_bytes
+            and offer.size
+            <= min(self._max_update_bytes, self._allowance.count_optional_bytes() - accepted_bytes)
         ):
             sources = [Source(self._sessions[clinic], None)]
             transfer = self._exchange.start_transfer(
                 offer.digest, offer.size, sources, Priority.SHARED_UPDATE
             )
             self._offers[clinic] = transfer, offer.example_count
+
+    def count_expected_bytes(self) -> int:
+        return sum(offer[0].size - offer[0].received for offer in self._offers.values() if offer)
 
     async def run_rounds(self) -> None:
         scheduler, state = self._scheduler, self._machine.state
