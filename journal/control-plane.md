@@ -30,7 +30,30 @@ nothing (17,244 failures); with 20 there were 190, and inclusion was 99.9 to 100
 | Scheme | Bytes per expert and round | Result at full size |
 |---|---|---|
 | Full weights every 7th round | 2.86 MB | A refresh never caught up with the next head; relays held 20 MB blobs. |
-| One step every round | 2.66 MB | Staleness at most 8 over 11 rounds. |
+| One step every round | 2.66 MB | Over 13 rounds, 93% of the clinics were current, and at most 2 were over 8 rounds behind. |
 
 Steps cost the same however often they are fetched, which we had missed. A rural downlink needs 21.5 s for its 24 steps,
 so back-to-back rounds of that length leave it no slack.
+
+## 12,000 clinics
+
+No round closed at first, for three reasons in turn.
+
+1. The accept queue held 13 s of handshakes, and dialers gave up after 10 s, so every handshake was with a peer that had
+   left. The queue is now shorter, dead sockets are skipped, and a timeout backs off.
+2. Late receipts made authors declare again, and each repeat decoded a whole ledger batch: a fifth of the profile. Decoded
+   batches are now cached.
+3. Once most sessions were down, each declaration scanned all 6,000 absent peers: 89% of the profile. Absent peers now
+   leave the placement heap.
+
+With uploads spread over 90 s, a round then merged all 96,000 contributions in 109 s, for 100 CPU-seconds and 411 MB (one
+run, shared machine). That is 8.3 ms a clinic against 6.1 at 1,200 on the same machine. One process cannot fit 12,000
+clinics into an 18 s round. At 1,200, the rules are a quarter of the profile, and the rest is system calls and TLS per frame;
+the next idea is to let holders report for a whole group at once.
+
+## Prediction on a busy holder
+
+On the only hospital of 12 clinics in back-to-back rounds, one note's p99 was 44 ms with idle cores, so the machine's load
+was not the cause, as we had guessed. Running quick predictions on the event loop gave 24 ms. Yielding to the loop between
+inline blob passes gave 27 ms, and was dropped. The holder's own event loop is the bottleneck; a separate serving process
+is the next idea.

@@ -69,7 +69,7 @@ established.
 expert only. Clinics peak at 1.1 GB in the median, and rounds close 8 to 32 s after p99. In round 3 no lineage sealed before
 42.7 s and most sealed at that instant, because the round waits for every live clinic's intent. The likely cause is a rural
 clinic, back from a 55 s pause, whose trainer was still downloading experts for the previous round's evaluation. The
-next idea is to stop awaiting the last 1% of the intents.
+trainer's loader now gives up when its round ends; that run was not repeated.
 
 ## Result: full size 3
 

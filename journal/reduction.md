@@ -10,7 +10,7 @@ Measured on a dedicated 32-vCPU VM, 700 clinics, 5% paused, median round time p9
 | Size | Tree | Striped |
 |---|---|---|
 | 1 MB at link scale 0.05 | 6.28, 6.20, 6.37 s | 6.25, 6.93, 6.55 s |
-| 20 MB (bound by page faults on one machine) | 8.3, 9.4, 11.6 s | 7.7, 10.5, 13.1 s |
+| 20 MB, without round 1 (bound by page faults on one machine) | 8.3, 9.4, 11.6 s | 7.7, 10.5, 13.1 s |
 
 The guess on paper was wrong. Stripes need 348 transfers instead of 34, and we suspect that their handshakes and their
 greater exposure to pauses eat the gain; we did not isolate it. The tree is the default, and `reduction = "striped"` stays.
