@@ -72,3 +72,34 @@ the bound is 17.86 s. All rows but the first are on 9b8d96a.
 `python -m benchmarks.control_plane --clinics 1200 --rounds 2`: 6.32 / 6.41 / 5.84 CPU-seconds for a round of
 20.5 s, a miss (target 3), with 32.8 MB of traffic a round and 162 MB of memory. After a kill the ledger was
 recovered in 4.0 / 2.5 / 3.3 s, and all clinics had reconnected in 10.7 / 7.2 / 8.3 s.
+
+One later run of `python -m benchmarks.speed failure-at-peak --clinics 30`, on a shared machine, only checks the
+preset: the coordinator's kill added 2.2 s and the reducer's 1.5 s, with 100% inclusion.
+
+## scaled at 1,000 clinics: 1.54 x the bound, a miss (target 1.5 x, or 26.8 s)
+
+`peermoe benchmark round --clinics 1000 --rounds 10 --expert-size 1MB --shape-links --link-scale 0.05
+--paused-fraction 0.05 --latency-ms 20:80`. My timeouts ended 2a9bd5d after nine rounds, one fewer than the target
+requires, and the baseline after one to three of its four. No tenth round could have brought a median under 26.8 s.
+
+| Commit | Repeat | p99 of each round, s | Median | Ratio | Worst inclusion (rural) |
+|---|---|---|---|---|---|
+| baseline | 1 | 42.0 28.7 31.4 | 31.38 | 1.76 | 99.81% (99.79%) |
+| baseline | 2 | 31.0 | 30.96 | 1.73 | 100% (100%) |
+| baseline | 3 | 31.5 31.6 | 31.53 | 1.77 | 100% (100%) |
+| 2a9bd5d | 1 | 33.6 29.2 28.9 27.4 27.1 27.6 27.3 27.2 27.8 | 27.59 | 1.54 | 99.88% (99.52%) |
+| 2a9bd5d | 2 | 33.0 28.4 27.8 28.6 26.9 27.5 27.5 27.3 27.3 | 27.52 | 1.54 | 99.64% (99.36%) |
+| 2a9bd5d | 3 | 32.5 30.6 28.3 28.4 28.5 28.2 28.0 27.3 27.1 | 28.33 | 1.59 | 99.67% (99.38%) |
+
+- The medians overstate the gain, because round 1 weighs more in the baseline's. Its three later rounds took 28.7
+  to 31.6 s, against 27.8 to 30.6 s for rounds 2 and 3 of 2a9bd5d. The clear gain is that rounds close: three of the
+  baseline's six stayed open for 65 s, and none of 2a9bd5d's 27 for more than 39 s.
+- It is 3.4 x faster than the best star (94.2 s, on a shared machine; see comparisons.md). The target is 3 x.
+- The worst round is at most 1.22 x the median. Server bytes are 0.027%, and a clinic has 60 MB of PSS.
+- The refresh moves 2.1 GB a round. The worst staleness is 7 rounds in round 9, and still rising.
+- In a steady round 90% of the clinics have saved at 20.5 to 21.5 s, the last lineage seals at 23 to 24.7 s, a
+  merge takes 0.7 s, and p99 comes about 4 s after the last seal. The next idea is that last interval, in which the
+  rural clinics download several steps in turn.
+- The run used about 17 of the 32 cores on average, and the coordinator 8 to 9.5 CPU-seconds a round.
+
+`firewalled` was not measured here.
