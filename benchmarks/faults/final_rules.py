@@ -55,7 +55,12 @@ class ExtraRules:
         self.check_rule("cut_off_clinic_cannot_save", status not in (200, 201), (name, body))
 
     def check_ledger(self, coordinator_start_count: int) -> None:
-        self.view.update_ledger()
+        # `update_ledger` can return before the end of the ledger, for example on a timeout.
+        last_sequence = json.loads(self.wait_for_answer(SERVER, "/v1/status")[1])["sequence"]
+        deadline_s = time.monotonic() + ANSWER_TIMEOUT_S
+        while (sequence := self.view.update_ledger()) < last_sequence and time.monotonic() < deadline_s:
+            time.sleep(0.1)
+        self.check_rule("whole_ledger_is_read", sequence >= last_sequence, (sequence, last_sequence))
         epochs = [record["epoch"] for record in self.view.records if record["type"] == "epoch_started"]
         is_rising = all(earlier < later for earlier, later in pairwise(epochs))
         self.check_rule("epochs_rise", is_rising and 1 < len(epochs) <= coordinator_start_count, epochs)
