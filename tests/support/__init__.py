@@ -1,1 +1,1 @@
-"""Helpers for tests that run real processes."""
+"""Support code for tests that run real processes."""
