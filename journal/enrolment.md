@@ -22,10 +22,24 @@ that has not yet recovered the ledger.
 ## Tokens
 
 A stored list of tokens would have to reach every standby. Tokens are instead authenticated with a key derived from
-the CA's, so `invite` works offline; the price is that an unused one cannot be withdrawn before it expires. A token
+the CA's, so `invite` works offline. A token
 holds the whole CA certificate (about 520 characters in all) instead of its hash, so `join` uses ordinary TLS
 verification and never an unverified first request. Every clinic has a certificate from that CA, so the client also
 checks the coordinator role before it sends the token.
+
+## Withdrawal
+
+At first an unused token could not be withdrawn, because nothing records it. A leaked one stayed valid for a week, and
+a spare token let a revoked name enrol again.
+
+| Option | Cost |
+|---|---|
+| A list of withdrawn identifiers | The operator may no longer have the token, and a standby does not know what the lost machine issued. |
+| A time in `node_revoked` | It needs the ledger. Founding tokens, which hand over a witness's key, are in transit before the ledger runs. `invite` could not withdraw anything offline. |
+| **A cutoff time per name, in a file beside the CA's key that is synchronised with the ledger** | About 25 bytes per name in each snapshot (calculated), and the coordinators' clocks must roughly agree. |
+
+Only the last was built. The file also tells `revoke` an invited name from a mistyped one: a `revoke` that accepted any
+name would report success for a typo while a stolen machine stayed a member.
 
 ## Renewal
 

@@ -24,9 +24,7 @@ from peermoe.enrolment.messages import IssuedCertificate, NetworkDescription, Ne
 from peermoe.errors import RefusalError
 from tests.support.cluster import COORDINATOR
 from tests.support.commands import run_peermoe, wait_until
-from tests.support.deployment import STANDBY, Deployment
-
-SMALL_MODEL = ("--model", "synthetic", "--expert-size", "64KiB", "--model-option", "used_expert_count=3")
+from tests.support.deployment import SMALL_MODEL, STANDBY, Deployment
 
 
 def wait_for_merges(deployment, coordinator, *authors):

@@ -8,6 +8,7 @@ from cryptography import x509
 from peermoe.config import EnrolmentConfig
 from peermoe.enrolment import authority, registrar
 from peermoe.enrolment.claims import ClaimStore
+from peermoe.enrolment.cutoffs import CutoffStore
 from peermoe.enrolment.genesis import ModelSettings, create_genesis
 from peermoe.enrolment.invitation import create_invitation, encode_token
 from peermoe.enrolment.messages import EnrolmentRequest
@@ -113,6 +114,20 @@ async def test_a_repeat_with_the_same_key_passes_until_the_key_is_revoked(networ
     with pytest.raises(RefusalError, match="not an enrolled clinic"):
         network.registrar.renew_certificate(identity, key.public_key())
     assert get_fingerprint((await network.enrol_key(network.create_token("north"))).clinic) != identity.key
+
+
+async def test_a_withdrawal_holds_if_the_clock_was_set_back_or_the_file_is_damaged(network, tmp_path):
+    cutoffs = CutoffStore(network.config)
+    cutoffs.merge_cutoffs({"north": 1 << 42})
+    old_token, new_token = (
+        network.create_token("north", issued_at_ms=cutoffs.withdraw_invitations(["north"])) for _ in range(2)
+    )
+    assert await network.get_refusal(old_token) == "withdrawn_invitation"
+    fingerprint = get_fingerprint((await network.enrol_key(new_token)).clinic)
+    assert network.state.keys["clinic"] == {"north": {fingerprint}}
+    (tmp_path / "invitation-cutoffs.json").write_text('{"format_version": 2, "cutoffs_ms": {}}')
+    with pytest.raises(RefusalError, match=r"invitation-cutoffs\.json is damaged.*format_version"):
+        await network.enrol_key(network.create_token("south"))
 
 
 async def test_a_founding_key_is_handed_to_one_clinic_without_the_ledger(network):

@@ -12,6 +12,7 @@ from tests.support.cluster import COORDINATOR, NodeApis, write_test_data
 from tests.support.commands import PEERMOE, run_peermoe, send_request
 
 STANDBY = "standby"
+SMALL_MODEL = ("--model", "synthetic", "--expert-size", "64KiB", "--model-option", "used_expert_count=3")
 
 
 class Deployment(NodeApis):

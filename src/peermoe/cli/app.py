@@ -23,7 +23,7 @@ _COMMANDS: Final = {
     "predict": "peermoe.cli.prediction:predict_notes",
     "export": "peermoe.cli.prediction:export_model",
     "rollback": "peermoe.cli.operation:roll_back_model",
-    "revoke": "peermoe.cli.operation:revoke_nodes",
+    "revoke": "peermoe.cli.revocation:revoke_nodes",
     "leave": "peermoe.cli.operation:leave_network",
     "coordinator": "peermoe.cli.coordinator:app",
     "clinic": "peermoe.cli.clinic:app",

@@ -15,6 +15,7 @@ from peermoe.config import CoordinatorConfig, LinkConfig, RoundConfig, load_conf
 from peermoe.coordinator.budget import check_budget
 from peermoe.data.table import iterate_rows, read_text
 from peermoe.enrolment.authority import check_clinic_name, load_authority
+from peermoe.enrolment.cutoffs import CutoffStore
 from peermoe.enrolment.founding import NetworkOptions, initialise_network
 from peermoe.enrolment.genesis import ModelSettings
 from peermoe.enrolment.invitation import create_invitation, encode_token, format_time
@@ -163,7 +164,7 @@ def invite_clinics(
     ] = None,
     file_encoding: Annotated[str, typer.Option(help="The roster's character encoding.")] = "utf-8",
 ) -> None:
-    """Write one single-use, expiring token per clinic, as CSV."""
+    """Write one single-use, expiring token per clinic, as CSV. It replaces the name's earlier tokens."""
     coordinator = load_config(config, CoordinatorConfig)
     if (enrolment := coordinator.enrolment) is None:
         raise InputError(f"{config} has no [enrolment] table; use the configuration that `init` wrote")
@@ -180,11 +181,17 @@ def invite_clinics(
     if not names:
         raise InputError("there is no clinic to invite; give names, a --roster with rows, or --witness")
     authority = load_authority(coordinator.credentials.ca_file, enrolment.ca_key_file)
+    for name in names:
+        check_clinic_name(name)
+    cutoffs = CutoffStore(enrolment)
+    repeated_count = len(names.keys() & cutoffs.read_cutoffs())
+    issued_at_ms = cutoffs.withdraw_invitations([*names, *hosts.values()])
+    if repeated_count:
+        typer.echo(f"Withdrew the earlier tokens of {repeated_count} of the {len(names)} clinics.", err=True)
     table = io.StringIO()
     writer = csv.writer(table, lineterminator="\n")
     writer.writerow(["clinic", "witness", "expires", "token"])
     for name in names:
-        check_clinic_name(name)
         invitation = create_invitation(
             authority,
             name,
@@ -192,6 +199,7 @@ def invite_clinics(
             valid_days * 86400,
             enrolment.enrolment_addresses,
             is_recovery=recover,
+            issued_at_ms=issued_at_ms,
         )
         writer.writerow(
             [

@@ -1,4 +1,4 @@
-"""`peermoe status`, `revoke`, `leave` and `rollback`: operate a running network."""
+"""`peermoe status`, `leave` and `rollback`: operate a running network."""
 
 import time
 from typing import Annotated, Any, Final
@@ -15,6 +15,7 @@ from peermoe.cli.node_api import (
     find_coordinator,
     find_node,
 )
+from peermoe.errors import RefusalError
 from peermoe.protocol.reports import ClinicView, FleetView, Status
 
 _MAX_LISTED_COUNT: Final = 20
@@ -98,26 +99,18 @@ def show_status(
         _print_fields(answers["status"])
 
 
-def revoke_nodes(
-    names: Annotated[list[str], typer.Argument(help="Names of clinics or witnesses.")],
-    config: ConfigOption = None,
-    cluster: ClusterOption = None,
-) -> None:
-    """Make every node refuse these nodes' keys, for good, and rebuild their replicas."""
-    api = find_coordinator(config, cluster)
-    for name in names:
-        answer = api.request_json("POST", "/v1/revocations", {"name": name})
-        retired_count = len(answer["retired_contributions"])
-        typer.echo(
-            f"Revoked the {answer['role']} {name}; {retired_count} unmerged contributions were retired."
-        )
-
-
 def leave_network(
     config: ConfigOption = None, cluster: ClusterOption = None, clinic: ClinicOption = None
 ) -> None:
     """Move this clinic's replicas to its peers, then revoke its key."""
-    find_clinic(config, cluster, clinic).request_json("POST", "/v1/leave", {}, _TRANSFER_TIMEOUT_S)
+    api = find_clinic(config, cluster, clinic)
+    try:
+        # A clinic that restarted after its revocation cannot join, and its status says so.
+        api.request_json("GET", "/v1/status")
+        api.request_json("POST", "/v1/leave", {}, _TRANSFER_TIMEOUT_S)
+    except RefusalError as error:
+        if error.code != "revoked":
+            raise
     typer.echo("The clinic has left the network. Stop its service, and delete its directory.")
 
 

@@ -17,7 +17,6 @@ from cryptography.hazmat.primitives.asymmetric.ec import EllipticCurvePublicKey
 from peermoe.config import split_address
 from peermoe.coordinator.service import CoordinatorService
 from peermoe.enrolment import authority, messages
-from peermoe.enrolment.invitation import verify_token
 from peermoe.enrolment.registrar import Registrar
 from peermoe.errors import InputError, RefusalError
 from peermoe.ledger.records import Record
@@ -108,6 +107,7 @@ class EnrolmentListener:
         tasks.start_service(self._accept_connections(listener, runner, tasks))
         tasks.start_service(self._keep_own_certificate_renewed())
         tasks.start_service(self._registrar.settle_claims())
+        tasks.start_service(self._registrar.synchronise_cutoffs())
 
     def _create_context(self) -> ssl.SSLContext:
         files = self._credentials
@@ -192,7 +192,7 @@ class EnrolmentListener:
         if query.token is None:
             self._authenticate_node(request)
         else:
-            verify_token(self._authority, query.token, time.time())
+            self._registrar.verify_invitation(query.token)
         if query.protocol_version != PROTOCOL_VERSION:
             message = (
                 f"the protocol version is {query.protocol_version}, but this network's is {PROTOCOL_VERSION}"

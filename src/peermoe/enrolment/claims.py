@@ -1,6 +1,7 @@
 """What lets a witness enrol while the ledger, which needs that witness, cannot run."""
 
 from pathlib import Path
+from typing import Literal
 
 import msgspec
 
@@ -15,6 +16,7 @@ class Claim(msgspec.Struct, frozen=True):
 
     clinic: NodeEnrolled
     witness: NodeEnrolled
+    format_version: Literal[1] = 1
 
 
 class ClaimStore:

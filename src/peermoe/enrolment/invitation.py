@@ -29,6 +29,8 @@ class Invitation(msgspec.Struct, frozen=True, array_like=True):
     ca_certificate: bytes
     # The witness is lost: its replacement may join while the ledger is down, and revokes its key.
     is_recovery: bool = False
+    # Unix time. The invitation is void if the cutoff of its clinic or its witness is later.
+    issued_at_ms: int = 0
 
 
 def format_time(unix_time: float) -> str:
@@ -43,6 +45,7 @@ def create_invitation(
     addresses: list[str],
     *,
     is_recovery: bool = False,
+    issued_at_ms: int = 0,
 ) -> Invitation:
     ca_certificate = authority.certificate.public_bytes(Encoding.DER)
     return Invitation(
@@ -53,6 +56,7 @@ def create_invitation(
         addresses,
         ca_certificate,
         is_recovery,
+        issued_at_ms,
     )
 
 

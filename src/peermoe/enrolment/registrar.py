@@ -12,10 +12,11 @@ from cryptography.hazmat.primitives.asymmetric.ec import EllipticCurvePublicKey
 from peermoe.config import EnrolmentConfig
 from peermoe.enrolment import authority
 from peermoe.enrolment.claims import Claim, ClaimStore
-from peermoe.enrolment.invitation import Invitation, verify_token
+from peermoe.enrolment.cutoffs import CutoffStore, select_later_cutoffs
+from peermoe.enrolment.invitation import Invitation, format_time, verify_token
 from peermoe.enrolment.messages import EnrolmentReply, EnrolmentRequest, IssuedCertificate
-from peermoe.errors import RefusalError
-from peermoe.ledger.records import NodeEnrolled, NodeRevoked, Record
+from peermoe.errors import InputError, RefusalError
+from peermoe.ledger.records import InvitationsWithdrawn, NodeEnrolled, NodeRevoked, Record
 from peermoe.ledger.state import LedgerState
 from peermoe.storage.files import read_file
 from peermoe.transport.tls import CLINIC_ROLE, WITNESS_ROLE, Identity
@@ -23,6 +24,8 @@ from peermoe.transport.tls import CLINIC_ROLE, WITNESS_ROLE, Identity
 logger = logging.getLogger(__name__)
 
 _CLAIM_POLL_S: Final = 1.0
+_CUTOFF_POLL_S: Final = 1.0
+_CUTOFF_RETRY_S: Final = 10.0
 
 
 class Ledger(Protocol):
@@ -60,7 +63,8 @@ def _check_record(state: LedgerState, record: NodeEnrolled, *, may_replace: bool
     if record.key in state.revoked_keys:
         raise RefusalError("revoked", f"this key of {record.name} is revoked; join into a new directory")
     if keys and not may_replace:
-        raise RefusalError("name_in_use", f"{record.name} is enrolled with another key; revoke it first")
+        message = f"{record.name} is enrolled with another key; revoke it, and then invite it again"
+        raise RefusalError("name_in_use", message)
 
 
 def _list_missing_records(state: LedgerState, *enrolments: NodeEnrolled) -> list[Record]:
@@ -92,9 +96,27 @@ class Registrar:
         self._ledger = ledger
         self._store = ClaimStore(config)
         self._claims = self._store.read_claims()
+        self._cutoffs = CutoffStore(config)
+
+    def verify_invitation(self, token: str) -> Invitation:
+        invitation = verify_token(self._authority, token, time.time())
+        try:
+            cutoffs_ms = self._cutoffs.read_cutoffs()
+        except InputError as error:
+            raise RefusalError("catching_up", f"cannot check for a withdrawal: {error}") from error
+        if state := self._ledger.get_state():
+            cutoffs_ms |= select_later_cutoffs(state.invitation_cutoffs_ms, cutoffs_ms)
+        for name in filter(None, (invitation.clinic, invitation.witness)):
+            if invitation.issued_at_ms < (cutoff_ms := cutoffs_ms.get(name, 0)):
+                raise RefusalError(
+                    "withdrawn_invitation",
+                    f"this invitation was withdrawn at {format_time(cutoff_ms / 1000)}, when {name} was "
+                    "revoked or invited again; ask the operator for the current token",
+                )
+        return invitation
 
     async def enrol_clinic(self, request: EnrolmentRequest) -> EnrolmentReply:
-        invitation = verify_token(self._authority, request.token, time.time())
+        invitation = self.verify_invitation(request.token)
         clinic_key = _parse_key(request.clinic_request)
         record = _create_record(invitation, CLINIC_ROLE, invitation.clinic, clinic_key)
         witness = None
@@ -138,6 +160,23 @@ class Registrar:
                 if name in connected_names or self._founding_keys[name] in state.revoked_keys:
                     self._store.remove_founding_key(name)
                     waiting_names.remove(name)
+
+    async def synchronise_cutoffs(self) -> None:
+        """Copy later cutoffs from the file to the ledger and from the ledger to the file, until cancelled."""
+        while True:
+            await asyncio.sleep(_CUTOFF_POLL_S)
+            try:
+                local_ms = await asyncio.to_thread(self._cutoffs.read_cutoffs)
+                ledger_ms = self._require_state().invitation_cutoffs_ms
+                if later_ms := select_later_cutoffs(local_ms, ledger_ms):
+                    await self._ledger.commit_records(InvitationsWithdrawn(cutoffs_ms=later_ms))
+                if later_ms := select_later_cutoffs(ledger_ms, local_ms):
+                    await asyncio.to_thread(self._cutoffs.merge_cutoffs, later_ms)
+            except RefusalError:
+                continue
+            except InputError as error:
+                logger.error("cannot synchronise the invitation cutoffs: %s", error)
+                await asyncio.sleep(_CUTOFF_RETRY_S)
 
     async def _enrol_witness(
         self, invitation: Invitation, name: str, clinic_record: NodeEnrolled, signing_request: bytes | None

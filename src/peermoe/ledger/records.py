@@ -50,6 +50,11 @@ class NodeRevoked(_Record, frozen=True, kw_only=True, tag="node_revoked"):
     retired_contributions: tuple[str, ...] = ()
 
 
+class InvitationsWithdrawn(_Record, frozen=True, kw_only=True, tag="invitations_withdrawn"):
+    # clinic or witness name -> the Unix time before which its invitations are void
+    cutoffs_ms: dict[str, int]
+
+
 class ClinicJoined(_Record, frozen=True, kw_only=True, tag="clinic_joined"):
     clinic: str
     key: str
@@ -150,6 +155,7 @@ Record = (
     | EpochStarted
     | NodeEnrolled
     | NodeRevoked
+    | InvitationsWithdrawn
     | ClinicJoined
     | RoundOpened
     | RoundClosed

@@ -64,6 +64,7 @@ class LedgerState(msgspec.Struct, kw_only=True):
     keys: dict[str, dict[str, set[str]]] = {}
     revoked_keys: set[str] = set()
     used_invitations: set[str] = set()
+    invitation_cutoffs_ms: dict[str, int] = {}
     joined_sequences: dict[str, int] = {}
     lineages: dict[int, Lineage] = {}
     next_lineage: int = 0
@@ -157,6 +158,11 @@ class LedgerState(msgspec.Struct, kw_only=True):
                 self.used_invitations.add(record.invitation)
             case records.NodeRevoked():
                 self._revoke_node(record)
+            case records.InvitationsWithdrawn():
+                known_ms = self.invitation_cutoffs_ms
+                is_later = all(value > known_ms.get(name, 0) for name, value in record.cutoffs_ms.items())
+                _require(is_later, "an invitation cutoff does not rise", record)
+                known_ms.update(record.cutoffs_ms)
             case records.RoundOpened():
                 is_next = not self.is_round_open and record.round == self.round_number + 1
                 _require(is_next, "the round is out of order", record)
