@@ -1,0 +1,52 @@
+"""The defences against the accept-queue collapse in journal/control-plane.md."""
+
+import contextlib
+import socket
+import ssl
+from unittest import mock
+
+from peermoe.clinic.coordinator_link import CoordinatorDialer
+from peermoe.config import split_address
+from peermoe.enrolment.client import create_node_context
+from peermoe.transport.meter import ByteMeter
+from tests.transport.nodes import find_free_address, open_network
+
+ABANDONED_COUNT = 100
+
+
+def abandon_handshake(address, context):
+    """Send a ClientHello and close the socket, as a dialer does at its timeout."""
+    plain = socket.create_connection(split_address(address))
+    with context.wrap_socket(plain, do_handshake_on_connect=False) as connection:
+        connection.setblocking(False)
+        with contextlib.suppress(ssl.SSLWantReadError):
+            connection.do_handshake()
+
+
+async def test_listener_starts_no_handshake_with_dialers_that_left_its_queue(tmp_path):
+    handlers = {"clinic": mock.Mock(max_frame_bytes=1 << 20)}
+    async with open_network(tmp_path) as network:
+        listener, _ = network.start_endpoint("listener", handlers)
+        dialer, _ = network.start_endpoint("dialer", handlers)
+        meter = mock.Mock(wraps=ByteMeter())
+        listener.start_listening(address := find_free_address(), meter)
+        context = create_node_context(network.issue_credentials("absent"))
+        # The event loop does not run in between, so these connections wait in the accept queue.
+        for _ in range(ABANDONED_COUNT):
+            abandon_handshake(address, context)
+
+        assert (await dialer.dial_node(address)).identity.name == "listener"
+        # The queue is FIFO, and the meter tracks each socket from the start of its handshake.
+        assert meter.track_socket.call_count == 1
+
+
+async def test_dialers_back_off_and_spread_out_after_a_timeout():
+    async def sample_delays(error):
+        with mock.patch("asyncio.sleep") as sleep:
+            for _ in range(200):
+                await CoordinatorDialer(None).pause_after_error("127.0.0.1:1", error)
+        return [call.args[0] for call in sleep.call_args_list]
+
+    timeout_delays = await sample_delays(TimeoutError())
+    assert min(timeout_delays) > 2 * max(await sample_delays(ConnectionRefusedError()))
+    assert max(timeout_delays) > 1.5 * min(timeout_delays)
