@@ -12,7 +12,7 @@ import typer
 from peermoe.cli import doctor
 from peermoe.cli.node_api import load_node_config
 from peermoe.config import split_address
-from peermoe.enrolment.authority import load_certificate
+from peermoe.enrolment.authority import load_authority, load_certificate, write_certificate
 from peermoe.enrolment.client import (
     EnrolmentClient,
     connect_coordinator,
@@ -22,6 +22,7 @@ from peermoe.enrolment.client import (
 from peermoe.enrolment.invitation import decode_token
 from peermoe.enrolment.messages import IssuedCertificate, NetworkDescription, NetworkQuery
 from peermoe.errors import RefusalError
+from peermoe.transport.tls import load_identity
 from tests.support.cluster import COORDINATOR
 from tests.support.commands import run_peermoe, wait_until
 from tests.support.deployment import SMALL_MODEL, STANDBY, Deployment
@@ -128,6 +129,60 @@ def test_certificates_renew_while_running_and_a_lost_witness_is_recovered(tmp_pa
         wait_until(
             lambda: [record["name"] for record in deployment.read_ledger("node_revoked")] == ["witness-3"]
         )
+
+
+def expire_certificates(deployment, name):
+    """Stop the clinic, and leave its files as a long downtime would."""
+    deployment.kill_node(name)
+    issuer = load_authority(*(deployment.directory / COORDINATOR / file for file in ("ca.crt", "ca.key")))
+    for role in ("clinic", "witness"):
+        path = deployment.directory / name / f"{role}.crt"
+        key = load_certificate(path).public_key()
+        write_certificate(path, issuer.issue_certificate(load_identity(path).name, role, key, -0.5))
+
+
+def test_a_witness_host_joins_again_after_an_expiry_or_a_revocation(tmp_path):
+    with Deployment(tmp_path, "--witnesses", 3, *SMALL_MODEL, clinic_count=3) as deployment:
+
+        def join_again(index, *invite_arguments):
+            name = deployment.clinic_names[index]
+            tokens = deployment.invite_clinics(f"--witness=witness-{index + 1}={name}", *invite_arguments)
+            assert "were kept" in deployment.join_clinic(name, tokens[name]).stdout
+            deployment.start_node(name)
+
+        def wait_for_all_nodes():
+            deployment.wait_for_json(
+                COORDINATOR,
+                "/v1/status",
+                lambda status: status["live_clinic_count"] == len(status["connected_witnesses"]) == 3,
+            )
+
+        deployment.start_founders(3)
+        first = deployment.clinic_names[0]
+        wait_until(lambda: not list((tmp_path / COORDINATOR / "witnesses").glob("*.key")))
+        expire_certificates(deployment, first)
+        output = deployment.run_command(first, "doctor", expected_code=1).stdout
+        assert "witness.crt expired at" in output
+        assert "certificate has expired by the coordinator's clock" in output
+        join_again(0)
+        wait_for_all_nodes()
+        assert deployment.read_ledger("node_revoked") == []
+
+        deployment.run_command(COORDINATOR, "revoke", "witness-1")
+        deployment.kill_node(first)
+        join_again(0)
+        wait_for_all_nodes()
+
+        # The coordinator was down for so long that no node could renew, so the ledger cannot start.
+        records = deployment.read_ledger()
+        deployment.kill_node(COORDINATOR)
+        for name in deployment.clinic_names:
+            expire_certificates(deployment, name)
+        deployment.start_coordinator()
+        for index in range(3):
+            join_again(index, "--recover")
+        wait_for_all_nodes()
+        assert deployment.read_ledger()[: len(records)] == records
 
 
 @pytest.fixture(scope="module")

@@ -140,6 +140,8 @@ async def test_a_founding_key_is_handed_to_one_clinic_without_the_ledger(network
     assert (await network.enrol_key(token, key)).witness.key == reply.witness.key
     assert await network.get_refusal(token) == "used_invitation"
     assert await network.get_refusal(network.create_token("south", "witness-1")) == "used_invitation"
+    recovery_token = network.create_token("north", "witness-2", is_recovery=True)
+    assert await network.get_refusal(recovery_token) == "name_in_use"
 
     network.is_running, network.connected_witnesses = True, ["witness-1"]
     await network.settle_claims()

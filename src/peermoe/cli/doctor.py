@@ -45,7 +45,8 @@ def _check_credentials(credentials: Credentials) -> str:
     if now > expires_at:
         raise InputError(
             f"{path} expired at {format_time(expires_at)}; check the clock. A coordinator renews it when it "
-            "starts, and a clinic runs `join` in the same directory with a new invitation"
+            "starts, and a clinic runs `join` in the same directory with a new invitation, which must name "
+            "its --witness if it hosts one"
         )
     if now > (authority.compute_renewal_time(certificate) + expires_at) / 2:
         raise InputError(

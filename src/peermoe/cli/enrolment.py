@@ -187,7 +187,9 @@ def invite_clinics(
     repeated_count = len(names.keys() & cutoffs.read_cutoffs())
     issued_at_ms = cutoffs.withdraw_invitations([*names, *hosts.values()])
     if repeated_count:
-        typer.echo(f"Withdrew the earlier tokens of {repeated_count} of the {len(names)} clinics.", err=True)
+        typer.echo(
+            f"{repeated_count} of these clinics had an earlier token, which no longer works.", err=True
+        )
     table = io.StringIO()
     writer = csv.writer(table, lineterminator="\n")
     writer.writerow(["clinic", "witness", "expires", "token"])

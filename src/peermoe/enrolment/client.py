@@ -91,6 +91,12 @@ class EnrolmentClient:
                 if response.status != http.client.SERVICE_UNAVAILABLE:
                     raise RefusalError(refusal.error, refusal.message)
                 failures.append(f"{address}: {refusal.message}")
+            except (ssl.SSLError, ConnectionResetError, BrokenPipeError):
+                # Under TLS 1.3 a server rejects the client's certificate after the client's handshake ends.
+                failures.append(
+                    f"{address}: the connection was closed without a reply; this node's certificate has "
+                    "expired by the coordinator's clock, or the coordinator stopped"
+                )
             except (OSError, http.client.HTTPException, msgspec.MsgspecError) as error:
                 failures.append(f"{address}: {error}")
         raise RefusalError(

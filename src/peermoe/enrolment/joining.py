@@ -17,7 +17,7 @@ from peermoe.enrolment.founding import create_credentials, write_api_token
 from peermoe.enrolment.genesis import write_genesis
 from peermoe.enrolment.invitation import Invitation, decode_token
 from peermoe.enrolment.messages import EnrolmentReply, EnrolmentRequest, NetworkDescription
-from peermoe.errors import InputError
+from peermoe.errors import InputError, RefusalError
 from peermoe.model.protocol import ModelSpec
 from peermoe.model.registry import PACKAGED_MODELS, load_model
 from peermoe.storage.files import read_file, replace_file
@@ -106,16 +106,27 @@ def _create_request(key_file: Path) -> bytes:
 def _enrol_keys(
     client: EnrolmentClient, token: str, invitation: Invitation, clinic: Credentials, witness: Credentials
 ) -> None:
+    def request_certificates(witness_key_file: Path | None) -> None:
+        witness_request = _create_request(witness_key_file) if witness_key_file else None
+        request = EnrolmentRequest(token, _create_request(clinic.key_file), witness_request)
+        reply = client.send_request("/v1/enrolments", request, EnrolmentReply)
+        replace_file(clinic.certificate_file, reply.clinic.certificate, 0o644)
+        if reply.witness and witness_key_file:
+            replace_file(witness.key_file, reply.witness.key or read_file(witness_key_file))
+            replace_file(witness.certificate_file, reply.witness.certificate, 0o644)
+
+    if not invitation.witness:
+        return request_certificates(None)
+    if witness.key_file.exists() and not invitation.is_recovery:
+        # A witness whose certificate expired keeps its key, unless that key was revoked.
+        try:
+            return request_certificates(witness.key_file)
+        except RefusalError as error:
+            if error.code not in ("revoked", "used_invitation"):
+                raise
     # A replacement witness needs a new key, but its old one stays in use if the enrolment is refused.
-    new_key_file = witness.key_file.with_suffix(".new")
-    witness_request = _create_request(new_key_file) if invitation.witness else None
-    request = EnrolmentRequest(token, _create_request(clinic.key_file), witness_request)
-    reply = client.send_request("/v1/enrolments", request, EnrolmentReply)
-    replace_file(clinic.certificate_file, reply.clinic.certificate, 0o644)
-    if reply.witness:
-        replace_file(witness.key_file, reply.witness.key or read_file(new_key_file))
-        replace_file(witness.certificate_file, reply.witness.certificate, 0o644)
-    new_key_file.unlink(missing_ok=True)
+    request_certificates(new_key_file := witness.key_file.with_suffix(".new"))
+    new_key_file.unlink()
 
 
 def join_network(directory: Path, token: str, site: SiteOptions) -> JoinResult:

@@ -192,8 +192,9 @@ class Registrar:
             _check_record(state, claim.witness, may_replace=invitation.is_recovery)
         if is_founding or invitation.is_recovery:
             self._add_claim(invitation, claim, is_ledger_running=state is not None)
-        else:
-            self._require_state()
+        elif state is None:
+            message = f"the ledger is not running, so {name} needs a token from `invite --recover`"
+            raise RefusalError("ledger_unavailable", message)
         if state:
             await self._ledger.commit_records(*_list_missing_records(state, claim.clinic, claim.witness))
         return IssuedCertificate(self._issue_certificate(name, WITNESS_ROLE, key), founding_key)
@@ -205,11 +206,17 @@ class Registrar:
             is_used = (
                 other.witness.key == claim.witness.key or other.witness.invitation == claim.witness.invitation
             )
-            # Only the ledger knows whether a name was freed by a revocation.
-            is_name_in_use = other.clinic.name == claim.clinic.name and other.clinic.key != claim.clinic.key
-            if is_used or (is_name_in_use and not is_ledger_running):
+            if is_used:
                 raise RefusalError(
                     "used_invitation", f"{other.clinic.name} already joined as {other.witness.name}"
+                )
+            # Only the ledger knows whether a name was freed by a revocation.
+            is_name_in_use = other.clinic.name == claim.clinic.name and other.clinic.key != claim.clinic.key
+            if is_name_in_use and not is_ledger_running:
+                raise RefusalError(
+                    "name_in_use",
+                    f"{other.clinic.name} joined with another key, which cannot be revoked while the ledger "
+                    "is down; join in its existing directory, or invite a new clinic name",
                 )
         self._store.write_claim(invitation.identifier, claim)
         self._claims.append(claim)
