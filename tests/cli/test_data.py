@@ -28,7 +28,7 @@ def test_check_takes_the_format_of_a_file_or_clinic_directory(tmp_path):
         "tri",
         "--labels",
         "rouge, vert",
-        "--encoding",
+        "--file-encoding",
         "cp1252",
     ]
     expected = "2 notes (rouge: 1, vert: 1), 1 rows skipped\n"

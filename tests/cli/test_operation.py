@@ -1,6 +1,7 @@
 """`status`, `predict`, `export` and `rollback` on a trained cluster."""
 
 import csv
+import io
 import json
 
 import numpy as np
@@ -10,6 +11,7 @@ import safetensors.numpy
 from peermoe.cli.prediction import _read_rows
 from peermoe.config import NoteFormat
 from peermoe.data.notes import read_notes
+from peermoe.errors import InputError
 from tests.support.cluster import COORDINATOR, LocalCluster
 from tests.support.commands import run_peermoe, wait_until
 
@@ -93,3 +95,16 @@ def test_predict_joins_columns_as_training_does(tmp_path):
     note_format = NoteFormat(("complaint", "pulse", "pain"))
     texts = read_notes(path, ["1", "2"], note_format).texts
     assert _read_rows([], path, note_format) == list(zip([2, 4], texts, strict=True))
+
+
+@pytest.mark.parametrize("line_break", ["\n", "\r\n", "\r"])
+@pytest.mark.parametrize("encoding", ["cp1252", "utf-16"])
+def test_predict_decodes_stdin_as_it_does_a_file(monkeypatch, line_break, encoding):
+    def read_stdin(note_format):
+        content = line_break.join(["café burn", "", "cough"]).encode(encoding)
+        monkeypatch.setattr("sys.stdin", io.TextIOWrapper(io.BytesIO(content)))
+        return _read_rows([], None, note_format)
+
+    assert read_stdin(NoteFormat(encoding=encoding)) == [(1, "café burn"), (3, "cough")]
+    with pytest.raises(InputError, match="stdin, row 1: the file is not valid utf-8"):
+        read_stdin(NoteFormat())

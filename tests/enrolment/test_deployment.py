@@ -211,6 +211,8 @@ def test_a_roster_of_1200_becomes_distinct_tokens(idle_deployment, tmp_path):
 
 def test_init_accepts_its_defaults_and_never_replaces_a_network(tmp_path):
     directory = tmp_path / COORDINATOR
+    refusal = run_peermoe("init", "--directory", directory, "--host", "0.0.0.0", expected_code=2).stderr
+    assert "clinics cannot dial --host 0.0.0.0" in refusal
     run_peermoe("init", "--directory", directory, "--host", "127.0.0.1")
     key = (directory / "ca.key").read_bytes()
     assert (

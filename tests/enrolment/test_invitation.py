@@ -47,6 +47,13 @@ def test_a_token_survives_line_wrapping(authority, token):
     assert verify_token(authority, wrapped, time.time()).clinic == "Hôpital Nord"
 
 
+@pytest.mark.parametrize("template", ["\ufeff{}\r\n", '"{}"', "Hôpital Nord,,2030-01-01 00:00 UTC,{}\n"])
+def test_a_token_is_read_as_it_is_saved_or_pasted(authority, token, template):
+    assert verify_token(authority, template.format(token), time.time()) == decode_token(token)
+    with pytest.raises(RefusalError, match="found 2"):
+        decode_token(2 * template.format(token))
+
+
 def test_an_expired_or_foreign_token_is_refused(authority, token, tmp_path):
     with pytest.raises(RefusalError, match="expired at"):
         verify_token(authority, token, time.time() + 3601)

@@ -46,10 +46,10 @@ def check_data(
     text_column: options.TextColumnOption = None,
     label_column: options.LabelColumnOption = "label",
     labels: options.LabelsOption = None,
-    encoding: options.FileEncodingOption = "utf-8",
+    file_encoding: options.FileEncodingOption = "utf-8",
 ) -> None:
     """Read exports as a clinic would, and print their counts. No note is printed."""
-    note_format = options.create_note_format(text_column, label_column, encoding)
+    note_format = options.create_note_format(text_column, label_column, file_encoding)
     label_set = DEFAULT_LABELS if labels is None else options.parse_labels(labels)
     if not path.is_dir():
         typer.echo(_describe_notes(read_notes(path, label_set, note_format), label_set))

@@ -11,7 +11,8 @@ from typing import Annotated
 import typer
 
 from peermoe.cli import options
-from peermoe.config import CoordinatorConfig, LinkConfig, RoundConfig, load_config, split_address
+from peermoe.cli.node_api import load_coordinator_config
+from peermoe.config import LinkConfig, RoundConfig, split_address
 from peermoe.coordinator.budget import check_budget
 from peermoe.data.table import iterate_rows, read_text
 from peermoe.enrolment.authority import check_clinic_name, load_authority
@@ -79,6 +80,8 @@ def create_network(
     for value in (*host, listen_host):
         if not _HOST_PATTERN.fullmatch(value):
             raise InputError(f"the host is {value!r}; expected a DNS name or an IPv4 address, without a port")
+    if _ANY_HOST in host:
+        raise InputError(f"clinics cannot dial --host {_ANY_HOST}; give the coordinator's DNS name or IP")
     if len({port, enrolment_port, api_port}) < 3:
         raise InputError(f"the ports {port}, {enrolment_port} and {api_port} must differ")
     rounds = RoundConfig(
@@ -165,7 +168,7 @@ def invite_clinics(
     file_encoding: Annotated[str, typer.Option(help="The roster's character encoding.")] = "utf-8",
 ) -> None:
     """Write one single-use, expiring token per clinic, as CSV. It replaces the name's earlier tokens."""
-    coordinator = load_config(config, CoordinatorConfig)
+    coordinator = load_coordinator_config(config)
     if (enrolment := coordinator.enrolment) is None:
         raise InputError(f"{config} has no [enrolment] table; use the configuration that `init` wrote")
     if output and output.exists():
@@ -258,7 +261,9 @@ def join_as_clinic(
         model=model and resolve_factory(model, Path.cwd()),
         labels=None if labels is None else options.parse_labels(labels),
     )
-    result = join_network(directory.absolute(), sys.stdin.read() if token == "-" else token, site)
+    if token == "-":
+        token = sys.stdin.buffer.read().decode(errors="replace")
+    result = join_network(directory.absolute(), token, site)
     witness = f" and {result.invitation.witness}" if result.invitation.witness else ""
     typer.echo(f"Enrolled {result.invitation.clinic}{witness}.")
     if result.was_enrolled:

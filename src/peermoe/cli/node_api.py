@@ -58,6 +58,12 @@ def load_node_config(path: Path) -> ClinicConfig | CoordinatorConfig:
     return load_config(path, ClinicConfig) if is_clinic else load_config(path, CoordinatorConfig)
 
 
+def load_coordinator_config(path: Path) -> CoordinatorConfig:
+    if not isinstance(config := load_node_config(path), CoordinatorConfig):
+        raise InputError(f"{path} configures a clinic; only the coordinator's operator can do this")
+    return config
+
+
 def create_api(config: ClinicConfig | CoordinatorConfig) -> NodeApi:
     token = read_file(config.api.token_file).decode(errors="replace").strip()
     return NodeApi(f"http://127.0.0.1:{config.api.port}", token, isinstance(config, CoordinatorConfig))
@@ -81,9 +87,9 @@ def find_node(config: Path | None, cluster: Path | None, clinic: str | None = No
 
 
 def find_coordinator(config: Path | None, cluster: Path | None) -> NodeApi:
-    if not (api := find_node(config, cluster)).is_coordinator:
-        raise InputError(f"{config} configures a clinic; only the coordinator's operator can do this")
-    return api
+    if config and not cluster:
+        return create_api(load_coordinator_config(config))
+    return find_node(config, cluster)
 
 
 def find_clinic(config: Path | None, cluster: Path | None, clinic: str | None) -> NodeApi:

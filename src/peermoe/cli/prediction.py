@@ -1,5 +1,6 @@
 """`peermoe predict` and `export`: use the trained model, on a running clinic or offline."""
 
+import io
 import sys
 from collections.abc import Callable, Sequence
 from pathlib import Path
@@ -20,7 +21,7 @@ from peermoe.cli.node_api import (
 from peermoe.cluster.manifest import load_manifest
 from peermoe.config import ClinicConfig, NoteFormat
 from peermoe.data.notes import join_text_columns
-from peermoe.data.table import iterate_rows, read_text
+from peermoe.data.table import decode_text, iterate_rows, read_text
 from peermoe.errors import InputError
 from peermoe.model.export import load_offline_model
 from peermoe.model.registry import resolve_factory
@@ -60,7 +61,9 @@ def _read_rows(
         rows = iterate_rows(input_file, read_text(input_file, note_format.encoding), columns)
         notes = [(number, join_text_columns(columns, values)) for number, values in rows]
     else:
-        lines = texts or sys.stdin.buffer.read().decode("utf-8-sig", errors="replace").split("\n")
+        lines = texts or io.StringIO(
+            decode_text(sys.stdin.buffer.read(), note_format.encoding, "stdin"), newline=None
+        )
         notes = [(number, join_text_columns(columns[:1], [line])) for number, line in enumerate(lines, 1)]
     return [(number, text) for number, text in notes if text]
 
@@ -80,7 +83,12 @@ def predict_notes(
     text_column: Annotated[
         list[str] | None, typer.Option(help="Repeat to join several.", show_default="as in --config, or text")
     ] = None,
-    file_encoding: Annotated[str | None, typer.Option(show_default="as in --config, or utf-8")] = None,
+    file_encoding: Annotated[
+        str | None,
+        typer.Option(
+            help="The encoding of --input or stdin.", show_default="utf-8, or for --input as in --config"
+        ),
+    ] = None,
 ) -> None:
     """Print one JSON line per note: its row, label and probabilities."""
     if bool(model_file) == bool(config or cluster):
@@ -93,9 +101,8 @@ def predict_notes(
         predict_labels = _create_online_predictor(find_clinic(config, cluster, clinic))
     node_config = config and load_node_config(config)
     default = node_config.notes if isinstance(node_config, ClinicConfig) else NoteFormat()
-    note_format = NoteFormat(
-        tuple(text_column or default.text_columns), encoding=file_encoding or default.encoding
-    )
+    encoding = file_encoding or (default.encoding if input_file else "utf-8")
+    note_format = NoteFormat(tuple(text_column or default.text_columns), encoding=encoding)
     rows = _read_rows(texts or [], input_file, note_format)
     for start in range(0, len(rows), _BATCH_LENGTH):
         numbers, batch = zip(*rows[start : start + _BATCH_LENGTH], strict=True)

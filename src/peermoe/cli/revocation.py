@@ -7,8 +7,13 @@ from typing import Annotated, Final
 
 import typer
 
-from peermoe.cli.node_api import ClusterOption, ConfigOption, NodeApi, find_coordinator
-from peermoe.config import CoordinatorConfig, load_config
+from peermoe.cli.node_api import (
+    ClusterOption,
+    ConfigOption,
+    NodeApi,
+    find_coordinator,
+    load_coordinator_config,
+)
 from peermoe.enrolment.cutoffs import CutoffStore, select_later_cutoffs
 from peermoe.errors import RefusalError
 
@@ -18,7 +23,7 @@ _COMMIT_POLL_S: Final = 0.2
 
 def _withdraw_invitations(config: Path | None, names: Collection[str]) -> dict[str, int]:
     """Return the new cutoff of each of `names` that was ever invited."""
-    if config is None or (enrolment := load_config(config, CoordinatorConfig).enrolment) is None:
+    if config is None or (enrolment := load_coordinator_config(config).enrolment) is None:
         return {}
     store = CutoffStore(enrolment)
     invited_names = sorted(store.read_cutoffs().keys() & names)

@@ -18,16 +18,21 @@ def read_text(path: Path, encoding: str) -> str:
             raise InputError(
                 f"{path} has {file_size} bytes, over the limit of {MAXIMUM_FILE_BYTES}; split it"
             )
-        return path.read_bytes().decode(encoding).removeprefix("\ufeff")
+        return decode_text(path.read_bytes(), encoding, str(path))
     except OSError as error:
         raise InputError(f"cannot read {path}: {error.strerror}") from None
+
+
+def decode_text(content: bytes, encoding: str, source_name: str) -> str:
+    try:
+        return content.decode(encoding).removeprefix("\ufeff")
     except LookupError:
-        raise InputError(f"cannot read {path}: unknown encoding {encoding!r}") from None
+        raise InputError(f"cannot read {source_name}: unknown encoding {encoding!r}") from None
     except UnicodeDecodeError as error:
         row_number = error.object.count(b"\n", 0, error.start) + 1
         # `from None`, because the original exception holds the file's content.
         raise InputError(
-            f"{path}, row {row_number}: the file is not valid {encoding}; save it as UTF-8 or set the "
+            f"{source_name}, row {row_number}: the file is not valid {encoding}; save it as UTF-8 or set the "
             "encoding option, for example to cp1252 or utf-16"
         ) from None
 

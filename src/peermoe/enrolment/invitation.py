@@ -75,9 +75,11 @@ def _split_token(token: str) -> tuple[bytes, bytes, Invitation]:
     # Mail programs wrap long lines.
     token = "".join(token.split())
     try:
-        if not token.startswith(_PREFIX):
-            raise ValueError(f"it does not start with {_PREFIX!r}")
-        content = base64.urlsafe_b64decode(token.removeprefix(_PREFIX) + "==")
+        # A byte-order mark, a quote or the other cells of its row in `invite`'s table may precede it.
+        _, *bodies = token.split(_PREFIX)
+        if len(bodies) != 1:
+            raise ValueError(f"expected one token that starts with {_PREFIX!r}, found {len(bodies)}")
+        content = base64.urlsafe_b64decode(bodies[0] + "==")
         tag, payload = content[:_TAG_LENGTH], content[_TAG_LENGTH:]
         return tag, payload, msgspec.msgpack.decode(payload, type=Invitation)
     except (ValueError, msgspec.MsgspecError, RecursionError) as error:
