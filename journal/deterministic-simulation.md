@@ -48,3 +48,20 @@ connections were closed after three minutes. Its cause is not established.
   coordinator then waited its configured 120 s for `minimum_clinics`. The schedules now configure 10 s.
 - The oracle took a refusal as final even when the client submitted the same delta again after its clinic had
   moved to that base's lineage. A refusal now stands until the client's next request.
+
+## Independent check of the changes to the harness
+
+Three failures above were resolved by changing the harness. Each change was later undone in a copy, without its author, to
+see what it hides.
+
+| Change | Experiment | Verdict |
+|---|---|---|
+| Acknowledgements expire between two disk losses | Without the expiry, seeds 521 and 8302 of 15,000 ledger schedules change an acknowledged batch. | **Kept, but the fault model is narrower.** No assertion changed, and the product has the same rule. A second witness's disk loss within 10 s of the first one's repair is not covered, as `docs/faults.md` says. The schedules use a copy of the rule, so only `test_old_acknowledgement_does_not_count_towards_a_majority` guards the driver's own. |
+| `start_timeout_s` is 10 | With the default of 120, six of 3,000 system schedules miss the liveness limit, each after a revocation within the first 10 records. All six pass with a limit of 130 s. | **As strict.** The configured wait was as long as the limit. The limit is unchanged, and every unrevoked clinic must still serve every head, so one that never connects is still detected. |
+| A refusal stands until the next request | The new mutation `false-refusal` refuses valid contributions and saves their repeats. The oracle missed it in 100 schedules. | **Weaker, and replaced.** A repeat cleared any refusal. A save after a refusal now needs both a repeat and a move of that clinic, and the second schedule detects the mutation. |
+
+The stricter oracle found no violation in those 3,000 schedules, in 600 with submissions, crashes and disk losses, or in 900
+with submissions alone. In the last, 4 of 10,801 submissions were refused, repeated after a move, and saved. The API page
+had said that such a contribution is never saved, which holds only for the refused request. Making the refusal permanent
+would take a ledger record per refusal, or a rule that rejects every base from before a move, including those of uploads in
+flight during a split. Neither was built. `peermoe check` still reports every such save as `refused_but_saved`.

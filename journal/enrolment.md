@@ -54,5 +54,7 @@ Renewal starts at half of the lifetime, so a clinic can be off for 45 days at an
 - uvloop's `connect_accepted_socket` returns its TLS protocol, where asyncio returns the application's. Each
   connection's task failed after the handshake, but requests were still answered, so every test passed while the
   connection limit and timeout did nothing. Deployment tests now fail on any logged traceback.
+- The runbook's cure for expired certificates had never been run. On a witness's clinic it failed with `name_in_use`,
+  because `join` always made a new witness key. It now offers the existing key first.
 - A test expected every flipped bit of a signing request to be refused, and one flip was not. Such a request still
   carries a valid signature by its own key, so the test now substitutes another key instead.

@@ -9,6 +9,7 @@ from unittest import mock
 
 from msgspec.structs import replace
 
+from peermoe.errors import RefusalError
 from peermoe.ledger.witness import Append, Promise
 
 
@@ -79,6 +80,15 @@ def _accept_any_digest(original, state, lineage, base_version, base_digest):
     return original(state, lineage, base_version, base.digest if base else base_digest)
 
 
+def _refuse_valid_base(original, tracker, pin):
+    """Refuse new identities in odd rounds, so that a repeat in the next round is saved."""
+    saved = original(tracker, pin)
+    is_new = saved is None and not tracker._context.holdings.get_reports(pin)
+    if is_new and tracker._state.round_number % 2:
+        raise RefusalError("forked_base", "mutation")
+    return saved
+
+
 _CORE = "peermoe.coordinator.core"
 MUTATIONS = {
     "majority-promise": Mutation(
@@ -101,6 +111,9 @@ MUTATIONS = {
     "early-release": Mutation("system", f"{_CORE}.holdings.Holdings._is_obsolete", _release_saved_pins),
     "accepted-fork": Mutation(
         "system", "peermoe.ledger.state.LedgerState.check_base", _accept_any_digest, ("submit_contribution",)
+    ),
+    "false-refusal": Mutation(
+        "system", f"{_CORE}.saves.SaveTracker._find_saved", _refuse_valid_base, ("submit_contribution",)
     ),
     "reports-survive-restart": Mutation(
         "system", f"{_CORE}.holdings.Holdings.forget_clinic", lambda *_: None, ("lose_disk",)

@@ -41,6 +41,10 @@ class Oracle:
         self._saved_ids = set()
         self._saved = set()
         self._refused = {}
+        self._resubmitted = set()
+        # The ledger's sequence at a contribution's first submission, and at a (clinic, expert)'s last move.
+        self._submission_sequences = {}
+        self._move_sequences = {}
         self._served = {}
 
     def get_head(self, lineage):
@@ -108,11 +112,14 @@ class Oracle:
                 self.counts[message.code] += 1
                 key = (message.declaration.get_pin(clinic), message.declaration.base_digest)
                 self._refused[key] = message.code
+                self._resubmitted.discard(key)
                 assert key not in self._saved, f"a saved contribution of {clinic} got {message}"
 
-    def forget_refusal(self, clinic, declaration):
-        """A client's new request is judged anew: its clinic may since have moved to the base's lineage."""
-        self._refused.pop((declaration.get_pin(clinic), declaration.base_digest), None)
+    def record_submission(self, clinic, declaration):
+        key = (declaration.get_pin(clinic), declaration.base_digest)
+        self._submission_sequences.setdefault(key, len(self.records))
+        if key in self._refused:
+            self._resubmitted.add(key)
 
     def check_served(self, clinic, expert, served):
         previous = self._served.get((clinic, expert), 0)
@@ -140,6 +147,7 @@ class Oracle:
                 self._digests.setdefault((record.lineage, 0), self._digests[record.expert, 0])
             case records.ClinicsMoved():
                 self.assignments |= {(clinic, record.expert): record.lineage for clinic in record.clinics}
+                self._move_sequences |= {(name, record.expert): len(self.records) for name in record.clinics}
             case records.LineageClosed():
                 assert all(saved.lineage != record.lineage for saved, _ in self.pending.values())
                 del self.chains[record.lineage], self.head_holders[record.lineage]
@@ -160,7 +168,12 @@ class Oracle:
             bases.add((version.version, version.digest))
         assert (record.base_version, record.base_digest) in bases, f"P4: {record} has a foreign base"
         key = (get_pin(record), record.base_digest)
-        assert key not in self._refused, f"{record} was refused as {self._refused.get(key)}"
+        if code := self._refused.get(key):
+            # Only a move to the base's lineage makes a refused base valid, and only for a new request.
+            assert key in self._resubmitted, f"{record} was refused as {code}, and not submitted again"
+            move_sequence = self._move_sequences.get((record.clinic, record.expert), 0)
+            assert move_sequence > self._submission_sequences[key], f"{record} was refused as {code}"
+            self.counts["saved_after_refusal_and_move"] += 1
         self._saved.add(key)
         self._saved_ids.add(record.contribution_id)
         self.pending[record.contribution_id] = record, self._name_holders(record)

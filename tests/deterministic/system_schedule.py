@@ -273,7 +273,7 @@ class SystemSchedule:
             self._submissions.append((node, declaration, data))
         if not node.is_running or node.service.model.floors is None:
             return None
-        self.oracle.forget_refusal(node.name, declaration)
+        self.oracle.record_submission(node.name, declaration)
         node.process.run_function(node.service.rounds.follow_expert, declaration.expert)
         node.process.run_function(node.service.author.submit_contribution, declaration, data, Priority.UPLOAD)
         return f"{node.name} {declaration}"
