@@ -29,6 +29,10 @@ def create_context(
     context.minimum_version = ssl.TLSVersion.TLSv1_3
     context.check_hostname = False
     context.verify_mode = ssl.CERT_REQUIRED
+    # The certificates' own curve: a host that prefers P-384 triples the cost of a handshake. From OpenSSL 3.5
+    # on, the default is a post-quantum hybrid, which is worth keeping.
+    if ssl.OPENSSL_VERSION_INFO < (3, 5):
+        context.set_ecdh_curve("prime256v1")
     if is_server:
         # Sessions are never resumed, so tickets would only cost bytes.
         context.num_tickets = 0
