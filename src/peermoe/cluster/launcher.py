@@ -29,6 +29,8 @@ from peermoe.storage.files import replace_file
 from peermoe.sync.codec import get_encoding
 
 _POLL_INTERVAL_S: Final = 0.1
+# A status costs the coordinator one system call per clinic.
+_POLL_S_PER_CLINIC: Final = 0.0005
 _START_TIMEOUT_S: Final = 600.0
 _READINESS_PROBE_COUNT: Final = 8
 
@@ -117,7 +119,7 @@ class _Run:
             pauses = tasks.create_task(self._inject_pauses(injector))
             schedule = tasks.create_task(self._inject_schedule(injector))
             while not await self._poll_coordinator(client):
-                await asyncio.sleep(_POLL_INTERVAL_S)
+                await asyncio.sleep(max(_POLL_INTERVAL_S, _POLL_S_PER_CLINIC * len(options.clinics)))
             pauses.cancel()
             await asyncio.wait([pauses])
             self._write_report()
