@@ -120,9 +120,9 @@ class Transfer:
         in_flight: deque[asyncio.Future[bytes]] = deque()
         try:
             while self.received < self.size:
-                while requested < self.size and len(in_flight) < (
-                    1 if _is_downlink_full(endpoint) or connection.call_count >= _SHARED_WINDOW else window
-                ):
+                while requested < self.size and len(in_flight) < window:
+                    if in_flight and _is_congested(endpoint, connection, self.priority):
+                        break
                     length = min(chunk_bytes, self.size - requested)
                     request = Fetch(self.digest, self.size, requested, length, self.priority, upstream)
                     in_flight.append(connection.start_call(request))
@@ -139,10 +139,11 @@ class Transfer:
             discard_futures(in_flight)
 
 
-def _is_downlink_full(endpoint: Endpoint) -> bool:
+def _is_congested(endpoint: Endpoint, connection: Connection, priority: int) -> bool:
     """The cap acts behind the socket, so only asking for less keeps the wire itself at the rate."""
     downlink = endpoint.link.downlink
-    return downlink is not None and downlink.queued_bytes > _MAX_BACKLOG_S * downlink.bytes_per_s
+    is_downlink_full = downlink is not None and downlink.compute_backlog_s(priority) > _MAX_BACKLOG_S
+    return is_downlink_full or connection.call_count >= _SHARED_WINDOW
 
 
 def _choose_window(endpoint: Endpoint, connection: Connection) -> tuple[int, int]:

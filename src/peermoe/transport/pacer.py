@@ -4,6 +4,7 @@ import asyncio
 import heapq
 import itertools
 import math
+from collections import Counter
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
@@ -33,7 +34,7 @@ class Pacer:
         self._loop = asyncio.get_running_loop()
         self._queue: list[_Item] = []
         self._order = itertools.count()
-        self.queued_bytes = 0
+        self._queued_bytes: Counter[int] = Counter()
         self._credit = 0.0
         self._credited_at = self._loop.time()
         self._timer: asyncio.TimerHandle | None = None
@@ -41,10 +42,14 @@ class Pacer:
     def submit_frame(self, payload_bytes: int, priority: int, release: Callable[[], None]) -> None:
         self._accrue_credit()
         item = _Item(priority, next(self._order), estimate_wire_bytes(payload_bytes), payload_bytes, release)
-        self.queued_bytes += payload_bytes
+        self._queued_bytes[priority] += payload_bytes
         heapq.heappush(self._queue, item)
         if self._queue[0] is item:
             self._release_due_frames()
+
+    def compute_backlog_s(self, priority: int) -> float:
+        """Return how long a new frame of `priority` would wait."""
+        return sum(size for level, size in self._queued_bytes.items() if level <= priority) / self.bytes_per_s
 
     def _accrue_credit(self) -> None:
         now = self._loop.time()
@@ -62,7 +67,7 @@ class Pacer:
         due = []
         while self._queue and self._queue[0].remaining_bytes <= self._credit:
             self._credit -= self._queue[0].remaining_bytes
-            self.queued_bytes -= self._queue[0].payload_bytes
+            self._queued_bytes[self._queue[0].priority] -= self._queue[0].payload_bytes
             due.append(heapq.heappop(self._queue))
         if self._timer:
             self._timer.cancel()
