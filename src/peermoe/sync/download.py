@@ -20,11 +20,12 @@ logger = logging.getLogger(__name__)
 MAX_CHUNK_BYTES = 256 << 10
 
 _MIN_CHUNK_BYTES = 8 << 10
-_CHUNK_S = 0.1
+# Each chunk wakes both processes several times. A longer one would be silence enough to cause probes.
+_CHUNK_S = 0.25
 # Requests in flight cover this much transfer time, which exceeds the round trip.
 _WINDOW_S = 0.15
-_MAX_BACKLOG_S = 0.25
-_MIN_WINDOW, _MAX_WINDOW = 3, 24
+_MAX_BACKLOG_S = 0.3
+_MAX_WINDOW = 24
 # For all transfers on one connection. The source buffers every chunk that is requested of it.
 _SHARED_WINDOW = 64
 _RETRY_INTERVAL_S = 0.25
@@ -152,4 +153,4 @@ def _choose_window(endpoint: Endpoint, connection: Connection) -> tuple[int, int
     caps = [connection.peer_greeting.uplink_bytes_per_s, downlink.bytes_per_s if downlink else None]
     rate = min(filter(None, caps), default=float(1 << 30))
     chunk_bytes = int(min(max(rate * _CHUNK_S, _MIN_CHUNK_BYTES), MAX_CHUNK_BYTES))
-    return chunk_bytes, int(min(max(rate * _WINDOW_S / chunk_bytes + 2, _MIN_WINDOW), _MAX_WINDOW))
+    return chunk_bytes, int(min(rate * _WINDOW_S / chunk_bytes + 2, _MAX_WINDOW))
