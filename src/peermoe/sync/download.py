@@ -118,26 +118,33 @@ class Transfer:
         connection = await endpoint.connect_peer(node) if isinstance(node, Peer) else node
         chunk_bytes, window = _choose_window(endpoint, connection)
         requested = self.received
-        in_flight: deque[asyncio.Future[bytes]] = deque()
+        # Each request's end offset, and its answer.
+        in_flight: deque[tuple[int, asyncio.Future[bytes]]] = deque()
+
+        def request_range(start: int, stop: int) -> tuple[int, asyncio.Future[bytes]]:
+            request = Fetch(self.digest, self.size, start, stop - start, self.priority, upstream)
+            return stop, connection.start_call(request)
+
         try:
             while self.received < self.size:
                 while requested < self.size and len(in_flight) < window:
                     if in_flight and _is_congested(endpoint, connection, self.priority):
                         break
-                    length = min(chunk_bytes, self.size - requested)
-                    request = Fetch(self.digest, self.size, requested, length, self.priority, upstream)
-                    in_flight.append(connection.start_call(request))
+                    start, requested = requested, min(requested + chunk_bytes, self.size)
+                    in_flight.append(request_range(start, requested))
                     # The first request has told the relay where the blob is.
                     upstream = upstream and _NO_UPSTREAM
-                    requested += length
-                chunk = await in_flight.popleft()
-                if len(chunk) != min(chunk_bytes, self.size - self.received):
+                stop, answer = in_flight.popleft()
+                chunk = await answer
+                if not 0 < len(chunk) <= stop - self.received:
                     raise ConnectionAbortedError(f"{connection.identity.name} sent {len(chunk)} bytes")
                 self.data[self.received : self.received + len(chunk)] = chunk
                 self.received += len(chunk)
                 self.changed.notify_waiters()
+                if self.received < stop:
+                    in_flight.appendleft(request_range(self.received, stop))
         finally:
-            discard_futures(in_flight)
+            discard_futures(answer for _, answer in in_flight)
 
 
 def _is_congested(endpoint: Endpoint, connection: Connection, priority: int) -> bool:

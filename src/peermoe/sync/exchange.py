@@ -19,6 +19,8 @@ LocalReader = Callable[[str], Awaitable[bytes | memoryview | None]]
 _SLOT_IDLE_S = 5.0
 # Bounds the wait if stale routes ever make two relays fetch from each other.
 _NO_PROGRESS_S = 3.0
+# A chunk that arrives more slowly is passed on in parts, so that a pause of this node loses little of it.
+_PARTIAL_CHUNK_S = 0.2
 
 
 @dataclass(slots=True)
@@ -127,8 +129,11 @@ class BlobExchange:
     async def _await_chunk(
         self, connection: Connection, transfer: Transfer, request: Fetch, priority: int
     ) -> BulkData:
-        progressed_at, received = self._loop.time(), transfer.received
+        started_at = progressed_at = self._loop.time()
+        received = transfer.received
         while transfer.received < request.offset + request.length:
+            if transfer.received > request.offset and self._loop.time() - started_at >= _PARTIAL_CHUNK_S:
+                break
             if transfer.received != received:
                 progressed_at, received = self._loop.time(), transfer.received
             if transfer.error or self._loop.time() - progressed_at >= _NO_PROGRESS_S:
@@ -141,7 +146,7 @@ class BlobExchange:
     def _slice_chunk(
         self, connection: Connection, transfer: Transfer, request: Fetch, priority: int
     ) -> BulkData:
-        stop = request.offset + request.length
+        stop = min(request.offset + request.length, transfer.received)
         if stop == request.size:
             self._slots.pop((connection, request.digest), None)
         return BulkData(transfer.data[request.offset : stop], priority)

@@ -37,7 +37,7 @@ class _Request(msgspec.Struct, frozen=True, array_like=True, tag=True):
 
 
 class Fetch(_Request, frozen=True, gc=False):
-    """Answered with the raw bytes. Without `upstream`, only a blob that the peer is offering is served."""
+    """Answered with 1 to `length` raw bytes. Without `upstream`, only a blob on offer is served."""
 
     digest: Digest
     size: Count
