@@ -32,6 +32,7 @@ logger = logging.getLogger(__name__)
 PartitionScope = Literal["all", "peers", "none"]
 
 _PROBE_AFTER_S = 0.35
+_TIMER_RESOLUTION_S = 0.001
 _MAX_SUSPECT_SHARE = 0.3
 _OVERLOAD_FACTOR = 20
 _CONNECT_TIMEOUT_S = 10.0
@@ -259,9 +260,17 @@ class Endpoint:
             self._watched.add(connection)
             self._has_watched.set()
 
+    def _compute_tick_delay(self) -> float:
+        """Ticks count silence, so none is needed before the first probe is due."""
+        if self._dials or any(connection.lease.is_probing for connection in self._watched):
+            return TICK_S
+        now = self._loop.time()
+        renewed_at = min((connection.lease.renewed_at for connection in self._watched), default=now)
+        return max(TICK_S, renewed_at + _PROBE_AFTER_S + _TIMER_RESOLUTION_S - now)
+
     async def _detect_stalls(self) -> None:
         while await self._has_watched.wait():
-            await asyncio.sleep(TICK_S)
+            await asyncio.sleep(self._compute_tick_delay())
             now = self._loop.time()
             self._watched = {
                 connection
