@@ -36,6 +36,15 @@ class Offer:
     transfer: Transfer
     priority: int
     served_bytes: int = 0
+    # The holder that was asked last, and the last one that began to pull when it was asked.
+    asked: Connection | None = None
+    puller: Connection | None = None
+
+    def admit_puller(self, connection: Connection) -> bool:
+        """A holder that wakes after its hedge has begun to pull would cost the uplink a second upload."""
+        if connection is self.asked:
+            self.puller = connection
+        return self.puller in (None, connection)
 
 
 class BlobExchange:
@@ -117,7 +126,9 @@ class BlobExchange:
             raise RefusalError("bad_request", f"bytes {request.offset} to {stop} are not a valid chunk")
         if request.upstream is not None:
             transfer, priority = self._use_slot(connection, request, request.upstream), request.priority
-        elif offers := self._offers.get(request.digest):
+        elif offers := [
+            item for item in self._offers.get(request.digest, ()) if item.admit_puller(connection)
+        ]:
             transfer, priority = offers[0].transfer, min(offer.priority for offer in offers)
             offers[-1].served_bytes += request.length
         else:

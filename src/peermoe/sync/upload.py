@@ -57,7 +57,7 @@ async def request_store(
     with contextlib.ExitStack() as stack:
         for pin, offer in offers.items():
             stack.enter_context(exchange.offer_blob(offer))
-            transfer = offer.transfer
+            transfer, offer.asked = offer.transfer, connection
             is_inline = transfer.is_verified and transfer.size <= inline_limit
             blobs.append(OfferedBlob(pin, transfer.size, bytes(transfer.data) if is_inline else None))
         priority = min(offer.priority for offer in offers.values())
