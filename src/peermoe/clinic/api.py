@@ -228,7 +228,8 @@ class ClinicApi:
     async def _leave_network(self, _: web.Request) -> web.Response:
         """Answered once the replicas have moved, the contributions are merged and the key is revoked."""
         node, link = self._node, self._context.link
-        node.model.check_joined()
+        if not link.is_revoked:
+            node.model.check_joined()
         node.is_leaving, node.training.is_enabled = True, False
         link.send_message(Leave())
         if not await link.changed.wait_until(lambda: link.is_revoked, _LEAVE_TIMEOUT_S):
