@@ -36,6 +36,8 @@ from peermoe.transport.endpoint import Peer
 
 # An expert that the clinic does not train refreshes at least this often, which leaves a round to download it.
 REFRESH_PERIOD = 7
+# Refreshes spread over this share of a round, or those of all fast links would load the holders at its start.
+_REFRESH_SPREAD_SHARE, _MAX_REFRESH_SPACING_S = 0.6, 1.0
 # Checkpoints are written only when the next round is at least this far away.
 _CHECKPOINT_IDLE_S = 30.0
 
@@ -68,6 +70,7 @@ class RoundRunner:
         # expert -> the last round in which the served version was known to be the head
         self._current_rounds: dict[int, int] = {}
         self._reported_upload_bytes = 0
+        self._declared_at: float | None = None
         model.on_failure = lambda expert: context.link.send_message(Withdraw(self.round_number, expert, True))
 
     def handle_welcome(self, welcome: Welcome) -> None:
@@ -130,6 +133,7 @@ class RoundRunner:
         model.set_priorities(dict.fromkeys(self.followed, int(Priority.FOREGROUND)) | ranked)
         self._used_experts = set(selection.usage) or self._used_experts
         requested = self._choose_refreshes(round_number).union(model.priorities, selection.next_experts)
+        self._spread_refreshes(len(requested - model.priorities.keys()))
         is_usage_new = bool(selection.usage) and selection.usage != self._reported_usage
         intent = Intent(
             round_number,
@@ -144,6 +148,12 @@ class RoundRunner:
         assert self._assignment
         self._note_heads(requested, round_number)
         return self._assignment.holders
+
+    def _spread_refreshes(self, refresh_count: int) -> None:
+        now = asyncio.get_running_loop().time()
+        round_s, self._declared_at = now - (self._declared_at or now), now
+        spacing_s = _REFRESH_SPREAD_SHARE * round_s / max(refresh_count, 1)
+        self._model.refresh_spacing_s = min(spacing_s, _MAX_REFRESH_SPACING_S)
 
     def _choose_refreshes(self, round_number: int) -> set[int]:
         experts = self._used_experts.union(self._model.versions) - {SHARED} - self._model.priorities.keys()

@@ -43,6 +43,8 @@ class ServedModel:
         self.floors: dict[int, int] | None = None
         # Experts whose heads are downloaded ahead of background refresh.
         self.priorities: dict[int, int] = {}
+        # The least time between the starts of two background downloads.
+        self.refresh_spacing_s = 0.0
         self.on_failure: Callable[[int], None] = lambda _: None
         self._context = context
         self._fetcher = fetcher
@@ -50,6 +52,7 @@ class ServedModel:
         self._waiter_counts: Counter[int] = Counter()
         self._syncs: dict[int, asyncio.Task[None]] = {}
         self._suspension_count = 0
+        self._next_refresh_at = -math.inf
         self._futile_query_counts: Counter[int] = Counter()
         self._queried_times: dict[int, float] = {}
         self._request_ids = itertools.count()
@@ -205,6 +208,14 @@ class ServedModel:
         waiting = (other for other in self._syncs if self._get_priority(other) == Priority.REFRESH)
         return not self._suspension_count and expert in itertools.islice(waiting, _CONCURRENT_REFRESHES)
 
+    async def _wait_for_turn(self, expert: int) -> None:
+        await self._changed.wait_until(lambda: self._has_turn(expert))
+        if self._get_priority(expert) == Priority.REFRESH:
+            now = asyncio.get_running_loop().time()
+            delay_s = min(max(self._next_refresh_at - now, 0), _CONCURRENT_REFRESHES * self.refresh_spacing_s)
+            self._next_refresh_at = now + delay_s + self.refresh_spacing_s
+            await self._changed.wait_until(lambda: self._get_priority(expert) != Priority.REFRESH, delay_s)
+
     def _start_sync(self, expert: int) -> None:
         if expert not in self._syncs and not self.is_current(expert):
             self._syncs[expert] = self._context.tasks.start_task(self._sync_expert(expert))
@@ -213,7 +224,7 @@ class ServedModel:
         failure_count = 0
         try:
             while not self.is_current(expert):
-                await self._changed.wait_until(lambda: self._has_turn(expert))
+                await self._wait_for_turn(expert)
                 head, served = self.heads[expert], self.versions.get(expert)
                 try:
                     current = (served.digest, served.weights) if served else None
