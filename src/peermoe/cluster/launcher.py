@@ -33,6 +33,9 @@ _POLL_INTERVAL_S: Final = 0.1
 _POLL_S_PER_CLINIC: Final = 0.0005
 _START_TIMEOUT_S: Final = 600.0
 _READINESS_PROBE_COUNT: Final = 8
+_CLINICS_PER_NICENESS: Final = 100
+# Leaves room below 19 for the trainer's thread.
+_MAX_CLINIC_NICENESS: Final = 9
 
 
 class Observer(Protocol):
@@ -239,7 +242,9 @@ def run_cluster(options: ClusterOptions, observer: Observer) -> Report:
                 f"only {inbound_count} clinics are inbound; progress through a failure needs "
                 f"{FAULT_TOLERANT_INBOUND_COUNT}"
             )
-        programs = [Program(node, run_clinic) for node in cluster.manifest.clinics]
+        # A deployed coordinator has its own cores. Here it would get one share among hundreds of processes.
+        niceness = min(len(options.clinics) // _CLINICS_PER_NICENESS, _MAX_CLINIC_NICENESS)
+        programs = [Program(node, run_clinic, niceness) for node in cluster.manifest.clinics]
         programs.append(Program(cluster.manifest.coordinator, run_coordinator))
         supervisor = resources.enter_context(closing(Supervisor(programs)))
         run = _Run(options, cluster, supervisor, observer, started_at)

@@ -39,6 +39,7 @@ _LAZY_MODULES: Final = ("tomllib", "encodings.idna")
 class Program:
     node: Node
     run: Callable[[Path], None]
+    niceness: int = 0
 
 
 def _run_forked(function: Callable[[], object]) -> NoReturn:
@@ -137,6 +138,7 @@ class _SupervisorProcess:
         if os.getppid() != self._pid:
             return  # The supervisor died before the line above took effect.
         self._prctl(_PR_SET_NAME, program.node.name.encode())
+        os.nice(program.niceness)
         signal.signal(signal.SIGTERM, signal.SIG_DFL)
         os.dup2(os.open(os.devnull, os.O_RDONLY), 0)
         log_descriptor = os.open(program.node.log_file, os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o600)
