@@ -122,7 +122,9 @@ class _Run:
             pauses = tasks.create_task(self._inject_pauses(injector))
             schedule = tasks.create_task(self._inject_schedule(injector))
             while not await self._poll_coordinator(client):
-                await asyncio.sleep(max(_POLL_INTERVAL_S, _POLL_S_PER_CLINIC * len(options.clinics)))
+                # Faults start when the first round is seen.
+                clinic_count = len(options.clinics) if self._has_first_round.is_set() else 0
+                await asyncio.sleep(max(_POLL_INTERVAL_S, _POLL_S_PER_CLINIC * clinic_count))
             pauses.cancel()
             await asyncio.wait([pauses])
             self._write_report()
