@@ -7,7 +7,10 @@ FRAME_BYTES = 10_000
 
 
 def pace_frames(frames):
-    """The link carries one (time, priority, name) frame a second. Return (name, release time) pairs."""
+    """The link carries one (time, priority, name) frame a second, or two named "short".
+
+    Return (name, release time) pairs.
+    """
     world, released = World(0), []
     process = Process(world, "node")
     pacer = process.run_function(Pacer, estimate_wire_bytes(FRAME_BYTES))
@@ -15,7 +18,7 @@ def pace_frames(frames):
         process.call_at(
             time,
             pacer.submit_frame,
-            FRAME_BYTES,
+            FRAME_BYTES // 2 if name == "short" else FRAME_BYTES,
             priority,
             lambda name=name: released.append((name, world.now)),
         )
@@ -26,6 +29,11 @@ def pace_frames(frames):
 def test_frames_leave_by_priority_and_then_in_order():
     frames = [(0, 5, "a"), (0, 9, "last"), (0, 5, "b"), (0, 1, "first"), (0, 5, "c")]
     assert pace_frames(frames) == [("first", 1), ("a", 2), ("b", 3), ("c", 4), ("last", 5)]
+
+
+def test_shorter_bulk_frame_overtakes_but_control_frames_keep_their_order():
+    assert pace_frames([(0, 5, "long"), (0, 5, "short")]) == [("short", 0.5), ("long", 1.5)]
+    assert pace_frames([(0, 0, "long"), (0, 0, "short")]) == [("long", 1), ("short", 1.5)]
 
 
 def test_preempted_frame_keeps_its_progress():

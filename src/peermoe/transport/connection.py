@@ -13,14 +13,13 @@ import msgspec
 
 from peermoe.errors import RefusalError
 from peermoe.transport.liveness import Lease, RoundTripEstimator
-from peermoe.transport.pacer import Pacer
+from peermoe.transport.pacer import CONTROL_PRIORITY, Pacer
 from peermoe.transport.stream import READ_BUFFER_BYTES, TlsStream
 from peermoe.transport.tls import Identity
 
 logger = logging.getLogger(__name__)
 
 PROTOCOL_VERSION: Final = 1
-CONTROL_PRIORITY: Final = 0
 
 _HEADER: Final = struct.Struct("<IBBI")  # body length, kind, priority, call id
 _MAX_CONCURRENT_REQUESTS: Final = 1024

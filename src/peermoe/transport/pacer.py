@@ -8,6 +8,8 @@ from collections import Counter
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
+CONTROL_PRIORITY = 0
+
 # Credit that an idle link keeps. It covers the event loop's timer resolution.
 _BURST_S = 0.004
 
@@ -15,6 +17,8 @@ _BURST_S = 0.004
 @dataclass(order=True, slots=True)
 class _Item:
     priority: int
+    # Slow receivers ask for short chunks, and need longest to take them in. Control frames keep their order.
+    bulk_bytes: int
     order: int
     remaining_bytes: float = field(compare=False)
     payload_bytes: int = field(compare=False)
@@ -41,7 +45,9 @@ class Pacer:
 
     def submit_frame(self, payload_bytes: int, priority: int, release: Callable[[], None]) -> None:
         self._accrue_credit()
-        item = _Item(priority, next(self._order), estimate_wire_bytes(payload_bytes), payload_bytes, release)
+        bulk_bytes = 0 if priority == CONTROL_PRIORITY else payload_bytes
+        wire_bytes = estimate_wire_bytes(payload_bytes)
+        item = _Item(priority, bulk_bytes, next(self._order), wire_bytes, payload_bytes, release)
         self._queued_bytes[priority] += payload_bytes
         heapq.heappush(self._queue, item)
         if self._queue[0] is item:
