@@ -2,7 +2,8 @@
 
     python -m benchmarks.predict
 
-The measured clinic is the inbound one with the most notes, so it trains longest and also holds and reduces.
+It measures the two clinics that train longest: an outbound-only one, and an inbound one, which also holds
+and reduces. Among 12 clinics that one takes part in nearly every merge.
 """
 
 import argparse
@@ -17,7 +18,7 @@ from benchmarks.faults.harness import run_cluster
 from benchmarks.node_client import measure_prediction, wait_for_status
 from peermoe.cli.node_api import NodeApi, find_node
 from peermoe.cluster.report import compute_percentile
-from peermoe.data.generate import generate_clinics, write_data_directory
+from peermoe.data.generate import GeneratedClinic, generate_clinics, write_data_directory
 
 _WARM_UP_ROUND_COUNT = 8
 
@@ -36,6 +37,27 @@ def measure_requests(
     return times, correct_count / (len(times) * batch_length)
 
 
+def measure_clinic(cluster_file: Path, data: GeneratedClinic, options: argparse.Namespace) -> None:
+    coordinator, clinic = find_node(None, cluster_file), find_node(None, cluster_file, data.name)
+    notes = list(zip(data.test_texts, data.test_labels, strict=True))
+    majority_accuracy = max(Counter(data.test_labels).values()) / len(notes)
+    wait_for_status(coordinator, lambda status: status["round"] > _WARM_UP_ROUND_COUNT)
+    for batch_length in options.runs * [1, options.batch_length]:
+        first_round = coordinator.request_json("GET", "/v1/status")["round"]
+        times, accuracy = measure_requests(clinic, notes, batch_length, options.duration)
+        round_count = coordinator.request_json("GET", "/v1/status")["round"] - first_round
+        print(
+            f"{'inbound' if data.link.inbound else 'outbound-only'}, batch length {batch_length}: "
+            f"{len(times)} requests during {round_count} rounds, "
+            f"p50 {1000 * statistics.median(times):.2f} ms, "
+            f"p99 {1000 * compute_percentile(times, 99):.2f} ms, "
+            f"{batch_length * len(times) / sum(times):,.0f} notes/s, accuracy {accuracy:.1%}",
+            flush=True,
+        )
+        if not round_count or accuracy <= majority_accuracy:
+            raise SystemExit(f"expected a round to end and an accuracy above {majority_accuracy:.1%}")
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("--clinics", type=int, default=12)
@@ -44,27 +66,12 @@ def main() -> None:
     parser.add_argument("--runs", type=int, default=3)
     options = parser.parse_args()
     clinics = generate_clinics("skew", options.clinics, seed=0)
-    measured = max((item for item in clinics if item.link.inbound), key=lambda item: len(item.train_texts))
-    notes = list(zip(measured.test_texts, measured.test_labels, strict=True))
-    majority_accuracy = max(Counter(measured.test_labels).values()) / len(notes)
     with tempfile.TemporaryDirectory() as directory:
         write_data_directory(clinics, Path(directory, "data"))
         with run_cluster(Path(directory), []) as cluster_file:
-            coordinator, clinic = find_node(None, cluster_file), find_node(None, cluster_file, measured.name)
-            wait_for_status(coordinator, lambda status: status["round"] > _WARM_UP_ROUND_COUNT)
-            for batch_length in options.runs * [1, options.batch_length]:
-                first_round = coordinator.request_json("GET", "/v1/status")["round"]
-                times, accuracy = measure_requests(clinic, notes, batch_length, options.duration)
-                round_count = coordinator.request_json("GET", "/v1/status")["round"] - first_round
-                print(
-                    f"batch length {batch_length}: {len(times)} requests during {round_count} rounds, "
-                    f"p50 {1000 * statistics.median(times):.2f} ms, "
-                    f"p99 {1000 * compute_percentile(times, 99):.2f} ms, "
-                    f"{batch_length * len(times) / sum(times):,.0f} notes/s, accuracy {accuracy:.1%}",
-                    flush=True,
-                )
-                if not round_count or accuracy <= majority_accuracy:
-                    raise SystemExit(f"expected a round to end and an accuracy above {majority_accuracy:.1%}")
+            for is_inbound in (False, True):
+                candidates = (item for item in clinics if item.link.inbound == is_inbound)
+                measure_clinic(cluster_file, max(candidates, key=lambda item: len(item.train_texts)), options)
 
 
 if __name__ == "__main__":

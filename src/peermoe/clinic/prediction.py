@@ -3,8 +3,9 @@
 import asyncio
 import math
 import time
-from collections.abc import Callable, Mapping, Sequence
-from typing import TypeVar
+from collections.abc import Awaitable, Callable, Mapping, Sequence
+from functools import partial
+from typing import Any, TypeVar
 
 import msgspec
 
@@ -15,8 +16,7 @@ from peermoe.runtime.tasks import Worker
 
 # Other requests take their turn between the batches of a large one.
 _BATCH_LENGTH = 1024
-_MAX_INLINE_TEXTS = 4
-_MAX_INLINE_CPU_S = 0.003
+_MAX_INLINE_CPU_S, _MAX_INLINE_CPU_S_PER_TEXT = 0.003, 0.00004
 
 T = TypeVar("T")
 
@@ -29,6 +29,7 @@ class Predictor:
         self._model = model
         self._trainer = trainer
         self._labels = labels
+        # (function, size class of its input) -> the CPU time of the last such call
         self._cpu_times: dict[object, float] = {}
         self._worker = Worker("predictor")
 
@@ -38,38 +39,50 @@ class Predictor:
             await self._model.load_version(expert, version)
         shared = await self._model.load_version(SHARED)
         versions: dict[int, ServedVersion] = {}
+        # Consecutive batches on the event loop would starve it.
+        run_model = (
+            partial(self._run_adaptively, texts) if len(texts) <= _BATCH_LENGTH else self._worker.run_function
+        )
         parts = [
-            await self._predict_batch(texts[start : start + _BATCH_LENGTH], shared, versions)
+            await self._predict_batch(texts[start : start + _BATCH_LENGTH], shared, versions, run_model)
             for start in range(0, len(texts), _BATCH_LENGTH)
         ]
         return b'{"predictions":[%b],"shared_version":%d}' % (b",".join(parts), shared.version)
 
     async def _predict_batch(
-        self, texts: Sequence[str], shared: ServedVersion, versions: dict[int, ServedVersion]
+        self,
+        texts: Sequence[str],
+        shared: ServedVersion,
+        versions: dict[int, ServedVersion],
+        run_model: Callable[..., Awaitable[Any]],
     ) -> bytes:
         """Adds to `versions`, so that one request uses one version of each expert."""
         with redact_trainer_errors():
-            batch = await self._run_model(len(texts), self._trainer.route_texts, texts, shared.tensors)
+            batch = await run_model(self._trainer.route_texts, texts, shared.tensors)
         experts = {int(expert) for route in batch.experts for expert in route}
         if missing := experts - self._model.versions.keys():
             await asyncio.gather(*map(self._model.load_version, missing))
         self.note_count += len(texts)
         used = {expert: versions.setdefault(expert, self._model.versions[expert]) for expert in experts}
         with redact_trainer_errors():
-            return await self._run_model(len(texts), self._encode_predictions, batch, shared, used)
+            answer: bytes = await run_model(self._encode_predictions, batch, shared, used)
+        return answer
 
-    async def _run_model(self, text_count: int, function: Callable[..., T], *arguments: object) -> T:
+    async def _run_adaptively(
+        self, texts: Sequence[str], function: Callable[..., T], *arguments: object
+    ) -> T:
         """A quick call runs on the event loop: a thread would wait for the GIL after each array operation."""
+        key = function, len(texts).bit_length(), (sum(map(len, texts)) >> 10).bit_length()
 
         def run_timed() -> T:
             started_at = time.thread_time()
             result = function(*arguments)
-            if text_count <= _MAX_INLINE_TEXTS:
-                self._cpu_times[function] = time.thread_time() - started_at
+            self._cpu_times[key] = time.thread_time() - started_at
             return result
 
-        last_cpu_s = self._cpu_times.get(function, math.inf)
-        is_quick = text_count <= _MAX_INLINE_TEXTS and last_cpu_s < _MAX_INLINE_CPU_S
+        is_quick = self._cpu_times.get(key, math.inf) < _MAX_INLINE_CPU_S + _MAX_INLINE_CPU_S_PER_TEXT * len(
+            texts
+        )
         return run_timed() if is_quick else await self._worker.run_function(run_timed)
 
     def _encode_predictions(
