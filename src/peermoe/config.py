@@ -60,7 +60,7 @@ class RoundConfig(Section, frozen=True, kw_only=True):
     start_timeout_s: NonNegative = 120.0
     matching: str | None = None
     # How the partial sums of a large cohort are combined; see journal/reduction.md.
-    reduction: Literal["tree", "striped"] = "tree"
+    reduction: Literal["auto", "tree", "striped"] = "auto"
 
 
 class EnrolmentConfig(Section, frozen=True, kw_only=True):

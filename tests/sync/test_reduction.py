@@ -35,7 +35,7 @@ def compute_depth(node):
     st.integers(2, 120),
     st.integers(3, 32),
     st.integers(2, 5),
-    st.sampled_from(["tree", "striped"]),
+    st.sampled_from(["auto", "tree", "striped"]),
     st.integers(0, 999),
 )
 def test_plan_covers_each_term_once_on_one_of_its_holders(
@@ -55,6 +55,12 @@ def test_plan_covers_each_term_once_on_one_of_its_holders(
         assert node.children or len(node.terms) >= min_leaf_size
     assert root.stripes or max(len(node.children) for node in list_nodes(root)) <= fan_in
     assert fan_in ** (compute_depth(root) - 2) <= peer_count
+
+
+@pytest.mark.parametrize(("holder_count", "is_striped"), [(5, False), (12, False), (29, True)])
+def test_automatic_shape_stripes_only_the_largest_cohorts(holder_count, is_striped):
+    terms = [Term(str(index), "", 0.5, (Peer(f"peer-{index % holder_count}", ""),)) for index in range(700)]
+    assert bool(build_reduction(terms, 6, 4, "auto").stripes) == is_striped
 
 
 @pytest.mark.parametrize("contribution_ids", [["a"], ["a", "a"], ["a", "b", "b"], ["a", "c"]])

@@ -64,7 +64,7 @@ def measure_rounds(
     encoding: options.EncodingOption = None,
     round_deadline: options.RoundDeadlineOption = None,
     matching: options.MatchingOption = None,
-    reduction: options.ReductionOption = options.Reduction.TREE,
+    reduction: options.ReductionOption = options.Reduction.AUTO,
     seed: options.SeedOption = None,
     report: options.ReportOption = None,
     report_details: options.ReportDetailsOption = False,

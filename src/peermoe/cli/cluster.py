@@ -44,7 +44,7 @@ def start_cluster(
     label_column: options.LabelColumnOption = "label",
     file_encoding: options.FileEncodingOption = "utf-8",
     matching: options.MatchingOption = None,
-    reduction: options.ReductionOption = options.Reduction.TREE,
+    reduction: options.ReductionOption = options.Reduction.AUTO,
     shape_links: options.ShapeLinksOption = False,
     link_scale: options.LinkScaleOption = 1,
     server_mbps: options.ServerRateOption = 2000,

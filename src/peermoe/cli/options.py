@@ -20,6 +20,7 @@ _SIZE_PATTERN: Final = re.compile(r"(\d{1,12}(?:\.\d{1,9})?) ?(?:([kmg])(i?))?b?
 
 
 class Reduction(StrEnum):
+    AUTO = "auto"
     TREE = "tree"
     STRIPED = "striped"
 

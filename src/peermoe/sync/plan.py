@@ -11,7 +11,10 @@ from blake3 import blake3
 from peermoe.storage.blob_store import Digest
 from peermoe.transport.endpoint import Peer
 
-ReductionShape = Literal["tree", "striped"]
+ReductionShape = Literal["auto", "tree", "striped"]
+
+# Stripes take ten times a tree's transfers, which pays only where both levels of the tree would be full.
+_STRIPED_FAN_IN_RATIO = 4
 
 
 class Term(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -69,7 +72,7 @@ def build_reduction(
         else:
             others = Counter(holder for term in held for holder in term.holders if holder != reducer)
             nodes.append(SumNode(tuple(held), reducers=(reducer, *dict(others.most_common(1)))))
-    if shape == "striped" and len(nodes) > fan_in:
+    if shape != "tree" and len(nodes) > fan_in * (_STRIPED_FAN_IN_RATIO if shape == "auto" else 1):
         stripes = tuple(node.reducers[::-1] for node in nodes[: 2 * fan_in])
         return SumNode(tuple(direct_terms), tuple(nodes), stripes=stripes)
     while len(nodes) > fan_in:
