@@ -15,7 +15,6 @@ from peermoe.cli.node_api import (
     find_coordinator,
     find_node,
 )
-from peermoe.errors import RefusalError
 from peermoe.protocol.reports import ClinicView, FleetView, Status
 
 _MAX_LISTED_COUNT: Final = 20
@@ -103,14 +102,7 @@ def leave_network(
     config: ConfigOption = None, cluster: ClusterOption = None, clinic: ClinicOption = None
 ) -> None:
     """Move this clinic's replicas to its peers, then revoke its key."""
-    api = find_clinic(config, cluster, clinic)
-    try:
-        # A clinic that restarted after its revocation cannot join, and its status says so.
-        api.request_json("GET", "/v1/status")
-        api.request_json("POST", "/v1/leave", {}, _TRANSFER_TIMEOUT_S)
-    except RefusalError as error:
-        if error.code != "revoked":
-            raise
+    find_clinic(config, cluster, clinic).request_json("POST", "/v1/leave", {}, _TRANSFER_TIMEOUT_S)
     typer.echo("The clinic has left the network. Stop its service, and delete its directory.")
 
 
