@@ -111,6 +111,20 @@ def test_label_order_is_detected_only_if_it_exists(dataset):
     assert orders[1] == 0
 
 
+def test_the_shared_layer_does_not_oscillate_when_all_clinics_are_small_and_no_expert_is_stale():
+    dataset = generate_dataset("first", "iid", 64, 0)
+    settings = Settings(refresh_interval=1)
+    network = create_network(create_spec(dataset.labels), dataset.clinics, "usage", settings)
+    versions = []
+    for _ in range(10):
+        network.run_round()
+        versions.append(network.shared["linear"])
+    # Weighting by term frequency measures a step by its effect on the logits.
+    previous_step, last_step = np.diff(versions[-3:], axis=0) * np.sqrt(network.shared["linear_frequencies"])
+    cosine = np.vdot(previous_step, last_step) / np.linalg.norm(previous_step) / np.linalg.norm(last_step)
+    assert cosine > -0.3
+
+
 def test_the_simulator_agrees_with_the_real_cluster(dataset):
     # Until the third round, the two differ only by the rounding of partial sums.
     # With fewer clinics, the coordinator's byte allowance would also shrink the shared sample.

@@ -135,6 +135,15 @@ def test_a_scaled_shared_update_is_clipped(model, initial):
     assert np.allclose(result["linear_frequencies"], expected["linear_frequencies"], atol=1e-4)
 
 
+def test_shared_deltas_are_weighted_by_the_square_root_of_the_example_count(model, initial):
+    tensors = collect_updates(model, initial)[0].tensors
+    opposite = {**tensors, "linear": -tensors["linear"] / 2}
+    updates = [SharedUpdate(tensors, 100), SharedUpdate(opposite, 400)]
+    result = create_aggregator(model.spec).aggregate_updates(1, initial, updates)
+    assert result["update_count"][0] == 1
+    assert np.linalg.norm(result["linear"]) < 1e-4 * np.linalg.norm(tensors["linear"])
+
+
 def test_a_network_that_grows_refits_its_gate(model, initial):
     aggregator = create_aggregator(model.spec)
     smallest = min(CLINICS, key=lambda clinic: len(clinic.train_texts))

@@ -23,8 +23,9 @@ _CLIP_RATIO: Final = 3.0
 _MAX_COUNT_RATIO: Final = 20.0
 # No mean per note, of any statistic, is larger in an honest update.
 _MAX_MEAN: Final = 20.0
-# A clinic counts as half present for a term that it has this many times.
-_PRESENCE_COUNT: Final = 5.0
+# A clinic counts as half present for a term that it has this many times. A larger value scales up
+# common terms too, and the shared layer oscillates when all clinics are small. See journal/builtin-model.md.
+_PRESENCE_COUNT: Final = 2.0
 _LOG_PRIOR_SCALE_RANGE: Final = (math.log(0.1), math.log(30.0))
 _MAX_LOG_PRIOR_STEP: Final = 0.2
 # Accuracy peaks with logits about this much larger than calibrated ones.
@@ -43,7 +44,8 @@ class _Sample:
         counts = np.array([float(update.example_count) for update in updates])
         self.counts = np.minimum(counts, _MAX_COUNT_RATIO * np.median(counts))
         self.note_count = float(self.counts.sum())
-        self.shares = self.counts / self.note_count
+        # The weights of the deltas. Square roots keep the few largest clinics from dominating a step.
+        self.shares = np.sqrt(self.counts) / np.sqrt(self.counts).sum()
 
     def scale_sums(self, name: str) -> list[Vector]:
         """Return each clinic's sum `name`, rescaled to its capped note count."""

@@ -54,7 +54,7 @@ class Options(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=T
 
     # Precisions of the Gaussian priors on the weights. A precision of 1e9 removes a layer.
     shared_precision: Positive = 0.1
-    general_precision: Positive = 3.0
+    general_precision: Positive = 0.2
     routed_precision: Positive = 0.5
     # The bias's precision relative to its layer's.
     bias_precision: Positive = 0.5
@@ -67,8 +67,8 @@ class Options(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=T
     min_note_count: Count = 5
     min_signature_note_count: Count = 3
     # Held-out notes train no expert. Validation notes, a part of them, train no shared weight either.
-    held_out_fraction: Fraction = 0.1
-    validation_fraction: Fraction = 0.04
+    held_out_fraction: Fraction = 0.05
+    validation_fraction: Fraction = 0.02
 
     sample_size: Count = 128
     shared_momentum: Fraction = 0.7
