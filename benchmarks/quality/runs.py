@@ -11,9 +11,12 @@ from peermoe.data.generate import SCENARIOS
 
 GENERATORS = ("first", "second")
 # The defaults were tuned on other seeds of the first generator, and on a part of BANKING77's training set.
-SEEDS = (102, 103, 104)
+SEEDS = (103, 104, 105)
 CLINIC_COUNT = 200
 LARGE_CLINIC_COUNT = 1000
+LONG_CLINIC_COUNT = 60
+LONG_ROUND_COUNT = 320
+LONG_SCENARIOS = ("skew", "conflict")
 REMOVED = 1e9
 
 _RUNNERS = {
@@ -117,23 +120,22 @@ def list_main_runs(clinic_count: int, seeds: tuple[int, ...]) -> list[Run]:
     return runs
 
 
-def list_baseline_runs(seeds: tuple[int, ...]) -> list[Run]:
+def list_baseline_runs(clinic_count: int, seeds: tuple[int, ...]) -> list[Run]:
     runs = []
     for seed, generator, scenario in itertools.product(seeds, GENERATORS, SCENARIOS):
-        dataset = (generator, scenario, CLINIC_COUNT, seed)
+        dataset = (generator, scenario, clinic_count, seed)
         runs += [Run.create(method, *dataset) for method in ("fedavg", "fedmoe-da", "pooled-moe")]
         runs.append(Run.create("product", *dataset, strategy="usage"))
+        runs.append(Run.create("product", *dataset, paused_fraction=0.05))
         if scenario == "conflict":
             runs.append(Run.create("product", *dataset, strategy="random"))
-            runs.append(Run.create("product", *dataset, paused_fraction=0.05))
     return runs
 
 
-def list_long_runs() -> list[Run]:
+def list_long_runs(seeds: tuple[int, ...]) -> list[Run]:
     return [
-        Run.create("product", generator, "conflict", 60, round_count=320, **arguments)
-        for generator in GENERATORS
-        for arguments in ({}, {"prior_adaptation_rate": 0.0})
+        Run.create("product", generator, scenario, LONG_CLINIC_COUNT, seed, round_count=LONG_ROUND_COUNT)
+        for seed, generator, scenario in itertools.product(seeds, GENERATORS, LONG_SCENARIOS)
     ]
 
 
@@ -145,13 +147,18 @@ def list_suites(seeds: tuple[int, ...]) -> dict[str, list[Run]]:
             for method in ("product", "logistic", "local")
             for seed in seeds
         ],
-        "baselines": list_baseline_runs(seeds),
+        "baselines": list_baseline_runs(CLINIC_COUNT, seeds),
         "ablations": [
-            Run.create("product", "first", scenario, **arguments)
+            Run.create("product", "first", scenario, CLINIC_COUNT, seed, **arguments)
             for scenario, arguments in ABLATIONS.values()
+            for seed in seeds
         ],
-        "long": list_long_runs(),
+        "long": list_long_runs(seeds),
         "large": list_main_runs(LARGE_CLINIC_COUNT, seeds),
-        "cluster": [Run.create("cluster", "first", scenario) for scenario in SCENARIOS],
+        "large-baselines": list_baseline_runs(LARGE_CLINIC_COUNT, seeds),
+        "cluster": [
+            Run.create("cluster", generator, scenario, CLINIC_COUNT, seed)
+            for seed, generator, scenario in itertools.product(seeds, GENERATORS, SCENARIOS)
+        ],
         "large-cluster": [Run.create("cluster", "first", "conflict", LARGE_CLINIC_COUNT)],
     }

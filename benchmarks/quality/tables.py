@@ -1,5 +1,6 @@
 """Markdown tables of the cached results. A cell is the mean over the seeds that have a result."""
 
+import itertools
 from collections.abc import Callable, Iterable, Sequence
 from pathlib import Path
 
@@ -10,9 +11,11 @@ from benchmarks.quality.runs import (
     CLINIC_COUNT,
     GENERATORS,
     LARGE_CLINIC_COUNT,
+    LONG_CLINIC_COUNT,
+    LONG_ROUND_COUNT,
+    LONG_SCENARIOS,
     SEEDS,
     Run,
-    list_long_runs,
 )
 from peermoe.data.generate import SCENARIOS
 
@@ -46,6 +49,10 @@ def _subtract(metric: Callable[[dict], float]) -> Callable[[dict, dict], float]:
 
 def _subtract_common_clinics(first: dict, second: dict) -> float:
     return float(np.mean([value - second["clinics"][name] for name, value in first["clinics"].items()]))
+
+
+def _divide_peer_bytes(first: dict, second: dict) -> float:
+    return first["curve"][-1][2] / second["curve"][-1][2]
 
 
 def _measure_improved_share(first: dict, second: dict) -> float:
@@ -140,13 +147,13 @@ class Tables:
             (
                 "FedMoE-DA's peer bytes over ours (> 20)",
                 FEDMOE_DA,
-                lambda a, b: b["curve"][-1][2] / a["curve"][-1][2],
+                lambda product, baseline: _divide_peer_bytes(baseline, product),
             ),
         ]
         return format_table(
             ["peermoe minus ... (target)", *SCENARIOS, "Seeds"],
             [
-                self._create_row(title, [PRODUCT, other], metric, dataset, "+.1f")
+                self._create_row(title, [PRODUCT, other], metric, dataset, "+z.1f")
                 for title, other, metric in rows
             ]
             + [self._create_row(title, [PRODUCT, other], metric, dataset) for title, other, metric in ratios],
@@ -162,7 +169,7 @@ class Tables:
                     for name in ("garbage", "skew")
                 ]
                 pairs = zip(*groups, strict=False)
-                cells.append(", ".join(f"{_subtract_common_clinics(a[0], b[0]):+.1f}" for a, b in pairs))
+                cells.append(", ".join(f"{_subtract_common_clinics(a[0], b[0]):+z.1f}" for a, b in pairs))
             rows.append([f"{generator} generator", *cells])
         return format_table(
             ["`garbage` minus `skew`, other clinics, by seed", "200 clinics", "1,000 clinics"], rows
@@ -202,26 +209,27 @@ class Tables:
     def format_ablations(self) -> str:
         rows = []
         for title, (scenario, arguments) in ABLATIONS.items():
-            for changed, default in self.read_results(
-                [("product", arguments), PRODUCT], "first", scenario, CLINIC_COUNT
-            )[:1]:
-                changes = [
-                    f"{_subtract(metric)(changed, default):+.1f}"
-                    for metric in (get_accuracy, get_shared_accuracy)
-                ]
-                rows.append(
-                    [title, scenario, *changes, f"{changed['curve'][-1][2] / default['curve'][-1][2]:.2f}"]
-                )
-        return format_table(["Change", "Scenario", "Accuracy", "Exported model", "Peer bytes x"], rows)
+            if pairs := self.read_results([("product", arguments), PRODUCT], "first", scenario, CLINIC_COUNT):
+                changes = [_subtract(get_accuracy)(*pair) for pair in pairs]
+                shared_change = np.mean([_subtract(get_shared_accuracy)(*pair) for pair in pairs])
+                byte_ratio = np.mean([_divide_peer_bytes(*pair) for pair in pairs])
+                cells = [f"{np.mean(changes):+z.1f}", f"{min(changes):+z.1f} to {max(changes):+z.1f}"]
+                rows.append([title, scenario, *cells, f"{shared_change:+z.1f}", f"{byte_ratio:.2f}"])
+        return format_table(
+            ["Change", "Scenario", "Accuracy", "Range over seeds", "Exported model", "Peer bytes x"], rows
+        )
 
     def format_long_runs(self) -> str:
-        round_numbers, rows = (40, 80, 160, 240, 320), []
-        for run in list_long_runs():
-            if result := run.read_result(self._directory):
-                accuracies = {point[0]: f"{point[1]:.1f}" for point in result["curve"]}
-                title = run.generator + (", fixed priors" if len(run.arguments) > 1 else "")
-                rows.append([title, *(accuracies.get(number, "") for number in round_numbers)])
-        return format_table(["Generator", *(f"Round {number}" for number in round_numbers)], rows)
+        round_numbers, rows = (40, 80, 160, 240, LONG_ROUND_COUNT), []
+        method = ("product", {"round_count": LONG_ROUND_COUNT})
+        for generator, scenario in itertools.product(GENERATORS, LONG_SCENARIOS):
+            if groups := self.read_results([method], generator, scenario, LONG_CLINIC_COUNT):
+                curves = [{point[0]: point[1] for point in result["curve"]} for (result,) in groups]
+                cells = [f"{np.mean([curve[number] for curve in curves]):.1f}" for number in round_numbers]
+                changes = ", ".join(f"{curve[LONG_ROUND_COUNT] - curve[40]:+z.1f}" for curve in curves)
+                rows.append([f"{generator}, {scenario}", *cells, changes])
+        header = ["Generator, scenario", *(f"Round {number}" for number in round_numbers), "Change by seed"]
+        return format_table(header, rows)
 
     def format_all(self) -> str:
         sections = {}
