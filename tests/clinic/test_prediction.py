@@ -1,5 +1,6 @@
 import asyncio
 import json
+import threading
 from types import SimpleNamespace
 
 import numpy as np
@@ -38,6 +39,21 @@ async def test_large_request_lets_a_small_one_pass_and_keeps_its_versions():
     predictions = json.loads(await large)["predictions"]
     assert [prediction["label"] for prediction in predictions] == ["even", "odd"] * 5_000
     assert {prediction["experts"][0]["version"] for prediction in predictions} == {1}
+
+
+async def test_only_a_request_like_an_earlier_quick_one_runs_on_the_event_loop(monkeypatch):
+    monkeypatch.setattr("time.thread_time", lambda: 0.0)
+    trainer, is_inline = ParityTrainer(), []
+
+    def route_texts(texts, shared):
+        is_inline.append(threading.current_thread() is threading.main_thread())
+        return ParityTrainer().route_texts(texts, shared)
+
+    trainer.route_texts = route_texts
+    predictor = Predictor(StoredModel(), trainer, ["even", "odd"])
+    for texts in (["1"], ["2"], ["1" + " " * 50_000], ["1"] * 2048, ["1"] * 2048):
+        await predictor.predict_texts(texts, {})
+    assert is_inline == [False, True] + [False] * 5
 
 
 async def test_empty_request_names_the_shared_version():

@@ -48,5 +48,13 @@ def test_rate_holds_over_many_frames():
     assert pace_frames([(0, 1, index) for index in range(500)])[-1] == (499, pytest.approx(500, abs=0.1))
 
 
+def test_backlog_leaves_out_the_frames_that_a_new_one_would_overtake():
+    process = Process(World(0), "node")
+    pacer = process.run_function(Pacer, FRAME_BYTES)
+    for priority in (2, 200, 200):
+        process.run_function(pacer.submit_frame, FRAME_BYTES, priority, lambda: None)
+    assert [pacer.compute_backlog_s(priority) for priority in (1, 2, 200)] == [0, 1, 3]
+
+
 def test_wire_bytes_include_tls_and_packet_headers():
     assert estimate_wire_bytes(16_384) == 16_384 + 22 + 12 * 52
