@@ -25,8 +25,8 @@ class Driver:
         for clinic in CLINICS:
             self.connect_clinic(clinic)
 
-    def connect_clinic(self, clinic):
-        hello = control.Hello(None, f"{clinic}:1", 100.0, 100.0, self.genesis.model, True, [])
+    def connect_clinic(self, clinic, held=()):
+        hello = control.Hello(None, f"{clinic}:1", 100.0, 100.0, self.genesis.model, True, list(held))
         self.machine.connect_clinic(clinic, f"key-{clinic}", hello)
         self.send_messages(clinic)
 
@@ -118,6 +118,18 @@ def test_merge_commits_only_on_two_equal_results_and_then_releases_the_contribut
         "b",
         "c",
     }
+
+
+def test_no_lineage_seals_while_a_dropped_fleet_is_still_reconnecting(driver):
+    driver.save_contribution()
+    for clinic in CLINICS:
+        driver.machine.disconnect_clinic(clinic)
+    # The holders come last, and each gap is shorter than the quiet time.
+    for index, clinic in enumerate(sorted(CLINICS, key="bc".__contains__), 1):
+        driver.machine.set_time(0.8 * index)
+        driver.connect_clinic(clinic, [control.Held(PIN, 1.0)] if clinic in "bc" else [])
+        driver.send_messages(clinic, control.Intent(1, {}, [], {}, None))
+    assert len(driver.list_messages(control.Merge)) == 2
 
 
 def test_revoked_clinic_is_refused_and_its_contribution_is_retired(driver):

@@ -23,6 +23,8 @@ MIN_INBOUND_CLINICS = 3
 _MIN_IDLE_PERIOD_S = 1.0
 # After a restart, the coordinator goes on once no clinic has reconnected for this long.
 _RECONNECT_QUIET_S = 1.0
+# The handshakes of a whole fleet take several seconds. A clinic that is away for longer is not among them.
+_MAX_RECONNECT_S = 20.0
 
 
 @dataclass
@@ -147,10 +149,11 @@ class Scheduler:
     def _is_fleet_reconnecting(self, current: Round) -> bool:
         """Sealing while many sessions are down for a moment would waste the round."""
         fleet = self._fleet
-        if fleet.now - fleet.last_disconnected_at >= _RECONNECT_QUIET_S or fleet.now >= current.seal_deadline:
+        quiet_s = fleet.now - max(fleet.last_disconnected_at, fleet.last_connected_at)
+        if quiet_s >= _RECONNECT_QUIET_S or fleet.now >= current.seal_deadline:
             return False
         dropped_count = sum(
-            not member.is_connected and fleet.now - member.absent_since < _RECONNECT_QUIET_S
+            not member.is_connected and fleet.now - member.absent_since < _MAX_RECONNECT_S
             for member in fleet.members.values()
         )
         return dropped_count > max(1, len(fleet.members) // 10)
