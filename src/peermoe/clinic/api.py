@@ -105,7 +105,7 @@ class ClinicApi:
         if link.is_revoked and link.joined_sequence is None:
             raise RefusalError("revoked", f"the key of {self._context.name} is revoked, so it cannot join")
         self._node.model.check_joined()
-        detail = "" if link.is_welcomed else link.dialer.last_error
+        detail = "" if link.is_welcomed else link.describe_wait()
         return create_json_response({"name": self._context.name, "detail": detail, **self._get_metrics()})
 
     async def _predict_texts(self, request: web.Request) -> web.Response:

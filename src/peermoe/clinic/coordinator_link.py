@@ -5,6 +5,7 @@ import itertools
 import logging
 import math
 import random
+import re
 from collections.abc import Callable, Sequence
 
 from peermoe.config import Credentials
@@ -24,6 +25,11 @@ _REDIAL_S = 0.3
 _TIMEOUT_REDIAL_S = 2.0
 # A refusal needs an operator, so it is retried rarely, which also spares the coordinator's allowance.
 _REFUSED_REDIAL_S = 30.0
+# A certificate may be rejected only until a clock is corrected, but each attempt costs a handshake.
+_REJECTED_CERTIFICATE_REDIAL_S = 1.0
+_MAX_REDIAL_S = 300.0
+# OpenSSL's reasons. Under TLS 1.3 the coordinator's alert arrives as the loss of an open connection.
+_REJECTED_CERTIFICATE_PATTERN = re.compile("CERTIFICATE_VERIFY_FAILED|_ALERT_")
 _SILENCE_TIMEOUT_S = 5.0
 _STANDBY_WELCOME_TIMEOUT_S = 10.0
 # Reports that arise within this time share one frame.
@@ -37,6 +43,8 @@ class CoordinatorDialer:
         # The coordinator probes an idle clinic this often, so only a longer silence is suspicious.
         self.probe_interval_s = 4.0
         self.last_error = "not connected yet"
+        # A lasting error's message -> the next delay, which doubles
+        self.redial_delays: dict[str, float] = {}
         self._endpoint = endpoint
 
     async def dial_coordinator(
@@ -55,13 +63,17 @@ class CoordinatorDialer:
     async def pause_after_error(self, address: str, error: Exception) -> None:
         message = f"{address}: {str(error) or type(error).__name__}"
         is_refusal = isinstance(error, RefusalError)
+        is_lasting = is_refusal or _REJECTED_CERTIFICATE_PATTERN.search(message)
         if message != self.last_error:
-            logger.log(logging.ERROR if is_refusal else logging.INFO, "no coordinator at %s", message)
+            logger.log(logging.ERROR if is_lasting else logging.INFO, "no coordinator at %s", message)
         self.last_error = message
-        delay_s = _REFUSED_REDIAL_S if is_refusal else _REDIAL_S
-        await asyncio.sleep(
-            (_TIMEOUT_REDIAL_S if isinstance(error, TimeoutError) else delay_s) * random.uniform(0.5, 1.5)
-        )
+        if is_lasting:
+            first_delay_s = _REFUSED_REDIAL_S if is_refusal else _REJECTED_CERTIFICATE_REDIAL_S
+            delay_s = self.redial_delays.get(message, first_delay_s)
+            self.redial_delays[message] = min(2 * delay_s, _MAX_REDIAL_S)
+        else:
+            delay_s = _TIMEOUT_REDIAL_S if isinstance(error, TimeoutError) else _REDIAL_S
+        await asyncio.sleep(delay_s * random.uniform(0.5, 1.5))
 
     async def wait_for_disconnect(
         self, connection: Connection, timeout_s: float = _SILENCE_TIMEOUT_S
@@ -101,8 +113,16 @@ class CoordinatorLink:
     def handle_welcome(self, welcome: Welcome) -> None:
         self.joined_sequence, self.is_welcomed = welcome.joined_sequence, True
         self.dialer.probe_interval_s = welcome.probe_interval_s
+        self.dialer.redial_delays.clear()
         self.changed.notify_waiters()
         self._flush_messages()
+
+    def describe_wait(self) -> str:
+        return (
+            "connected; the coordinator waits for its witnesses"
+            if self.connection
+            else self.dialer.last_error
+        )
 
     def check_allowance(self) -> None:
         if self.is_throttled:

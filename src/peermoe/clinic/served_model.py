@@ -108,7 +108,7 @@ class ServedModel:
     def check_joined(self) -> None:
         if self.floors is None:
             raise RefusalError(
-                "catching_up", f"this clinic has not joined yet ({self._context.link.dialer.last_error})"
+                "catching_up", f"this clinic has not joined yet ({self._context.link.describe_wait()})"
             )
 
     def is_current(self, expert: int) -> bool:
