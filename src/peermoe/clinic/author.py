@@ -165,6 +165,8 @@ class Author:
         submission.changed.notify_waiters()
         if submission.task:
             submission.task.cancel()
+            # The task's traceback refers back to the submission, whose blob would await a full collection.
+            submission.task = None
         if isinstance(outcome, RefusalError):
             self._withdraw_from_round(submission)
             if submission.is_fsynced:
