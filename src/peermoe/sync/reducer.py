@@ -32,6 +32,8 @@ UNAVAILABLE_CODE = "contribution_unavailable"
 # How long a result stays in memory for the second root, and for the download that follows a request.
 _RESULT_RETENTION_S = 2.0
 _READ_AHEAD_BYTES = 12 << 20
+# Sums of contributions are bound by the CPU, so running many at once would only multiply their memory.
+_MAX_LEAF_BYTES, _MIN_LEAF_SLOT_COUNT = 48 << 20, 2
 _MAX_HEDGED_BYTES = 128 << 10
 _HEDGE_AFTER_S = 0.3
 _OFFER_IDLE_S, _SMALL_OFFER_IDLE_S = 3.0, 15.0
@@ -66,6 +68,9 @@ class Reducer:
         self._tasks = tasks
         self._worker = worker
         self._results: dict[Hashable, asyncio.Future[Any]] = {}
+        self._leaf_slots = asyncio.Semaphore(
+            max(_MIN_LEAF_SLOT_COUNT, _MAX_LEAF_BYTES // (4 * element_count))
+        )
 
     async def serve_reduce(self, request: Reduce) -> PartialSum:
         if not request.start < request.stop <= self._element_count:
@@ -93,8 +98,8 @@ class Reducer:
             total = np.zeros(stop - start, np.float32)
             await self._accumulate_terms(node.terms, total)
             contribution_ids = [term.contribution_id for term in node.terms]
-            for (_, part_start, part_stop), pending_sum in zip(parts, sums, strict=True):
-                result = await pending_sum
+            for _, part_start, part_stop in parts:
+                result = await sums.pop(0)
                 target = total[part_start - start : part_stop - start]
                 await self._accumulate_blob(self._encoding.precise, result.transfer.data, target, 1.0)
                 # Every stripe covers the same inputs.
@@ -181,15 +186,22 @@ class Reducer:
             return Transfer(compute_digest(blob), len(blob), Priority.MERGE, blob)
 
         async def compute_result() -> _EncodedSum:
-            vector, contribution_ids = await self.sum_node(node, start, stop)
-            try:
-                return _EncodedSum(
-                    await self._worker.run_sized(vector.nbytes, encode_vector, vector), contribution_ids
-                )
-            except ValueError as error:
-                raise RefusalError("bad_partial_sum", str(error)) from error
+            async with self._leaf_slots if self._is_local_leaf(node) else contextlib.nullcontext():
+                vector, contribution_ids = await self.sum_node(node, start, stop)
+                try:
+                    transfer = await self._worker.run_sized(vector.nbytes, encode_vector, vector)
+                except ValueError as error:
+                    raise RefusalError("bad_partial_sum", str(error)) from error
+            return _EncodedSum(transfer, contribution_ids)
 
         return await self._share_result((compute_plan_hash(node), start, stop), compute_result)
+
+    def _is_local_leaf(self, node: SumNode) -> bool:
+        """Such a sum waits for no peer, so a pause cannot keep its slot occupied."""
+        name = self._exchange.endpoint.identity.name
+        return not node.children and all(
+            any(peer.name == name for peer in term.holders) for term in node.terms
+        )
 
     async def _share_result(self, key: Hashable, compute: Callable[[], Awaitable[T]]) -> T:
         """Compute once for all concurrent and closely following requests."""
