@@ -30,3 +30,7 @@ That was not enough. The last independent check let clients poll for a future ve
 the next round then added its own 37%, for 10.72% of a full exchange. Optional traffic now stops wherever a whole round
 would no longer fit behind it, shared updates are accepted against the live meter, and a clinic repeats a futile head query
 at most once per probe interval.
+
+**An expired certificate.** Following the runbook by hand showed another leak. TLS 1.3 delivers the coordinator's alert after the
+client's handshake, so it looked like a lost connection and was redialled every 0.3 s: 10.8 kB/s measured, or 38 MB an hour
+against an allowance of 2.5 MB. Rejections and refusals now back off to 5 minutes.

@@ -57,3 +57,25 @@ On the only hospital of 12 clinics in back-to-back rounds, one note's p99 was 44
 was not the cause, as we had guessed. Running quick predictions on the event loop gave 24 ms. Yielding to the loop between
 inline blob passes gave 27 ms, and was dropped. The holder's own event loop is the bottleneck; a separate serving process
 is the next idea.
+
+## Further attempts
+
+One run each, on a shared machine, with other variants running beside it.
+
+| Coordinator at 1,200 clinics | CPU-seconds a round | Outcome |
+|---|---|---|
+| Unchanged: 73,000 frames, of which 17,000 are holders' reports and 16,000 probes | 5.2, 5.6, 6.3 | |
+| A frozen heap and rare collections | 5.2 | No gain |
+| Sleep 5 ms between polls, to handle frames in batches | 5.1 | No gain |
+| Holders report every 0.3 s, all declarations share a frame, and served versions wait 1 s | 4.9 | Dropped: the round took 1.3 s longer |
+
+100 clinics already cost 2.2 CPU-seconds in a round of 20 s, for ledger batches and timers. The target of 3 therefore needs fewer
+commits too, and each of those delays the round.
+
+| Prediction on the only hospital of 12 | One note, p99 | Batches, notes/s | Outcome |
+|---|---|---|---|
+| Unchanged | 18 to 21 ms | 6,900 to 8,800 | |
+| The same on the largest outbound-only clinic | 5.9 ms | 19,000 | So training is not the cause; holding is. |
+| A GIL switch interval of 0.05 ms | 22 to 23 ms | 6,000 to 6,800 | Dropped |
+| One merge starts every 2 ms, and one store and one blob pass per loop iteration | 15 ms | 7,300 | Dropped |
+| Quick batches run on the event loop | 18 ms | 17,100 | Kept. A client that sends batches without a pause slows that holder's rounds by a third. |

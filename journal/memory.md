@@ -28,3 +28,14 @@ pages, copied because reference counts and the specialising bytecode write to th
 glibc raises its mmap threshold to 32 MB after the first large free, and then keeps freed experts in one heap per thread.
 Fixing the threshold returns them at once, at the cost of page faults: the fast tiers finished saving at 6 to 7 s instead
 of 4 to 5 s, off the critical path. multi-machine.md has the later runs.
+
+## Later attempts
+
+| Attempt | Measured, one run each | Outcome |
+|---|---|---|
+| Python 3.13, for its immortal objects | 24.6 against 24.5 MB PSS, at 200 clinics | The guess above was wrong. |
+| `malloc_trim` after a round | 24.9 to 23.3 MB private | Dropped: it does not reach the target, and the pages return in the next round. |
+| Break the cycle between a submission and its cancelled task | With the collector off, two rounds left all 16 contributions in memory: 21 MB a round at full size (calculated) | Kept |
+| At most 48 MB of sums of contributions at once, and free each partial sum once added | No change at 30 clinics with 4 MB experts, where three hospitals are the roots of everything | Kept for the full size, where a hospital has more groups than merges; see multi-machine.md |
+
+Of a clinic's 25 MB of private pages, 13.7 MB are written before its first round, although it has allocated under 2 MB by then.

@@ -21,3 +21,9 @@ With the default model at 1,000 clinics, a paused reducer or root added 2 to 3 s
 of up to 128 KB is now also requested from the group's other holder after 0.3 s. From 100 clinics on, a third root runs as
 well. That also leaves a third copy of the head: in a fault run, the hottest lineage had merged nothing for five rounds
 because one holder was wiped while the other was paused.
+
+## Stripes after all
+
+The suspicion about handshakes seems to have been right. With handshakes at a third of their cost (round-tail.md), stripes merged
+the 700 contributions in 0.7 s in nine rounds of ten, and the tree in 0.9 to 1.0 s (one run each, shared machine). The default is
+now `auto`: stripes where a cohort has more than four times the fan-in in groups, and the tree for the rest.

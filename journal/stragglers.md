@@ -18,3 +18,7 @@ The straggler share began at 0.5%. On starved cores that cut 1.5% of the rural t
 it is now 0.25%: at most 1% of that tier.
 
 The rule applies only when the next round is due, so hourly rounds wait for everyone until the deadline.
+
+After a partition of the coordinator, sealing was held for only 1 s after the last session had dropped. 1,000 clinics need
+several seconds to reconnect, so one round of the final check deferred 95 lineages. The hold now lasts while clinics keep
+arriving and a tenth of them are still missing.
