@@ -1,6 +1,7 @@
 """The final check's fault schedule. It chooses targets by their current role, from the public ledger."""
 
 import json
+import math
 import random
 import shutil
 import subprocess
@@ -19,34 +20,47 @@ import psutil
 
 Record = dict[str, Any]
 SERVER = "server"
+VERSION_TYPES = ("version_committed", "version_rolled_back")
 # (action, the clinic's role, a simultaneous action on the coordinator). Each follows the last one's repair.
 DISK_LOSSES = [
-    ("wipe", "holder", ""),
-    ("rollback", "head_holder", ""),
-    ("wipe", "witness", "rollback"),
     ("wipe", "head_holder", ""),
-    ("rollback", "holder", "wipe"),
-    ("rollback", "witness", ""),
+    ("rollback", "witness", "wipe"),
+    ("rollback", "author", ""),
+    ("wipe", "holder", ""),
+    ("rollback", "holder", ""),
+    ("wipe", "witness", ""),
     ("wipe", "author", ""),
+    ("rollback", "head_holder", "rollback"),
 ]
-# (action, role, target count). A count of 2 selects both holders of one blob.
-TRANSIENT_FAULTS = [
+# (action, role, target count or share of the clinics). A count of 2 selects both holders of one blob.
+TRANSIENT_FAULTS: list[tuple[str, str, float]] = [
     ("kill", "holder", 2),
     ("kill", "head_holder", 2),
-    ("kill", "witness", 3),
-    ("kill", "author", 8),
-    ("kill", SERVER, 1),
+    ("kill", "witness", 5),
+    ("kill", "author", 0.12),
+    ("crash:author.after_upload", "author", 4),
+    ("crash:holder.after_report", "holder", 2),
+    ("crash:reducer.after_sum", "holder", 4),
+    ("crash:root.after_report", "head_holder", 2),
+    ("crash:coordinator.after_version_commit", SERVER, 1),
     ("pause", "head_holder", 2),
-    ("pause", "witness", 2),
+    ("pause", "witness", 3),
     ("pause", SERVER, 1),
+    ("pause_repeatedly", "holder", 4),
+    ("drop_incoming", "holder", 2),
+    ("drop_incoming", "witness", 2),
     ("partition_peers", "holder", 2),
     ("partition_peers", "author", 8),
     ("partition_all", "head_holder", 1),
     ("partition_all", "author", 8),
     ("partition_all", "witness", 3),
     ("partition_all", SERVER, 1),
+    ("roll_back_model", SERVER, 1),
 ]
-# The two rollbacks after the first lost witness also keep the next one more than the required 10 s away.
+# Each pause lasts about as long as stall detection, so a holder wakes just before or after it is hedged.
+REPEATED_PAUSES_S = (0.8, 1.2, 1.6, 2.0, 2.4, 1.0, 1.4)
+CRASH_POINT_TIMEOUT_S = 20
+# The two old disks after the first lost witness also keep the next one more than the required 10 s away.
 COPY_AGE_S = 8
 
 
@@ -62,6 +76,7 @@ class ClusterView:
         self.unmerged: dict[str, Record] = {}
         self.heads: dict[tuple[Any, int], Record] = {}
         self.join_sequences: dict[str, int] = {}
+        self.closed_round = 0
         self.lock = threading.RLock()
 
     def send_request(
@@ -85,23 +100,27 @@ class ClusterView:
     def update_ledger(self) -> int:
         """Read the new records, and return the last sequence."""
         with self.lock:
-            while True:
-                sequence: int = self.records[-1]["sequence"] if self.records else 0
-                page = self.fetch_json(SERVER, f"/v1/ledger?after={sequence}").get("records", [])
+            last_sequence = self.fetch_json(SERVER, "/v1/status").get("sequence", 0)
+            while len(self.records) < last_sequence and (
+                page := self.fetch_json(SERVER, f"/v1/ledger?after={len(self.records)}").get("records")
+            ):
                 for record in page:
                     self.apply_record(record)
-                if len(page) < 100:
-                    return int(page[-1]["sequence"]) if page else sequence
+            return len(self.records)
 
     def apply_record(self, record: Record) -> None:
         self.records.append(record)
-        if record["type"] == "clinic_joined":
+        for identity in record.get("retired_contributions", ()):
+            self.unmerged.pop(identity, None)
+        if record["type"] == "round_closed":
+            self.closed_round = record["round"]
+        elif record["type"] == "clinic_joined":
             self.join_sequences[record["clinic"]] = record["sequence"]
         elif record["type"] == "contribution_saved":
             self.unmerged[record["contribution_id"]] = record
-        elif record["type"] == "version_committed":
+        elif record["type"] in VERSION_TYPES:
             self.heads[record["expert"], record["lineage"]] = record
-            for entry in record["contributions"]:
+            for entry in record.get("contributions", ()):
                 self.unmerged.pop(entry["contribution_id"], None)
         elif record["type"] == "lineage_closed":
             self.heads.pop((record["expert"], record["lineage"]), None)
@@ -143,12 +162,14 @@ class FinalInjector:
     def reserve_targets(
         self, role: str, count: int, rng: random.Random, excluded: frozenset[str] = frozenset()
     ) -> Iterator[list[str]]:
-        """Yield up to `count` nodes in a role, waiting for at least one that no other fault is using."""
+        """Yield 1 to `count` nodes in a role that no other fault is using; of witnesses, exactly `count`."""
         names: list[str] = []
         while count and not names and not self.stop_event.wait(0.1):
             targets = self.view.list_targets(role, rng)
             with self._reservation_lock:
                 names = [name for name in targets if name not in self._reserved | excluded][:count]
+                if role == "witness" and len(names) < count:
+                    names = []
                 self._reserved.update(names)
         try:
             yield names
@@ -166,9 +187,17 @@ class FinalInjector:
     def kill_node(self, name: str) -> None:
         process = self.get_process(name)
         process.kill()
+        wait_for_exit(process, math.inf)
+
+    def crash_node(self, name: str, point: str) -> None:
+        """Let the node kill itself at `point`, or kill it if it does not reach that in time."""
+        process = self.get_process(name)
+        self.view.send_request(name, "/v1/faults/crash", json.dumps({"point": point}).encode())
+        if wait_for_exit(process, CRASH_POINT_TIMEOUT_S):
+            self.record_event("reached", point, [name])
         with suppress(psutil.NoSuchProcess):
-            while process.status() != psutil.STATUS_ZOMBIE or process.num_threads() > 1:
-                time.sleep(0.01)
+            process.kill()
+        wait_for_exit(process, math.inf)
 
     def start_node(self, name: str) -> None:
         node = self.view.nodes[name]
@@ -189,6 +218,21 @@ class FinalInjector:
             self.kill_node(name)
             time.sleep(duration_s)
             self.start_node(name)
+        elif action.startswith("crash:"):
+            self.crash_node(name, action.removeprefix("crash:"))
+            self.start_node(name)
+        elif action == "pause_repeatedly":
+            for pause_s in REPEATED_PAUSES_S:
+                self.inject_transient_fault("pause", name, pause_s)
+                time.sleep(0.4)
+        elif action == "drop_incoming":
+            with drop_incoming_packets(self.view.nodes[name]["address"]):
+                time.sleep(duration_s)
+        elif action == "roll_back_model":
+            self.view.update_ledger()
+            body = json.dumps({"round": max(0, self.view.closed_round - 1)}).encode()
+            status, _ = self.view.send_request(name, "/v1/rollbacks", body, 60)
+            self.record_event("model rollback answered with", str(status), [name])
         elif action == "pause":
             self.get_process(name).suspend()
             time.sleep(duration_s)
@@ -204,20 +248,27 @@ class FinalInjector:
             finally:
                 self.set_partition(name, "none")
 
-    def run_transient_fault(self, action: str, role: str, count: int, seed: float) -> None:
+    def run_transient_fault(self, action: str, role: str, size: float, seed: float) -> None:
         rng = random.Random(seed)
+        count = math.ceil(size * len(self.view.clinics) if size < 1 else size)
         duration_s = rng.uniform(1, 4) if role in (SERVER, "witness") else rng.uniform(2, 10)
         with self.reserve_targets(role, count, rng) as names:
             self.record_event(action, role, names)
             arguments = [(action, name, duration_s) for name in names]
             join_threads([start_thread(self.inject_transient_fault, *entry) for entry in arguments])
 
-    def run_transient_faults(self, interval_s: float) -> None:
-        rng, threads = random.Random(self.seed), []
+    def run_transient_faults(self, interval_s: float, is_finished: Callable[[], bool]) -> None:
+        """Inject every fault once, and then further ones until `is_finished`."""
+        rng, fault_count = random.Random(self.seed), len(TRANSIENT_FAULTS)
+        threads: list[threading.Thread] = []
         while not self.stop_event.is_set():
-            for fault in rng.sample(TRANSIENT_FAULTS, len(TRANSIENT_FAULTS)):
-                if not self.stop_event.wait(interval_s * rng.uniform(0.5, 1.5)):
-                    threads.append(start_thread(self.run_transient_fault, *fault, rng.random()))
+            for fault in rng.sample(TRANSIENT_FAULTS, fault_count):
+                if self.stop_event.wait(interval_s * rng.uniform(0.5, 1.5)):
+                    break
+                if len(threads) >= fault_count and is_finished():
+                    self.stop_event.set()
+                    break
+                threads.append(start_thread(self.run_transient_fault, *fault, rng.random()))
         join_threads(threads)
 
     def copy_disk(self, name: str) -> Path:
@@ -272,6 +323,28 @@ class FinalInjector:
                     if self.stop_event.wait(0.5):
                         return
                 self.record_event("repaired", "clinic", names)
+
+
+def wait_for_exit(process: psutil.Process, timeout_s: float) -> bool:
+    deadline_s = time.monotonic() + timeout_s
+    with suppress(psutil.NoSuchProcess):
+        while process.status() != psutil.STATUS_ZOMBIE or process.num_threads() > 1:
+            if time.monotonic() > deadline_s:
+                return False
+            time.sleep(0.01)
+    return True
+
+
+@contextmanager
+def drop_incoming_packets(address: str) -> Iterator[None]:
+    """Partition `address` in one direction, in the kernel and without the node's knowledge."""
+    table = f"table ip peermoe_drop_{address.replace('.', '_')}"
+    chain = f"chain input {{ type filter hook input priority 10; ip daddr {address} drop; }}"
+    subprocess.run(["nft", "-f", "-"], input=f"{table} {{ {chain}; }}", text=True, check=True)
+    try:
+        yield
+    finally:
+        subprocess.run(["nft", f"delete {table}"], check=True)
 
 
 def start_thread(function: Callable[..., None], *arguments: Any) -> threading.Thread:
