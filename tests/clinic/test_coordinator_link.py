@@ -1,10 +1,11 @@
-import asyncio
 from unittest import mock
 
 import msgspec
 import pytest
 
-from peermoe.clinic.coordinator_link import CoordinatorDialer
+from peermoe.clinic.coordinator_link import CoordinatorDialer, CoordinatorLink
+from peermoe.errors import RefusalError
+from tests.deterministic.runtime import Process, World
 from tests.transport.nodes import Network, find_free_address, open_network
 
 HANDLER = mock.Mock(max_frame_bytes=1024)
@@ -15,9 +16,8 @@ async def list_redial_delays(dialer, address, credentials, attempt_count):
     delays = []
     for _ in range(attempt_count):
         error = await dialer.dial_coordinator(address, credentials)
-        with mock.patch.object(asyncio, "sleep") as sleep, mock.patch("random.uniform", return_value=1):
-            await dialer.pause_after_error(address, error)
-        delays.append(sleep.call_args.args[0])
+        with mock.patch("random.uniform", return_value=1):
+            delays.append(dialer.record_error(address, error))
     return delays
 
 
@@ -40,3 +40,17 @@ async def test_stopped_coordinator_is_redialled_without_backoff(tmp_path):
         assert (
             await list_redial_delays(CoordinatorDialer(endpoint), find_free_address(), None, 5) == [0.3] * 5
         )
+
+
+def test_refusing_standby_does_not_delay_the_redials_of_the_primary():
+    world, dialer = World(0), CoordinatorDialer(None)
+    errors = {"primary": ConnectionRefusedError(), "standby": RefusalError("network_mismatch", "")}
+    dialer.dial_coordinator = mock.AsyncMock(side_effect=errors.get)
+    process = Process(world, "clinic")
+    link = process.run_function(CoordinatorLink, dialer, list(errors))
+    process.create_task(link.maintain_session(None))
+    world.run_until(900)
+    process.kill()
+    addresses = [call.args[0] for call in dialer.dial_coordinator.call_args_list]
+    assert addresses.count("primary") > 2000
+    assert 0 < addresses.count("standby") < 12

@@ -1,5 +1,6 @@
 import asyncio
 from collections import Counter
+from unittest import mock
 
 import msgspec
 import numpy as np
@@ -10,7 +11,7 @@ from hypothesis import strategies as st
 from peermoe.errors import RefusalError
 from peermoe.runtime.tasks import Worker
 from peermoe.storage.blob_store import compute_digest
-from peermoe.sync.codec import get_encoding
+from peermoe.sync.codec import Encoding, get_encoding
 from peermoe.sync.exchange import BlobExchange
 from peermoe.sync.messages import Fetch, Reduce
 from peermoe.sync.plan import SumNode, Term, build_reduction
@@ -138,6 +139,18 @@ async def test_reduction_equals_the_direct_sum_whoever_computes_it(tmp_path, sha
     assert sorted(distributed.contribution_ids) == sorted(term.contribution_id for term in terms)
     np.testing.assert_allclose(distributed.vector, expected, atol=tolerance, rtol=0)
     assert local.vector.tobytes() == distributed.vector.tobytes()
+
+
+async def test_stripes_share_one_sum_of_a_leaf_that_waits_for_a_slot(tmp_path, monkeypatch):
+    monkeypatch.setattr("peermoe.sync.reducer._MAX_LEAF_BYTES", 0)
+    monkeypatch.setattr("peermoe.sync.reducer._RESULT_RETENTION_S", 0)
+    async with open_network(tmp_path) as network:
+        (node, *_), terms, _ = distribute_terms(network, get_encoding("int4"))
+        leaves = [SumNode((term,)) for term in terms if node.peer in term.holders]
+        requests = [Reduce(leaf, start, start + 64) for start in range(0, 384, 64) for leaf in leaves]
+        with mock.patch.object(Encoding, "accumulate_blob") as accumulate_blob:
+            await asyncio.gather(*map(node.reducer.serve_reduce, requests))
+    assert accumulate_blob.call_count == len(leaves) > 2
 
 
 async def test_contribution_that_no_holder_delivers_is_named(tmp_path):

@@ -36,6 +36,11 @@ def test_shorter_bulk_frame_overtakes_but_control_frames_keep_their_order():
     assert pace_frames([(0, 0, "long"), (0, 0, "short")]) == [("long", 1), ("short", 1.5)]
 
 
+def test_shorter_frames_cannot_starve_a_long_one():
+    frames = [(0, 5, "long"), *((index * 0.4, 5, "short") for index in range(500))]
+    assert dict(pace_frames(frames))["long"] < 20
+
+
 def test_preempted_frame_keeps_its_progress():
     assert pace_frames([(0, 9, "bulk"), (0.5, 1, "urgent")]) == [("urgent", 1.5), ("bulk", 2)]
 

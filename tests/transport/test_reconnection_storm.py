@@ -40,13 +40,10 @@ async def test_listener_starts_no_handshake_with_dialers_that_left_its_queue(tmp
         assert meter.track_socket.call_count == 1
 
 
-async def test_dialers_back_off_and_spread_out_after_a_timeout():
-    async def sample_delays(error):
-        with mock.patch("asyncio.sleep") as sleep:
-            for _ in range(200):
-                await CoordinatorDialer(None).pause_after_error("127.0.0.1:1", error)
-        return [call.args[0] for call in sleep.call_args_list]
+def test_dialers_back_off_and_spread_out_after_a_timeout():
+    def sample_delays(error):
+        return [CoordinatorDialer(None).record_error("127.0.0.1:1", error) for _ in range(200)]
 
-    timeout_delays = await sample_delays(TimeoutError())
-    assert min(timeout_delays) > 2 * max(await sample_delays(ConnectionRefusedError()))
+    timeout_delays = sample_delays(TimeoutError())
+    assert min(timeout_delays) > 2 * max(sample_delays(ConnectionRefusedError()))
     assert max(timeout_delays) > 1.5 * min(timeout_delays)

@@ -1,7 +1,6 @@
 """The clinic's session with the coordinator, redialled for as long as the process runs."""
 
 import asyncio
-import itertools
 import logging
 import math
 import random
@@ -60,7 +59,8 @@ class CoordinatorDialer:
         connection.abort()
         return RefusalError("forbidden", "the node there is not a coordinator")
 
-    async def pause_after_error(self, address: str, error: Exception) -> None:
+    def record_error(self, address: str, error: Exception) -> float:
+        """Return the seconds until `address` may be dialled again."""
         message = f"{address}: {str(error) or type(error).__name__}"
         is_refusal = isinstance(error, RefusalError)
         is_lasting = is_refusal or _REJECTED_CERTIFICATE_PATTERN.search(message)
@@ -73,7 +73,7 @@ class CoordinatorDialer:
             self.redial_delays[message] = min(2 * delay_s, _MAX_REDIAL_S)
         else:
             delay_s = _TIMEOUT_REDIAL_S if isinstance(error, TimeoutError) else _REDIAL_S
-        await asyncio.sleep(delay_s * random.uniform(0.5, 1.5))
+        return delay_s * random.uniform(0.5, 1.5)
 
     async def wait_for_disconnect(
         self, connection: Connection, timeout_s: float = _SILENCE_TIMEOUT_S
@@ -103,12 +103,15 @@ class CoordinatorLink:
         self._flush_due_at = math.inf
 
     async def maintain_session(self, create_hello: Callable[[], Hello]) -> None:
-        for address in itertools.cycle(self._addresses):
+        dial_times = dict.fromkeys(self._addresses, self._loop.time())
+        while True:
+            address = min(dial_times, key=dial_times.__getitem__)
+            await asyncio.sleep(dial_times[address] - self._loop.time())
             result = await self.dialer.dial_coordinator(address)
             error = result if isinstance(result, Exception) else await self._run_session(result, create_hello)
             self.is_revoked |= isinstance(error, RefusalError) and error.code == "revoked"
             self.changed.notify_waiters()
-            await self.dialer.pause_after_error(address, error)
+            dial_times[address] = self._loop.time() + self.dialer.record_error(address, error)
 
     def handle_welcome(self, welcome: Welcome) -> None:
         self.joined_sequence, self.is_welcomed = welcome.joined_sequence, True

@@ -1,5 +1,6 @@
 """Runs a ledger witness inside a clinic process, with one connection to every configured coordinator."""
 
+import asyncio
 import sqlite3
 from pathlib import Path
 
@@ -54,7 +55,7 @@ class WitnessLink:
         while True:
             result = await self._dialer.dial_coordinator(address, self._credentials)
             error = result if isinstance(result, Exception) else await self._serve_coordinator(result)
-            await self._dialer.pause_after_error(address, error)
+            await asyncio.sleep(self._dialer.record_error(address, error))
 
     async def _serve_coordinator(self, connection: Connection) -> Exception:
         """Return the reason why the connection closed."""

@@ -143,7 +143,9 @@ class BlobExchange:
         started_at = progressed_at = self._loop.time()
         received = transfer.received
         while transfer.received < request.offset + request.length:
-            if transfer.received > request.offset and self._loop.time() - started_at >= _PARTIAL_CHUNK_S:
+            # A download's slot ends with its last chunk, so no earlier one may need a second request.
+            has_part = request.upstream is None and transfer.received > request.offset
+            if has_part and self._loop.time() - started_at >= _PARTIAL_CHUNK_S:
                 break
             if transfer.received != received:
                 progressed_at, received = self._loop.time(), transfer.received

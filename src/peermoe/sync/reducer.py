@@ -96,7 +96,8 @@ class Reducer:
         sums = [asyncio.ensure_future(self._obtain_partial_sum(*part)) for part in parts]
         try:
             total = np.zeros(stop - start, np.float32)
-            await self._accumulate_terms(node.terms, total)
+            async with self._leaf_slots if self._is_local_leaf(node) else contextlib.nullcontext():
+                await self._accumulate_terms(node.terms, total)
             contribution_ids = [term.contribution_id for term in node.terms]
             for _, part_start, part_stop in parts:
                 result = await sums.pop(0)
@@ -186,12 +187,11 @@ class Reducer:
             return Transfer(compute_digest(blob), len(blob), Priority.MERGE, blob)
 
         async def compute_result() -> _EncodedSum:
-            async with self._leaf_slots if self._is_local_leaf(node) else contextlib.nullcontext():
-                vector, contribution_ids = await self.sum_node(node, start, stop)
-                try:
-                    transfer = await self._worker.run_sized(vector.nbytes, encode_vector, vector)
-                except ValueError as error:
-                    raise RefusalError("bad_partial_sum", str(error)) from error
+            vector, contribution_ids = await self.sum_node(node, start, stop)
+            try:
+                transfer = await self._worker.run_sized(vector.nbytes, encode_vector, vector)
+            except ValueError as error:
+                raise RefusalError("bad_partial_sum", str(error)) from error
             return _EncodedSum(transfer, contribution_ids)
 
         return await self._share_result((compute_plan_hash(node), start, stop), compute_result)

@@ -12,13 +12,15 @@ CONTROL_PRIORITY = 0
 
 # Credit that an idle link keeps. It covers the event loop's timer resolution.
 _BURST_S = 0.004
+# Slow receivers ask for short chunks, and need longest to take them in. So a chunk lets shorter ones
+# overtake it for this multiple of its own transfer time. Control frames keep their order.
+_OVERTAKING_RATIO = 20
 
 
 @dataclass(order=True, slots=True)
 class _Item:
     priority: int
-    # Slow receivers ask for short chunks, and need longest to take them in. Control frames keep their order.
-    bulk_bytes: int
+    due_at: float
     order: int
     remaining_bytes: float = field(compare=False)
     payload_bytes: int = field(compare=False)
@@ -46,8 +48,9 @@ class Pacer:
     def submit_frame(self, payload_bytes: int, priority: int, release: Callable[[], None]) -> None:
         self._accrue_credit()
         bulk_bytes = 0 if priority == CONTROL_PRIORITY else payload_bytes
+        due_at = self._credited_at + _OVERTAKING_RATIO * bulk_bytes / self.bytes_per_s
         wire_bytes = estimate_wire_bytes(payload_bytes)
-        item = _Item(priority, bulk_bytes, next(self._order), wire_bytes, payload_bytes, release)
+        item = _Item(priority, due_at, next(self._order), wire_bytes, payload_bytes, release)
         self._queued_bytes[priority] += payload_bytes
         heapq.heappush(self._queue, item)
         if self._queue[0] is item:
