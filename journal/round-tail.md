@@ -28,3 +28,7 @@ second were 13% of the coordinator's CPU.
 take 5 s and pauses up to 60 s. A rural clinic that wakes just before a round counts as unpaused, and needs 6.7 s for the full
 weights before it can train. Awaiting two of them doubles that round, and not awaiting them puts the rural tier under 99%
 inclusion. We kept the inclusion. Training after the first missed step, instead of the last, is the next idea.
+
+**What a review found in these changes.** Shortest-first had no ageing, so a long chunk could wait without bound. A partial chunk
+of a download took an upload slot again after the last chunk had freed it, so only uploads are now answered in parts. A limit
+on concurrent sums made each stripe recompute its leaf.

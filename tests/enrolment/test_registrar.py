@@ -13,7 +13,7 @@ from peermoe.enrolment.genesis import ModelSettings, create_genesis
 from peermoe.enrolment.invitation import create_invitation, encode_token
 from peermoe.enrolment.messages import EnrolmentRequest
 from peermoe.errors import RefusalError
-from peermoe.ledger.records import NodeRevoked
+from peermoe.ledger.records import InvitationsWithdrawn, NodeRevoked
 from peermoe.ledger.state import create_state
 from peermoe.transport.tls import Identity
 
@@ -171,3 +171,18 @@ async def test_a_recovery_invitation_works_once_without_the_ledger_and_revokes_t
     await network.settle_claims()
     assert network.state.keys["witness"]["witness-2"] == {get_fingerprint(reply.witness)}
     assert network.state.revoked_keys == {"old"}
+
+
+@pytest.mark.parametrize(("cutoff_ms", "is_withdrawn_first"), [(2, True), (2**60, False)])
+async def test_claim_on_a_standby_is_revoked_if_the_ledger_had_withdrawn_its_token(
+    network, cutoff_ms, is_withdrawn_first
+):
+    token = network.create_token("north", "witness-2", is_recovery=True, issued_at_ms=1)
+    network.state.apply_record(InvitationsWithdrawn(cutoffs_ms={"north": cutoff_ms}))
+    network.is_running = False
+    reply = await network.enrol_key(token)
+    network.is_running = True
+    await network.settle_claims()
+    issued_keys = {get_fingerprint(reply.clinic), get_fingerprint(reply.witness)}
+    assert network.state.revoked_keys == (issued_keys if is_withdrawn_first else {"old"})
+    assert (network.state.keys["witness"]["witness-2"] == {"old"}) == is_withdrawn_first

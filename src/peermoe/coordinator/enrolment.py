@@ -15,11 +15,12 @@ from cryptography import x509
 from cryptography.hazmat.primitives.asymmetric.ec import EllipticCurvePublicKey
 
 from peermoe.config import split_address
+from peermoe.coordinator.core.operations import announce_revocation
 from peermoe.coordinator.service import CoordinatorService
 from peermoe.enrolment import authority, messages
 from peermoe.enrolment.registrar import Registrar
 from peermoe.errors import InputError, RefusalError
-from peermoe.ledger.records import Record
+from peermoe.ledger.records import NodeRevoked, Record
 from peermoe.ledger.state import LedgerState
 from peermoe.runtime.tasks import TaskOwner
 from peermoe.transport import tls
@@ -68,9 +69,11 @@ class _ServiceLedger:
         return self._service.ledger.connections
 
     async def commit_records(self, *records: Record) -> None:
-        outbox = self._service.get_machine().context.outbox
+        context = self._service.get_machine().context
         for record in records:
-            outbox.append_record(record)
+            context.outbox.append_record(record)
+            if isinstance(record, NodeRevoked):
+                announce_revocation(context, record)
         await self._service.wait_for_commit()
 
 

@@ -1,5 +1,6 @@
 """What lets a witness enrol while the ledger, which needs that witness, cannot run."""
 
+from collections.abc import Mapping
 from pathlib import Path
 from typing import Literal
 
@@ -16,7 +17,15 @@ class Claim(msgspec.Struct, frozen=True):
 
     clinic: NodeEnrolled
     witness: NodeEnrolled
+    # Unix times of the invitation's issue and of its use.
+    issued_at_ms: int = 0
+    claimed_at_ms: int = 0
     format_version: Literal[1] = 1
+
+    def is_withdrawn(self, cutoffs_ms: Mapping[str, int]) -> bool:
+        """A standby learns of a withdrawal only from the running ledger, possibly after the claim."""
+        names = (self.clinic.name, self.witness.name)
+        return any(self.issued_at_ms < cutoffs_ms.get(name, 0) <= self.claimed_at_ms for name in names)
 
 
 class ClaimStore:

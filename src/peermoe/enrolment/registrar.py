@@ -80,6 +80,20 @@ def _list_missing_records(state: LedgerState, *enrolments: NodeEnrolled) -> list
     return records
 
 
+def _list_claim_records(state: LedgerState, claim: Claim) -> list[Record]:
+    if claim.clinic.invitation in state.used_invitations or not claim.is_withdrawn(
+        state.invitation_cutoffs_ms
+    ):
+        return _list_missing_records(state, claim.clinic, claim.witness)
+    # Its certificates are issued already. Under this role, the names' other keys stay valid.
+    keys = {claim.clinic.key, claim.witness.key} - state.revoked_keys
+    keys -= _get_keys(state, WITNESS_ROLE, claim.witness.name)
+    record = NodeRevoked(
+        name=claim.clinic.name, role="invitation", keys=tuple(sorted(keys)), reason="withdrawn"
+    )
+    return [record] if keys else []
+
+
 class Registrar:
     """Nothing awaits between a check and the change that it allows, so requests need no lock."""
 
@@ -153,7 +167,7 @@ class Registrar:
                 continue
             with contextlib.suppress(RefusalError):
                 for claim in list(self._claims):
-                    if records := _list_missing_records(state, claim.clinic, claim.witness):
+                    if records := _list_claim_records(state, claim):
                         await self._ledger.commit_records(*records)
             connected_names = self._ledger.list_connected_witnesses()
             for name in list(waiting_names):
@@ -186,7 +200,8 @@ class Registrar:
         is_founding = key_file.exists() and not is_revoked and not invitation.is_recovery
         founding_key = read_file(key_file) if is_founding else None
         key = authority.load_key(key_file).public_key() if is_founding else _parse_key(signing_request)
-        claim = Claim(clinic_record, _create_record(invitation, WITNESS_ROLE, name, key))
+        witness_record = _create_record(invitation, WITNESS_ROLE, name, key)
+        claim = Claim(clinic_record, witness_record, invitation.issued_at_ms, time.time_ns() // 10**6)
         if state:
             _check_record(state, claim.clinic)
             _check_record(state, claim.witness, may_replace=invitation.is_recovery)
@@ -200,7 +215,7 @@ class Registrar:
         return IssuedCertificate(self._issue_certificate(name, WITNESS_ROLE, key), founding_key)
 
     def _add_claim(self, invitation: Invitation, claim: Claim, *, is_ledger_running: bool) -> None:
-        if claim in self._claims:
+        if any((other.clinic, other.witness) == (claim.clinic, claim.witness) for other in self._claims):
             return
         for other in self._claims:
             is_used = (

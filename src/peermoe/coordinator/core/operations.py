@@ -29,9 +29,13 @@ def revoke_node(context: Context, name: str, reason: str) -> NodeRevoked:
     context.outbox.append_record(record)
     for expert in {saved.expert for saved in retired}:
         context.holdings.release_obsolete_pins(expert)
+    announce_revocation(context, record)
+    return record
+
+
+def announce_revocation(context: Context, record: NodeRevoked) -> None:
     for clinic in context.fleet.members:
         context.outbox.send_message(clinic, KeysRevoked(record.keys))
-    return record
 
 
 def has_obligations(context: Context, clinic: str) -> bool:
