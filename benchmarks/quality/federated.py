@@ -21,6 +21,11 @@ ROUND_COUNT = 40
 _EARLY_CURVE_ROUNDS = (1, 2, 3, 4, 6, 8, 12, 16)
 # Every note trains, every used expert is sent, and every clinic sends the shared parts.
 FULL_PARTICIPATION = {"min_note_count": 1, "held_out_fraction": 0.0, "sample_size": 65536}
+# Adaptive and fixed priors. Neither is better on every data set; see journal/quality-tuning.md.
+_FEDAVG_SETTINGS = (
+    {"momentum": 0.85},
+    {"momentum": 0.8, "general_precision": 1.0, "routed_precision": 0.1, "validation_fraction": 0.0},
+)
 
 
 def is_curve_round(round_number: int, round_count: int) -> bool:
@@ -92,7 +97,6 @@ def run_product(
     paused_fraction: float = 0.0,
     hundredfold_fraction: float = 0.0,
     max_scale: float = 2.0,
-    clip_ratio: float = 3.0,
     **options: object,
 ) -> dict:
     """`hundredfold_fraction` of the clinics multiply all their updates by 100."""
@@ -101,7 +105,7 @@ def run_product(
         encoding,
         paused_fraction=paused_fraction,
         delta_scales={clinic.name: 100.0 for clinic in faulty_clinics},
-        merge_rule=functools.partial(compute_coefficients, max_scale=max_scale, clip_ratio=clip_ratio),
+        merge_rule=functools.partial(compute_coefficients, max_scale=max_scale),
     )
     spec = create_spec(dataset.labels, expert_bytes, options=options)
     return _train_network(create_network(spec, dataset.clinics, strategy, settings), dataset, round_count)
@@ -132,13 +136,15 @@ def run_pooled_moe(dataset: Dataset, round_count: int = 30) -> dict:
     return select_best(scores)
 
 
-def run_fedavg(dataset: Dataset, momentum: float = 0.85, max_scale: float = 1.0, **options: object) -> dict:
-    """Full-model FedAvg with server momentum, on the product's model and local solver.
+def run_fedavg(dataset: Dataset) -> dict:
+    """Full-model FedAvg with server momentum, on the product's model and local solver."""
+    return select_best([_run_fedavg_setting(dataset, **setting) for setting in _FEDAVG_SETTINGS])
 
-    The score has the best fine-tuning, and its `untuned` entry has none.
-    """
+
+def _run_fedavg_setting(dataset: Dataset, momentum: float, **options: object) -> dict:
+    """The score has the best fine-tuning, and its `untuned` entry has none."""
     spec = _create_full_spec(dataset, **options)
-    merge_rule = functools.partial(compute_coefficients, max_scale=max_scale)
+    merge_rule = functools.partial(compute_coefficients, max_scale=1.0)
     settings = Settings("float32", refresh_interval=1, expert_momentum=momentum, merge_rule=merge_rule)
     network = create_network(spec, dataset.clinics, "usage", settings)
     result = _train_network(network, dataset, ROUND_COUNT)

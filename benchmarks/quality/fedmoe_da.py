@@ -50,7 +50,7 @@ def run_fedmoe_da(
     **options: object,
 ) -> dict:
     # FedMoE-DA has no expert that every note reads, so the general expert is switched off.
-    tuned_options = {"general_precision": 1e9, "routed_precision": 10.0}
+    tuned_options = {"general_precision": 1e9, "routed_precision": 100.0, "proximal_strength": 0.04}
     spec = create_spec(dataset.labels, options=FULL_PARTICIPATION | tuned_options | options)
     spec = msgspec.structs.replace(spec, experts_per_round=spec.expert_count)
     model, aggregator, layout = create_model(spec), create_aggregator(spec), ModelLayout(spec)

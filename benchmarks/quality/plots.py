@@ -28,7 +28,9 @@ def plot_curves(results: tables.Tables, path: Path, by_bytes: bool) -> None:
                 for (result,) in results.read_results([method], generator, scenario, CLINIC_COUNT)[:1]:
                     rounds, accuracies, peer_bytes, server_bytes = np.array(result["curve"]).T
                     positions = (peer_bytes + server_bytes) / 1e9 if by_bytes else rounds
-                    axes.plot(positions, accuracies, marker=".", label=title)
+                    # The wider line stays visible where the run without splitting coincides with it.
+                    line_width = 4 if method == tables.PRODUCT else 1.2
+                    axes.plot(positions, accuracies, marker=".", linewidth=line_width, label=title)
             for title, (method, style) in _LEVELS.items():
                 for (result,) in results.read_results([method], generator, scenario, CLINIC_COUNT)[:1]:
                     axes.axhline(result["accuracy"], color="black", linestyle=style, linewidth=1, label=title)

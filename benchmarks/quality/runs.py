@@ -70,7 +70,6 @@ ABLATIONS = {
     "2-bit encoding": ("conflict", {"encoding": "int2"}),
     "4 KiB experts": ("conflict", {"expert_bytes": 4096}),
     "5% send 100-fold updates": ("skew", {"hundredfold_fraction": 0.05}),
-    "The same, experts not clipped": ("skew", {"hundredfold_fraction": 0.05, "clip_ratio": REMOVED}),
     "Random labels at full weight": ("garbage", {"random_label_weight": 1.0}),
 }
 
