@@ -39,7 +39,7 @@ Large experts add a dense bilinear form, which is convex too.
 **Personalisation.** Offsets are one Newton step, so their leave-one-out loss has a closed form, and every note can validate them.
 A held-out tenth of a 50-note clinic could not.
 
-**Final ablations** (200 clinics, 40 rounds, one seed, points of accuracy; differences under 0.7 are noise):
+**Ablations before [the last tuning](quality-tuning.md)** (200 clinics, 40 rounds, one seed, points of accuracy; differences under 0.7 are noise):
 
 | Change | Scenario | Accuracy | Exported model | Peer bytes x |
 | --- | --- | --- | --- | --- |
@@ -69,5 +69,7 @@ cohorts are right, and 4.7 points without splitting.
 
 **Tuning data.** Seeds 0 to 3 of the first generator, two variants of it (noisy labels with filler sentences; three-word notes), and 2,000
 of BANKING77's training queries as a validation set. Seed 101 then showed fine-tuned FedAvg 1.5 points ahead on `skew`, which prompted the
-last row above. It was tuned on seed 1, and the reported seeds are 102 to 104. Seed 101 of the second generator and of BANKING77 had been scored
+last row above. It was tuned on seed 1, and the reported seeds were 102 to 104. Seed 101 of the second generator and of BANKING77 had been scored
 by then; neither influenced a setting.
+
+[quality-tuning.md](quality-tuning.md) continues from here, with other defaults and reported seeds.

@@ -25,7 +25,7 @@ lengths not squared 0.91; no whitening 0.94; 16 dimensions and 2,400 buckets 0.9
 24 dimensions x 1,536 buckets keep the shared parts near 256 KiB. Small weights on the word's own phrase and on the label cost
 nothing here, and are there for notes of one phrase, which have no other sentences.
 
-**Final ablations** (`conflict`, 200 clinics, 40 rounds, one seed, points of accuracy):
+**Ablations before [the last tuning](quality-tuning.md)** (`conflict`, 200 clinics, 40 rounds, one seed, points of accuracy):
 
 | Change | Scenario | Accuracy | Exported model | Peer bytes x |
 | --- | --- | --- | --- | --- |

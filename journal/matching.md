@@ -32,7 +32,7 @@ Wrong guesses:
   47.9% against 39.8% on noisy conflicting labels, and 37.1% against 29.1% after a spurious split of 24 near-IID clinics. It stays
   available as `split_general_expert`.
 
-**Final ablations** (`conflict`, 200 clinics, 40 rounds, one seed, points of accuracy):
+**Ablations before [the last tuning](quality-tuning.md)** (`conflict`, 200 clinics, 40 rounds, one seed, points of accuracy):
 
 | Change | Scenario | Accuracy | Exported model | Peer bytes x |
 | --- | --- | --- | --- | --- |

@@ -15,7 +15,7 @@ labels are better explained as uniform draws; if so it reports 3% of its count. 
 
 **Counts** are self-reported, so one counts for at most 10 times the cohort's median.
 
-**Final ablations** (200 clinics, 40 rounds, one seed, points of accuracy; differences under 0.7 are noise):
+**Ablations before [the last tuning](quality-tuning.md)** (200 clinics, 40 rounds, one seed, points of accuracy; differences under 0.7 are noise):
 
 | Change | Scenario | Accuracy | Exported model | Peer bytes x |
 | --- | --- | --- | --- | --- |

@@ -1,0 +1,90 @@
+# The quality misses
+
+**Problem.** On one seed (102), fine-tuned FedAvg was 1.1 to 1.3 points ahead in three scenarios, pauses cost 0.8, FedMoE-DA was
+under 5 points behind without conflict, and 320 rounds cost 1.5. That seed had also chosen a matching threshold, so the reported
+seeds are now 103 to 105.
+
+Everything here is measured in the simulator. Settings were chosen on seeds 0 to 21 of the first generator and on 2,000 of BANKING77's
+training queries. Figures are points of accuracy against the previous defaults; for a mean of four runs, under 0.2 is noise.
+
+## Which misses were real
+
+With the previous defaults on three seeds, FedAvg led by 0.7 on `skew` and `hot-rare`, and by 1.9 on `iid`. Pauses cost 0.02 on average over
+22 tuning seeds (`conflict`, 100 clinics), with single seeds from -1.1 to +1.6. The long-run decline was real: 1.3 over six tuning runs.
+
+FedAvg's lead has no single cause. Giving the product one of its advantages gained (200 clinics, four scenarios): all experts in every
+round 0.27; every clinic in the shared sample 0.27; contributions from one note 0.17 (0.6 on `iid`); 4% instead of 10% held out 0.15.
+The first two cost bytes and the third privacy, so only the last was taken.
+
+## A hidden oscillation
+
+Wrong guess: that fresh experts could only help. Refreshing every expert in every round *cost* 3.7 to 7.3 points on `iid`. The size matched
+"No label order", a second wrong guess: the order was detected in all 160 ten-round runs. The cosine of successive shared steps was -0.9 to -1.0.
+A small clinic has even a common term only a few times, so the rare-term scale enlarged common terms too, and only the staleness of the
+experts damped the overshoot.
+
+| With fresh experts, `iid`, three seeds | Against stale experts |
+|---|---|
+| Previous defaults | -6.1 |
+| Shared momentum 0.5 | -0.8 |
+| Half the general expert's delta | -0.4 |
+| **Presence count 2 instead of 5** | **0.0** |
+
+## Each change by itself
+
+| Change | 200 clinics, 4 runs | 24 clinics and BANKING77, 15 runs |
+|---|---|---|
+| **Presence count 2** | +0.05 (8 runs) | -0.06 |
+| **Shared deltas weighted by the square root of the count** | +0.11 | +0.06 |
+| **General expert's prior 0.5 instead of 3** (0.2 was chosen) | +0.05 | +0.32 |
+| **5% held out and 2% for validation, instead of 10% and 4%** | | +0.32 |
+| The general expert trains on held-out notes | -0.01 | +0.10 |
+| Only routed priors may be strengthened | +0.05 (8 runs) | +0.16 |
+| Proximal frequency floor 0.001; 0.01 | -0.10; +0.08 | +0.13 (0.01) |
+| Shared prior 0.5 (0.4 on the right) | +0.14 | -0.32 |
+| Routed prior 0.15; 2 | +0.02; -0.39 | -0.33 (0.25) |
+| Routed prior proportional to term frequency | -0.03 | |
+| Routed proximal factor 2; 12 | -0.26; -0.38 | |
+| General expert's proximal term x 4 | -0.07 | |
+| The bias's proximal term / 5 | -0.01 | |
+| Shared momentum 0.5; 0.85 | +0.11; -0.36 | |
+| Shared step decays after round 12 | -0.05 | |
+| Shared counts capped at twice the median | +0.06 | |
+| Expert counts: square root; capped at twice the median; at the median | -0.09; -0.13; -0.32 | |
+| Target overconfidence 0.5 | -0.03 | |
+| Label order up to 0.999 | -0.13 | |
+
+On top of a candidate set, two solver iterations cost 0.5, and selecting experts by the cube of their note count about 0.5.
+
+Wrong guess: combine everything that gains at 200 clinics. That set gained 0.56 there, but lost 1.4 on BANKING77 and up to 2.7 on 24 clinics, and
+declined by 2.7 over 320 rounds. Without its shared and routed priors and its lower momentum it gained everywhere. Leaving single changes out then showed that
+the frequency floor and the routed-only adaptation added 0.1 or less at 200 clinics, so the four bold changes remain. A general prior of 0.15
+instead of 0.5 gained 0.4 at round 320.
+
+## Result on the reported seeds
+
+| New minus previous defaults | First generator | Second generator |
+|---|---|---|
+| 200 clinics, round 40, 15 runs | +0.44 (+0.1 to +0.8) | +0.20 (-0.2 to +0.4) |
+| 60 clinics, round 320, `skew` | +1.2 | +1.1 |
+| 60 clinics, round 320, `conflict` | +1.0 | -0.5 |
+
+BANKING77 lost 0.3. Two percent more notes train; in three interleaved pairs of runs, CPU per round was 0.94 to 1.03 times the previous.
+Server bytes are equal, and peer bytes 0.3% higher. With half as many held-out notes, more small lineages are below the 20 notes that confirmation needs.
+
+Wrong guess: that the long-run decline was gone. A near-final candidate lost 0.1 over six tuning runs, but the reported seeds lose 0.5 to 2.0. Confirmation
+is not the cause: without it the curves agree within 0.1. The three worst runs have the most moves (470 to 926, against 224 to 282), so the next idea
+is hysteresis in a clinic's group assignment.
+
+## Baselines
+
+Both federated baselines use the product's model, so the new defaults changed them, and they were tuned again.
+
+- **FedAvg** lost 2.9 points on a `conflict` tuning run, because of the weaker general prior. Of 13 settings, seven of which were run on only some tuning sets, the one chosen has fixed priors. It turned out 0.4 worse than
+  adaptive priors on the second generator, so the benchmark runs both and takes the better on each data set.
+- **FedMoE-DA** had been tuned too little. A routed prior of 100 instead of 10 and half the proximal term gain it 0.7 on the first generator and 1.0 on the
+  second, which widens that miss. It does best with its experts nearly removed. On the second generator the pooled MoE is at most 2 points above it without
+  conflict, so no federation of this model can lead by 5.
+
+Without clipping of expert deltas, 5% of clinics sending 100-fold updates drive values past the codec's limit of 1e12 on all three seeds. That run has
+no score and was removed from the benchmark.
