@@ -2,7 +2,8 @@
 
 **Problem.** The code, its tests and the history checker were tuned against each other, on the same few schedules. This
 check lists the promises again from the design and the docs, before reading `src/`, and tests the last commit against them
-on a new schedule.
+on a new schedule. It was made twice, by a model that had not written the code: on 6c604dc, and [earlier](#the-earlier-check-on-0e87830)
+on 0e87830.
 
 ## Promises and evidence
 
@@ -13,7 +14,7 @@ on a new schedule.
 |---|---|---|
 | 1 | "Saved" means two holders other than the author, and a ledger record | check `too_few_holders`, `receipt_not_in_ledger`, `not_held`; audit |
 | 2 | A saved contribution survives any one node, and is merged exactly once | check `never_merged`, `merged_twice`, `tracer_count` |
-| 3 | Only a revocation or a rollback retires a contribution | check `never_merged`; extra `nothing_is_retired` |
+| 3 | Only a revocation or a rollback retires a contribution | check `never_merged`; extra `retirement_has_a_cause` |
 | 4 | A retry gets the same receipt; another digest is refused; a 409 or 422 is never saved | check `receipt_differs`, `accepted_conflict`, `refused_but_saved` |
 | 5 | Repair restores two holders of each head and unmerged contribution | check `not_repaired`; audit |
 | 6 | One lost disk does not lose a head's remainder | extra `remainder_survives` |
@@ -34,12 +35,99 @@ on a new schedule.
 | 21 | The API needs the token, and gives only documented answers | extra `wrong_token_is_refused`; check `undocumented_status` |
 | 22 | No note text in a log | extra `no_text_in_log` (prediction requests only) |
 | 23 | No node exits by itself or logs a traceback; all end with the launcher | extra `listens_as_documented`, `traceback`, `restarted_node_ends_with_launcher` |
+| 24 | A move happens between rounds, after an empty version on its destination | extra `moves_are_between_rounds`, `move_follows_empty_version` |
+| 25 | A rollback republishes retained weights under a higher number, and voids earlier bases | check `rollback_digest`, `version_not_rising`, `invalid_base` |
+| 26 | A revoked clinic takes no further part, and its replicas are rebuilt | extra `revoked_clinic_takes_no_part`, `revoked_holder_is_replaced`; audit |
+| 27 | A node's port needs TLS 1.3 and a certificate | extra `peer_port_needs_mutual_tls_1_3` (clients without a certificate only) |
+| 28 | The coordinator's API neither takes nor serves an expert | extra `coordinator_has_no_expert_endpoint` |
+| 29 | A trainer contributes to at most 8 experts a round | extra `at_most_8_experts` (as a running total) |
+| 30 | Logs are JSON lines, and `cluster.json` has mode 0600 | extra `log_has_only_json_lines`, `cluster_file_is_private` |
+| 31 | An expert that a running clinic uses is at most 8 rounds behind | a separate run, below (the clinics' own word) |
 
-These cannot be decided from this run's client history, and rest on the tests: that a holder really called fsync; takeover
-by a standby; full, hung and corrupt disks; forged steps; revocation and rollback; the contents of frames, and mutual TLS; the
-limits on deferral and background refresh, which faults suspend; and bit-reproducibility on other processors.
+Promises 24 to 31 are new in the second check. These cannot be decided from the client history, and rest on the tests: that a
+holder really called fsync; takeover by a standby; full, hung and corrupt disks; forged steps; enrolment and invitations; the
+contents of frames; the limit on deferral; the minimum of 5 notes; and bit-reproducibility on other processors.
+
+## Review of the changes since 0e87830
+
+Nothing broke P1 to P4 or could stall for ever. Each finding but the last was reproduced on the class concerned.
+
+| Finding | Outcome |
+|---|---|
+| A standby that waited for its witnesses accepted a withdrawn `--recover` token, and later revoked the real witness's key in its favour. | Fixed in 6c604dc: the new keys are revoked instead. |
+| With that fix, an existing member that uses such a token has its own clinic key revoked. | Open in 6c604dc. It fails safe. |
+| Each stripe of a leaf took a leaf slot, and the shared sum expired in the queue: 48 sums instead of 8, and 21.7 s instead of 3.6 s. | Fixed in ddd9fd1: 8 sums. |
+| Short chunks overtook a long one for as long as they kept coming: 8.7 s under a load of 8 s. | Bounded in ddd9fd1: 4.5 s. |
+| The request for the rest of a partial chunk took an upload slot that nothing released for 5 s. | Fixed in ddd9fd1. |
+| The backoff for one coordinator address also delayed the other, by up to 267 s in a simulated outage. | Fixed in ddd9fd1. |
+| An old disk could bring back a contribution that was refused after its fsync. The clinic would declare it again, and a move could have made its base valid. | From reading only. It did not occur in 5,000 schedules of submissions and disk losses. |
+
+**The simulation's rule for refusals (4ab3fc8)** is stricter than the one that it replaced, and as strict as P1 to P4
+require: a save after a refusal needs a new request and a move, and must still pass the ancestry and identity checks. It
+compares the move with the first submission, not the last refused one, so it would miss a false refusal that follows a move.
+The public interface's "never saved" holds for the refused request, not for the delta; the design's rule, which judges each
+unused identity against the clinic's current lineage, implies that. It happened 14 times in the 28,990 submissions of those
+5,000 schedules. `peermoe check` reports any such save, and found none below.
 
 ## Schedule
+
+`python -m benchmarks.faults.final {default,striped} --output DIRECTORY` uses seed 20270108; [docs/faults.md](../docs/faults.md#under-load)
+lists its faults. New are the crashes at protocol steps, one-way packet loss in the kernel, pauses about as long as stall
+detection, the kill of all witnesses and of 12% of the clinics, model rollbacks, and a revocation. The `striped` workload
+exists because the default model's blobs travel inline.
+
+It was rehearsed once at 30 clinics and once, striped, at 130, both before the last two fixes. **Two new rules failed in the
+first rehearsal, and both were wrong:**
+
+- `contribution_has_5_notes` took `example_count` for a count of notes. A trainer that suspects random labels reports 3% of it,
+  as `docs/model.md` says, and one clinic did. The rule was removed.
+- `at_most_8_experts` read the report's `contribution_count`, which includes contributions through the API. The ledger had at
+  most 8 a round from every trainer, and the rule now reads the ledger.
+
+That rehearsal also killed one witness instead of five, because other faults held the rest; such a fault now waits for all of
+them. The second took about 50 s a round, so `striped` runs 10 rounds with faults instead of 30. With temporary counters, it
+showed 11 striped plans of 62, 5,349 partial chunks and 57 refusals of a hedged holder. Nothing changed after the first full run began.
+
+## Result
+
+**No violation**, in one run of each workload on a clean export of commit 6c604dc, whose `src` tree is
+`d42e2aeeb18c5e0f76916e25b5087f011d658253`. They ran at the same time, for 9.5 minutes each.
+[docs/faults.md](../docs/faults.md#under-load) has the main counts, and these are the others:
+
+| Promises | Evidence | `default` | `striped` |
+|---|---|---|---|
+| Faults | Kills, crashes that reached their protocol step, and the launcher's pauses | 143, 24, 824 | 68, 20, 171 |
+| 3, 25 | Retirements with a cause; rollback records | 465; 234 | 33; 9 |
+| 4 | New receipts, repeats, conflicts refused | 1,195, 504, 446 | 862, 381, 301 |
+| 5 | Holdings that were released before their probe ended, and so undecided | 42,216 | 269 |
+| 6, 7 | Repairs without a lost remainder; records with inbound holders only | 547; 302,118 | 162; 5,728 |
+| 12 | Submissions to cut-off clinics that waited, were refused, were saved | 29, 2, 0 | 38, 17, 0 |
+| 12 | Epochs, of 5, in which `expert_bytes_on_server` was decidable | 3 | 5 |
+| 14, 16 | Records and snapshots that the audit verified | 322,544; 26 | 6,106; 8 |
+| 15 | Authors and lineages that served their merges | 63; 120 | 62; 8 |
+| 19 to 21 | Reads from cut-off clinics; peak upload slots; wrong tokens refused | 31; 64; 947 | 54; 64; 191 |
+| 24, 26 | Moves; records after the revocation | 864; 6,821 | 0; 400 |
+| 27 | Handshakes refused | 952 | 194 |
+
+`whole_ledger_is_read` passed in both. The reader now continues to the coordinator's sequence, where it used to stop at the
+first short page. By the recorded holders, 17 of the 101 merges of `striped` were striped (calculated).
+
+The worst staleness in `default` was 19 rounds, but that includes paused clinics. In a further 22 rounds of 1,000 clinics with
+only the 5% pauses and `--report-details`, the 806 clinics that were never paused were at most 8 rounds behind, and the others 18.
+
+Faults still cost time. The round in which 120 clinics were killed and the coordinator was cut off and paused took 46 s and
+included 93.4% of the contributions; rounds after the faults took 4 to 8 s. One of the two rollback requests in `striped` got no
+answer, and only one rollback is in its ledger.
+
+`python -m benchmarks.faults.bugs` reported all six injected cases, and nothing without a bug. The `old-disk` case also answers
+500 to some predictions, because its patch returns a version without registering it. The
+[simulation](../docs/simulation.md#results) found no violation, and detected all 12 mutations.
+
+## The earlier check, on 0e87830
+
+It covered promises 1 to 23, with that commit's `benchmarks/faults/final.py`.
+
+### Schedule
 
 `python -m benchmarks.faults.final --output DIRECTORY` (root, seed 70713) trains the default model on the `conflict`
 scenario, so cohorts split and move during the faults. The earlier 1,000-clinic run used synthetic deltas, and aimed only
@@ -56,7 +144,7 @@ It was rehearsed twice at 60 clinics, with no violation of a promise. The first 
 its 110 s, partly because the second series killed a node that was being repaired. That node is now left alone until its
 repair ends. The schedule did not change after the second rehearsal.
 
-## Replaced tests
+### Replaced tests
 
 | Replacement | As strict? |
 |---|---|
@@ -68,7 +156,7 @@ repair ends. The schedule did not change after the second rehearsal.
 
 `python -m benchmarks.faults.bugs` on bdc6ab3 reported all six injected cases, and nothing in the run without a bug.
 
-## Result
+### Result
 
 **No violation**, in one run on a clean export of commit 0e87830, whose `src` tree is
 `0ec510dcc086ff039bb17212eeb189505af756b6`. It had 1,000 clinic processes and took 6 min 48 s (measured on a 32-vCPU AMD EPYC
@@ -95,7 +183,7 @@ deferred 95 lineages, 46 of them for head holders that it took to be unreachable
 Later rounds merged them all. The three rounds around restarts of the coordinator in the first two minutes took 29 to 38 s,
 against 5 to 6 s after the faults.
 
-## What the docs' commands and caveats showed
+### What the docs' commands and caveats showed
 
 The commands of the API, command line, data, deployment, runbook and monitoring pages ran from a fresh clone and
 `pip install .`, without systemd and on loopback addresses; those of the PyTorch page ran with 6 clinics. `--recover` and
