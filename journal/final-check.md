@@ -84,6 +84,9 @@ first rehearsal, and both were wrong:**
 - `at_most_8_experts` read the report's `contribution_count`, which includes contributions through the API. The ledger had at
   most 8 a round from every trainer, and the rule now reads the ledger.
 
+A second review agreed that both rules had misread their fields. A running total is weaker than a limit per round, so both limits
+rest on `tests/model/builtin/test_model.py`, which asserts them for each of 40 selections.
+
 That rehearsal also killed one witness instead of five, because other faults held the rest; such a fault now waits for all of
 them. The second took about 50 s a round, so `striped` runs 10 rounds with faults instead of 30. With temporary counters, it
 showed 11 striped plans of 62, 5,349 partial chunks and 57 refusals of a hedged holder. Nothing changed after the first full run began.
