@@ -116,7 +116,6 @@ class Transfer:
     async def _pull_chunks(self, endpoint: Endpoint, source: Source) -> None:
         node, upstream = source
         connection = await endpoint.connect_peer(node) if isinstance(node, Peer) else node
-        chunk_bytes, window = _choose_window(endpoint, connection)
         requested = self.received
         # Each request's end offset, and its answer.
         in_flight: deque[tuple[int, asyncio.Future[bytes]]] = deque()
@@ -125,8 +124,10 @@ class Transfer:
             request = Fetch(self.digest, self.size, start, stop - start, self.priority, upstream)
             return stop, connection.start_call(request)
 
+        endpoint.link.download_count += 1
         try:
             while self.received < self.size:
+                chunk_bytes, window = _choose_window(endpoint, connection)
                 while requested < self.size and len(in_flight) < window:
                     if in_flight and _is_congested(endpoint, connection, self.priority):
                         break
@@ -144,6 +145,7 @@ class Transfer:
                 if self.received < stop:
                     in_flight.appendleft(request_range(self.received, stop))
         finally:
+            endpoint.link.download_count -= 1
             discard_futures(answer for _, answer in in_flight)
 
 
@@ -157,7 +159,9 @@ def _is_congested(endpoint: Endpoint, connection: Connection, priority: int) -> 
 def _choose_window(endpoint: Endpoint, connection: Connection) -> tuple[int, int]:
     """Return the chunk size and the number of requests in flight."""
     downlink = endpoint.link.downlink
-    caps = [connection.peer_greeting.uplink_bytes_per_s, downlink.bytes_per_s if downlink else None]
+    # Each download keeps a chunk in flight, so the chunks of many must shrink to keep the wire at the cap.
+    share = downlink.bytes_per_s / endpoint.link.download_count if downlink else None
+    caps = [connection.peer_greeting.uplink_bytes_per_s, share]
     rate = min(filter(None, caps), default=float(1 << 30))
     chunk_bytes = int(min(max(rate * _CHUNK_S, _MIN_CHUNK_BYTES), MAX_CHUNK_BYTES))
     return chunk_bytes, int(min(rate * _WINDOW_S / chunk_bytes + 2, _MAX_WINDOW))

@@ -81,6 +81,7 @@ class Link:
     # Returns the handler for an authenticated identity, or raises RefusalError.
     authorise: Callable[["Connection"], Handler]
     watch: Callable[["Connection"], None]
+    download_count: int = 0
     read_buffer: memoryview = field(default_factory=lambda: memoryview(bytearray(READ_BUFFER_BYTES)))
 
 
