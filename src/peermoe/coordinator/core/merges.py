@@ -20,6 +20,8 @@ from peermoe.sync.plan import MergePlan, ReductionShape, Term, build_reduction, 
 # A tree node receives its children's partial sums within this time.
 _GATHER_S = 0.5
 _MIN_FAN_IN, _MAX_FAN_IN = 3, 32
+# Stripes of larger sums have shown no gain; see journal/reduction.md.
+_MAX_AUTO_STRIPED_BYTES = 2 << 20
 _MAX_ROOTS = 6
 _MIN_CLINICS_FOR_SPARE_ROOT = 100
 _MAX_PLANS = 4
@@ -56,12 +58,13 @@ class MergeTracker:
     ) -> None:
         self._context = context
         self._state = context.state
-        self._shape = shape
         self._on_outcome = on_outcome
         self._attempts: dict[bytes, _Attempt] = {}
         encoding = get_encoding(self._state.genesis.encoding)
         element_count = ModelLayout(self._state.genesis.model).expert.element_count
         self._partial_bytes = encoding.precise.get_size(element_count)
+        is_large = self._partial_bytes > _MAX_AUTO_STRIPED_BYTES
+        self._shape: ReductionShape = "tree" if shape == "auto" and is_large else shape
         self._min_leaf_size = max(2, math.ceil(self._partial_bytes / encoding.get_size(element_count)))
 
     def list_roots(self) -> set[str]:
