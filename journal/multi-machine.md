@@ -106,3 +106,18 @@ machines were released. Two observations:
   file before the transaction that removed its pin, so the pin came back alone. Files are now deleted after the commit.
 - After each 8 s one-way partition of the coordinator, the round closed 7 s after the heal, presumably because of TCP's
   retransmission backoff.
+
+## Full size after the transfer changes
+
+The same commands with `--seed 4`, after one rehearsal on 60 clinics, and on new machines for each commit.
+
+| Run | Commit | p99 of each round, s | Worst inclusion (rural) | Peak RSS, GB: median, highest three | Checker |
+|---|---|---|---|---|---|
+| Full size 4, stripes | `6c604dc` | 29.2 26.1 26.4 26.0 26.7 26.3 26.6 26.7 26.5 26.2 26.5 | 99.75% (99.72%) | 0.63; 0.99, 1.07, 1.19 | 0 violations |
+| Real training | `6c604dc` | 11.0 27.1 34.2 32.2 31.5 | 99.79% (99.12%) | 1.08; at most 1.58 | not run |
+| **Full size 5**, tree | `2362713` | 29.3 25.9 27.2 26.4 26.6 26.5 27.0 26.8 26.6 27.1 28.4 | 99.96% (99.83%) | 0.64; 1.00, 1.02, 1.06 | 0 violations |
+
+The changes that gained 2 s on `scaled` gained nothing here: the medians are 26.5 and 26.7 s, against 26.0 s on the earlier
+machines. These hosts were not short of CPU while the uploads began, but are when some 40 lineages merge at once; a tenth of the
+merges take over 4 s. The worst staleness was 8 rounds in both runs. The median clinic's peak fell, but two hospitals still
+pass 1 GB. A limit on the merges for which a peer is a root at once is the next idea for both.

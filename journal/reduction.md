@@ -27,3 +27,8 @@ because one holder was wiped while the other was paused.
 The suspicion about handshakes seems to have been right. With handshakes at a third of their cost (round-tail.md), stripes merged
 the 700 contributions in 0.7 s in nine rounds of ten, and the tree in 0.9 to 1.0 s (one run each, shared machine). The default is
 now `auto`: stripes where a cohort has more than four times the fan-in in groups, and the tree for the rest.
+
+At 20 MB on 50 machines, the striped merge of 670 contributions took 4.3 to 4.9 s (rounds 3 to 6), and a hospital peaked at
+1.19 GB. We blamed the stripes and limited `auto` to partial sums of 2 MiB. For the time that was wrong: on other machines the tree
+took 3.9 to 6.7 s, so these merges are bound by their hosts' CPU. The peak was 1.06 GB. Neither run shows a gain for stripes at
+that size, so the limit stays.

@@ -32,3 +32,9 @@ inclusion. We kept the inclusion. Training after the first missed step, instead 
 **What a review found in these changes.** Shortest-first had no ageing, so a long chunk could wait without bound. A partial chunk
 of a download took an upload slot again after the last chunk had freed it, so only uploads are now answered in parts. A limit
 on concurrent sums made each stripe recompute its leaf.
+
+**The longer chunks broke the bandwidth cap on the wire.** `benchmarks.link_shaping` counted a downlink at 1.35 and 1.37 x its
+rate over 5 s, against its limit of 1.15, because each of eight downloads kept chunks of 0.25 s in flight. Delivery was still
+paced. The chunk size is now divided among the downloads: 1.14 to 1.15 in three runs, which passes with no margin. A window of
+three chunks failed one run of two. `scaled` took 25.94 s before and 25.93 s after (one run each, shared machine); the later
+run's first round overlapped other jobs and took 38.6 s.
