@@ -99,3 +99,17 @@ event loop would remove those four wake-ups, and is the next thing to try.
 
 CSV loading failed the benchmark's limit of 20 x. That was the machine's load: in CPU time, 10,000, 100,000 and 1,000,000 notes
 take 0.09, 0.70 and 8.5 s. The audit's 14.9 x and the empty-disk recovery's 13.0 x were not repeated.
+
+## Repeated with all 32 cores
+
+The guess about starved cores held: every peermoe round had 100.0% inclusion, so these count. Flower ran one round a run at
+scale 0.05, beside another benchmark, and otherwise two.
+
+| Links | Commit | Flower | peermoe p99 | Ratio of medians |
+|---|---|---|---|---|
+| `reference` x 0.05 | 4453536 | 144.3, 144.0, 143.9 s | 1.74, 1.72, 1.76 s | 82 |
+| `reference` x 1 | 6c604dc | 13.2, 12.8, 13.7 s | 0.47, 0.51, 0.48 s | 27 |
+| unshaped | 6c604dc | 10.4, 9.7, 12.0 s | 0.48, 0.60, 0.56 s | 19 |
+
+The star took 90.9, 90.4 and 90.5 s, and the fan-out 77.5 s again. In the width benchmark CSV loading grew 11.7 x, the audit 9.5 and
+10.8 x, and recovery with an empty disk 3.0 x. One prediction request grew 15.2 x, from 0.30 to 4.6 s, which we did not examine.
