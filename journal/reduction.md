@@ -30,5 +30,10 @@ now `auto`: stripes where a cohort has more than four times the fan-in in groups
 
 At 20 MB on 50 machines, the striped merge of 670 contributions took 4.3 to 4.9 s (rounds 3 to 6), and a hospital peaked at
 1.19 GB. We blamed the stripes and limited `auto` to partial sums of 2 MiB. For the time that was wrong: on other machines the tree
-took 3.9 to 6.7 s, so these merges are bound by their hosts' CPU. The peak was 1.06 GB. Neither run shows a gain for stripes at
+took 3.9 to 6.7 s, presumably for lack of CPU on their hosts. The peak was 1.06 GB. Neither run shows a gain for stripes at
 that size, so the limit stays.
+
+The dedicated machine then failed to confirm the gain at 1 MB (timings.md): on three new seeds the tree's median was 0.13 s lower in
+each pair, inside the range of the repeats, and its worst round was shorter. `auto` was chosen on one run, which was too little. It
+differs from the tree only for cohorts of several hundred clinics with experts under 4 MB. It remains the default because the
+final check ran with it; unless further runs favour it, the default should return to `tree`.
