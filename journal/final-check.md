@@ -2,8 +2,8 @@
 
 **Problem.** The code, its tests and the history checker were tuned against each other, on the same few schedules. This
 check lists the promises again from the design and the docs, before reading `src/`, and tests the last commit against them
-on a new schedule. It was made twice, by a model that had not written the code: on 6c604dc, and [earlier](#the-earlier-check-on-0e87830)
-on 0e87830.
+on a new schedule. It was made three times, by a model that had not written the code: on 6c604dc,
+[again](#the-repeat-on-2362713) on 2362713, and [earlier](#the-earlier-check-on-0e87830) on 0e87830.
 
 ## Promises and evidence
 
@@ -95,7 +95,7 @@ showed 11 striped plans of 62, 5,349 partial chunks and 57 refusals of a hedged 
 
 **No violation**, in one run of each workload on a clean export of commit 6c604dc, whose `src` tree is
 `d42e2aeeb18c5e0f76916e25b5087f011d658253`. They ran at the same time, for 9.5 minutes each.
-[docs/faults.md](../docs/faults.md#under-load) has the main counts, and these are the others:
+`docs/faults.md` at becce8a has the main counts, and these are the others:
 
 | Promises | Evidence | `default` | `striped` |
 |---|---|---|---|
@@ -125,6 +125,37 @@ answer, and only one rollback is in its ledger.
 `python -m benchmarks.faults.bugs` reported all six injected cases, and nothing without a bug. The `old-disk` case also answers
 500 to some predictions, because its patch returns a version without registering it. The
 [simulation](../docs/simulation.md#results) found no violation, and detected all 12 mutations.
+
+## The repeat, on 2362713
+
+Two source commits followed: 081d864 divides a capped downlink's chunk size among its downloads, and 2362713 makes `auto` use
+the tree for partial sums above 2 MiB. A review found no correctness bug. From reading only: a download that waits for a paused
+source still counts, and so shrinks the others' chunks. The 2 MiB admit an expert of 4 MB under `int4` and `int8`, but only
+2 MB under `float32`. **Neither workload nor the simulation has sums that large**, so that branch was only read.
+
+**No violation**, in one run of each workload on a clean export, with the same schedule, limits and seed.
+`git rev-parse 2362713:src` is `9eab3c29fb7cd9ad590fb7174a18c32aee7bb6ee`. They ran at the same time, for 513 s (`default`)
+and 557 s (`striped`). [docs/faults.md](../docs/faults.md#under-load) has the main counts.
+
+| Promises | Evidence | `default` | `striped` |
+|---|---|---|---|
+| Faults | Kills, crashes that reached their protocol step, and the launcher's pauses | 193, 24, 751 | 68, 19, 171 |
+| 3, 25 | Retirements with a cause; rollback records | 4,564; 231 | 297; 15 |
+| 4 | New receipts, repeats, conflicts refused | 1,160, 501, 435 | 825, 397, 320 |
+| 5 | Holdings that were released before their probe ended, and so undecided | 39,560 | 210 |
+| 5 | Holdings that the audit confirmed; on an unreachable clinic, and so unchecked | 12,503; 49 | 60; 0 |
+| 12 | Submissions to cut-off clinics that waited, were refused, were saved | 24, 2, 0 | 37, 15, 0 |
+| 14, 16 | Records and snapshots that the audit verified | 276,574; 23 | 5,831; 9 |
+| 18 | Longest round; lowest inclusion in a round | 32 s; 18% | 116 s; 31% |
+
+The longest `striped` round on 6c604dc took 88 s. One run each, with faults in different rounds, does not compare their speed.
+
+One submission got 503 `disk_full`, although 66 GB were free after the run. Its clinic was paused for 26 s, and the request took
+28 s. The probable cause is that the blob store's write timeout of 10 s includes the pause. The refusal is safe to retry, but
+its code is misleading; this is open.
+
+The [simulation](../docs/simulation.md#results) was repeated too, without a violation. The injected bugs, the mutations and the
+separate run for promise 31 were not repeated.
 
 ## The earlier check, on 0e87830
 
