@@ -118,6 +118,6 @@ The same commands with `--seed 4`, after one rehearsal on 60 clinics, and on new
 | **Full size 5**, tree | `2362713` | 29.3 25.9 27.2 26.4 26.6 26.5 27.0 26.8 26.6 27.1 28.4 | 99.96% (99.83%) | 0.64; 1.00, 1.02, 1.06 | 0 violations |
 
 The changes that gained 2 s on `scaled` gained nothing here: the medians are 26.5 and 26.7 s, against 26.0 s on the earlier
-machines. These hosts were not short of CPU while the uploads began, but are when some 40 lineages merge at once; a tenth of the
-merges take over 4 s. The worst staleness was 8 rounds in both runs. The median clinic's peak fell, but two hospitals still
+machines. The uploads were already on time. Some 40 lineages then merge at once, and in full size 5 a tenth of the
+merges took over 4 s. The worst staleness was 8 rounds in both runs. The median clinic's peak fell, but two hospitals still
 pass 1 GB. A limit on the merges for which a peer is a root at once is the next idea for both.

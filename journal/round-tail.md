@@ -37,4 +37,4 @@ on concurrent sums made each stripe recompute its leaf.
 rate over 5 s, against its limit of 1.15, because each of eight downloads kept chunks of 0.25 s in flight. Delivery was still
 paced. The chunk size is now divided among the downloads: 1.14 to 1.15 in three runs, which passes with no margin. A window of
 three chunks failed one run of two. `scaled` took 25.94 s before and 25.93 s after (one run each, shared machine); the later
-run's first round overlapped other jobs and took 38.6 s.
+run's first round took 38.6 s, after a start-up twice as long as usual, for a reason that we did not establish.
