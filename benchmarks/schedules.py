@@ -77,9 +77,7 @@ def main() -> None:
         parser.error("give --ledger, --system or both")
     if os.environ.get("PYTHONHASHSEED") != "0":
         # The product iterates over sets of names, whose order is part of a schedule.
-        os.execve(
-            sys.executable, sys.orig_argv, os.environ | {"PYTHONHASHSEED": "0", "OPENBLAS_NUM_THREADS": "1"}
-        )
+        os.execve(sys.executable, sys.orig_argv, os.environ | {"PYTHONHASHSEED": "0"})
     mutations = list(MUTATIONS) if arguments.mutations == ["all"] else arguments.mutations
     runs = (
         [(MUTATIONS[name].kind, name) for name in mutations]

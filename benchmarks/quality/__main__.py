@@ -10,9 +10,6 @@ from benchmarks.quality.plots import plot_curves
 from benchmarks.quality.runs import SEEDS, list_suites
 from benchmarks.quality.tables import Tables
 
-# One BLAS thread for each worker process, which reads this when it starts.
-_THREAD_LIMITS = {"OPENBLAS_NUM_THREADS": "1", "OMP_NUM_THREADS": "1"}
-
 
 def main() -> None:
     parser = argparse.ArgumentParser(prog="python -m benchmarks.quality", description=__doc__)
@@ -24,7 +21,6 @@ def main() -> None:
     arguments = parser.parse_args()
 
     arguments.output.mkdir(parents=True, exist_ok=True)
-    os.environ.update(_THREAD_LIMITS)
     suites = list_suites(tuple(arguments.seeds))
     runs = [
         run
