@@ -26,9 +26,6 @@ from typing import Any
 import uvloop
 
 from benchmarks.control_plane_clinics import Setup, run_clinics, run_witnesses
-from peermoe.cluster.api import NodeClient
-from peermoe.cluster.manifest import Node
-from peermoe.cluster.network import NetworkFiles
 from peermoe.config import ApiConfig, CoordinatorConfig, RoundConfig
 from peermoe.data.links import assign_links
 from peermoe.enrolment.authority import COORDINATOR_NAME, create_authority
@@ -38,6 +35,9 @@ from peermoe.model.layout import ModelLayout
 from peermoe.model.protocol import SHARED
 from peermoe.model.registry import SYNTHETIC_MODEL, load_model
 from peermoe.protocol.reports import RoundResult, Status
+from peermoe.testing.cluster.api import NodeClient
+from peermoe.testing.cluster.manifest import Node
+from peermoe.testing.cluster.network import NetworkFiles
 from peermoe.transport.tls import CLINIC_ROLE, COORDINATOR_ROLE, WITNESS_ROLE
 
 # The expert size sets the allowance, and with it the heartbeat intervals.

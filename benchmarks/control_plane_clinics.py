@@ -10,10 +10,12 @@ from typing import Any
 
 import msgspec
 
+from peermoe.blobs.messages import Fetch
+from peermoe.blobs.plan import MergePlan, compute_plan_hash
+from peermoe.blobs.store import Pin, compute_digest
 from peermoe.clinic.coordinator_link import CoordinatorDialer, CoordinatorLink
 from peermoe.clinic.rounds import REFRESH_PERIOD
 from peermoe.clinic.witness_link import WitnessLink
-from peermoe.cluster.network import NetworkFiles
 from peermoe.config import LinkConfig
 from peermoe.data.links import Link
 from peermoe.ledger.records import NetworkCreated
@@ -22,9 +24,7 @@ from peermoe.matching.protocol import MatchReport
 from peermoe.model.synthetic import compute_clinic_experts
 from peermoe.protocol import control
 from peermoe.runtime.tasks import TaskOwner
-from peermoe.storage.blob_store import Pin, compute_digest
-from peermoe.sync.messages import Fetch
-from peermoe.sync.plan import MergePlan, compute_plan_hash
+from peermoe.testing.cluster.network import NetworkFiles
 from peermoe.transport.connection import BulkData, Connection, Response
 from peermoe.transport.endpoint import Endpoint, Peer
 from peermoe.transport.tls import COORDINATOR_ROLE

@@ -13,10 +13,10 @@ from functools import partial
 
 from benchmarks import shaped_nodes
 from benchmarks.shaped_nodes import Clinic, Download, Piece, Server, Testbed
-from peermoe.cluster.report import compute_percentile
+from peermoe.blobs.codec import DEFAULT_ENCODING, get_encoding
 from peermoe.data.links import Link
 from peermoe.model.synthetic import create_noise
-from peermoe.sync.codec import DEFAULT_ENCODING, get_encoding
+from peermoe.testing.cluster.report import compute_percentile
 
 HOLDERS = ("holder-1", "holder-2")
 _PIECE_COUNT = 16

@@ -22,8 +22,8 @@ import uvloop
 
 from benchmarks import shaped_nodes
 from benchmarks.paced_relay import open_relay
-from peermoe.cluster.report import Report, RoundReport
 from peermoe.data.links import Link
+from peermoe.testing.cluster.report import Report, RoundReport
 
 _MIN_INCLUSION_RATE = 0.99
 

@@ -17,15 +17,15 @@ from collections import defaultdict
 from collections.abc import Sequence
 from pathlib import Path
 
-from peermoe.checker.byte_counter import run_nft
 from peermoe.cli.progress import LinePrinter
-from peermoe.cluster.launcher import run_cluster
-from peermoe.cluster.manifest import Manifest
-from peermoe.cluster.options import ClinicInput, ClusterOptions
-from peermoe.cluster.report import Report
 from peermoe.config import RoundConfig
 from peermoe.data.links import Link
 from peermoe.protocol.reports import Status
+from peermoe.testing.checker.byte_counter import run_nft
+from peermoe.testing.cluster.launcher import run_cluster
+from peermoe.testing.cluster.manifest import Manifest
+from peermoe.testing.cluster.options import ClinicInput, ClusterOptions
+from peermoe.testing.cluster.report import Report
 
 # On the second link the uplink binds, and on the third the downlink.
 _LINKS = (Link(100, 100, True), Link(1, 5, False), Link(20, 1, False), Link(5, 5, True))

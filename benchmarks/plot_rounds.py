@@ -13,7 +13,7 @@ from pathlib import Path
 import msgspec
 from matplotlib.figure import Figure
 
-from peermoe.cluster.report import Report, compute_summary, find_faulted_nodes
+from peermoe.testing.cluster.report import Report, compute_summary, find_faulted_nodes
 
 
 def plot_timeline(report: Report, round_number: int | None) -> Figure:

@@ -17,8 +17,8 @@ from pathlib import Path
 from benchmarks.faults.harness import run_cluster
 from benchmarks.node_client import measure_prediction, wait_for_status
 from peermoe.cli.node_api import NodeApi, find_node
-from peermoe.cluster.report import compute_percentile
 from peermoe.data.generate import GeneratedClinic, generate_clinics, write_data_directory
+from peermoe.testing.cluster.report import compute_percentile
 
 _WARM_UP_ROUND_COUNT = 8
 

@@ -20,12 +20,12 @@ import uvloop
 from blake3 import blake3
 
 from peermoe.cli.options import parse_size
-from peermoe.cluster.addresses import list_addresses, reserve_blocks
-from peermoe.cluster.network import NetworkFiles
 from peermoe.config import LinkConfig
 from peermoe.data.links import LINK_PROFILES, Link, assign_links
 from peermoe.enrolment.authority import create_authority
 from peermoe.runtime.tasks import Signal, TaskOwner
+from peermoe.testing.cluster.addresses import list_addresses, reserve_blocks
+from peermoe.testing.cluster.network import NetworkFiles
 from peermoe.transport.connection import BulkData, Connection
 from peermoe.transport.endpoint import Endpoint
 from peermoe.transport.tls import CLINIC_ROLE, COORDINATOR_ROLE

@@ -23,15 +23,15 @@ import msgspec
 from peermoe.cli.benchmark import create_clinics, format_summary
 from peermoe.cli.options import parse_model_overrides
 from peermoe.cli.progress import LinePrinter, create_temporary_directory
-from peermoe.cluster.launcher import run_cluster
-from peermoe.cluster.manifest import Manifest
-from peermoe.cluster.options import ClusterOptions
-from peermoe.cluster.report import FaultEvent, Report, compute_summary, find_faulted_nodes
-from peermoe.cluster.schedule import Fault
 from peermoe.config import RoundConfig
 from peermoe.enrolment.authority import COORDINATOR_NAME
 from peermoe.model.registry import SYNTHETIC_MODEL
 from peermoe.protocol.reports import FleetView, Status
+from peermoe.testing.cluster.launcher import run_cluster
+from peermoe.testing.cluster.manifest import Manifest
+from peermoe.testing.cluster.options import ClusterOptions
+from peermoe.testing.cluster.report import FaultEvent, Report, compute_summary, find_faulted_nodes
+from peermoe.testing.cluster.schedule import Fault
 
 MINIMUM_INCLUSION_RATE: Final = 0.99
 MINIMUM_ROUND_COUNT: Final = 10

@@ -23,12 +23,12 @@ import numpy as np
 
 from benchmarks import shaped_nodes
 from benchmarks.shaped_nodes import Clinic, Download, Piece, Server, Testbed, UploadRequest
-from peermoe.cluster.report import compute_percentile
+from peermoe.blobs.codec import BLOCK_LENGTH, DEFAULT_ENCODING, Buffer, get_encoding
+from peermoe.blobs.merge_rule import MergeInput, compute_coefficients
 from peermoe.data.links import Link
 from peermoe.enrolment.genesis import ModelSettings
 from peermoe.model import synthetic
-from peermoe.sync.codec import BLOCK_LENGTH, DEFAULT_ENCODING, Buffer, get_encoding
-from peermoe.sync.merge_rule import MergeInput, compute_coefficients
+from peermoe.testing.cluster.report import compute_percentile
 
 SERVER = "server"
 ENCODING = get_encoding(DEFAULT_ENCODING)

@@ -23,13 +23,13 @@ from benchmarks.node_client import measure_prediction, wait_for_status
 from peermoe.cli.audit import audit_ledger
 from peermoe.cli.node_api import find_node
 from peermoe.cli.prediction import export_model
-from peermoe.cluster.manifest import load_manifest
-from peermoe.cluster.node_state import replace_state
-from peermoe.cluster.processes import kill_processes
 from peermoe.config import NoteFormat
 from peermoe.data.exports import check_exports
 from peermoe.data.generate import generate_clinics, write_data_directory
 from peermoe.model.export import load_offline_model
+from peermoe.testing.cluster.manifest import load_manifest
+from peermoe.testing.cluster.node_state import replace_state
+from peermoe.testing.cluster.processes import kill_processes
 
 _MAX_RATIO = 20
 _REPEAT_COUNT = 3

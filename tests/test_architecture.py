@@ -15,7 +15,7 @@ RULE_PATTERNS = [
     "coordinator/budget.py",
     "matching/*.py",
     *(f"ledger/{name}.py" for name in ("batch", "recovery", "replication", "state")),
-    *(f"sync/{name}.py" for name in ("codec", "merge_rule", "plan", "step")),
+    *(f"blobs/{name}.py" for name in ("codec", "merge_rule", "plan", "step")),
     "transport/liveness.py",
 ]
 # Files, sockets, threads and clocks.
@@ -72,8 +72,15 @@ def test_coordinator_and_clinic_do_not_import_each_other(dependencies):
     assert "coordinator" not in dependencies["clinic"]
 
 
-def test_checker_shares_no_rule_with_the_nodes(dependencies):
-    assert dependencies["checker"] == {"errors"}
+def test_checker_shares_no_rule_with_the_nodes():
+    names = {
+        name for path in PACKAGE_DIRECTORY.glob("testing/checker/**/*.py") for name in list_imports(path)
+    }
+    allowed_prefixes = ("peermoe.errors.", "peermoe.testing.checker.")
+    assert names
+    assert [
+        name for name in names if name.startswith("peermoe.") and not name.startswith(allowed_prefixes)
+    ] == []
 
 
 @pytest.mark.parametrize("pattern", RULE_PATTERNS)

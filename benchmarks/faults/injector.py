@@ -16,8 +16,8 @@ from typing import Any
 
 import psutil
 
-from peermoe.checker.ledger_model import Claim, LedgerModel
-from peermoe.checker.report import Report
+from peermoe.testing.checker.ledger_model import Claim, LedgerModel
+from peermoe.testing.checker.report import Report
 
 Node = dict[str, Any]
 

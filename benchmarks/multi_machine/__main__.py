@@ -3,7 +3,7 @@
 import sys
 
 from benchmarks.multi_machine.commands import app
-from peermoe.cluster.exit_codes import run_for_exit_code
+from peermoe.testing.cluster.exit_codes import run_for_exit_code
 
 if __name__ == "__main__":
     sys.exit(run_for_exit_code(app))

@@ -9,10 +9,15 @@ import msgspec
 from msgspec.structs import replace
 
 from benchmarks.multi_machine.plan import ROUNDS_NAME, HostRecord, Plan
-from peermoe.cluster.report import Report, compute_percentile, compute_round_report, find_faulted_nodes
 from peermoe.enrolment.authority import COORDINATOR_NAME
 from peermoe.errors import InputError
 from peermoe.protocol.reports import ClinicResult, RoundResult
+from peermoe.testing.cluster.report import (
+    Report,
+    compute_percentile,
+    compute_round_report,
+    find_faulted_nodes,
+)
 
 
 class MultiMachineReport(Report, kw_only=True):

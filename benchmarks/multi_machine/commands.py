@@ -13,11 +13,11 @@ from benchmarks.multi_machine.provision import place_nodes, write_bundle
 from peermoe.cli import options
 from peermoe.cli.benchmark import create_clinics, format_summary
 from peermoe.cli.progress import LinePrinter
-from peermoe.cluster.options import ClusterOptions
 from peermoe.config import RoundConfig
 from peermoe.errors import InputError
 from peermoe.model.registry import SYNTHETIC_MODEL
 from peermoe.storage.files import replace_file
+from peermoe.testing.cluster.options import ClusterOptions
 
 app = typer.Typer(no_args_is_help=True, add_completion=False, pretty_exceptions_enable=False)
 

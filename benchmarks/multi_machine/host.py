@@ -18,17 +18,17 @@ from benchmarks.multi_machine.forwarder import start_forwarder
 from benchmarks.multi_machine.plan import ROUNDS_NAME, HostRecord, NodeUsage, Plan, load_plan
 from benchmarks.multi_machine.provision import load_node_config
 from peermoe.clinic.main import run_clinic
-from peermoe.cluster.api import NodeClient
-from peermoe.cluster.injector import FaultInjector
-from peermoe.cluster.manifest import Manifest, Node
-from peermoe.cluster.processes import measure_memory
-from peermoe.cluster.provision import lock_state_directory
-from peermoe.cluster.supervisor import Program, Supervisor
 from peermoe.coordinator.main import run_coordinator
 from peermoe.enrolment.authority import COORDINATOR_NAME
 from peermoe.enrolment.config_file import write_config
 from peermoe.errors import InputError
 from peermoe.storage.files import replace_file
+from peermoe.testing.cluster.api import NodeClient
+from peermoe.testing.cluster.injector import FaultInjector
+from peermoe.testing.cluster.manifest import Manifest, Node
+from peermoe.testing.cluster.processes import measure_memory
+from peermoe.testing.cluster.provision import lock_state_directory
+from peermoe.testing.cluster.supervisor import Program, Supervisor
 
 _POLL_INTERVAL_S: Final = 0.5
 _SAMPLE_INTERVAL_S: Final = 2.0

@@ -5,8 +5,8 @@ from typing import Final
 
 import msgspec
 
-from peermoe.cluster.report import FaultEvent, Workload
 from peermoe.storage.files import read_file
+from peermoe.testing.cluster.report import FaultEvent, Workload
 
 PLAN_NAME: Final = "plan.json"
 ROUNDS_NAME: Final = "rounds.jsonl"

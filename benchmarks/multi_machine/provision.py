@@ -10,17 +10,17 @@ import msgspec
 from msgspec.structs import replace
 
 from benchmarks.multi_machine.plan import PLAN_NAME, Placement, Plan
-from peermoe.checker import client
-from peermoe.cluster.manifest import MANIFEST_NAME
-from peermoe.cluster.options import ClinicInput, ClusterOptions
-from peermoe.cluster.provision import lock_state_directory, provision_cluster
-from peermoe.cluster.report import Workload
+from peermoe.blobs.codec import get_encoding
 from peermoe.config import ClinicConfig, CoordinatorConfig, load_config
 from peermoe.enrolment.authority import COORDINATOR_NAME
 from peermoe.enrolment.config_file import write_config
 from peermoe.model.layout import ModelLayout
 from peermoe.storage.files import replace_file
-from peermoe.sync.codec import get_encoding
+from peermoe.testing.checker import client
+from peermoe.testing.cluster.manifest import MANIFEST_NAME
+from peermoe.testing.cluster.options import ClinicInput, ClusterOptions
+from peermoe.testing.cluster.provision import lock_state_directory, provision_cluster
+from peermoe.testing.cluster.report import Workload
 
 
 def place_nodes(

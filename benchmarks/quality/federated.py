@@ -9,13 +9,13 @@ import numpy as np
 
 from benchmarks.quality.datasets import Clinic, Dataset
 from benchmarks.quality.metrics import score_clinics, select_best
+from peermoe.blobs.codec import DEFAULT_ENCODING
+from peermoe.blobs.merge_rule import compute_coefficients
 from peermoe.matching import DEFAULT_STRATEGY, create_matcher
 from peermoe.model.builtin import create_aggregator, create_model, create_spec
 from peermoe.model.layout import ModelLayout
 from peermoe.model.protocol import ModelSpec, Tensors, Trainer
 from peermoe.simulation.network import Settings, SimulatedNetwork
-from peermoe.sync.codec import DEFAULT_ENCODING
-from peermoe.sync.merge_rule import compute_coefficients
 
 ROUND_COUNT = 40
 _EARLY_CURVE_ROUNDS = (1, 2, 3, 4, 6, 8, 12, 16)

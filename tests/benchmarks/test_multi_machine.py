@@ -12,9 +12,9 @@ import pytest
 pytest.importorskip("psutil")
 
 from benchmarks.multi_machine.provision import place_nodes
-from peermoe.cluster.addresses import list_addresses, reserve_blocks
-from peermoe.cluster.options import ClinicInput
 from peermoe.data.links import assign_links
+from peermoe.testing.cluster.addresses import list_addresses, reserve_blocks
+from peermoe.testing.cluster.options import ClinicInput
 
 REPOSITORY = Path(__file__).parents[2]
 HARNESS = [sys.executable, "-m", "benchmarks.multi_machine"]

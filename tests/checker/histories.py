@@ -2,8 +2,8 @@
 
 import numpy as np
 
-from peermoe.checker import history, tracers
-from peermoe.checker.rules import check_history
+from peermoe.testing.checker import history, tracers
+from peermoe.testing.checker.rules import check_history
 
 ELEMENT_COUNT = 2048
 

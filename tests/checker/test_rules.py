@@ -1,9 +1,9 @@
 import pytest
 from msgspec.structs import replace
 
-from peermoe.checker import history
-from peermoe.checker.rules import check_history
 from peermoe.errors import InputError
+from peermoe.testing.checker import history
+from peermoe.testing.checker.rules import check_history
 from tests.checker.histories import HistoryBuilder
 
 

@@ -2,7 +2,7 @@ import numpy as np
 import pytest
 import safetensors.numpy
 
-from peermoe.checker import tracers
+from peermoe.testing.checker import tracers
 from tests.checker.histories import ELEMENT_COUNT, HistoryBuilder, expand_tracer, quantise_int4
 
 ENCODINGS = ["float32", "int4"]

@@ -8,10 +8,10 @@ import msgspec
 import numpy as np
 import pytest
 
-from peermoe.cluster.node_state import replace_state
+from peermoe.blobs.codec import MAX_MAGNITUDE
 from peermoe.ledger.batch import Batch
 from peermoe.ledger.records import MAX_STALENESS
-from peermoe.sync.codec import MAX_MAGNITUDE
+from peermoe.testing.cluster.node_state import replace_state
 from tests.faults.promises import check_promises
 from tests.support.cluster import COORDINATOR
 

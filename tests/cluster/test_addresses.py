@@ -1,7 +1,7 @@
 import socket
 from contextlib import ExitStack
 
-from peermoe.cluster.addresses import list_addresses, reserve_blocks
+from peermoe.testing.cluster.addresses import list_addresses, reserve_blocks
 
 
 def test_a_reserved_block_is_not_given_out_again_even_while_its_ports_are_free():

@@ -4,8 +4,8 @@ from types import SimpleNamespace
 
 import pytest
 
-from peermoe.cluster import injector
-from peermoe.cluster.schedule import Fault
+from peermoe.testing.cluster import injector
+from peermoe.testing.cluster.schedule import Fault
 
 
 class RecordingSupervisor:

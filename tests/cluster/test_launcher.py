@@ -10,7 +10,7 @@ from pathlib import Path
 
 import pytest
 
-from peermoe.cluster import processes
+from peermoe.testing.cluster import processes
 from tests.support.cluster import COORDINATOR
 from tests.support.commands import run_peermoe, wait_until
 

@@ -1,6 +1,9 @@
 import pytest
 
-from peermoe.cluster.report import (
+from peermoe.blobs.codec import get_encoding
+from peermoe.data.links import Link, assign_links
+from peermoe.protocol.reports import ClinicResult, LineageResult, RoundResult
+from peermoe.testing.cluster.report import (
     FaultEvent,
     Report,
     Workload,
@@ -9,9 +12,6 @@ from peermoe.cluster.report import (
     compute_round_report,
     compute_summary,
 )
-from peermoe.data.links import Link, assign_links
-from peermoe.protocol.reports import ClinicResult, LineageResult, RoundResult
-from peermoe.sync.codec import get_encoding
 
 MEGABIT_BYTES = 125_000
 

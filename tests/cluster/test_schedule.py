@@ -2,8 +2,8 @@ import json
 
 import pytest
 
-from peermoe.cluster.schedule import load_faults, resolve_targets
 from peermoe.errors import InputError
+from peermoe.testing.cluster.schedule import load_faults, resolve_targets
 
 NAMES = [f"clinic-{index}" for index in range(100)]
 

@@ -1,11 +1,11 @@
 """Which version pins the coordinator releases."""
 
+from peermoe.blobs.store import Pin
 from peermoe.coordinator.core.context import Context
 from peermoe.ledger.records import NetworkCreated
 from peermoe.ledger.state import Version, create_state
 from peermoe.model.registry import create_spec
 from peermoe.protocol.control import Release
-from peermoe.storage.blob_store import Pin
 
 
 def test_recurring_digest_keeps_only_its_newest_pin():

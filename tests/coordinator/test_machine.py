@@ -2,6 +2,8 @@
 
 import pytest
 
+from peermoe.blobs.plan import compute_plan_hash
+from peermoe.blobs.store import Pin
 from peermoe.config import RoundConfig
 from peermoe.coordinator.core.machine import CoordinatorMachine
 from peermoe.errors import RefusalError
@@ -9,8 +11,6 @@ from peermoe.ledger.records import ContributionSaved, VersionCommitted
 from peermoe.ledger.state import create_state
 from peermoe.matching import create_matcher
 from peermoe.protocol import control
-from peermoe.storage.blob_store import Pin
-from peermoe.sync.plan import compute_plan_hash
 from tests.ledger.builders import CLINICS, create_digest, create_genesis
 
 DECLARATION = control.Declaration(0, 0, create_digest(0), create_digest("delta"), 10)

@@ -3,11 +3,11 @@ from collections import Counter
 
 import pytest
 
+from peermoe.blobs.download import list_sources
 from peermoe.coordinator.core.fleet import Fleet
 from peermoe.coordinator.core.placement import Placement
 from peermoe.data.links import assign_links
 from peermoe.protocol.control import Hello
-from peermoe.sync.download import list_sources
 from tests.ledger.builders import create_genesis
 
 

@@ -8,12 +8,12 @@ from collections import Counter
 
 import numpy as np
 
+from peermoe.blobs.codec import get_encoding
+from peermoe.blobs.store import Pin
 from peermoe.ledger import records
 from peermoe.model.layout import ModelLayout
 from peermoe.model.protocol import SHARED
 from peermoe.protocol import control
-from peermoe.storage.blob_store import Pin
-from peermoe.sync.codec import get_encoding
 
 # Deltas are about 1e-3, so a missing or doubled one is far above this.
 _WEIGHT_TOLERANCE = 2e-6

@@ -10,6 +10,8 @@ from unittest import mock
 import msgspec
 import numpy as np
 
+from peermoe.blobs.messages import Priority
+from peermoe.blobs.store import BlobStore, compute_digest
 from peermoe.clinic.node import ClinicNode
 from peermoe.clinic.served_model import ServedModel
 from peermoe.config import RoundConfig
@@ -19,8 +21,6 @@ from peermoe.errors import RefusalError
 from peermoe.model.layout import ModelLayout
 from peermoe.model.registry import load_model
 from peermoe.protocol.control import Declaration, Release
-from peermoe.storage.blob_store import BlobStore, compute_digest
-from peermoe.sync.messages import Priority
 from tests.deterministic.nodes import COORDINATOR_NAMES, Clinic, Coordinator
 from tests.deterministic.oracle import Oracle
 from tests.deterministic.runtime import World

@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 
-from peermoe.cluster.exit_codes import FENCED_EXIT_CODE
+from peermoe.testing.cluster.exit_codes import FENCED_EXIT_CODE
 from tests.support.commands import run_peermoe
 
 UNIT_DIRECTORY = Path(__file__).parents[2] / "deploy"

@@ -5,7 +5,7 @@ from collections import Counter
 
 import numpy as np
 
-from peermoe.sync.codec import get_encoding
+from peermoe.blobs.codec import get_encoding
 from tests.faults.cluster import TIMEOUT_S
 from tests.faults.scripted_model import TENSOR_NAME, create_tracer
 from tests.support.commands import wait_until

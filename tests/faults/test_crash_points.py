@@ -6,8 +6,8 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from peermoe.cluster.processes import is_running
 from peermoe.runtime.crash_points import CrashPoint
+from peermoe.testing.cluster.processes import is_running
 from tests.faults.cluster import TIMEOUT_S
 from tests.faults.promises import check_promises
 from tests.support.cluster import COORDINATOR

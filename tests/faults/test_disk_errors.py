@@ -6,8 +6,8 @@ from contextlib import contextmanager
 from functools import partial
 from pathlib import Path
 
-from peermoe.storage.blob_store import compute_digest
-from peermoe.sync.codec import get_encoding
+from peermoe.blobs.codec import get_encoding
+from peermoe.blobs.store import compute_digest
 from tests.faults.promises import check_promises, wait_for_holders
 from tests.support.cluster import COORDINATOR
 

@@ -4,7 +4,7 @@ from pathlib import Path
 
 import pytest
 
-from peermoe.cluster.node_state import replace_state
+from peermoe.testing.cluster.node_state import replace_state
 from tests.faults.promises import check_promises, wait_for_holders
 from tests.support.cluster import COORDINATOR
 from tests.support.commands import wait_until

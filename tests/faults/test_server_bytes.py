@@ -6,7 +6,7 @@ import time
 
 import pytest
 
-from peermoe.checker.byte_counter import open_byte_counter
+from peermoe.testing.checker.byte_counter import open_byte_counter
 from tests.support.cluster import COORDINATOR
 
 

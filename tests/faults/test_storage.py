@@ -6,8 +6,8 @@ from pathlib import Path
 
 import pytest
 
-from peermoe.cluster.node_state import replace_state
 from peermoe.ledger.records import MAX_STALENESS
+from peermoe.testing.cluster.node_state import replace_state
 from tests.faults.cluster import TIMEOUT_S
 from tests.faults.promises import check_promises, wait_for_holders
 from tests.support.cluster import COORDINATOR

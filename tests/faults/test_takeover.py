@@ -4,9 +4,9 @@ from pathlib import Path
 
 import msgspec
 
-from peermoe.cluster.exit_codes import FENCED_EXIT_CODE
 from peermoe.config import CoordinatorConfig, load_config, split_address
 from peermoe.enrolment.config_file import write_config
+from peermoe.testing.cluster.exit_codes import FENCED_EXIT_CODE
 from tests.faults.cluster import TIMEOUT_S
 from tests.faults.promises import check_promises
 from tests.support.cluster import COORDINATOR

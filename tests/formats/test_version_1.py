@@ -8,6 +8,8 @@ import msgspec
 import numpy as np
 import pytest
 
+from peermoe.blobs.codec import get_encoding
+from peermoe.blobs.store import BlobStore
 from peermoe.coordinator.archive import Archive
 from peermoe.ledger.batch import Batch, create_genesis_batch, is_chained, replay_batches
 from peermoe.ledger.log import LOG_SCHEMA
@@ -16,9 +18,7 @@ from peermoe.ledger.witness import Promise, ReadBatches, Witness
 from peermoe.model.layout import Layout
 from peermoe.protocol.control import Declaration
 from peermoe.runtime.tasks import TaskOwner
-from peermoe.storage.blob_store import BlobStore
 from peermoe.storage.database import open_database
-from peermoe.sync.codec import get_encoding
 from tests.formats.write_fixtures import VECTOR
 
 

@@ -13,6 +13,8 @@ from pathlib import Path
 import msgspec
 import numpy as np
 
+from peermoe.blobs.codec import ENCODINGS
+from peermoe.blobs.store import BlobStore, Entry, Pin, compute_digest
 from peermoe.coordinator.archive import Archive
 from peermoe.enrolment.genesis import write_genesis
 from peermoe.ledger import records
@@ -24,9 +26,7 @@ from peermoe.ledger.witness import Append, Promise, Witness
 from peermoe.model.layout import Layout
 from peermoe.protocol.control import Declaration
 from peermoe.runtime.tasks import TaskOwner
-from peermoe.storage.blob_store import BlobStore, Entry, Pin, compute_digest
 from peermoe.storage.database import open_database
-from peermoe.sync.codec import ENCODINGS
 from tests.ledger.builders import CLINICS, build_commit, build_save, create_digest, create_genesis
 
 # Every encoding represents these values exactly, except for the rounding of its scale.

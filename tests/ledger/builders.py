@@ -1,9 +1,9 @@
 """Small ledger records and states for tests."""
 
+from peermoe.blobs.store import compute_digest
 from peermoe.ledger import records
 from peermoe.ledger.state import create_state
 from peermoe.model.protocol import SHARED, ModelSpec
-from peermoe.storage.blob_store import compute_digest
 
 CLINICS = ("a", "b", "c", "d")
 

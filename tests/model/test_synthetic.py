@@ -5,10 +5,10 @@ import numpy as np
 import pytest
 from blake3 import blake3
 
+from peermoe.blobs.codec import get_encoding
 from peermoe.errors import InputError
 from peermoe.model.protocol import SHARED
 from peermoe.model.synthetic import SyntheticModel, compute_clinic_experts, create_spec
-from peermoe.sync.codec import get_encoding
 
 LABELS = tuple("12345")
 CLINICS = [f"clinic-{index:04d}" for index in range(1000)]

@@ -7,10 +7,10 @@ import subprocess
 from dataclasses import replace
 from pathlib import Path
 
-from peermoe.cluster import processes
-from peermoe.cluster.manifest import load_manifest
-from peermoe.cluster.node_state import copy_state, replace_state
 from peermoe.data.generate import generate_clinics, write_data_directory
+from peermoe.testing.cluster import processes
+from peermoe.testing.cluster.manifest import load_manifest
+from peermoe.testing.cluster.node_state import copy_state, replace_state
 from tests.support.commands import PEERMOE, send_request, wait_until
 
 COORDINATOR = "coordinator"

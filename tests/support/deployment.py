@@ -7,7 +7,7 @@ import subprocess
 from contextlib import ExitStack
 
 from peermoe.cli.node_api import create_api, load_node_config
-from peermoe.cluster.addresses import list_addresses, reserve_blocks
+from peermoe.testing.cluster.addresses import list_addresses, reserve_blocks
 from tests.support.cluster import COORDINATOR, NodeApis, write_test_data
 from tests.support.commands import PEERMOE, run_peermoe, send_request
 

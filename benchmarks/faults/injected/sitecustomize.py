@@ -7,13 +7,13 @@ from typing import Any
 
 import msgspec
 
+from peermoe.blobs.reducer import Reducer
+from peermoe.blobs.store import compute_digest
 from peermoe.clinic.author import Author
 from peermoe.clinic.holder import Holder
 from peermoe.clinic.served_model import ServedModel, ServedVersion
 from peermoe.coordinator.sessions import Sessions
 from peermoe.ledger.state import LedgerState
-from peermoe.storage.blob_store import compute_digest
-from peermoe.sync.reducer import Reducer
 
 CHUNK_BYTES = 32 << 10
 

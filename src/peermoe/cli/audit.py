@@ -10,10 +10,10 @@ import typer
 
 from peermoe.audit.network import AuditReport, audit_network
 from peermoe.cli import node_api, options
-from peermoe.cluster.manifest import load_manifest
 from peermoe.errors import InputError, RefusalError
 from peermoe.ledger.batch import Batch
 from peermoe.ledger.records import load_genesis
+from peermoe.testing.cluster.manifest import load_manifest
 
 _HOLDER_TIMEOUT_S: Final = 5.0
 # A restarted coordinator refuses until it has copied the history from the witnesses.

@@ -7,14 +7,14 @@ import typer
 
 from peermoe.cli import options
 from peermoe.cli.progress import LinePrinter, create_temporary_directory
-from peermoe.cluster.launcher import run_cluster
-from peermoe.cluster.options import ClinicInput, ClusterOptions, list_clinics
-from peermoe.cluster.report import Report, compute_summary
-from peermoe.cluster.schedule import load_faults
 from peermoe.data.generate import generate_clinics, write_data_directory
 from peermoe.data.links import LINK_PROFILES, assign_links
 from peermoe.errors import InputError
 from peermoe.model.registry import SYNTHETIC_MODEL
+from peermoe.testing.cluster.launcher import run_cluster
+from peermoe.testing.cluster.options import ClinicInput, ClusterOptions, list_clinics
+from peermoe.testing.cluster.report import Report, compute_summary
+from peermoe.testing.cluster.schedule import load_faults
 
 app = typer.Typer(help="Measure the system on this machine.", no_args_is_help=True)
 

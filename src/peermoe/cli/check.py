@@ -12,12 +12,12 @@ from typing import Annotated
 
 import typer
 
-from peermoe.checker.client import read_cluster
-from peermoe.checker.history import read_history
-from peermoe.checker.report import Report
-from peermoe.checker.rules import check_history
-from peermoe.checker.session import RecordingOptions, record_history
 from peermoe.errors import InputError
+from peermoe.testing.checker.client import read_cluster
+from peermoe.testing.checker.history import read_history
+from peermoe.testing.checker.report import Report
+from peermoe.testing.checker.rules import check_history
+from peermoe.testing.checker.session import RecordingOptions, record_history
 
 EXAMPLES_PER_RULE = 3
 

@@ -7,10 +7,10 @@ import typer
 
 from peermoe.cli import options
 from peermoe.cli.progress import LinePrinter
-from peermoe.cluster.launcher import run_cluster
-from peermoe.cluster.options import ClusterOptions, list_clinics
-from peermoe.cluster.schedule import load_faults
 from peermoe.errors import InputError
+from peermoe.testing.cluster.launcher import run_cluster
+from peermoe.testing.cluster.options import ClusterOptions, list_clinics
+from peermoe.testing.cluster.schedule import load_faults
 
 app = typer.Typer(help="Run a whole network on this machine.", no_args_is_help=True)
 

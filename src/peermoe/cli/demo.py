@@ -12,14 +12,14 @@ from rich.progress import BarColumn, MofNCompleteColumn, Progress, TextColumn, T
 from rich.table import Table
 
 from peermoe.cli.progress import LinePrinter, create_temporary_directory, describe_cluster
-from peermoe.cluster.launcher import run_cluster
-from peermoe.cluster.manifest import Manifest
-from peermoe.cluster.options import ClusterOptions, list_clinics
-from peermoe.cluster.report import Report, RoundReport, compute_summary
 from peermoe.config import RoundConfig
 from peermoe.data.generate import LABELS, SCENARIOS, GeneratedClinic, generate_clinics, write_data_directory
 from peermoe.model.builtin import create_spec, score_local_only
 from peermoe.protocol.reports import Status
+from peermoe.testing.cluster.launcher import run_cluster
+from peermoe.testing.cluster.manifest import Manifest
+from peermoe.testing.cluster.options import ClusterOptions, list_clinics
+from peermoe.testing.cluster.report import Report, RoundReport, compute_summary
 
 
 class _LiveProgress(LinePrinter):

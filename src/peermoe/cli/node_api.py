@@ -11,10 +11,10 @@ from urllib.parse import urlsplit
 import msgspec
 import typer
 
-from peermoe.cluster.manifest import load_manifest
 from peermoe.config import ClinicConfig, CoordinatorConfig, load_config
 from peermoe.errors import InputError, RefusalError
 from peermoe.storage.files import read_file
+from peermoe.testing.cluster.manifest import load_manifest
 
 ConfigOption = Annotated[Path | None, typer.Option(help="The configuration of a node on this machine.")]
 ClusterOption = Annotated[Path | None, typer.Option(help="Or the cluster.json of a local cluster.")]

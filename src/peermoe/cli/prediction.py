@@ -18,7 +18,6 @@ from peermoe.cli.node_api import (
     find_clinic,
     load_node_config,
 )
-from peermoe.cluster.manifest import load_manifest
 from peermoe.config import ClinicConfig, NoteFormat
 from peermoe.data.notes import join_text_columns
 from peermoe.data.table import decode_text, iterate_rows, read_text
@@ -26,6 +25,7 @@ from peermoe.errors import InputError
 from peermoe.model.export import load_offline_model
 from peermoe.model.registry import resolve_factory
 from peermoe.storage.files import replace_file
+from peermoe.testing.cluster.manifest import load_manifest
 
 _BATCH_LENGTH: Final = 512
 _EXPORT_TIMEOUT_S: Final = 3600.0

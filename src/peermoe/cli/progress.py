@@ -10,10 +10,10 @@ from pathlib import Path
 import typer
 from rich.filesize import decimal as format_bytes
 
-from peermoe.cluster.manifest import Manifest
-from peermoe.cluster.report import Report, RoundReport
 from peermoe.errors import InputError
 from peermoe.protocol.reports import Status
+from peermoe.testing.cluster.manifest import Manifest
+from peermoe.testing.cluster.report import Report, RoundReport
 
 
 def describe_cluster(manifest: Manifest, report: Report) -> str:

@@ -8,6 +8,8 @@ import numpy as np
 import safetensors
 from aiohttp import web
 
+from peermoe.blobs.messages import Priority
+from peermoe.blobs.store import compute_digest
 from peermoe.clinic.author import Submission
 from peermoe.clinic.node import ClinicNode
 from peermoe.clinic.prediction import Predictor
@@ -17,8 +19,6 @@ from peermoe.ledger.records import format_contribution_id, format_expert
 from peermoe.model.export import write_model_file
 from peermoe.model.protocol import SHARED
 from peermoe.protocol.control import Declaration, ExampleCount, Leave, ListSharedHeads, Receipt, SharedHeads
-from peermoe.storage.blob_store import compute_digest
-from peermoe.sync.messages import Priority
 from peermoe.transport.api_server import ApiServer, create_json_response, decode_body, decode_query, read_body
 
 _MAX_PREDICT_BYTES = 32 << 20

@@ -8,6 +8,11 @@ from dataclasses import dataclass, field
 
 import msgspec
 
+from peermoe.blobs.download import Transfer
+from peermoe.blobs.exchange import Offer
+from peermoe.blobs.messages import Priority
+from peermoe.blobs.store import Entry, Pin
+from peermoe.blobs.upload import MAX_INLINE_BYTES, place_blobs
 from peermoe.clinic.context import ClinicContext
 from peermoe.clinic.holder import Holder
 from peermoe.errors import RefusalError
@@ -22,11 +27,6 @@ from peermoe.protocol.control import (
 )
 from peermoe.runtime.crash_points import reach_crash_point
 from peermoe.runtime.tasks import Signal
-from peermoe.storage.blob_store import Entry, Pin
-from peermoe.sync.download import Transfer
-from peermoe.sync.exchange import Offer
-from peermoe.sync.messages import Priority
-from peermoe.sync.upload import MAX_INLINE_BYTES, place_blobs
 from peermoe.transport.endpoint import Peer
 
 # One upload has the link; the next is ready to use it while the first is fsynced or hedged.

@@ -2,13 +2,13 @@
 
 from dataclasses import dataclass
 
+from peermoe.blobs.codec import Encoding
+from peermoe.blobs.exchange import BlobExchange
+from peermoe.blobs.store import BlobStore
 from peermoe.clinic.coordinator_link import CoordinatorLink
 from peermoe.ledger.records import NetworkCreated
 from peermoe.model.layout import ModelLayout
 from peermoe.runtime.tasks import TaskOwner, Worker
-from peermoe.storage.blob_store import BlobStore
-from peermoe.sync.codec import Encoding
-from peermoe.sync.exchange import BlobExchange
 
 
 @dataclass(frozen=True)

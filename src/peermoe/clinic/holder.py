@@ -5,15 +5,15 @@ import logging
 
 import msgspec
 
+from peermoe.blobs.download import Source, Transfer
+from peermoe.blobs.exchange import Offer
+from peermoe.blobs.messages import OfferedBlob, Priority, Store, Stored
+from peermoe.blobs.store import Entry, Pin, compute_digest
+from peermoe.blobs.upload import place_blobs
 from peermoe.clinic.context import ClinicContext
 from peermoe.errors import RefusalError
 from peermoe.protocol.control import Held, Lost, Replicate
 from peermoe.runtime.crash_points import reach_crash_point
-from peermoe.storage.blob_store import Entry, Pin, compute_digest
-from peermoe.sync.download import Source, Transfer
-from peermoe.sync.exchange import Offer
-from peermoe.sync.messages import OfferedBlob, Priority, Store, Stored
-from peermoe.sync.upload import place_blobs
 from peermoe.transport.connection import Connection
 
 logger = logging.getLogger(__name__)

@@ -2,18 +2,18 @@
 
 import asyncio
 
+from peermoe.blobs.download import Transfer, list_sources
+from peermoe.blobs.messages import Priority, Sources
+from peermoe.blobs.plan import MergePlan, compute_plan_hash
+from peermoe.blobs.reducer import UNAVAILABLE_CODE, Reducer, check_coverage
+from peermoe.blobs.step import apply_step, encode_step
+from peermoe.blobs.store import Entry, Pin, compute_digest
 from peermoe.clinic.context import ClinicContext
 from peermoe.clinic.holder import Holder
 from peermoe.errors import RefusalError
 from peermoe.model.protocol import Vector
 from peermoe.protocol.control import Held, Merged, MergeFailed, MergeResult
 from peermoe.runtime.crash_points import reach_crash_point
-from peermoe.storage.blob_store import Entry, Pin, compute_digest
-from peermoe.sync.download import Transfer, list_sources
-from peermoe.sync.messages import Priority, Sources
-from peermoe.sync.plan import MergePlan, compute_plan_hash
-from peermoe.sync.reducer import UNAVAILABLE_CODE, Reducer, check_coverage
-from peermoe.sync.step import apply_step, encode_step
 
 
 async def execute_plan(context: ClinicContext, reducer: Reducer, holder: Holder, plan: MergePlan) -> None:

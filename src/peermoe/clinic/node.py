@@ -5,6 +5,11 @@ from typing import Any
 
 import msgspec
 
+from peermoe.blobs.codec import get_encoding
+from peermoe.blobs.exchange import BlobExchange
+from peermoe.blobs.messages import Fetch, Reduce, Store
+from peermoe.blobs.reducer import Reducer
+from peermoe.blobs.store import BlobStore, compute_digest
 from peermoe.clinic.author import Author
 from peermoe.clinic.context import ClinicContext
 from peermoe.clinic.coordinator_link import CoordinatorDialer, CoordinatorLink
@@ -26,11 +31,6 @@ from peermoe.model.protocol import SHARED
 from peermoe.model.registry import load_model
 from peermoe.protocol import control
 from peermoe.runtime.tasks import TaskOwner, Worker
-from peermoe.storage.blob_store import BlobStore, compute_digest
-from peermoe.sync.codec import get_encoding
-from peermoe.sync.exchange import BlobExchange
-from peermoe.sync.messages import Fetch, Reduce, Store
-from peermoe.sync.reducer import Reducer
 from peermoe.transport import tls
 from peermoe.transport.connection import Connection, Response
 from peermoe.transport.endpoint import Endpoint

@@ -9,6 +9,10 @@ from collections.abc import Coroutine, Iterator
 from functools import partial
 from typing import Any
 
+from peermoe.blobs.download import Transfer
+from peermoe.blobs.exchange import Offer
+from peermoe.blobs.messages import Priority
+from peermoe.blobs.store import compute_digest
 from peermoe.clinic.author import Author
 from peermoe.clinic.context import ClinicContext
 from peermoe.clinic.served_model import ServedModel, ServedVersion
@@ -28,10 +32,6 @@ from peermoe.protocol.control import (
     Withdraw,
 )
 from peermoe.runtime.tasks import Signal
-from peermoe.storage.blob_store import compute_digest
-from peermoe.sync.download import Transfer
-from peermoe.sync.exchange import Offer
-from peermoe.sync.messages import Priority
 from peermoe.transport.endpoint import Peer
 
 # An expert that the clinic does not train refreshes at least this often, which leaves a round to download it.

@@ -8,6 +8,7 @@ from collections import Counter
 from collections.abc import Callable, Iterable, Iterator
 from typing import NamedTuple
 
+from peermoe.blobs.messages import Priority
 from peermoe.clinic.context import ClinicContext
 from peermoe.clinic.version_fetcher import VersionFetcher, Weights
 from peermoe.errors import RefusalError
@@ -15,7 +16,6 @@ from peermoe.ledger.records import format_expert
 from peermoe.model.protocol import SHARED, Tensors
 from peermoe.protocol.control import Head, RequestHeads, Served, Welcome
 from peermoe.runtime.tasks import Signal
-from peermoe.sync.messages import Priority
 
 _HEADS_TIMEOUT_S = 5.0
 _RETRY_S = 0.25

@@ -13,6 +13,7 @@ from typing import NamedTuple, TypeVar
 import numpy as np
 import safetensors.numpy
 
+from peermoe.blobs.store import compute_digest
 from peermoe.clinic.context import ClinicContext
 from peermoe.clinic.served_model import ServedModel, ServedVersion
 from peermoe.data.exports import ExportDirectory
@@ -21,7 +22,6 @@ from peermoe.errors import RefusalError
 from peermoe.model.protocol import ExpertLoader, ExpertUpdate, Tensors, Trainer
 from peermoe.protocol.control import MAX_EXAMPLE_COUNT, Declaration
 from peermoe.runtime.tasks import Worker
-from peermoe.storage.blob_store import compute_digest
 
 logger = logging.getLogger(__name__)
 

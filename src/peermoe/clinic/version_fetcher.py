@@ -5,15 +5,15 @@ from collections import defaultdict
 from collections.abc import Callable
 from pathlib import Path
 
+from peermoe.blobs.download import MAX_CHUNK_BYTES
+from peermoe.blobs.messages import Priority
+from peermoe.blobs.step import apply_step
+from peermoe.blobs.store import compute_digest
 from peermoe.clinic.context import ClinicContext
 from peermoe.errors import RefusalError
 from peermoe.model.protocol import SHARED
 from peermoe.protocol.control import MAX_STEP_COUNT, Head
 from peermoe.runtime.crash_points import reach_crash_point
-from peermoe.storage.blob_store import compute_digest
-from peermoe.sync.download import MAX_CHUNK_BYTES
-from peermoe.sync.messages import Priority
-from peermoe.sync.step import apply_step
 
 Weights = bytes | memoryview
 

@@ -2,11 +2,11 @@
 
 from typing import NamedTuple
 
+from peermoe.blobs.codec import get_encoding
 from peermoe.config import RoundConfig
 from peermoe.errors import InputError
 from peermoe.ledger.records import NetworkCreated
 from peermoe.model.layout import ModelLayout
-from peermoe.sync.codec import get_encoding
 
 ALLOWANCE_SHARE = 0.1
 

@@ -7,6 +7,8 @@ from typing import Any
 
 import msgspec
 
+from peermoe.blobs.exchange import BlobExchange
+from peermoe.blobs.messages import Fetch
 from peermoe.coordinator.allowance import Allowance
 from peermoe.coordinator.budget import get_max_shared_update_bytes
 from peermoe.coordinator.core.machine import CoordinatorMachine
@@ -17,8 +19,6 @@ from peermoe.model.layout import ModelLayout
 from peermoe.model.protocol import SHARED
 from peermoe.protocol import control
 from peermoe.runtime.tasks import Signal, TaskOwner, Worker
-from peermoe.sync.exchange import BlobExchange
-from peermoe.sync.messages import Fetch
 from peermoe.transport.connection import Connection, Response
 from peermoe.transport.endpoint import Endpoint
 from peermoe.transport.liveness import SUSPICION_S, TICK_S

@@ -8,6 +8,11 @@ import numpy as np
 import safetensors
 import safetensors.numpy
 
+from peermoe.blobs.download import Source, Transfer
+from peermoe.blobs.exchange import BlobExchange, Offer
+from peermoe.blobs.messages import Priority, Sources
+from peermoe.blobs.store import Pin, compute_digest
+from peermoe.blobs.upload import request_store
 from peermoe.coordinator.allowance import Allowance
 from peermoe.coordinator.budget import get_max_shared_update_bytes
 from peermoe.coordinator.core.machine import CoordinatorMachine
@@ -18,11 +23,6 @@ from peermoe.model.protocol import SHARED, SharedUpdate
 from peermoe.model.registry import create_aggregator
 from peermoe.protocol.control import SharedOffer
 from peermoe.runtime.tasks import Signal, Worker
-from peermoe.storage.blob_store import Pin, compute_digest
-from peermoe.sync.download import Source, Transfer
-from peermoe.sync.exchange import BlobExchange, Offer
-from peermoe.sync.messages import Priority, Sources
-from peermoe.sync.upload import request_store
 from peermoe.transport.connection import Connection
 
 logger = logging.getLogger(__name__)

@@ -5,15 +5,15 @@ from pathlib import Path
 
 import msgspec
 
+from peermoe.blobs.codec import DEFAULT_ENCODING, get_encoding
+from peermoe.blobs.store import compute_digest
 from peermoe.data.notes import DEFAULT_LABELS, index_labels
 from peermoe.errors import InputError
 from peermoe.ledger.records import NetworkCreated, format_expert
 from peermoe.model.layout import ModelLayout
 from peermoe.model.protocol import SHARED, ModelSpec
 from peermoe.model.registry import BUILTIN_MODEL, PACKAGED_MODELS, create_spec, load_model
-from peermoe.storage.blob_store import compute_digest
 from peermoe.storage.files import replace_file
-from peermoe.sync.codec import DEFAULT_ENCODING, get_encoding
 
 
 class ModelSettings(msgspec.Struct, frozen=True, kw_only=True):

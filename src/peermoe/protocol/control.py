@@ -8,12 +8,12 @@ from typing import Annotated
 import msgspec
 from msgspec import Meta
 
+from peermoe.blobs.messages import Count, Sources
+from peermoe.blobs.plan import MergePlan
+from peermoe.blobs.store import Digest, Pin
 from peermoe.config import Address
 from peermoe.matching.protocol import MatchReport
 from peermoe.model.protocol import ModelSpec
-from peermoe.storage.blob_store import Digest, Pin
-from peermoe.sync.messages import Count, Sources
-from peermoe.sync.plan import MergePlan
 from peermoe.transport.endpoint import Peer
 
 MAX_EXAMPLE_COUNT = 10**9

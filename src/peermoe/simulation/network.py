@@ -7,6 +7,9 @@ from typing import Final
 
 import numpy as np
 
+from peermoe.blobs.codec import DEFAULT_ENCODING, ENCODINGS, Buffer, get_encoding
+from peermoe.blobs.merge_rule import Coefficient, MergeInput, compute_coefficients
+from peermoe.blobs.step import apply_step, encode_step
 from peermoe.matching.protocol import Cohorts, Matcher, MatchReport, MatchRequest, Move, Split
 from peermoe.model.layout import ModelLayout
 from peermoe.model.protocol import (
@@ -20,9 +23,6 @@ from peermoe.model.protocol import (
     Trainer,
     Vector,
 )
-from peermoe.sync.codec import DEFAULT_ENCODING, ENCODINGS, Buffer, get_encoding
-from peermoe.sync.merge_rule import Coefficient, MergeInput, compute_coefficients
-from peermoe.sync.step import apply_step, encode_step
 
 _HOLDER_COUNT: Final = 2
 

@@ -3,11 +3,11 @@
 from collections import defaultdict
 from collections.abc import Iterable
 
+from peermoe.blobs.store import Pin
 from peermoe.coordinator.core.fleet import Fleet
 from peermoe.coordinator.core.outbox import Outbox
 from peermoe.ledger.state import Version
 from peermoe.protocol.control import Release
-from peermoe.storage.blob_store import Pin
 
 
 class Holdings:

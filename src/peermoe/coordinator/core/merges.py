@@ -7,15 +7,15 @@ from dataclasses import dataclass, field
 
 import numpy as np
 
+from peermoe.blobs.codec import get_encoding
+from peermoe.blobs.merge_rule import MergeInput, compute_coefficients
+from peermoe.blobs.plan import MergePlan, ReductionShape, Term, build_reduction, compute_plan_hash
 from peermoe.coordinator.core.context import Context
 from peermoe.coordinator.core.saves import get_pending_pin
 from peermoe.ledger.records import MergedContribution, VersionCommitted
 from peermoe.ledger.state import Pending
 from peermoe.model.layout import ModelLayout
 from peermoe.protocol.control import Merge, Merged, MergeFailed, MergeResult
-from peermoe.sync.codec import get_encoding
-from peermoe.sync.merge_rule import MergeInput, compute_coefficients
-from peermoe.sync.plan import MergePlan, ReductionShape, Term, build_reduction, compute_plan_hash
 
 # A tree node receives its children's partial sums within this time.
 _GATHER_S = 0.5

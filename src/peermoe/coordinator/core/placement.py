@@ -11,9 +11,9 @@ from collections.abc import Collection
 from dataclasses import dataclass, field
 from hashlib import blake2s
 
+from peermoe.blobs.messages import Sources
 from peermoe.coordinator.core.fleet import Fleet
 from peermoe.model.protocol import SHARED
-from peermoe.sync.messages import Sources
 from peermoe.transport.endpoint import Peer
 
 GROUP_SIZE = 24

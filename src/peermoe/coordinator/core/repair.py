@@ -2,12 +2,12 @@
 
 from collections.abc import Collection, Sequence
 
+from peermoe.blobs.store import Pin
 from peermoe.coordinator.core.context import Context
 from peermoe.coordinator.core.saves import get_pending_pin
 from peermoe.ledger.records import HoldersChanged, format_expert
 from peermoe.ledger.state import Pending, Version
 from peermoe.protocol.control import Replicate
-from peermoe.storage.blob_store import Pin
 
 # How long a holder may be silent before it is replaced. No merge can start while both holders of a head are
 # away, so heads are repaired early; a contribution usually merges before its repair would finish.

@@ -5,6 +5,7 @@ from collections import Counter
 from dataclasses import dataclass, field
 from itertools import islice
 
+from peermoe.blobs.codec import get_encoding
 from peermoe.coordinator.core.context import Context
 from peermoe.coordinator.core.fleet import Member
 from peermoe.coordinator.core.merges import MergeOutcome, MergeTracker
@@ -13,7 +14,6 @@ from peermoe.model.layout import ModelLayout
 from peermoe.model.protocol import SHARED
 from peermoe.protocol.control import Assignment, Intent, Withdraw
 from peermoe.protocol.reports import ClinicResult, LineageResult, RoundResult
-from peermoe.sync.codec import get_encoding
 
 MAX_DEFERRALS = 2
 

@@ -3,12 +3,12 @@
 from collections import defaultdict
 from collections.abc import Callable
 
+from peermoe.blobs.store import Pin
 from peermoe.coordinator.core.context import Context
 from peermoe.errors import RefusalError
 from peermoe.ledger.records import ContributionSaved, format_contribution_id
 from peermoe.ledger.state import Pending
 from peermoe.protocol.control import Declaration, Declare, Holders, Receipt, Refusal
-from peermoe.storage.blob_store import Pin
 
 # Looks up an identity in the committed history up to a sequence. Raises RefusalError if that part of the
 # history is not available yet.

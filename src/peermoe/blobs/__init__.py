@@ -1,0 +1,1 @@
+"""Content-addressed blobs: their encodings, store, transfer and reduction."""

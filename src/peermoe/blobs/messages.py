@@ -1,0 +1,80 @@
+"""Requests between peers, and the transfer priorities that they carry."""
+
+import enum
+from typing import Annotated
+
+import msgspec
+
+from peermoe.blobs.plan import SumNode
+from peermoe.blobs.store import Digest, Pin
+from peermoe.transport.endpoint import Peer
+
+Count = Annotated[int, msgspec.Meta(ge=0)]
+PriorityValue = Annotated[int, msgspec.Meta(ge=1, le=255)]
+
+
+class Priority(enum.IntEnum):
+    """Lower goes first. A round's uploads take UPLOAD plus their rank in the common order."""
+
+    MERGE = 1
+    FOREGROUND = 2
+    UPLOAD = 10
+    SHARED_UPDATE = 100
+    REPAIR = 150
+    BACKLOG = 180
+    REFRESH = 200
+
+
+class Sources(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """Where to get a blob. Each relay fetches it on demand from the sources behind it."""
+
+    relays: tuple[Peer, ...] = ()
+    holders: tuple[Peer, ...] = ()
+
+
+class _Request(msgspec.Struct, frozen=True, array_like=True, tag=True):
+    pass
+
+
+class Fetch(_Request, frozen=True, gc=False):
+    """Answered with 1 to `length` raw bytes. Without `upstream`, only a blob on offer is served."""
+
+    digest: Digest
+    size: Count
+    offset: Count
+    length: Count
+    priority: PriorityValue
+    upstream: Sources | None
+
+
+class OfferedBlob(msgspec.Struct, frozen=True, array_like=True):
+    pin: Pin
+    size: Count
+    # A small blob travels in the request; the holder pulls any other over the same connection.
+    content: bytes | None = None
+
+
+class Store(_Request, frozen=True):
+    """Hold `blobs`, and stream them on to `forward_count` of `candidates`."""
+
+    blobs: Annotated[list[OfferedBlob], msgspec.Meta(max_length=3)]
+    candidates: Annotated[list[Peer], msgspec.Meta(max_length=8)]
+    forward_count: Annotated[int, msgspec.Meta(ge=0, le=1)]
+    priority: PriorityValue
+
+
+class Stored(msgspec.Struct, frozen=True, array_like=True):
+    holders: list[str]
+
+
+class Reduce(_Request, frozen=True):
+    """Compute and offer the elements `start` to `stop` of the node's sum."""
+
+    node: SumNode
+    start: Count
+    stop: Count
+
+
+class PartialSum(msgspec.Struct, frozen=True, array_like=True):
+    digest: Digest
+    contribution_ids: list[str]

@@ -1,1 +1,0 @@
-"""Encodings, merge plans, reduction and blob transfer."""

@@ -1,0 +1,51 @@
+"""Counts the coordinator's IP bytes with nftables, in a private table that drops nothing."""
+
+import json
+import os
+import subprocess
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from ipaddress import IPv4Address
+from urllib.parse import urlsplit
+
+from peermoe.errors import InputError
+from peermoe.testing.checker.client import Node
+
+
+def run_nft(*arguments: str, script: str | None = None) -> str:
+    try:
+        result = subprocess.run(
+            ["nft", *arguments], input=script, capture_output=True, text=True, check=False
+        )
+    except FileNotFoundError as error:
+        raise InputError("--count-bytes needs the nft command, from the package nftables") from error
+    if result.returncode:
+        raise InputError(f"--count-bytes needs root; nft failed: {result.stderr.strip()}")
+    return result.stdout
+
+
+@contextmanager
+def open_byte_counter(coordinator: Node) -> Iterator[Callable[[], int]]:
+    """Yield a function that returns the bytes from and to the coordinator's address, except its API."""
+    try:
+        address = IPv4Address(coordinator.address)
+    except ValueError as error:
+        raise InputError(f"--count-bytes needs the coordinator's IPv4 address: {error}") from error
+    table, api = f"peermoe_check_{os.getpid()}", urlsplit(coordinator.api_url)
+    api_port = api.port if api.hostname == coordinator.address else 0  # no connection uses port 0
+    # Priority 100 runs after the usual filter chains, so packets that a partition drops are not counted.
+    chains = (
+        f"chain {hook} {{ type filter hook {hook} priority 100;"
+        f" ip {side}addr {address} tcp {side}port != {api_port} counter name server; }}"
+        for hook, side in (("input", "d"), ("output", "s"))
+    )
+    run_nft("-f", "-", script="\n".join([f"table ip {table} {{", "counter server {}", *chains, "}"]))
+
+    def get_byte_count() -> int:
+        objects = json.loads(run_nft("--json", "list", "counter", "ip", table, "server"))["nftables"]
+        return sum(item["counter"]["bytes"] for item in objects if "counter" in item)
+
+    try:
+        yield get_byte_count
+    finally:
+        run_nft("delete", "table", "ip", table)

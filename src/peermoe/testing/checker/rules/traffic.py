@@ -1,0 +1,93 @@
+"""Server bytes stay in the allowance, agree with the coordinator's meter, and contain no expert."""
+
+from itertools import groupby
+
+from peermoe.testing.checker.history import Event, Header, TrafficSample, WeightSample, select_events
+from peermoe.testing.checker.ledger_model import SHARED, LedgerModel
+from peermoe.testing.checker.report import Report
+from peermoe.testing.checker.tracers import get_level_count
+
+ALLOWANCE_FRACTION = 0.1
+METER_TOLERANCE = 0.1
+METER_SLACK_BYTES = 256 * 1024
+# Upper bounds on control traffic. docs/checker.md compares them with measured traffic.
+CONTROL_BYTES_PER_RECORD = 16 * 1024
+CONTROL_BYTES_PER_CLINIC_ROUND = 16 * 1024
+CONTROL_BYTES_PER_CLINIC_SECOND = 4 * 1024
+
+
+def count_bytes(first: TrafficSample, last: TrafficSample) -> int:
+    """Return the server bytes between two samples of one epoch, counted from outside if possible."""
+    if first.outside_bytes is None or last.outside_bytes is None:
+        return last.metered_bytes - first.metered_bytes
+    return last.outside_bytes - first.outside_bytes
+
+
+def check_allowance(samples: list[TrafficSample], report: Report) -> None:
+    """Check each round by its own samples, and each span of rounds for the bytes between samples."""
+    allowance = ALLOWANCE_FRACTION * max(sample.full_model_exchange_bytes for sample in samples)
+    rounds = [list(group) for _, group in groupby(samples, lambda sample: sample.round)]
+    for first, last in [*((group[0], group[-1]) for group in rounds), (samples[0], samples[-1])]:
+        if (byte_count := count_bytes(first, last)) > allowance * (last.round - first.round + 1):
+            message = f"{byte_count} bytes in rounds {first.round} to {last.round}; {allowance:.0f} a round"
+            report.add_violation("P3 allowance_exceeded", message)
+    largest = max(count_bytes(group[0], group[-1]) for group in rounds)
+    report.counts["server bytes in the largest round"] = max(
+        largest, report.counts["server bytes in the largest round"]
+    )
+    report.counts["server bytes allowed in a round"] = int(allowance)
+
+
+def check_meter(first: TrafficSample, last: TrafficSample, report: Report) -> None:
+    metered, counted = last.metered_bytes - first.metered_bytes, count_bytes(first, last)
+    report.counts["server bytes by the coordinator's meter"] += metered
+    if first.outside_bytes is not None:
+        report.counts["server bytes counted from outside"] += counted
+    if abs(counted - metered) > METER_TOLERANCE * counted + METER_SLACK_BYTES:
+        message = f"in epoch {first.epoch} the meter shows {metered} bytes and the outside count {counted}"
+        report.add_violation("P3 meter_disagrees", message)
+
+
+def estimate_traffic(
+    first: TrafficSample, last: TrafficSample, clinic_count: int, element_count: int, ledger: LedgerModel
+) -> tuple[float, float]:
+    """Return the encoded size of the saved contributions, and a bound on all legitimate server bytes."""
+    records = ledger.records[first.record_count : last.record_count]
+    bits = (get_level_count(ledger.encoding) or 2**31 - 1).bit_length() + 1
+    payload = sum(record["type"] == "contribution_saved" for record in records) * element_count * bits / 8
+    expert_count = len(ledger.versions) - 1
+    shared_exchange = max(0, last.full_model_exchange_bytes - 8 * clinic_count * expert_count * element_count)
+    round_count = last.round - first.round + 1
+    return payload, (
+        CONTROL_BYTES_PER_RECORD * len(records)
+        + CONTROL_BYTES_PER_CLINIC_ROUND * clinic_count * round_count
+        + CONTROL_BYTES_PER_CLINIC_SECOND * clinic_count * (last.time_s - first.time_s)
+        + (shared_exchange * round_count if len(ledger.versions[SHARED]) > 1 else 0)
+    )
+
+
+def check_traffic(events: list[Event], ledger: LedgerModel, report: Report) -> None:
+    samples = select_events(events, TrafficSample)
+    weight_samples = select_events(events, WeightSample)
+    clinic_count = select_events(events, Header)[0].clinic_count
+    if samples:
+        report.counts["rounds"] = samples[-1].round - samples[0].round
+    for _, group in groupby(samples, lambda sample: sample.epoch):
+        epoch_samples = list(group)
+        first, last = epoch_samples[0], epoch_samples[-1]
+        report.counts["coordinator epochs"] += 1
+        check_allowance(epoch_samples, report)
+        check_meter(first, last, report)
+        if not weight_samples:
+            continue
+        payload, bound = estimate_traffic(first, last, clinic_count, weight_samples[0].element_count, ledger)
+        byte_count = count_bytes(first, last)
+        if byte_count > bound + payload / 2 and payload > bound:
+            message = (
+                f"{byte_count} server bytes; other traffic explains {bound:.0f}, saves were {payload:.0f}"
+            )
+            report.add_violation("P3 expert_bytes_on_server", message)
+        elif byte_count < payload:
+            report.counts["epochs with fewer server bytes than saved expert bytes"] += 1
+        else:
+            report.counts["undecided: epochs whose expert bytes are smaller than control traffic"] += 1

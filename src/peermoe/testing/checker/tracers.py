@@ -1,0 +1,71 @@
+"""Tracer deltas: a seeded pattern of +amplitude and -amplitude in one slot of an expert, zero elsewhere.
+
+A slot is two whole quantisation blocks, so the rounding error of other slots does not reach it.
+"""
+
+import re
+
+import numpy as np
+import safetensors.numpy
+from numpy.typing import NDArray
+
+from peermoe.errors import InputError
+from peermoe.testing.checker.history import Tracer
+
+BLOCK_SIZE = 64
+SLOT_SIZE = 2 * BLOCK_SIZE
+MAX_SLOT_COUNT = 16
+Shapes = dict[str, tuple[int, ...]]
+
+
+def get_level_count(encoding: str) -> int | None:
+    """Return the largest integer of a quantised encoding, or None if it is lossless."""
+    if encoding == "float32":
+        return None
+    if not (match := re.fullmatch(r"int([2-8])", encoding)):
+        raise InputError(f"The checker has no error bound for the encoding {encoding!r}")
+    return (1 << (int(match[1]) - 1)) - 1
+
+
+def get_amplitude(encoding: str) -> float:
+    """Return about 0.1, chosen so that the block scale is a power of two and the tracer encodes exactly."""
+    level_count = get_level_count(encoding) or 7
+    return level_count / (level_count + 1) / 8
+
+
+def get_slot_indices(element_count: int) -> NDArray[np.int64]:
+    """Return element indices by (slot, offset), spread evenly over the tensors concatenated in name order."""
+    available_count = element_count // SLOT_SIZE
+    if available_count == 0:
+        raise InputError(f"Tracers need experts of at least {SLOT_SIZE} weights, got {element_count}")
+    slot_count = min(MAX_SLOT_COUNT, available_count)
+    starts = np.arange(slot_count) * available_count // slot_count * SLOT_SIZE
+    return starts[:, None] + np.arange(SLOT_SIZE)
+
+
+def generate_signs(seed: int) -> NDArray[np.float64]:
+    return np.random.default_rng(seed).integers(2, size=SLOT_SIZE) * 2.0 - 1
+
+
+def count_elements(shapes: Shapes) -> int:
+    return sum(int(np.prod(shape)) for shape in shapes.values())
+
+
+def encode_tracer(tracer: Tracer, shapes: Shapes) -> bytes:
+    delta = np.zeros(count_elements(shapes), np.float32)
+    values = np.nan if tracer.is_malformed else tracer.amplitude * generate_signs(tracer.seed)
+    delta[get_slot_indices(delta.size)[tracer.slot]] = values
+    tensors, offset = {}, 0
+    for name, shape in sorted(shapes.items()):
+        size = int(np.prod(shape))
+        tensors[name] = delta[offset : offset + size].reshape(shape)
+        offset += size
+    return safetensors.numpy.save(tensors)
+
+
+def extract_slots(body: bytes) -> tuple[Shapes, bytes]:
+    """Return the tensor shapes and the slots' values of a /weights body."""
+    tensors = safetensors.numpy.load(body)
+    weights = np.concatenate([tensors[name].ravel() for name in sorted(tensors)])
+    shapes = {name: tensor.shape for name, tensor in tensors.items()}
+    return shapes, weights[get_slot_indices(weights.size)].astype("<f4").tobytes()

@@ -1,0 +1,152 @@
+"""Applies scheduled faults and random pauses to real processes. Faults on one node may overlap."""
+
+import asyncio
+import math
+import random
+import signal
+import time
+from collections import Counter, defaultdict
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
+from pathlib import Path
+from typing import Final
+
+from peermoe.testing.cluster.api import NodeClient
+from peermoe.testing.cluster.manifest import Manifest
+from peermoe.testing.cluster.node_state import copy_state, replace_state
+from peermoe.testing.cluster.processes import wait_for_pause
+from peermoe.testing.cluster.report import FaultEvent
+from peermoe.testing.cluster.schedule import Fault
+from peermoe.testing.cluster.supervisor import Supervisor
+
+PAUSE_RANGE_S: Final = (5.0, 60.0)
+# A restart clears a node's partition, and a paused node cannot accept one, so the request is repeated.
+_PARTITION_REPEAT_S: Final = 0.5
+
+
+async def _sleep_until(unix_time: float) -> None:
+    await asyncio.sleep(unix_time - time.time())
+
+
+class FaultInjector:
+    def __init__(
+        self, manifest: Manifest, supervisor: Supervisor, client: NodeClient, log: list[FaultEvent]
+    ) -> None:
+        self._nodes = {node.name: node for node in manifest.nodes}
+        self._clinic_names = [node.name for node in manifest.clinics]
+        self._supervisor = supervisor
+        self._client = client
+        self._log = log
+        self._pause_counts = Counter[str]()
+        self._outage_counts = Counter[str]()
+        self._partition_scopes = defaultdict[str, list[str]](list)
+        self._state_locks = defaultdict[str, asyncio.Lock](asyncio.Lock)
+
+    async def run_schedule(self, faults: Sequence[Fault], first_round_at: float, copy_parent: Path) -> None:
+        """Each fault's target must be a node's name."""
+        async with asyncio.TaskGroup() as tasks:
+            for index, fault in enumerate(faults):
+                tasks.create_task(self._apply_fault(fault, first_round_at, copy_parent / str(index)))
+
+    async def keep_paused(self, fraction: float, seed: int) -> None:
+        """Keep `fraction` of the clinics paused until cancelled."""
+        paused_count = round(fraction * len(self._clinic_names), 9)
+        paused_names: set[str] = set()
+        async with asyncio.TaskGroup() as tasks:
+            for slot in range(math.ceil(paused_count)):
+                generator = random.Random(f"pauses/{seed}/{slot}")
+                tasks.create_task(self._fill_pause_slot(min(1, paused_count - slot), generator, paused_names))
+
+    async def _fill_pause_slot(
+        self, duty_cycle: float, generator: random.Random, paused_names: set[str]
+    ) -> None:
+        while True:
+            while (name := generator.choice(self._clinic_names)) in paused_names:
+                pass
+            duration_s = generator.uniform(*PAUSE_RANGE_S)
+            paused_names.add(name)
+            with self._pause_node(name, "pause"):
+                await asyncio.sleep(duration_s)
+            paused_names.remove(name)
+            if duty_cycle < 1:
+                await asyncio.sleep(duration_s * (1 / duty_cycle - 1))
+
+    async def _apply_fault(self, fault: Fault, first_round_at: float, copy_directory: Path) -> None:
+        name, duration_s = fault.target, fault.duration_s or 0
+        if fault.action == "rollback":
+            await _sleep_until(first_round_at + fault.at_s / 2)
+            async with self._state_locks[name]:
+                with self._pause_node(name, "copy") as pid:
+                    if pid:
+                        await asyncio.to_thread(wait_for_pause, pid)
+                    await asyncio.to_thread(
+                        copy_state, Path(self._nodes[name].state_directory), copy_directory
+                    )
+        await _sleep_until(first_round_at + fault.at_s)
+        if fault.action == "pause":
+            with self._pause_node(name, "pause"):
+                await asyncio.sleep(duration_s)
+        elif fault.action == "partition":
+            await self._partition_node(name, fault.scope, duration_s)
+        else:
+            await self._restart_node(fault, copy_directory if fault.action == "rollback" else None)
+
+    @contextmanager
+    def _log_event(self, name: str, action: str) -> Iterator[None]:
+        event = FaultEvent(action=action, node=name, started_at=time.time())
+        self._log.append(event)
+        try:
+            yield
+        finally:
+            event.ended_at = time.time()
+
+    @contextmanager
+    def _pause_node(self, name: str, action: str) -> Iterator[int | None]:
+        with self._log_event(name, action):
+            self._pause_counts[name] += 1
+            try:
+                yield self._supervisor.signal_node(name, signal.SIGSTOP)
+            finally:
+                self._pause_counts[name] -= 1
+                if not self._pause_counts[name]:
+                    self._supervisor.signal_node(name, signal.SIGCONT)
+
+    async def _restart_node(self, fault: Fault, copy_directory: Path | None) -> None:
+        name = fault.target
+        if not self._outage_counts[name] and self._supervisor.find_pid(name) is None:
+            return  # An outside tool stopped this node, so its state and its restart belong to that tool.
+        with self._log_event(name, fault.action):
+            restart_at = time.time() + (fault.duration_s or 0)
+            self._outage_counts[name] += 1
+            self._supervisor.kill_node(name)
+            async with self._state_locks[name]:
+                if fault.action != "kill":
+                    await asyncio.to_thread(
+                        replace_state, Path(self._nodes[name].state_directory), copy_directory
+                    )
+            await _sleep_until(restart_at)
+            async with self._state_locks[name]:
+                self._outage_counts[name] -= 1
+                if not self._outage_counts[name] and self._supervisor.find_pid(name) is None:
+                    self._supervisor.start_node(name)
+                    if self._pause_counts[name]:
+                        self._supervisor.signal_node(name, signal.SIGSTOP)
+
+    async def _partition_node(self, name: str, scope: str, duration_s: float) -> None:
+        with self._log_event(name, "partition"):
+            ends_at = time.time() + duration_s
+            self._partition_scopes[name].append(scope)
+            while (remaining_s := ends_at - time.time()) > 0:
+                await self._send_partition_scope(name)
+                await asyncio.sleep(min(_PARTITION_REPEAT_S, remaining_s))
+            self._partition_scopes[name].remove(scope)
+            while not await self._send_partition_scope(name):
+                await asyncio.sleep(_PARTITION_REPEAT_S)
+
+    async def _send_partition_scope(self, name: str) -> bool:
+        # A request that waited in a paused node's socket could take effect after the one that heals it.
+        if self._pause_counts[name]:
+            return False
+        scopes = self._partition_scopes[name]
+        scope = "all" if "all" in scopes else "peers" if scopes else "none"
+        return await self._client.set_partition(self._nodes[name], scope)

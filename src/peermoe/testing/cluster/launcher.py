@@ -1,0 +1,254 @@
+"""Runs a local cluster: starts its nodes, follows its rounds, injects faults and writes the report."""
+
+import asyncio
+import shutil
+import signal
+import statistics
+import time
+from contextlib import ExitStack, aclosing, closing, suppress
+from pathlib import Path
+from typing import Final, Protocol
+
+import msgspec
+
+from peermoe.blobs.codec import get_encoding
+from peermoe.clinic.main import run_clinic
+from peermoe.coordinator.main import run_coordinator
+from peermoe.data.links import FAULT_TOLERANT_INBOUND_COUNT
+from peermoe.errors import InputError
+from peermoe.model.layout import ModelLayout
+from peermoe.protocol.reports import RoundResult, Status
+from peermoe.storage.files import replace_file
+from peermoe.testing.cluster import processes
+from peermoe.testing.cluster.api import NodeClient
+from peermoe.testing.cluster.injector import FaultInjector
+from peermoe.testing.cluster.manifest import MANIFEST_NAME, Manifest, Node
+from peermoe.testing.cluster.options import ClusterOptions
+from peermoe.testing.cluster.provision import ProvisionedCluster, lock_state_directory, provision_cluster
+from peermoe.testing.cluster.report import Report, RoundReport, Workload, compute_round_report
+from peermoe.testing.cluster.supervisor import Program, Supervisor
+
+_POLL_INTERVAL_S: Final = 0.1
+# A status costs the coordinator one system call per clinic.
+_POLL_S_PER_CLINIC: Final = 0.0005
+_START_TIMEOUT_S: Final = 600.0
+_READINESS_PROBE_COUNT: Final = 8
+_CLINICS_PER_NICENESS: Final = 100
+# Leaves room below 19 for the trainer's thread.
+_MAX_CLINIC_NICENESS: Final = 9
+
+
+class Observer(Protocol):
+    """Shows a run's progress. It must start no thread before `show_ready`, because the launcher forks."""
+
+    def show_ready(self, manifest: Manifest, report: Report) -> None: ...
+
+    def show_status(self, status: Status) -> None: ...
+
+    def show_round(self, round_report: RoundReport, report: Report) -> None: ...
+
+    def show_warning(self, message: str) -> None: ...
+
+
+def _describe_exit(node: Node, exit_code: int) -> str:
+    if exit_code < 0:
+        return f"{node.name} was ended by signal {-exit_code} ({signal.strsignal(-exit_code)})"
+    last_line = Path(node.log_file).read_text(errors="replace").strip().rpartition("\n")[2]
+    return f"{node.name} exited with code {exit_code}: {last_line[:1000]} (log: {node.log_file})"
+
+
+class _Run:
+    def __init__(
+        self,
+        options: ClusterOptions,
+        cluster: ProvisionedCluster,
+        supervisor: Supervisor,
+        observer: Observer,
+        started_at: float,
+    ) -> None:
+        self._options = options
+        self._cluster = cluster
+        self._manifest = cluster.manifest
+        self._supervisor = supervisor
+        self._observer = observer
+        self._started_at = started_at
+        self._last_round = 0
+        self._first_round_at: float | None = None
+        self._has_first_round = asyncio.Event()
+        self._is_report_written = False
+        spec, layout = cluster.genesis.model, ModelLayout(cluster.genesis.model)
+        self._workload = Workload(
+            links={clinic.name: options.scale_link(clinic.link) for clinic in options.clinics},
+            server_mbps=options.server_mbps * options.link_scale if options.shape_links else None,
+            contribution_bytes=get_encoding(cluster.genesis.encoding).get_size(layout.expert.element_count),
+            default_contribution_count=spec.experts_per_round if options.train else 0,
+        )
+        self.report = Report(
+            full_model_exchange_bytes=2 * len(options.clinics) * layout.model_bytes,
+            clinic_count=len(options.clinics),
+            encoding=cluster.genesis.encoding,
+            round_results=[] if options.report_details else msgspec.UNSET,
+        )
+
+    async def run_until_stopped(self) -> None:
+        task = asyncio.create_task(self._run_rounds())
+        for signal_number in (signal.SIGINT, signal.SIGTERM):
+            asyncio.get_running_loop().add_signal_handler(signal_number, task.cancel)
+        try:
+            with suppress(asyncio.CancelledError):
+                await task
+        except* InputError as errors:
+            error: BaseException = errors
+            while isinstance(error, BaseExceptionGroup):
+                error = error.exceptions[0]
+            raise error from None
+        if not self._is_report_written and self.report.startup_s is not None:
+            self._write_report()
+
+    async def _run_rounds(self) -> None:
+        options = self._options
+        for node in self._manifest.nodes:
+            self._supervisor.start_node(node.name)
+            await asyncio.sleep(0)
+        async with aclosing(NodeClient(self._manifest.token)) as client, asyncio.TaskGroup() as tasks:
+            watcher = tasks.create_task(self._watch_exits())
+            await self._wait_for_nodes(client)
+            manifest_content = msgspec.json.format(msgspec.json.encode(self._manifest))
+            replace_file(options.state_directory / MANIFEST_NAME, manifest_content)
+            self.report.startup_s = time.time() - self._started_at
+            self._observer.show_ready(self._manifest, self.report)
+
+            injector = FaultInjector(self._manifest, self._supervisor, client, self.report.faults)
+            pauses = tasks.create_task(self._inject_pauses(injector))
+            schedule = tasks.create_task(self._inject_schedule(injector))
+            while not await self._poll_coordinator(client):
+                # Faults start when the first round is seen.
+                clinic_count = len(options.clinics) if self._has_first_round.is_set() else 0
+                await asyncio.sleep(max(_POLL_INTERVAL_S, _POLL_S_PER_CLINIC * clinic_count))
+            pauses.cancel()
+            await asyncio.wait([pauses])
+            self._write_report()
+            if not options.keep_running:
+                schedule.cancel()
+                watcher.cancel()
+
+    async def _watch_exits(self) -> None:
+        nodes = {node.name: node for node in self._manifest.nodes}
+        while True:
+            for name, exit_code in self._supervisor.collect_exit_codes().items():
+                message = _describe_exit(nodes[name], exit_code)
+                if self._options.fail_on_node_exit or self.report.startup_s is None:
+                    raise InputError(message)
+                self._observer.show_warning(message)
+            await asyncio.sleep(_POLL_INTERVAL_S)
+
+    async def _wait_for_nodes(self, client: NodeClient) -> None:
+        nodes = iter(self._manifest.nodes)
+        deadline = time.monotonic() + _START_TIMEOUT_S
+
+        async def probe_nodes() -> None:
+            for node in nodes:
+                while not (state := await client.probe_node(node)):
+                    if time.monotonic() > deadline:
+                        raise InputError(
+                            f"{node.name} is not ready after {_START_TIMEOUT_S:.0f} s; see {node.log_file}"
+                        )
+                    await asyncio.sleep(_POLL_INTERVAL_S / 2)
+                if state == "revoked":
+                    self._observer.show_warning(
+                        f"{node.name} is revoked, and the first round waits for it for "
+                        f"{self._options.rounds.start_timeout_s:.0f} s; remove it from the data directory"
+                    )
+
+        async with asyncio.TaskGroup() as tasks:
+            for _ in range(_READINESS_PROBE_COUNT):
+                tasks.create_task(probe_nodes())
+
+    async def _inject_pauses(self, injector: FaultInjector) -> None:
+        await self._has_first_round.wait()
+        await injector.keep_paused(self._options.paused_fraction, self._cluster.seed)
+
+    async def _inject_schedule(self, injector: FaultInjector) -> None:
+        await self._has_first_round.wait()
+        assert self._first_round_at is not None
+        await injector.run_schedule(
+            self._cluster.faults, self._first_round_at, _get_copy_parent(self._options)
+        )
+
+    async def _poll_coordinator(self, client: NodeClient) -> bool:
+        """Return True once the last round is in the report."""
+        # In this order, the results include every round that was closed when the status said "finished".
+        status = await client.fetch_status(self._manifest.coordinator)
+        results = await client.fetch_rounds(self._manifest.coordinator, self._last_round) if status else None
+        if status is None or results is None:
+            return False
+        for result in results:
+            self._last_round = result.round
+            if self._record_opening(result.opened_at) and result.training:
+                self._add_round(result)
+        if status.round_opened_at is not None:
+            self._record_opening(status.round_opened_at)
+        self._observer.show_status(status)
+        return status.phase == "finished"
+
+    def _record_opening(self, opened_at: float) -> bool:
+        """Return False for a round that an earlier run on this state opened."""
+        if opened_at < self._started_at:
+            return False
+        self._first_round_at = self._first_round_at or opened_at
+        self._has_first_round.set()
+        return True
+
+    def _add_round(self, result: RoundResult) -> None:
+        round_report = compute_round_report(result, self._workload, self.report.faults)
+        self.report.rounds.append(round_report)
+        if self.report.round_results is not msgspec.UNSET:
+            self.report.round_results.append(result)
+        self._observer.show_round(round_report, self.report)
+
+    def _write_report(self) -> None:
+        pids = filter(None, (self._supervisor.find_pid(node.name) for node in self._manifest.clinics))
+        if usages := list(filter(None, map(processes.measure_memory, pids))):
+            self.report.mean_pss_bytes = round(statistics.fmean(usage.pss_bytes for usage in usages))
+            self.report.peak_rss_bytes = max(usage.peak_rss_bytes for usage in usages)
+        if self._options.report_file:
+            content = msgspec.json.format(msgspec.json.encode(self.report)) + b"\n"
+            replace_file(self._options.report_file, content, 0o644)
+        self._is_report_written = True
+
+
+def _get_copy_parent(options: ClusterOptions) -> Path:
+    return options.state_directory / "rollback-copies"
+
+
+def _kill_orphaned_nodes(state_directory: Path) -> None:
+    """An outside tool may have restarted a node of this cluster after the previous launcher ended."""
+    pids = (
+        processes.find_restarted_pid(pid_file, state_directory / "config" / f"{pid_file.stem}.toml")
+        for pid_file in (state_directory / "run").glob("*.pid")
+    )
+    processes.kill_processes(filter(None, pids))
+
+
+def run_cluster(options: ClusterOptions, observer: Observer) -> Report:
+    """Return after the last round, or after SIGINT or SIGTERM. No node outlives this call."""
+    started_at = time.time()
+    with ExitStack() as resources:
+        lock_state_directory(options.state_directory, resources)
+        _kill_orphaned_nodes(options.state_directory)
+        cluster = provision_cluster(options, resources)
+        resources.callback(shutil.rmtree, _get_copy_parent(options), ignore_errors=True)
+        inbound_count = sum(node.inbound for node in cluster.manifest.clinics)
+        if inbound_count < FAULT_TOLERANT_INBOUND_COUNT:
+            observer.show_warning(
+                f"only {inbound_count} clinics are inbound; progress through a failure needs "
+                f"{FAULT_TOLERANT_INBOUND_COUNT}"
+            )
+        # A deployed coordinator has its own cores. Here it would get one share among hundreds of processes.
+        niceness = min(len(options.clinics) // _CLINICS_PER_NICENESS, _MAX_CLINIC_NICENESS)
+        programs = [Program(node, run_clinic, niceness) for node in cluster.manifest.clinics]
+        programs.append(Program(cluster.manifest.coordinator, run_coordinator))
+        supervisor = resources.enter_context(closing(Supervisor(programs)))
+        run = _Run(options, cluster, supervisor, observer, started_at)
+        asyncio.run(run.run_until_stopped())
+    return run.report

@@ -1,0 +1,108 @@
+"""A local cluster's lasting identity: its authority, token, witnesses and genesis record."""
+
+import secrets
+from dataclasses import dataclass
+from pathlib import Path
+
+import msgspec
+
+from peermoe.config import Credentials
+from peermoe.enrolment.authority import AUTHORITY_LIFETIME_DAYS, create_authority
+from peermoe.enrolment.founding import write_api_token
+from peermoe.enrolment.genesis import ModelSettings, create_genesis, list_witness_names, write_genesis
+from peermoe.errors import InputError
+from peermoe.ledger.records import load_genesis
+from peermoe.model.registry import describe_spec_mismatch
+from peermoe.storage.files import read_file, replace_file
+from peermoe.testing.cluster.options import ClusterOptions
+from peermoe.transport.tls import WITNESS_ROLE
+
+
+class StoredNetwork(msgspec.Struct, kw_only=True):
+    settings: ModelSettings
+    # clinic name -> witness name
+    witness_hosts: dict[str, str]
+    address_blocks: list[int] = []
+
+
+@dataclass(frozen=True)
+class NetworkFiles:
+    directory: Path
+
+    @property
+    def network_file(self) -> Path:
+        return self.directory / "network.json"
+
+    @property
+    def genesis_file(self) -> Path:
+        return self.directory / "genesis.json"
+
+    @property
+    def token_file(self) -> Path:
+        return self.directory / "api.token"
+
+    @property
+    def ca_file(self) -> Path:
+        return self.directory / "ca.crt"
+
+    @property
+    def ca_key_file(self) -> Path:
+        return self.directory / "ca.key"
+
+    def get_credentials(self, name: str) -> Credentials:
+        directory = self.directory / "credentials"
+        return Credentials(
+            ca_file=self.ca_file,
+            certificate_file=directory / f"{name}.crt",
+            key_file=directory / f"{name}.key",
+        )
+
+
+def load_network(files: NetworkFiles) -> StoredNetwork | None:
+    if not files.network_file.exists():
+        return None
+    try:
+        return msgspec.json.decode(read_file(files.network_file), type=StoredNetwork)
+    except msgspec.MsgspecError as error:
+        raise InputError(f"cannot load {files.network_file}: {error}") from error
+
+
+def store_network(files: NetworkFiles, network: StoredNetwork) -> None:
+    replace_file(files.network_file, msgspec.json.encode(network))
+
+
+def create_network(files: NetworkFiles, settings: ModelSettings, options: ClusterOptions) -> StoredNetwork:
+    """The network exists only once `store_network` has run; until then a new start replaces these files."""
+    authority = create_authority(files.ca_file, files.ca_key_file)
+    write_api_token(files.token_file)
+    witnesses = {
+        name: authority.issue_credentials(
+            name, WITNESS_ROLE, files.get_credentials(name), AUTHORITY_LIFETIME_DAYS
+        )
+        for name in list_witness_names(len(options.clinics))
+    }
+    write_genesis(files.genesis_file, create_genesis(f"local-{secrets.token_hex(4)}", settings, witnesses))
+    hosts = sorted(options.clinics, key=lambda clinic: (-clinic.link.downlink_mbps, -clinic.link.uplink_mbps))
+    witness_hosts = {clinic.name: name for clinic, name in zip(hosts, witnesses, strict=False)}
+    return StoredNetwork(settings=settings, witness_hosts=witness_hosts)
+
+
+def check_resumption(
+    files: NetworkFiles, network: StoredNetwork, settings: ModelSettings, options: ClusterOptions
+) -> None:
+    genesis = load_genesis(files.genesis_file)
+    mismatch = None
+    if settings.encoding != genesis.encoding:
+        mismatch = f"the encoding is {settings.encoding!r}, expected {genesis.encoding!r}"
+    elif settings != network.settings or settings.factory:
+        difference = describe_spec_mismatch(genesis.model, settings.create_spec())
+        mismatch = difference and f"the model's {difference}"
+    if mismatch:
+        raise InputError(
+            f"cannot resume {options.state_directory}: {mismatch}; omit the option or use a new --state"
+        )
+    for name in sorted(network.witness_hosts.keys() - {clinic.name for clinic in options.clinics}):
+        raise InputError(
+            f"cannot resume {options.state_directory}: the clinic {name!r} hosts "
+            f"{network.witness_hosts[name]}, but is not in the data directory"
+        )

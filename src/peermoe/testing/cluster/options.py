@@ -1,0 +1,86 @@
+"""What the launcher is asked to run."""
+
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Any
+
+from peermoe.config import NoteFormat, RoundConfig
+from peermoe.coordinator.core.scheduler import MIN_INBOUND_CLINICS
+from peermoe.data.exports import check_exports
+from peermoe.data.links import FAULT_TOLERANT_INBOUND_COUNT, Link, read_links
+from peermoe.enrolment.authority import check_clinic_name
+from peermoe.errors import InputError
+from peermoe.testing.cluster.schedule import Fault
+
+# Without links.csv all clinics are equal, so the rates only have to be plausible.
+_DEFAULT_LINK = Link(100, 100, inbound=True)
+
+
+@dataclass(frozen=True)
+class ClinicInput:
+    name: str
+    link: Link
+    data_directory: Path | None = None
+
+
+@dataclass(frozen=True, kw_only=True)
+class ClusterOptions:
+    state_directory: Path
+    clinics: Sequence[ClinicInput]
+    # The fields of ModelSettings that the user gave. The others keep their default, or their stored value.
+    model_overrides: Mapping[str, Any] = field(default_factory=dict)
+    note_format: NoteFormat = field(default_factory=NoteFormat)
+    rounds: RoundConfig = field(default_factory=lambda: RoundConfig(interval_s=0))
+    train: bool = True
+    shape_links: bool = False
+    link_scale: float = 1.0
+    server_mbps: float = 2000.0
+    round_trip_range_ms: tuple[float, float] = (0.0, 0.0)
+    disk_limit_mb: float | None = None
+    coordinator_api_port: int | None = None
+    paused_fraction: float = 0.0
+    faults: Sequence[Fault] = ()
+    keep_running: bool = False
+    # For runs that no outside tool supervises: a node that exits by itself ends the run with an error.
+    fail_on_node_exit: bool = False
+    report_file: Path | None = None
+    report_details: bool = False
+
+    def scale_link(self, link: Link) -> Link:
+        return Link(link.uplink_mbps * self.link_scale, link.downlink_mbps * self.link_scale, link.inbound)
+
+
+def list_clinics(data_directory: Path, *, require_links: bool) -> list[ClinicInput]:
+    try:
+        paths = sorted(data_directory.absolute().iterdir())
+    except OSError as error:
+        raise InputError(f"cannot read data directory {data_directory}: {error.strerror}") from error
+    directories = [path for path in paths if path.is_dir() and not path.name.startswith(".")]
+    if not directories:
+        raise InputError(f"data directory {data_directory} has no subdirectories; expected one per clinic")
+    links_file = next((path for path in paths if path.name.lower() == "links.csv"), None)
+    if links_file is None:
+        if require_links:
+            raise InputError(f"--shape-links needs the rates in {data_directory / 'links.csv'}: no such file")
+        return [ClinicInput(path.name, _DEFAULT_LINK, path) for path in directories]
+    links = read_links(links_file)
+    if missing_names := [path.name for path in directories if path.name not in links]:
+        raise InputError(
+            f"{links_file} has no row for the clinic {missing_names[0]!r} ({len(missing_names)} are missing)"
+        )
+    return [ClinicInput(path.name, links[path.name], path) for path in directories]
+
+
+def check_clinics(options: ClusterOptions, labels: Sequence[str]) -> None:
+    inbound_count = sum(clinic.link.inbound for clinic in options.clinics)
+    if inbound_count < MIN_INBOUND_CLINICS:
+        raise InputError(
+            f"{inbound_count} of the {len(options.clinics)} clinics are inbound; a network needs "
+            f"{MIN_INBOUND_CLINICS} inbound clinics to start, and {FAULT_TOLERANT_INBOUND_COUNT} to make "
+            "progress through a failure"
+        )
+    for clinic in options.clinics:
+        check_clinic_name(clinic.name)
+        if clinic.data_directory:
+            check_exports(clinic.data_directory, labels, options.note_format)

@@ -1,0 +1,178 @@
+"""Checks a cluster's input, and writes every node's credentials and configuration."""
+
+import fcntl
+import random
+import secrets
+import sys
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any, Final
+
+import msgspec
+
+from peermoe.config import ApiConfig, ClinicConfig, CoordinatorConfig, LinkConfig, RoundConfig
+from peermoe.coordinator.budget import check_budget
+from peermoe.data.links import Link
+from peermoe.enrolment.authority import AUTHORITY_LIFETIME_DAYS, COORDINATOR_NAME, load_authority
+from peermoe.enrolment.config_file import write_config
+from peermoe.enrolment.genesis import ModelSettings
+from peermoe.errors import InputError
+from peermoe.ledger.records import NetworkCreated, load_genesis
+from peermoe.matching import create_matcher
+from peermoe.storage.files import read_file
+from peermoe.testing.cluster import addresses, network
+from peermoe.testing.cluster.manifest import MANIFEST_NAME, Manifest, Node
+from peermoe.testing.cluster.options import ClinicInput, ClusterOptions, check_clinics
+from peermoe.testing.cluster.schedule import Fault, resolve_targets
+from peermoe.transport.tls import CLINIC_ROLE, COORDINATOR_ROLE
+
+_LOCK_NAME: Final = "launcher.lock"
+# The supervisor of a killed launcher holds the lock until its nodes are gone.
+_LOCK_TIMEOUT_S: Final = 3.0
+# Each file costs two fsyncs, which overlap well.
+_WRITER_COUNT: Final = 16
+
+
+@dataclass(frozen=True)
+class ProvisionedCluster:
+    manifest: Manifest
+    genesis: NetworkCreated
+    faults: list[Fault]
+    seed: int
+
+
+class _NodeWriter:
+    def __init__(
+        self, options: ClusterOptions, files: network.NetworkFiles, stored: network.StoredNetwork
+    ) -> None:
+        self._options = options
+        self._files = files
+        self._stored = stored
+        self._authority = load_authority(files.ca_file, files.ca_key_file)
+        names = [COORDINATOR_NAME, *(clinic.name for clinic in options.clinics)]
+        self._addresses = dict(zip(names, addresses.list_addresses(stored.address_blocks), strict=False))
+
+    def write_coordinator(self, rounds: RoundConfig) -> Node:
+        link = Link(self._options.server_mbps, self._options.server_mbps, inbound=True)
+        fields = self._create_common_fields(COORDINATOR_NAME, link, self._options.coordinator_api_port)
+        return self._write_node(
+            COORDINATOR_NAME, COORDINATOR_ROLE, CoordinatorConfig(**fields, rounds=rounds)
+        )
+
+    def write_clinic(self, clinic: ClinicInput) -> Node:
+        witness = self._stored.witness_hosts.get(clinic.name)
+        config = ClinicConfig(
+            **self._create_common_fields(clinic.name, clinic.link),
+            coordinator_addresses=[self._format_peer_address(COORDINATOR_NAME)],
+            source_host=self._addresses[clinic.name].host,
+            data_directory=clinic.data_directory,
+            notes=self._options.note_format,
+            train=self._options.train,
+            model_factory=self._stored.settings.factory,
+            disk_limit_mb=self._options.disk_limit_mb,
+            witness=self._files.get_credentials(witness) if witness else None,
+        )
+        return self._write_node(clinic.name, CLINIC_ROLE, config)
+
+    def _format_peer_address(self, name: str) -> str:
+        return f"{self._addresses[name].host}:{self._addresses[name].port}"
+
+    def _create_common_fields(self, name: str, link: Link, api_port: int | None = None) -> dict[str, Any]:
+        options, scaled = self._options, self._options.scale_link(link)
+        # Both ends delay what they send, so each adds half of a round trip.
+        generator = random.Random(f"latency/{self._stored.settings.seed}/{name}")
+        return {
+            "state_directory": options.state_directory / "nodes" / name,
+            "genesis_file": self._files.genesis_file,
+            "credentials": self._files.get_credentials(name),
+            "api": ApiConfig(port=api_port or self._addresses[name].port, token_file=self._files.token_file),
+            "link": LinkConfig(
+                uplink_mbps=scaled.uplink_mbps,
+                downlink_mbps=scaled.downlink_mbps,
+                enforce=options.shape_links,
+                latency_ms=generator.uniform(*options.round_trip_range_ms) / 2,
+            ),
+            "pid_file": options.state_directory / "run" / f"{name}.pid",
+            "fault_injection": True,
+            "listen_address": self._format_peer_address(name) if link.inbound else None,
+        }
+
+    def _write_node(self, name: str, role: str, config: CoordinatorConfig | ClinicConfig) -> Node:
+        if not config.credentials.certificate_file.exists():
+            self._authority.issue_credentials(name, role, config.credentials, AUTHORITY_LIFETIME_DAYS)
+        config_file = self._options.state_directory / "config" / f"{name}.toml"
+        write_config(config_file, config)
+        config.state_directory.mkdir(exist_ok=True)
+        return Node(
+            name=name,
+            api_url=f"http://127.0.0.1:{config.api.port}",
+            address=self._addresses[name].host,
+            pid_file=str(config.pid_file),
+            state_directory=str(config.state_directory),
+            command=[sys.executable, "-m", "peermoe", role, "run", "--config", str(config_file)],
+            config_file=str(config_file),
+            log_file=str(self._options.state_directory / "logs" / f"{name}.log"),
+            inbound=config.listen_address is not None,
+            witness=self._stored.witness_hosts.get(name),
+        )
+
+
+def lock_state_directory(state_directory: Path, resources: ExitStack) -> None:
+    """Create the directory if needed, and exclude other launchers until `resources` closes."""
+    try:
+        state_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+        lock_file = resources.enter_context((state_directory / _LOCK_NAME).open("w"))
+        for name in ("nodes", "run", "logs"):
+            (state_directory / name).mkdir(exist_ok=True)
+    except OSError as error:
+        raise InputError(f"cannot use {state_directory} as the state directory: {error.strerror}") from error
+    deadline = time.monotonic() + _LOCK_TIMEOUT_S
+    while True:
+        try:
+            fcntl.flock(lock_file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            break
+        except BlockingIOError:
+            if time.monotonic() > deadline:
+                raise InputError(f"another `cluster up` is running on {state_directory}") from None
+            time.sleep(0.05)
+    (state_directory / MANIFEST_NAME).unlink(missing_ok=True)
+
+
+def provision_cluster(options: ClusterOptions, resources: ExitStack) -> ProvisionedCluster:
+    """A refused start changes neither an existing network nor its nodes' state."""
+    files = network.NetworkFiles(options.state_directory / "network")
+    stored = network.load_network(files)
+    settings = msgspec.structs.replace(
+        stored.settings if stored else ModelSettings(), **options.model_overrides
+    )
+    if stored:
+        network.check_resumption(files, stored, settings, options)
+    spec = load_genesis(files.genesis_file).model if stored else settings.create_spec()
+    if options.rounds.matching is not None:
+        create_matcher(options.rounds.matching, spec)
+    check_clinics(options, spec.labels)
+    faults = resolve_targets(options.faults, [clinic.name for clinic in options.clinics], settings.seed)
+    if (port := options.coordinator_api_port) and not addresses.is_port_free(port):
+        raise InputError(f"cannot listen on --api-port {port}: the port is in use or not permitted")
+
+    stored = stored or network.create_network(files, settings, options)
+    genesis = load_genesis(files.genesis_file)
+    rounds = msgspec.structs.replace(
+        options.rounds, run=secrets.token_hex(4), minimum_clinics=len(options.clinics)
+    )
+    check_budget(genesis, len(options.clinics), rounds)
+    stored.settings = settings
+    stored.address_blocks = addresses.reserve_blocks(
+        len(options.clinics) + 1, stored.address_blocks, resources
+    )
+    network.store_network(files, stored)
+
+    writer = _NodeWriter(options, files, stored)
+    with ThreadPoolExecutor(_WRITER_COUNT) as executor:
+        clinics = list(executor.map(writer.write_clinic, options.clinics))
+    token = read_file(files.token_file).decode()
+    manifest = Manifest(token=token, coordinator=writer.write_coordinator(rounds), clinics=clinics)
+    return ProvisionedCluster(manifest, genesis, faults, settings.seed)

@@ -1,0 +1,239 @@
+import asyncio
+import contextlib
+import errno
+import random
+import resource
+import shutil
+import sqlite3
+import threading
+from pathlib import Path
+from unittest import mock
+
+import msgspec
+import pytest
+
+from peermoe.blobs.store import BlobStore, Entry, Pin, compute_digest
+from peermoe.errors import InputError, RefusalError
+from peermoe.runtime.tasks import TaskOwner
+from peermoe.storage.database import open_database
+
+# One blob that is stored in the database, and one that is stored as a file.
+for_both_sizes = pytest.mark.parametrize("size", [1000, 100_000])
+
+
+def create_entry(size, seed=0, clinic="a"):
+    data = random.Random(seed).randbytes(size)
+    return Entry(Pin(0, 0, compute_digest(data), clinic), data, b"metadata")
+
+
+@contextlib.asynccontextmanager
+async def open_store(directory, limit_bytes=None):
+    tasks = TaskOwner()
+    try:
+        yield BlobStore(directory, limit_bytes, tasks)
+    finally:
+        await tasks.cancel_tasks()
+
+
+def corrupt_blob(directory, entry):
+    altered = bytes([entry.data[0] ^ 1]) + entry.data[1:]
+    if (path := directory / "blobs" / entry.pin.digest).exists():
+        path.write_bytes(altered)
+        return
+    with contextlib.closing(sqlite3.connect(directory / "blobs.sqlite")) as database, database:
+        database.execute("UPDATE blobs SET content = ? WHERE digest = ?", (altered, entry.pin.digest))
+
+
+@for_both_sizes
+async def test_blob_is_listed_only_once_written_and_survives_reopening(tmp_path, size):
+    entry = create_entry(size)
+    async with open_store(tmp_path) as store:
+        write = asyncio.ensure_future(store.put_blobs([entry]))
+        await asyncio.sleep(0)
+        assert not store.pins
+        await write
+    async with open_store(tmp_path) as store:
+        assert store.pins == {entry.pin: b"metadata"}
+        assert await store.read_blob(entry.pin.digest) == entry.data
+
+
+@for_both_sizes
+async def test_blob_stays_until_its_last_pin_is_released(tmp_path, size):
+    first, second = create_entry(size), create_entry(size, clinic="b")
+    async with open_store(tmp_path) as store:
+        await store.put_blobs([first, second])
+        for entry, expected in ((first, first.data), (second, None)):
+            store.release_pins([entry.pin])
+            await store.put_blobs([])
+            assert await store.read_blob(entry.pin.digest) == expected
+    async with open_store(tmp_path) as store:
+        assert (store.pins, store.sizes, list((tmp_path / "blobs").iterdir())) == ({}, {}, [])
+
+
+@for_both_sizes
+async def test_release_and_new_pin_of_one_blob_in_one_commit_keep_it(tmp_path, size):
+    first, second = create_entry(size), create_entry(size, clinic="b")
+    async with open_store(tmp_path) as store:
+        await store.put_blobs([first])
+        store.release_pins([first.pin])
+        await store.put_blobs([second])
+    async with open_store(tmp_path) as store:
+        assert list(store.pins) == [second.pin]
+        assert await store.read_blob(second.pin.digest) == second.data
+
+
+@for_both_sizes
+async def test_corrupt_blob_is_reported_and_can_be_stored_again(tmp_path, size):
+    entry, lost = create_entry(size), []
+    async with open_store(tmp_path) as store:
+        store.on_lost = lost.extend
+        await store.put_blobs([entry])
+        corrupt_blob(tmp_path, entry)
+        assert await store.read_blob(entry.pin.digest) is None
+        assert (lost, store.pins) == ([entry.pin], {})
+        await store.put_blobs([entry])
+        assert await store.read_blob(entry.pin.digest) == entry.data
+
+
+@for_both_sizes
+async def test_reopening_drops_a_corrupt_blob_and_an_uncommitted_file(tmp_path, size):
+    corrupt, intact = create_entry(size), create_entry(size, 1)
+    async with open_store(tmp_path) as store:
+        await store.put_blobs([corrupt, intact])
+    corrupt_blob(tmp_path, corrupt)
+    (orphan := tmp_path / "blobs" / ("0" * 64)).write_bytes(b"half a blob")
+    async with open_store(tmp_path) as store:
+        assert list(store.pins) == [intact.pin]
+    assert not orphan.exists()
+
+
+@for_both_sizes
+async def test_limit_refuses_new_blobs_and_keeps_the_stored_ones(tmp_path, size):
+    first, second = create_entry(size), create_entry(size, 1)
+    async with open_store(tmp_path, 1.5 * size) as store:
+        await store.put_blobs([first])
+        with pytest.raises(
+            RefusalError, match=f"{size} bytes do not fit in the {size // 2} bytes"
+        ) as refusal:
+            await store.put_blobs([second])
+        assert refusal.value.code == "disk_full"
+        assert await store.read_blob(first.pin.digest) == first.data
+        store.release_pins([first.pin])
+        await store.put_blobs([second])
+        assert list(store.pins) == [second.pin]
+
+
+async def test_corrupt_database_is_set_aside(tmp_path):
+    (tmp_path / "blobs.sqlite").write_bytes(content := random.Random(0).randbytes(8192))
+    async with open_store(tmp_path) as store:
+        await store.put_blobs([entry := create_entry(10)])
+        assert list(store.pins) == [entry.pin]
+    assert [path.read_bytes() for path in tmp_path.glob("corrupt-*-blobs.sqlite")] == [content]
+
+
+def test_database_of_a_later_release_is_refused_and_left_unchanged(tmp_path):
+    with contextlib.closing(sqlite3.connect(path := tmp_path / "future.sqlite")) as database:
+        database.execute("PRAGMA user_version = 99")
+    content = path.read_bytes()
+    with pytest.raises(InputError, match="format version 99"):
+        open_database(path, "CREATE TABLE example (value)", is_durable=True)
+    assert path.read_bytes() == content
+
+
+async def test_descriptor_exhaustion_drops_no_blob(tmp_path):
+    entry, lost = create_entry(100_000), []
+    async with open_store(tmp_path) as store:
+        store.on_lost = lost.extend
+        await store.put_blobs([entry])
+        limits = resource.getrlimit(resource.RLIMIT_NOFILE)
+        resource.setrlimit(resource.RLIMIT_NOFILE, (0, limits[1]))
+        try:
+            data = await store.read_blob(entry.pin.digest)
+        finally:
+            resource.setrlimit(resource.RLIMIT_NOFILE, limits)
+        await store.put_blobs([])
+        assert (data, lost) == (None, [])
+        assert await store.read_blob(entry.pin.digest) == entry.data
+
+
+async def test_unreadable_blob_stops_the_start_and_is_kept(tmp_path):
+    async with open_store(tmp_path) as store:
+        await store.put_blobs([entry := create_entry(100_000)])
+    error = OSError(errno.EACCES, "Permission denied")
+    with mock.patch.object(Path, "read_bytes", side_effect=error), pytest.raises(InputError, match="denied"):
+        async with open_store(tmp_path):
+            pass
+    async with open_store(tmp_path) as store:
+        assert await store.read_blob(entry.pin.digest) == entry.data
+
+
+async def test_read_only_file_system_refuses_a_write_and_keeps_serving(tmp_path):
+    stored, refused = create_entry(100_000), create_entry(100_000, 1)
+    error = OSError(errno.EROFS, "Read-only file system")
+    async with open_store(tmp_path) as store, asyncio.timeout(60):
+        await store.put_blobs([stored])
+        with (
+            mock.patch.multiple(Path, open=mock.Mock(side_effect=error), unlink=mock.Mock(side_effect=error)),
+            pytest.raises(RefusalError, match="Read-only"),
+        ):
+            await store.put_blobs([refused])
+        assert await store.read_blob(stored.pin.digest) == stored.data
+
+
+async def test_pin_that_is_released_during_its_write_is_listed_only_if_it_is_stored(tmp_path):
+    entry, is_writing, may_finish = create_entry(10), threading.Event(), threading.Event()
+    disk_usage = shutil.disk_usage
+
+    def block_writer(path):
+        is_writing.set()
+        may_finish.wait()
+        return disk_usage(path)
+
+    async with open_store(tmp_path) as store:
+        await store.put_blobs([entry])
+        with mock.patch("shutil.disk_usage", block_writer):
+            write = asyncio.ensure_future(store.put_blobs([entry]))
+            await asyncio.to_thread(is_writing.wait)
+            store.release_pins([entry.pin])
+            may_finish.set()
+            await write
+        await store.put_blobs([])
+        listed_pins = list(store.pins)
+    async with open_store(tmp_path) as store:
+        assert list(store.pins) == listed_pins
+
+
+def test_opening_makes_the_commits_of_a_killed_process_durable(tmp_path):
+    schema, path = "CREATE TABLE example (value)", tmp_path / "example.sqlite"
+    with contextlib.closing(open_database(path, schema, is_durable=True)) as killed:
+        killed.executescript("PRAGMA synchronous = OFF; INSERT INTO example VALUES (7)")
+        with contextlib.closing(open_database(path, schema, is_durable=True)):
+            # A checkpoint fsyncs the database file, which is all that this copy has.
+            shutil.copy(path, tmp_path / "copy.sqlite")
+    with contextlib.closing(sqlite3.connect(tmp_path / "copy.sqlite")) as copy:
+        assert copy.execute("SELECT * FROM example").fetchall() == [(7,)]
+
+
+def test_pin_with_an_oversized_clinic_name_is_not_decoded():
+    """Its holder would repeat it in every Hello, whose size is limited."""
+    encoded = msgspec.msgpack.encode(Pin(0, 0, "0" * 64, "x" * 65))
+    with pytest.raises(msgspec.ValidationError, match="length <= 64"):
+        msgspec.msgpack.decode(encoded, type=Pin)
+
+
+async def test_released_file_outlives_its_committed_pin(tmp_path):
+    entry, unlink, pin_counts = create_entry(100_000), Path.unlink, []
+
+    def count_pins_and_unlink(path):
+        with contextlib.closing(sqlite3.connect(tmp_path / "blobs.sqlite")) as database:
+            pin_counts.extend(database.execute("SELECT count(*) FROM pins").fetchone())
+        unlink(path)
+
+    async with open_store(tmp_path) as store, asyncio.timeout(60):
+        await store.put_blobs([entry])
+        with mock.patch.object(Path, "unlink", count_pins_and_unlink):
+            # No put follows, so the release commits by itself.
+            store.release_pins([entry.pin])
+            while (tmp_path / "blobs" / entry.pin.digest).exists():
+                await asyncio.sleep(0.05)
+    assert pin_counts == [0]
