@@ -8,6 +8,8 @@ from collections.abc import Callable, Coroutine, Iterable
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any, ParamSpec, TypeVar
 
+from peermoe.runtime.timeouts import Countdown
+
 logger = logging.getLogger(__name__)
 
 T = TypeVar("T")
@@ -101,13 +103,12 @@ class Signal:
                 timer.cancel()
 
     async def wait_until(self, predicate: Callable[[], object], timeout_s: float | None = None) -> bool:
-        """Return whether `predicate` became true within `timeout_s`."""
-        loop = asyncio.get_running_loop()
-        deadline = None if timeout_s is None else loop.time() + timeout_s
+        """Return whether `predicate` became true before this process had run for `timeout_s`."""
+        countdown = None if timeout_s is None else Countdown(timeout_s)
         while not predicate():
-            if deadline is not None and loop.time() >= deadline:
+            if countdown and countdown.has_expired():
                 return False
-            await self.wait_for_change(None if deadline is None else max(0.001, deadline - loop.time()))
+            await self.wait_for_change(countdown.next_check_s if countdown else None)
         return True
 
 

@@ -20,6 +20,7 @@ from peermoe.config import NodeConfig
 from peermoe.errors import InputError, RefusalError
 from peermoe.runtime.crash_points import CrashPoint, armed_points
 from peermoe.runtime.tasks import TaskOwner
+from peermoe.runtime.timeouts import limit_running_time
 from peermoe.transport.endpoint import Endpoint, PartitionScope
 
 logger = logging.getLogger(__name__)
@@ -89,7 +90,7 @@ async def read_body(request: web.Request, max_bytes: int) -> bytes:
             "bad_request", f"Content-Encoding is {encoding[:40]!r}; send the body uncompressed"
         )
     try:
-        async with asyncio.timeout(_BODY_TIMEOUT_S):
+        async with limit_running_time(_BODY_TIMEOUT_S):
             return await request.clone(client_max_size=max_bytes + 1).read()
     except web.HTTPRequestEntityTooLarge as error:
         raise too_large from error
