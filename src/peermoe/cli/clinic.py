@@ -6,6 +6,7 @@ from typing import Annotated
 import typer
 
 from peermoe.clinic.main import run_clinic
+from peermoe.testing.cluster.exit_codes import run_and_exit
 
 app = typer.Typer(help="Run one clinic node.", no_args_is_help=True)
 
@@ -13,4 +14,4 @@ app = typer.Typer(help="Run one clinic node.", no_args_is_help=True)
 @app.command("run")
 def start_clinic(config: Annotated[Path, typer.Option(help="The node's TOML configuration.")]) -> None:
     """Run until SIGTERM or SIGINT, and log JSON lines to stderr."""
-    run_clinic(config)
+    run_and_exit(lambda: run_clinic(config))

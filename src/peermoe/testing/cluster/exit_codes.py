@@ -1,8 +1,11 @@
 """Maps expected errors to one message and an exit code, for commands and forked nodes alike."""
 
+import os
 import sys
+import traceback
 from collections.abc import Callable
-from typing import Final
+from contextlib import suppress
+from typing import Final, NoReturn
 
 from peermoe.errors import FencedError, InputError, RefusalError
 
@@ -24,3 +27,21 @@ def run_for_exit_code(function: Callable[[], object]) -> int:
         return 0
     print(f"Error: {message}", file=sys.stderr, flush=True)
     return exit_code
+
+
+def run_and_exit(function: Callable[[], object]) -> NoReturn:
+    """End the process without Python's shutdown sequence.
+
+    That would join a thread that hangs in a trainer or on a disk, and in a forked process it would run
+    the parent's exit handlers. A node's files are consistent at every instant.
+    """
+    exit_code = 1
+    try:
+        exit_code = run_for_exit_code(function)
+    except BaseException:
+        traceback.print_exc()
+    finally:
+        for stream in (sys.stdout, sys.stderr):
+            with suppress(OSError):
+                stream.flush()
+        os._exit(exit_code)

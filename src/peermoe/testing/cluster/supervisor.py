@@ -13,18 +13,17 @@ import select
 import signal
 import socket
 import sys
-import traceback
 from collections.abc import Callable, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Any, Final, NoReturn
+from typing import Any, Final
 
 import msgspec
 
 from peermoe.errors import InputError
 from peermoe.testing.cluster import processes
-from peermoe.testing.cluster.exit_codes import run_for_exit_code
+from peermoe.testing.cluster.exit_codes import run_and_exit
 from peermoe.testing.cluster.manifest import Node
 
 _PR_SET_PDEATHSIG: Final = 1
@@ -40,19 +39,6 @@ class Program:
     node: Node
     run: Callable[[Path], None]
     niceness: int = 0
-
-
-def _run_forked(function: Callable[[], object]) -> NoReturn:
-    """A forked process must never return into its parent's stack, or run its exit handlers."""
-    exit_code = 1
-    try:
-        exit_code = run_for_exit_code(function)
-    except BaseException:
-        traceback.print_exc()
-    finally:
-        with suppress(OSError):
-            sys.stderr.flush()
-        os._exit(exit_code)
 
 
 class _SupervisorProcess:
@@ -92,7 +78,7 @@ class _SupervisorProcess:
 
     def start_node(self, name: str) -> None:
         if (pid := os.fork()) == 0:
-            _run_forked(lambda: self._run_node(self._programs[name]))
+            run_and_exit(lambda: self._run_node(self._programs[name]))
         self._child_pids[name] = pid
 
     def find_pid(self, name: str) -> int | None:
@@ -159,7 +145,7 @@ class Supervisor:
         if (pid := os.fork()) == 0:
             self._connection.close()
             by_name = {program.node.name: program for program in programs}
-            _run_forked(lambda: _SupervisorProcess(by_name).serve_requests(child_connection))
+            run_and_exit(lambda: _SupervisorProcess(by_name).serve_requests(child_connection))
         child_connection.close()
         self._pid = pid
         self._reader = self._connection.makefile("rb")
