@@ -230,6 +230,8 @@ class RoundOpen(_Message, frozen=True):
     # All clinics upload their experts in this order.
     upload_order: list[int]
     trains_shared: bool
+    # A trainer that works for longer than this without a break is reported as overdue.
+    deadline_s: float
 
 
 class Assignment(_Message, frozen=True):

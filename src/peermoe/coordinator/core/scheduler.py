@@ -246,7 +246,9 @@ class Scheduler:
 
     def _send_round_open(self, current: Round, clinic: str) -> None:
         order = list(self._upload_order) if current.record.training else []
-        message = RoundOpen(current.number, current.record.training, order, clinic in self.shared_sample)
+        message = RoundOpen(
+            current.number, current.record.training, order, clinic in self.shared_sample, self.deadline_s
+        )
         self._context.outbox.send_message(clinic, message)
 
     def _start_closing(self, current: Round) -> None:
