@@ -1,24 +1,27 @@
 """Aggregates the shared parts of any model whose shared updates are plain deltas."""
 
+import math
 import statistics
 from collections.abc import Sequence
 from typing import Final
 
 import numpy as np
+from numpy.typing import NDArray
 
+from peermoe.model.aggregation import aggregate_updates
 from peermoe.model.layout import Layout
-from peermoe.model.protocol import ModelSpec, SharedUpdate, Tensors
+from peermoe.model.protocol import ModelSpec, Shapes, SharedUpdate, Tensors, UpdateSummary
 
 SAMPLE_SIZE_OPTION: Final = "shared_sample_size"
 DEFAULT_SAMPLE_SIZE: Final = 32
 
-# Multiples of the sample's lower median, which one outlier cannot raise even in a sample of two.
+# Multiples of the sample's lower median, which one outlier cannot raise.
 _MAX_NORM_RATIO: Final = 3.0
 _MAX_COUNT_RATIO: Final = 20.0
 
 
 class MeanAggregator:
-    """Adds the example-weighted mean of the norm-clipped deltas. Misshapen updates are ignored."""
+    """Adds the example-weighted mean of the norm-clipped deltas."""
 
     def __init__(self, spec: ModelSpec) -> None:
         self._layout = Layout(spec.shared_shapes)
@@ -27,27 +30,26 @@ class MeanAggregator:
     def get_sample_size(self, round_number: int, shared: Tensors) -> int:
         return self._sample_size if self._layout.element_count else 0
 
+    def get_update_shapes(self, shared: Tensors) -> Shapes:
+        return self._layout.shapes
+
+    def weigh_updates(
+        self, round_number: int, shared: Tensors, summaries: Sequence[UpdateSummary]
+    ) -> dict[str, NDArray[np.float64]]:
+        counts = [float(summary.example_count) for summary in summaries]
+        weights = np.minimum(counts, _MAX_COUNT_RATIO * statistics.median_low(counts))
+        weights /= weights.sum()
+        norms = [math.hypot(*summary.norms.values()) for summary in summaries]
+        max_norm = _MAX_NORM_RATIO * statistics.median_low(norms)
+        weights *= [max_norm / norm if norm > max_norm else 1.0 for norm in norms]
+        return dict.fromkeys(self._layout.shapes, weights)
+
+    def apply_sums(
+        self, round_number: int, shared: Tensors, summaries: Sequence[UpdateSummary], sums: Tensors
+    ) -> Tensors:
+        return {name: shared[name] + sums[name] for name in self._layout.shapes}
+
     def aggregate_updates(
         self, round_number: int, shared: Tensors, updates: Sequence[SharedUpdate]
     ) -> Tensors:
-        updates = [update for update in updates if self._is_valid(update)]
-        if not updates:
-            return shared
-        counts = [float(update.example_count) for update in updates]
-        shares = np.minimum(counts, _MAX_COUNT_RATIO * statistics.median_low(counts))
-        shares /= shares.sum()
-        # The square of a finite float32 can overflow float32.
-        norms = [
-            float(np.linalg.norm(self._layout.flatten_tensors(update.tensors).astype(np.float64)))
-            for update in updates
-        ]
-        max_norm = _MAX_NORM_RATIO * statistics.median_low(norms)
-        step = np.zeros(self._layout.element_count, np.float32)
-        for update, share, norm in zip(updates, shares.tolist(), norms, strict=True):
-            coefficient = share * max_norm / norm if norm > max_norm else share
-            step += np.float32(coefficient) * self._layout.flatten_tensors(update.tensors)
-        return self._layout.split_vector(self._layout.flatten_tensors(shared) + step)
-
-    def _is_valid(self, update: SharedUpdate) -> bool:
-        shapes = {name: tensor.shape for name, tensor in update.tensors.items()}
-        return update.example_count > 0 and shapes == self._layout.shapes
+        return aggregate_updates(self, round_number, shared, updates)

@@ -1,7 +1,7 @@
 """The interface between a model and the network, which sees only named float32 arrays."""
 
 from collections.abc import Callable, Iterator, Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Final, Protocol
 
 import msgspec
@@ -58,10 +58,26 @@ class ExpertUpdate:
 
 @dataclass(frozen=True)
 class SharedUpdate:
-    """Input to the `SharedAggregator`: at most twice the size of the shared parts, plus 4 KiB."""
+    """One clinic's term of the `SharedAggregator`'s sums.
+
+    `tensors` are masked, and at most twice the size of the shared parts, plus 4 KiB. Each is rounded to 16
+    bits relative to its largest value. Their norms, `example_count` and `scalars` travel in clear.
+    """
 
     tensors: Tensors
     example_count: int
+    scalars: Mapping[str, float] = field(default_factory=dict)
+
+
+@dataclass(frozen=True)
+class UpdateSummary:
+    """The clear part of a `SharedUpdate`. All values are finite, and `example_count` is positive."""
+
+    example_count: int
+    # tensor name -> L2 norm
+    norms: Mapping[str, float]
+    # Chosen by the clinic, so an expected key may be absent.
+    scalars: Mapping[str, float]
 
 
 class RoutedBatch(Protocol):
@@ -119,15 +135,34 @@ class Trainer(Protocol):
 
 
 class SharedAggregator(Protocol):
-    """Runs on the coordinator. Any state that it keeps, such as momentum, is lost in a restart."""
+    def get_sample_size(self, round_number: int, shared: Tensors) -> int: ...
+
+    def aggregate_updates(
+        self, round_number: int, shared: Tensors, updates: Sequence[SharedUpdate]
+    ) -> Tensors: ...
+
+
+class SumAggregator(Protocol):
+    """Turns weighted sums of clinics' updates into the next shared weights, on the coordinator.
+
+    Any state that it keeps, such as momentum, is discarded in a restart and after a rollback.
+    """
 
     def get_sample_size(self, round_number: int, shared: Tensors) -> int:
         """Return how many clinics should send an update. With 0 the shared parts stay unchanged."""
 
-    def aggregate_updates(
-        self, round_number: int, shared: Tensors, updates: Sequence[SharedUpdate]
+    def get_update_shapes(self, shared: Tensors) -> Shapes:
+        """Return the tensors of an update that is based on `shared`."""
+
+    def weigh_updates(
+        self, round_number: int, shared: Tensors, summaries: Sequence[UpdateSummary]
+    ) -> Mapping[str, NDArray[np.float64]]:
+        """Return, per tensor name, a non-negative weight for each of at least three summaries."""
+
+    def apply_sums(
+        self, round_number: int, shared: Tensors, summaries: Sequence[UpdateSummary], sums: Tensors
     ) -> Tensors:
-        """Return the next shared weights. Updates are finite, but their shapes are not yet validated."""
+        """Return the next shared weights. A sum with fewer than three non-zero terms is all zeros."""
 
 
 class Model(Protocol):

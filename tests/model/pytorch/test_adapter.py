@@ -7,6 +7,7 @@ import numpy as np
 import pytest
 
 from peermoe.errors import InputError
+from peermoe.model.aggregation import aggregate_updates
 from peermoe.model.layout import ModelLayout
 from peermoe.model.mean_aggregator import MeanAggregator
 from peermoe.model.protocol import SHARED
@@ -89,7 +90,9 @@ class Clinic:
             for update in updates:
                 base = self.weights[update.expert]
                 self.store_weights(update.expert, {name: base[name] + update.delta[name] for name in base})
-            self.store_weights(SHARED, self.aggregator.aggregate_updates(1, self.shared, [shared_update]))
+            self.store_weights(
+                SHARED, aggregate_updates(self.aggregator, 1, self.shared, [shared_update] * 3)
+            )
             self.trainer.personalise_model(round_number, self.shared, self.weights.get)
 
     def predict_texts(self, texts):

@@ -1,0 +1,125 @@
+"""Fixed-point weighted sums of shared updates, in the integers modulo 2^32 on which masks cancel."""
+
+import contextlib
+import math
+from collections.abc import Iterable, Mapping, Sequence
+from typing import Final, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from peermoe.model.layout import Layout
+from peermoe.model.protocol import SharedUpdate, SumAggregator, Tensors, UpdateSummary, Vector
+
+Residues = NDArray[np.uint32]
+
+MIN_TERM_COUNT: Final = 3
+MAX_SCALAR_COUNT: Final = 16
+# A term that exceeds the third largest by more than this factor would be readable in the sum.
+MAX_TERM_RATIO: Final = 256
+# Their product is below 2^31, so a sum never overflows.
+_MAX_VALUE: Final = 2**15 - 1
+_MAX_MULTIPLIER_SUM: Final = 2**16
+
+
+class UpdateHeader(NamedTuple):
+    summary: UpdateSummary
+    # In the layout's order: a tensor equals its integer values x 2^exponent.
+    exponents: Sequence[int]
+
+
+class SumPlan(NamedTuple):
+    # Of shape (updates, tensors).
+    multipliers: Residues
+    # Per tensor, the value of 1 in the integer sum.
+    units: Sequence[float]
+
+
+def quantise_update(layout: Layout, update: SharedUpdate) -> tuple[UpdateHeader, Residues]:
+    """Raises ValueError if `update` differs from `layout` or is not finite."""
+    vector = layout.flatten_tensors(update.tensors).astype(np.float64)
+    scalars = {name: float(value) for name, value in update.scalars.items()}
+    if update.example_count < 1 or len(scalars) > MAX_SCALAR_COUNT:
+        raise ValueError(
+            f"example_count is {update.example_count} and there are {len(scalars)} scalars, "
+            f"expected at least 1 and at most {MAX_SCALAR_COUNT}"
+        )
+    norms, exponents = {}, []
+    for name, indices in layout.slices.items():
+        values = vector[indices]
+        norms[name] = math.sqrt(values @ values)
+        # A power of two keeps integer counts exact, and discloses less than the peak itself.
+        exponents.append(math.frexp(np.abs(values).max(initial=0) / _MAX_VALUE)[1])
+        values *= 2.0 ** -exponents[-1]
+    for name, value in (*norms.items(), *scalars.items()):
+        if not math.isfinite(value):
+            raise ValueError(f"{name!r} is not finite")
+    header = UpdateHeader(UpdateSummary(update.example_count, norms, scalars), exponents)
+    return header, np.rint(vector).astype(np.int32).view(np.uint32)
+
+
+def plan_sums(
+    layout: Layout, headers: Sequence[UpdateHeader], weights: Mapping[str, NDArray[np.float64]]
+) -> SumPlan:
+    """Round the aggregator's `weights` to integer multipliers that satisfy `is_sum_concealing`."""
+    multipliers = np.zeros((len(headers), len(layout.shapes)), np.uint32)
+    units = [0.0] * len(layout.shapes)
+    for index, name in enumerate(layout.shapes):
+        scales = [2.0 ** header.exponents[index] * (header.summary.norms[name] > 0) for header in headers]
+        terms = np.asarray(weights[name], np.float64) * scales
+        if not (np.isfinite(terms).all() and terms.min() >= 0):
+            raise ValueError(f"the weights of tensor {name!r} are negative or not finite")
+        if np.count_nonzero(terms) >= MIN_TERM_COUNT:
+            terms = np.minimum(terms, MAX_TERM_RATIO * np.sort(terms)[-MIN_TERM_COUNT])
+            units[index] = float(terms.sum()) / (_MAX_MULTIPLIER_SUM - len(headers))
+            multipliers[:, index] = np.rint(terms / units[index])
+    return SumPlan(multipliers, units)
+
+
+def is_sum_concealing(multipliers: Residues) -> bool:
+    """Whether every non-empty sum has three terms of comparable scale, and cannot overflow."""
+    if len(multipliers) < MIN_TERM_COUNT:
+        return False
+    ordered = np.sort(multipliers.astype(np.int64), axis=0)
+    # The factor of 2 covers the rounding of the third largest multiplier, and still rejects 0.
+    is_balanced = ordered[-1] <= 2 * MAX_TERM_RATIO * ordered[-MIN_TERM_COUNT]
+    return bool(is_balanced.all() and (ordered.sum(axis=0) <= _MAX_MULTIPLIER_SUM).all())
+
+
+def add_terms(sizes: Sequence[int], multipliers: Residues, vectors: Iterable[Residues]) -> Residues:
+    """Return the sum of multiplier x vector, per tensor of `sizes[index]` elements, modulo 2^32."""
+    total = np.zeros(sum(sizes), np.uint32)
+    product = np.empty_like(total)
+    stops = np.cumsum(sizes).tolist()
+    for row, vector in zip(multipliers, vectors, strict=True):
+        for multiplier, size, stop in zip(row, sizes, stops, strict=True):
+            np.multiply(vector[stop - size : stop], multiplier, out=product[stop - size : stop])
+        total += product
+    return total
+
+
+def list_tensor_sizes(layout: Layout) -> list[int]:
+    return [math.prod(shape) for shape in layout.shapes.values()]
+
+
+def decode_sums(layout: Layout, plan: SumPlan, total: Residues) -> dict[str, Vector]:
+    units = np.repeat(plan.units, list_tensor_sizes(layout))
+    return layout.split_vector((total.view(np.int32) * units).astype(np.float32))
+
+
+def aggregate_updates(
+    aggregator: SumAggregator, round_number: int, shared: Tensors, updates: Sequence[SharedUpdate]
+) -> Tensors:
+    """Return the shared weights that a network computes from `updates`, bit for bit, but without masks."""
+    layout = Layout(aggregator.get_update_shapes(shared))
+    quantised = []
+    for update in updates:
+        with contextlib.suppress(ValueError):
+            quantised.append(quantise_update(layout, update))
+    if len(quantised) < MIN_TERM_COUNT:
+        return shared
+    headers, vectors = zip(*quantised, strict=True)
+    summaries = [header.summary for header in headers]
+    plan = plan_sums(layout, headers, aggregator.weigh_updates(round_number, shared, summaries))
+    total = add_terms(list_tensor_sizes(layout), plan.multipliers, vectors)
+    return aggregator.apply_sums(round_number, shared, summaries, decode_sums(layout, plan, total))
