@@ -9,7 +9,7 @@ from peermoe.errors import FencedError
 from peermoe.ledger.witness import Promise, Witness
 from peermoe.runtime.tasks import TaskOwner
 from tests.deterministic.runtime import Process
-from tests.deterministic.substitutes import Disk
+from tests.deterministic.substitutes import Disk, SimulatedEnvironment
 
 COORDINATOR_NAMES = ("primary", "standby")
 
@@ -28,8 +28,9 @@ def _create_common_fields(role, name, directory):
 
 
 class Node:
-    def __init__(self, world, name, config):
+    def __init__(self, world, name, config, genesis):
         self.name = name
+        self.genesis = genesis
         self.config = config
         self.process = self.service = self.tasks = None
         # Copies of the disk that a rollback may restore; the first is empty.
@@ -66,13 +67,18 @@ class Node:
 
 
 class Coordinator(Node):
-    def __init__(self, world, name, directory, rounds, oracle):
+    def __init__(self, world, name, directory, genesis, rounds, matcher, oracle):
         fields = _create_common_fields("coordinator", "coordinator", directory)
-        super().__init__(world, name, CoordinatorConfig(**fields, listen_address=f"{name}:1", rounds=rounds))
+        super().__init__(
+            world, name, CoordinatorConfig(**fields, listen_address=f"{name}:1", rounds=rounds), genesis
+        )
+        self._matcher = matcher
         self._oracle = oracle
 
     def _create_service(self):
-        service = CoordinatorService(self.config, self.tasks)
+        service = CoordinatorService(
+            self.config, self.genesis, self._matcher, self.tasks, SimulatedEnvironment(self.process)
+        )
         add_batch = service.archive.add_batch
 
         # The ledger driver gives the archive each batch as soon as it counts as committed.
@@ -85,7 +91,7 @@ class Coordinator(Node):
 
 
 class Clinic(Node):
-    def __init__(self, world, name, directory, is_inbound, witness):
+    def __init__(self, world, name, directory, genesis, is_inbound, witness):
         config = ClinicConfig(
             **_create_common_fields("clinic", name, directory),
             coordinator_addresses=[f"{coordinator}:1" for coordinator in COORDINATOR_NAMES],
@@ -93,7 +99,7 @@ class Clinic(Node):
             link=LinkConfig(uplink_mbps=world.random.choice((10, 100, 1000))),
             witness=witness and _create_credentials("witness", witness),
         )
-        super().__init__(world, name, config)
+        super().__init__(world, name, config, genesis)
         # True from a disk loss or a revocation until everything that the clinic held has two holders again.
         self.is_unrepaired = False
 
@@ -105,4 +111,4 @@ class Clinic(Node):
         return Witness(self.process.disk.open_database("witness.sqlite")).handle_request(Promise(0, ""))
 
     def _create_service(self):
-        return ClinicNode(self.config, self.tasks)
+        return ClinicNode(self.config, self.genesis, self.tasks, SimulatedEnvironment(self.process))

@@ -10,7 +10,7 @@ from collections import deque
 _serial_numbers = itertools.count()
 
 
-def get_serial_hash(instance):
+def _get_serial_hash(instance):
     """Replaces the hash by address, which would make the order of a set differ between runs."""
     if not hasattr(instance, "serial_number"):
         instance.serial_number = next(_serial_numbers)
@@ -18,11 +18,11 @@ def get_serial_hash(instance):
 
 
 class _Future(asyncio.Future):
-    __hash__ = get_serial_hash
+    __hash__ = _get_serial_hash
 
 
 class _Task(asyncio.Task):
-    __hash__ = get_serial_hash
+    __hash__ = _get_serial_hash
 
 
 class World:
@@ -72,7 +72,7 @@ class Process(asyncio.AbstractEventLoop):
         self.paused_until = 0.0
         self.ready = deque()
         self.streams = {}
-        self.accept_stream = None
+        self.accept_stream = self.identity = None
         self._tasks = {}
 
     def run_ready(self):
@@ -146,13 +146,13 @@ class Process(asyncio.AbstractEventLoop):
         if self.is_alive:
             self.world.errors.append(error)
 
-    async def sock_connect(self, stream, address):
+    async def connect_stream(self, stream, address):
         world = self.world
         await asyncio.sleep(world.draw_delay(0.005))
         while (server := world.listeners.get(address)) and server.is_alive:
             directions = [(self.node, server.node), (server.node, self.node)]
             if all(world.blocked_until.get(direction, 0) <= world.now for direction in directions):
-                stream.peer = Stream(server)
+                stream.peer = Stream(server, server.identity)
                 stream.peer.peer = stream
                 stream.deliver_event(server.accept_stream, stream.peer)
                 return
@@ -161,13 +161,14 @@ class Process(asyncio.AbstractEventLoop):
 
 
 class Stream:
-    """Stands for a socket and for its TlsStream: bytes arrive in order, and only a reset loses any."""
+    """Stands for a TlsStream: bytes arrive in order, and only a reset loses any."""
 
     unsent_bytes = 0
 
-    def __init__(self, process):
+    def __init__(self, process, identity):
         self.process = process
-        self.peer = self.identity = None
+        self.identity = identity
+        self.peer = None
         self.is_closed = False
         self._on_data = self._on_lost = None
         # What arrived before `start_reading`; None marks the peer's close.
@@ -175,12 +176,6 @@ class Stream:
         self._handshake = process.create_future()
         self._last_arrival = 0.0
         self._lost_after = math.inf
-
-    def __enter__(self):
-        return self
-
-    def __exit__(self, *_):
-        self.close()
 
     def deliver_event(self, callback, *arguments, delay_s=0.0):
         world, receiver = self.process.world, self.peer.process

@@ -1,24 +1,22 @@
-"""Replaces the product's threads, sockets, certificates and files. Everything else runs as it is."""
+"""The threads, sockets, certificates and disks that simulated nodes are given."""
 
 import asyncio
 import contextlib
 import logging
 import random
 import sqlite3
-from types import SimpleNamespace
 from unittest import mock
 
 from peermoe.clinic.training import Training
 from peermoe.config import split_address
+from peermoe.environment import Environment
 from peermoe.matching.protocol import Move, Split
+from peermoe.runtime.tasks import Worker
+from peermoe.storage.database import prepare_database
 from peermoe.transport.tls import Identity
-from tests.deterministic.runtime import Stream, get_serial_hash
+from tests.deterministic.runtime import Stream
 
-_connect_database = sqlite3.connect
 _encode_next_updates = Training.encode_next_updates
-_SOCKET_MODULE = SimpleNamespace(
-    socket=lambda **_: Stream(asyncio.get_running_loop()), SOCK_STREAM=0, SOCK_NONBLOCK=0
-)
 
 
 class Disk:
@@ -30,7 +28,7 @@ class Disk:
 
     def open_database(self, name):
         if name not in self._databases:
-            self._databases[name] = _connect_database(":memory:")
+            self._databases[name] = sqlite3.connect(":memory:")
             if name in self._images:
                 self._databases[name].deserialize(self._images[name])
         return self._databases[name]
@@ -69,31 +67,59 @@ class _ErrorCollector(logging.Handler):
             asyncio.get_running_loop().report_error(record.exc_info[1])
 
 
-def _get_identity(certificate_file):
-    role, name = certificate_file.parts
-    return Identity(name, role, f"key-{name}")
+class _Worker(Worker):
+    def __init__(self):
+        pass
+
+    async def run_function(self, function, *arguments, **keywords):
+        """A crash during the first delay loses the write; during the second, only its acknowledgement."""
+        world = asyncio.get_running_loop().world
+        await asyncio.sleep(world.draw_delay(0.002))
+        result = function(*arguments, **keywords)
+        await asyncio.sleep(world.draw_delay(0.001))
+        return result
 
 
-def _wrap_stream(stream, identity, meter=None):
-    """The substitute for a TLS context is the node's identity."""
-    stream.identity = identity
-    return stream
+class _Network:
+    def __init__(self, process):
+        self._process = process
+
+    def load_identity(self, credentials):
+        role, name = credentials.certificate_file.parts
+        return Identity(name, role, f"key-{name}")
+
+    async def connect_stream(self, address, credentials, source_host):
+        stream = Stream(self._process, self.load_identity(credentials))
+        await self._process.connect_stream(stream, split_address(address))
+        return stream
+
+    async def accept_streams(self, address, credentials, meter):
+        """A restarted process exists at once, so that its disk can be read, but listens only once it runs."""
+        process, accepted = self._process, asyncio.Queue()
+        process.accept_stream, process.identity = accepted.put_nowait, self.load_identity(credentials)
+        process.world.listeners[split_address(address)] = process
+        while True:
+            yield await accepted.get()
 
 
-def _start_listening(endpoint, address, meter=None):
-    process = asyncio.get_running_loop()
-    process.accept_stream = lambda stream: endpoint._tasks.start_task(endpoint._serve_socket(stream, None))
-    # A restarted process exists at once, so that its disk can be inspected, but it listens only once it runs.
-    process.call_soon(process.world.listeners.__setitem__, split_address(address), process)
+class SimulatedEnvironment(Environment):
+    def __init__(self, process):
+        self.network = _Network(process)
+        self._process = process
 
+    def create_worker(self, name, thread_count=1, niceness=0):
+        return _Worker()
 
-async def _run_function(worker, function, *arguments, **keywords):
-    """A crash during the first delay loses the write; during the second, only its acknowledgement."""
-    world = asyncio.get_running_loop().world
-    await asyncio.sleep(world.draw_delay(0.002))
-    result = function(*arguments, **keywords)
-    await asyncio.sleep(world.draw_delay(0.001))
-    return result
+    def open_database(self, path, schema, *, is_durable, check=None):
+        database = self._process.disk.open_database(path.name)
+        prepare_database(database, path, schema, is_durable, check)
+        return database
+
+    def get_precise_time(self):
+        return self._process.time()
+
+    def get_wall_time(self):
+        return self._process.time()
 
 
 async def _load_bases_and_encode(training, updates, bases):
@@ -104,26 +130,11 @@ async def _load_bases_and_encode(training, updates, bases):
 
 
 @contextlib.contextmanager
-def substitute_environment(world, genesis, matcher, max_staleness):
+def substitute_environment(world, max_staleness):
     replacements = {
-        "sqlite3.connect": lambda path, **_: asyncio.get_running_loop().disk.open_database(path.name),
-        "time.monotonic": lambda: world.now,
         "time.thread_time": lambda: 0.0,
-        "time.time": lambda: world.now,
-        "peermoe.storage.database.sync_directory": lambda _: None,
-        "peermoe.runtime.tasks.Worker.__init__": lambda *_, **__: None,
-        "peermoe.runtime.tasks.Worker.run_function": _run_function,
-        "peermoe.transport.tls.load_identity": _get_identity,
-        "peermoe.transport.tls.create_context": lambda _, certificate, *__, **___: _get_identity(certificate),
-        "peermoe.transport.endpoint.socket": _SOCKET_MODULE,
-        "peermoe.transport.endpoint.TlsStream": _wrap_stream,
-        "peermoe.transport.endpoint.Endpoint.start_listening": _start_listening,
-        "peermoe.transport.connection.Connection.__hash__": get_serial_hash,
-        "peermoe.clinic.node.load_genesis": lambda _: genesis,
         "peermoe.clinic.training.Training.encode_next_updates": _load_bases_and_encode,
         "peermoe.clinic.training.Training._wait_for_head": lambda self, expert: self._model.versions[expert],
-        "peermoe.coordinator.service.load_genesis": lambda _: genesis,
-        "peermoe.coordinator.service.create_matcher": lambda *_: matcher,
         # The next three let a tiny model and a short run reach fast probes, snapshots and pruned versions.
         "peermoe.coordinator.budget.ALLOWANCE_SHARE": 10_000,
         "peermoe.coordinator.ledger_driver._MIN_TAIL_BYTES": 0,

@@ -70,7 +70,7 @@ class SystemSchedule:
         self.matcher = RandomMatcher(generator, names, generator.choice((0.0, 0.5)))
         hosts = dict(zip(generator.sample(names, len(witnesses)), witnesses, strict=True))
         self.clinics = {
-            name: Clinic(world, name, directory, index < 5, hosts.get(name))
+            name: Clinic(world, name, directory, self.genesis, index < 5, hosts.get(name))
             for index, name in enumerate(names)
         }
         model, layout = load_model(self.genesis.model), ModelLayout(self.genesis.model)
@@ -86,7 +86,8 @@ class SystemSchedule:
             start_timeout_s=10,
         )
         self.coordinators = [
-            Coordinator(world, name, directory, rounds, self.oracle) for name in COORDINATOR_NAMES
+            Coordinator(world, name, directory, self.genesis, rounds, self.matcher, self.oracle)
+            for name in COORDINATOR_NAMES
         ]
         self.trace = []
         self._submissions = []
@@ -332,9 +333,7 @@ def open_schedule(seed):
     """Start the nodes of `seed`. An exception gets the faults so far as a note."""
     with tempfile.TemporaryDirectory() as directory:
         schedule = SystemSchedule(seed, Path(directory))
-        with substitute_environment(
-            schedule.world, schedule.genesis, schedule.matcher, schedule.max_staleness
-        ):
+        with substitute_environment(schedule.world, schedule.max_staleness):
             try:
                 for node in (schedule.coordinators[0], *schedule.clinics.values()):
                     node.start_process({})

@@ -186,9 +186,11 @@ class WitnessConnection:
         self.is_open.clear()
 
 
-def create_driver(directory, genesis, tasks):
+def create_driver(directory, genesis, tasks, get_time=lambda: 0.0):
     archive = Archive(directory, create_genesis_batch(genesis), tasks)
-    return ledger_driver.LedgerDriver(genesis, archive, SimpleNamespace(revoke_keys=lambda _: None), tasks)
+    return ledger_driver.LedgerDriver(
+        genesis, archive, SimpleNamespace(revoke_keys=lambda _: None), tasks, get_time
+    )
 
 
 async def test_recovery_completes_when_its_source_reconnects(tmp_path, witnesses):
@@ -217,11 +219,10 @@ async def test_recovery_completes_when_its_source_reconnects(tmp_path, witnesses
     await tasks.cancel_tasks()
 
 
-async def test_old_acknowledgement_does_not_count_towards_a_majority(tmp_path, monkeypatch):
+async def test_old_acknowledgement_does_not_count_towards_a_majority(tmp_path):
     """Otherwise a superseded coordinator commits through two witnesses that lose their disks in turn."""
     clock = SimpleNamespace(now=0.0)
-    monkeypatch.setattr(ledger_driver, "time", SimpleNamespace(monotonic=lambda: clock.now))
-    driver = create_driver(tmp_path, create_genesis("abc"), tasks := TaskOwner())
+    driver = create_driver(tmp_path, create_genesis("abc"), tasks := TaskOwner(), lambda: clock.now)
     first, second, third = connections = [WitnessConnection(name) for name in "abc"]
     for connection in connections:
         driver.handle_notification(connection, b"")

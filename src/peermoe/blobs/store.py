@@ -15,9 +15,9 @@ from typing import Annotated, NamedTuple
 import msgspec
 from blake3 import blake3
 
+from peermoe.environment import HOST_ENVIRONMENT, Environment
 from peermoe.errors import InputError, RefusalError
-from peermoe.runtime.tasks import Signal, TaskOwner, Worker
-from peermoe.storage.database import open_database
+from peermoe.runtime.tasks import Signal, TaskOwner
 from peermoe.storage.files import sync_directory
 
 logger = logging.getLogger(__name__)
@@ -69,21 +69,27 @@ def compute_digest(data: bytes | memoryview) -> str:
 class BlobStore:
     """`pins` and `sizes` list only what has been fsynced. Concurrent writes share one commit."""
 
-    def __init__(self, directory: Path, limit_bytes: float | None, tasks: TaskOwner) -> None:
+    def __init__(
+        self,
+        directory: Path,
+        limit_bytes: float | None,
+        tasks: TaskOwner,
+        environment: Environment = HOST_ENVIRONMENT,
+    ) -> None:
         self.pins: dict[Pin, bytes] = {}
         self.sizes: dict[str, int] = {}
         self.on_lost: Callable[[list[Pin]], None] = lambda _: None
         self._directory = directory / "blobs"
         self._limit_bytes = limit_bytes
-        self._writer = Worker("blob-writer")
-        self._reader = Worker("blob-reader", 2)
+        self._writer = environment.create_worker("blob-writer")
+        self._reader = environment.create_worker("blob-reader", 2)
         self._puts: list[tuple[Sequence[Entry], asyncio.Future[RefusalError | None]]] = []
         self._releases: set[Pin] = set()
         self._queued = Signal()
         self._write_deadline = math.inf
         try:
             self._directory.mkdir(exist_ok=True)
-            self._database = open_database(directory / "blobs.sqlite", _SCHEMA, is_durable=True)
+            self._database = environment.open_database(directory / "blobs.sqlite", _SCHEMA, is_durable=True)
             self._load_verified_blobs()
         except (OSError, sqlite3.OperationalError) as error:
             raise InputError(f"cannot load the blobs in {directory}: {error}") from error

@@ -6,6 +6,7 @@ from peermoe.blobs.codec import Encoding
 from peermoe.blobs.exchange import BlobExchange
 from peermoe.blobs.store import BlobStore
 from peermoe.clinic.coordinator_link import CoordinatorLink
+from peermoe.environment import Environment
 from peermoe.ledger.records import NetworkCreated
 from peermoe.model.layout import ModelLayout
 from peermoe.runtime.tasks import TaskOwner, Worker
@@ -23,6 +24,7 @@ class ClinicContext:
     store: BlobStore
     exchange: BlobExchange
     link: CoordinatorLink
+    environment: Environment
 
     @property
     def step_size(self) -> int:

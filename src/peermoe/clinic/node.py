@@ -23,14 +23,15 @@ from peermoe.clinic.version_fetcher import VersionFetcher
 from peermoe.clinic.witness_link import WitnessLink
 from peermoe.config import ClinicConfig
 from peermoe.data.exports import ExportDirectory
+from peermoe.environment import HOST_ENVIRONMENT, Environment
 from peermoe.errors import InputError, RefusalError
-from peermoe.ledger.records import load_genesis
+from peermoe.ledger.records import NetworkCreated
 from peermoe.ledger.witness import WitnessRequest
 from peermoe.model.layout import ModelLayout
 from peermoe.model.protocol import SHARED
 from peermoe.model.registry import load_model
 from peermoe.protocol import control
-from peermoe.runtime.tasks import TaskOwner, Worker
+from peermoe.runtime.tasks import TaskOwner
 from peermoe.transport import tls
 from peermoe.transport.connection import Connection, Response
 from peermoe.transport.endpoint import Endpoint
@@ -45,17 +46,31 @@ _MIN_CACHE_BYTES = 8 << 20
 
 
 class ClinicNode:
-    def __init__(self, config: ClinicConfig, tasks: TaskOwner) -> None:
+    def __init__(
+        self,
+        config: ClinicConfig,
+        genesis: NetworkCreated,
+        tasks: TaskOwner,
+        environment: Environment = HOST_ENVIRONMENT,
+    ) -> None:
         self.config = config
-        genesis = load_genesis(config.genesis_file)
-        self.endpoint = Endpoint(genesis.network, config.credentials, config.link, tasks, config.source_host)
+        self.endpoint = Endpoint(
+            genesis.network,
+            config.credentials,
+            config.link,
+            tasks,
+            config.source_host,
+            streams=environment.network,
+        )
         if self.endpoint.identity.role != tls.CLINIC_ROLE:
             raise InputError(f"{config.credentials.certificate_file} is not a clinic's certificate")
         name, layout = self.endpoint.identity.name, ModelLayout(genesis.model)
         self._definition = load_model(genesis.model, config.model_factory)
         self._initial_experts = {digest: expert for expert, digest in genesis.initial_digests.items()}
-        worker = Worker("blobs", 2, _WORKER_NICENESS)
-        store = BlobStore(config.state_directory, config.disk_limit_mb and config.disk_limit_mb * 1e6, tasks)
+        worker = environment.create_worker("blobs", 2, _WORKER_NICENESS)
+        store = BlobStore(
+            config.state_directory, config.disk_limit_mb and config.disk_limit_mb * 1e6, tasks, environment
+        )
         exchange = BlobExchange(
             self.endpoint,
             tasks,
@@ -70,7 +85,7 @@ class ClinicNode:
         link = CoordinatorLink(CoordinatorDialer(self.endpoint), config.coordinator_addresses)
         encoding = get_encoding(genesis.encoding)
         self.context = context = ClinicContext(
-            name, genesis, layout, encoding, tasks, worker, store, exchange, link
+            name, genesis, layout, encoding, tasks, worker, store, exchange, link, environment
         )
         fetcher = VersionFetcher(context, config.state_directory)
         self.model = ServedModel(context, fetcher)
@@ -87,7 +102,12 @@ class ClinicNode:
         )
         self.rounds = RoundRunner(context, self.model, fetcher, self.training, self.author)
         self.witness = config.witness and WitnessLink(
-            config.state_directory, config.witness, config.coordinator_addresses, link.dialer, tasks
+            config.state_directory,
+            config.witness,
+            config.coordinator_addresses,
+            link.dialer,
+            tasks,
+            environment,
         )
         self.is_leaving = False
         self.endpoint.handlers = {

@@ -21,7 +21,6 @@ from peermoe.data.notes import Notes
 from peermoe.errors import RefusalError
 from peermoe.model.protocol import ExpertLoader, ExpertUpdate, Tensors, Trainer
 from peermoe.protocol.control import MAX_EXAMPLE_COUNT, Declaration
-from peermoe.runtime.tasks import Worker
 
 logger = logging.getLogger(__name__)
 
@@ -71,7 +70,7 @@ class Training:
         self._test_notes: Notes | None = None
         self._is_job_abandoned = threading.Event()
         self._loop = asyncio.get_running_loop()
-        self._worker = Worker("trainer", niceness=_TRAINER_NICENESS)
+        self._worker = context.environment.create_worker("trainer", niceness=_TRAINER_NICENESS)
 
     async def run_trainer(self, function: Callable[[], T]) -> T:
         is_abandoned = threading.Event()

@@ -6,11 +6,11 @@ from pathlib import Path
 
 from peermoe.clinic.coordinator_link import CoordinatorDialer
 from peermoe.config import Credentials
+from peermoe.environment import Environment
 from peermoe.errors import RefusalError
 from peermoe.ledger.log import LOG_SCHEMA, check_log_tail
 from peermoe.ledger.witness import Append, Witness, WitnessReply, WitnessRequest
-from peermoe.runtime.tasks import TaskOwner, Worker
-from peermoe.storage.database import open_database
+from peermoe.runtime.tasks import TaskOwner
 from peermoe.transport.connection import Connection
 
 # Longer than a clinic's: a witness that leaves a merely busy coordinator queues behind every clinic.
@@ -25,12 +25,15 @@ class WitnessLink:
         addresses: list[str],
         dialer: CoordinatorDialer,
         tasks: TaskOwner,
+        environment: Environment,
     ) -> None:
         path = directory / "witness.sqlite"
-        self._witness = Witness(open_database(path, LOG_SCHEMA, is_durable=True, check=check_log_tail))
+        self._witness = Witness(
+            environment.open_database(path, LOG_SCHEMA, is_durable=True, check=check_log_tail)
+        )
         self._credentials = credentials
         self._dialer = dialer
-        self._worker = Worker("witness")
+        self._worker = environment.create_worker("witness")
         self._connections: set[Connection] = set()
         self._leader: tuple[Connection, int] | None = None
         for address in addresses:

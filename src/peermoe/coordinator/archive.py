@@ -7,12 +7,12 @@ import sqlite3
 from collections.abc import Iterable, Sequence
 from pathlib import Path
 
+from peermoe.environment import HOST_ENVIRONMENT, Environment
 from peermoe.errors import InputError, RefusalError
 from peermoe.ledger.batch import Batch, is_chained
 from peermoe.ledger.log import LOG_SCHEMA, BatchLog, check_log_tail
 from peermoe.ledger.records import ContributionSaved, Record
-from peermoe.runtime.tasks import TaskOwner, Worker
-from peermoe.storage.database import open_database
+from peermoe.runtime.tasks import TaskOwner
 
 logger = logging.getLogger(__name__)
 
@@ -31,9 +31,11 @@ NumberedRecords = Sequence[tuple[int, Record]]
 
 
 class Archive:
-    def __init__(self, directory: Path, genesis: Batch, tasks: TaskOwner) -> None:
+    def __init__(
+        self, directory: Path, genesis: Batch, tasks: TaskOwner, environment: Environment = HOST_ENVIRONMENT
+    ) -> None:
         self._path = path = directory / "ledger.sqlite"
-        self._database = open_database(path, _SCHEMA, is_durable=False, check=check_log_tail)
+        self._database = environment.open_database(path, _SCHEMA, is_durable=False, check=check_log_tail)
         with self._database:
             self._database.execute(
                 "INSERT INTO network SELECT ? WHERE NOT EXISTS (SELECT * FROM network)",
@@ -42,10 +44,10 @@ class Archive:
         if self._database.execute("SELECT * FROM network").fetchone() != (genesis.compute_hash(),):
             raise InputError(f"{path} belongs to another network than the configured genesis file")
         # The event loop's own connection, for lookups that must answer within a state machine step.
-        self._lookup_database = open_database(path, _SCHEMA, is_durable=False)
+        self._lookup_database = environment.open_database(path, _SCHEMA, is_durable=False)
         self._genesis = genesis
         self._log = BatchLog(self._database)
-        self._worker = Worker("archive")
+        self._worker = environment.create_worker("archive")
         self._unwritten: list[tuple[Batch, NumberedRecords, bool]] = []
         self._unwritten_saves: dict[str, tuple[int, ContributionSaved]] = {}
         # Retries come in bursts, and mostly concern the same few batches.
@@ -97,7 +99,7 @@ class Archive:
             return unwritten
         for (sequence,) in self._lookup_database.execute(query, (expert, base_version, clinic)).fetchall():
             record = self._decode_batch(log.find_batch_after(sequence - 1) or 1).get(sequence)
-            if isinstance(record, ContributionSaved) and record.contribution_id == contribution_id:
+            if isinstance(record, ContributionSaved) and contribution_id in record.list_lookup_keys():
                 return sequence, record
         if not has_history or last_sequence < horizon:
             raise _create_incomplete_error()
@@ -168,17 +170,18 @@ class Archive:
 
     def _index_identities(self, records: Iterable[tuple[int, Record]]) -> None:
         rows = [
-            (saved.expert, saved.base_version, saved.clinic, sequence)
-            for _, (sequence, saved) in _list_saves(records)
+            (saved.expert, saved.base_version, key.rsplit(":", 2)[0], sequence)
+            for key, (sequence, saved) in _list_saves(records)
         ]
         self._database.executemany("INSERT OR REPLACE INTO identities VALUES (?, ?, ?, ?)", rows)
 
 
 def _list_saves(records: Iterable[tuple[int, Record]]) -> list[tuple[str, tuple[int, ContributionSaved]]]:
     return [
-        (record.contribution_id, (sequence, record))
+        (key, (sequence, record))
         for sequence, record in records
         if isinstance(record, ContributionSaved)
+        for key in record.list_lookup_keys()
     ]
 
 

@@ -39,8 +39,14 @@ class LedgerDriver:
     max_frame_bytes = 128 << 20
 
     def __init__(
-        self, genesis: NetworkCreated, archive: Archive, endpoint: Endpoint, tasks: TaskOwner
+        self,
+        genesis: NetworkCreated,
+        archive: Archive,
+        endpoint: Endpoint,
+        tasks: TaskOwner,
+        get_time: Callable[[], float] = time.monotonic,
     ) -> None:
+        self._get_time = get_time
         self.connections: dict[str, Connection] = {}
         self._witnesses = list(genesis.witnesses)
         self._archive = archive
@@ -176,7 +182,7 @@ class LedgerDriver:
     def _expire_acknowledgements(self, replication: Replication, name: str, sent_at: float) -> bool:
         """Return whether the reply to the request that was sent to `name` at `sent_at` still counts."""
         self._sent_times[name] = sent_at
-        oldest = time.monotonic() - ACKNOWLEDGEMENT_LIFETIME_S
+        oldest = self._get_time() - ACKNOWLEDGEMENT_LIFETIME_S
         for witness in {name, *replication.list_uncommitted_acknowledgers()}:
             if self._sent_times[witness] < oldest:
                 replication.handle_failure(witness)
@@ -190,7 +196,7 @@ class LedgerDriver:
             if machine is None or request is None:
                 await self._changed.wait_for_change()
                 continue
-            sent_at = time.monotonic()
+            sent_at = self._get_time()
             try:
                 # Only a read has an alternative; anything else waits for a paused witness to wake.
                 reply = await connection.call_peer(

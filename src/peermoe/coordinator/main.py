@@ -5,8 +5,11 @@ from pathlib import Path
 
 from peermoe.config import CoordinatorConfig, load_config
 from peermoe.coordinator.api import CoordinatorApi
+from peermoe.coordinator.budget import check_budget
 from peermoe.coordinator.enrolment import EnrolmentListener
 from peermoe.coordinator.service import CoordinatorService
+from peermoe.ledger.records import load_genesis
+from peermoe.matching import DEFAULT_STRATEGY, create_matcher
 from peermoe.runtime.process import run_node
 from peermoe.runtime.tasks import TaskOwner
 
@@ -18,7 +21,10 @@ def run_coordinator(config_path: Path) -> None:
     gc.set_threshold(20_000)
 
     async def start_node(tasks: TaskOwner) -> None:
-        service = CoordinatorService(config, tasks)
+        genesis = load_genesis(config.genesis_file)
+        check_budget(genesis, config.rounds.minimum_clinics, config.rounds)
+        matcher = create_matcher(config.rounds.matching or DEFAULT_STRATEGY, genesis.model)
+        service = CoordinatorService(config, genesis, matcher, tasks)
         if config.enrolment:
             await EnrolmentListener(service).start_serving(tasks)
         await CoordinatorApi(service).server.start_serving(tasks)

@@ -10,27 +10,27 @@ from typing import Any, NamedTuple
 from peermoe.config import CoordinatorConfig
 from peermoe.coordinator.allowance import Allowance
 from peermoe.coordinator.archive import Archive
-from peermoe.coordinator.budget import check_budget
 from peermoe.coordinator.core.cohorts import describe_cohorts
 from peermoe.coordinator.core.machine import CoordinatorMachine
 from peermoe.coordinator.core.outbox import Output
 from peermoe.coordinator.ledger_driver import LedgerDriver
 from peermoe.coordinator.sessions import Sessions
+from peermoe.environment import HOST_ENVIRONMENT, Environment
 from peermoe.errors import InputError, RefusalError
 from peermoe.ledger.batch import create_genesis_batch
 from peermoe.ledger.records import (
     ContributionSaved,
+    NetworkCreated,
     NodeRevoked,
     Record,
     RoundOpened,
     VersionCommitted,
-    load_genesis,
 )
-from peermoe.matching import DEFAULT_STRATEGY, create_matcher
+from peermoe.matching.protocol import Matcher
 from peermoe.protocol.control import LedgerUnavailable, Merge, Throttle
 from peermoe.protocol.reports import RoundResult
 from peermoe.runtime.crash_points import CrashPoint, armed_points, reach_crash_point
-from peermoe.runtime.tasks import Signal, TaskOwner, Worker
+from peermoe.runtime.tasks import Signal, TaskOwner
 from peermoe.transport import tls
 from peermoe.transport.connection import Connection, Response
 from peermoe.transport.endpoint import Endpoint
@@ -64,23 +64,34 @@ class CoordinatorService:
 
     max_frame_bytes = 8 << 20
 
-    def __init__(self, config: CoordinatorConfig, tasks: TaskOwner) -> None:
+    def __init__(
+        self,
+        config: CoordinatorConfig,
+        genesis: NetworkCreated,
+        matcher: Matcher,
+        tasks: TaskOwner,
+        environment: Environment = HOST_ENVIRONMENT,
+    ) -> None:
         self.config = config
-        self.genesis = load_genesis(config.genesis_file)
-        check_budget(self.genesis, config.rounds.minimum_clinics, config.rounds)
-        self._matcher = create_matcher(config.rounds.matching or DEFAULT_STRATEGY, self.genesis.model)
-        self.endpoint = Endpoint(self.genesis.network, config.credentials, config.link, tasks, None, 256)
+        self.genesis = genesis
+        self._matcher = matcher
+        self._environment = environment
+        self.endpoint = Endpoint(
+            self.genesis.network, config.credentials, config.link, tasks, None, 256, environment.network
+        )
         if self.endpoint.identity.role != tls.COORDINATOR_ROLE:
             raise InputError(f"{config.credentials.certificate_file} is not a coordinator's certificate")
         self.meter = ByteMeter()
-        self.archive = Archive(config.state_directory, create_genesis_batch(self.genesis), tasks)
-        self.ledger = LedgerDriver(self.genesis, self.archive, self.endpoint, tasks)
+        self.archive = Archive(config.state_directory, create_genesis_batch(self.genesis), tasks, environment)
+        self.ledger = LedgerDriver(
+            self.genesis, self.archive, self.endpoint, tasks, environment.get_precise_time
+        )
         self.results: deque[RoundResult] = deque(maxlen=_RESULT_COUNT)
         self.progress = Progress()
         self.commit_started_at: float | None = None
         self._tasks = tasks
         self._loop = asyncio.get_running_loop()
-        self._worker = Worker("coordinator", 2)
+        self._worker = environment.create_worker("coordinator", 2)
         self._epoch: tuple[CoordinatorMachine, Sessions] | None = None
         self._early_frames: dict[Connection, bytes] = {}
         self._closed_result: RoundResult | None = None
@@ -126,7 +137,12 @@ class CoordinatorService:
             logger.info("epoch %d starts at sequence %d", state.epoch, state.sequence)
             now = self._loop.time()
             machine = CoordinatorMachine(
-                state, self.config.rounds, self._matcher, self.archive.lookup_identity, now, time.time() - now
+                state,
+                self.config.rounds,
+                self._matcher,
+                self.archive.lookup_identity,
+                now,
+                self._environment.get_wall_time() - now,
             )
             epoch_tasks = TaskOwner()
             allowance = Allowance(machine.get_budget, self._reported_bytes, now)
@@ -254,7 +270,7 @@ class CoordinatorService:
                 allowance.start_period(allowance.total_bytes, now)
             is_active = allowance.is_api_throttled(sessions.shared.count_expected_bytes())
             previous, throttled = throttled, set(sessions.connections.values()) if is_active else set()
-            for connection in previous ^ throttled:
+            for connection in filter((previous ^ throttled).__contains__, sessions.connections.values()):
                 connection.send_notification([Throttle(connection in throttled)])
 
     def _get_history_quota(self) -> tuple[object, int]:

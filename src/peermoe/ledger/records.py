@@ -85,6 +85,13 @@ class ContributionSaved(_Record, frozen=True, kw_only=True, tag="contribution_sa
     # Submitted through the API, which makes the clinic a lasting member of the expert's cohort.
     is_external: bool = False
 
+    def list_lookup_keys(self) -> list[str]:
+        """A retry finds the record by its identity, or from another clinic by its delta."""
+        delta_keys = (
+            [format_delta_key(self.digest, self.expert, self.base_version)] if self.is_external else []
+        )
+        return [self.contribution_id, *delta_keys]
+
 
 class MergedContribution(msgspec.Struct, frozen=True, gc=False):
     contribution_id: str
@@ -171,6 +178,11 @@ Record = (
 
 def format_contribution_id(clinic: str, expert: int, base_version: int) -> str:
     return f"{clinic}:{expert}:{base_version}"
+
+
+def format_delta_key(digest: str, expert: int, base_version: int) -> str:
+    """No clinic's name has a slash."""
+    return format_contribution_id(f"/{digest}", expert, base_version)
 
 
 def format_expert(expert: int) -> int | str:

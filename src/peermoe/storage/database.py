@@ -35,28 +35,36 @@ def open_database(
         return _connect_database(path, schema, is_durable, check)
 
 
+def prepare_database(
+    database: sqlite3.Connection, path: Path, schema: str, is_durable: bool, check: ContentCheck | None
+) -> bool:
+    """Create the schema, or check the content. Return whether the database is new."""
+    (version,) = database.execute("PRAGMA user_version").fetchone()
+    if version not in (0, FORMAT_VERSION):
+        raise InputError(f"{path} has format version {version}; this release reads {FORMAT_VERSION}")
+    database.execute(f"PRAGMA synchronous = {'FULL' if is_durable else 'NORMAL'}")
+    database.execute("PRAGMA journal_mode = WAL")
+    database.execute("PRAGMA cache_size = -256")
+    if version == 0:
+        database.executescript(f"BEGIN; {schema}; PRAGMA user_version = {FORMAT_VERSION}; COMMIT")
+    elif is_durable and database.execute("PRAGMA quick_check(1)").fetchone() != ("ok",):
+        raise sqlite3.DatabaseError("the integrity check failed")
+    elif is_durable:
+        # A process that was killed before its fsync leaves a commit that is readable but not durable.
+        database.execute("PRAGMA wal_checkpoint(TRUNCATE)")
+    if check:
+        check(database)
+    return bool(version == 0)
+
+
 def _connect_database(
     path: Path, schema: str, is_durable: bool, check: ContentCheck | None
 ) -> sqlite3.Connection:
     database = sqlite3.connect(path, check_same_thread=False)
     try:
-        (version,) = database.execute("PRAGMA user_version").fetchone()
-        if version not in (0, FORMAT_VERSION):
-            raise InputError(f"{path} has format version {version}; this release reads {FORMAT_VERSION}")
-        database.execute(f"PRAGMA synchronous = {'FULL' if is_durable else 'NORMAL'}")
-        database.execute("PRAGMA journal_mode = WAL")
-        database.execute("PRAGMA cache_size = -256")
-        if version == 0:
-            database.executescript(f"BEGIN; {schema}; PRAGMA user_version = {FORMAT_VERSION}; COMMIT")
+        if prepare_database(database, path, schema, is_durable, check):
             sync_directory(path.parent)
             sync_directory(path.parent.parent)
-        elif is_durable and database.execute("PRAGMA quick_check(1)").fetchone() != ("ok",):
-            raise sqlite3.DatabaseError("the integrity check failed")
-        elif is_durable:
-            # A process that was killed before its fsync leaves a commit that is readable but not durable.
-            database.execute("PRAGMA wal_checkpoint(TRUNCATE)")
-        if check:
-            check(database)
     except BaseException:
         database.close()
         raise

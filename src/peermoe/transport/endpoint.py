@@ -3,15 +3,13 @@
 import asyncio
 import contextlib
 import logging
-import socket
-import ssl
-from collections.abc import Mapping
+from collections.abc import AsyncIterator, Mapping
 from typing import Any, Literal
 
 import msgspec
 
-from peermoe.config import Credentials, LinkConfig, split_address
-from peermoe.errors import InputError, RefusalError
+from peermoe.config import Credentials, LinkConfig
+from peermoe.errors import RefusalError
 from peermoe.runtime.tasks import TaskOwner
 from peermoe.transport import tls
 from peermoe.transport.connection import (
@@ -23,7 +21,8 @@ from peermoe.transport.connection import (
     PeerStalledError,
 )
 from peermoe.transport.liveness import SUSPICION_S, TICK_S, RoundTripEstimator
-from peermoe.transport.meter import ByteMeter, is_established
+from peermoe.transport.meter import ByteMeter
+from peermoe.transport.network import TLS_NETWORK, Network
 from peermoe.transport.pacer import Pacer
 from peermoe.transport.stream import TlsStream
 
@@ -40,8 +39,6 @@ _HANDSHAKE_TIMEOUT_S = 30.0
 # TCP backs off exponentially in a partition, so a new connection recovers sooner than the old one.
 _STALLED_CLOSE_S = 10.0
 _IDLE_CLOSE_S = 300.0
-# A full queue must be worked off within the dialer's timeout.
-_BACKLOG = 1024
 
 
 class Peer(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -66,20 +63,22 @@ class Endpoint:
         tasks: TaskOwner,
         source_host: str | None = None,
         round_trip_sample_count: int = 32,
+        streams: Network = TLS_NETWORK,
     ) -> None:
-        self.identity = tls.load_identity(credentials.certificate_file)
+        self.identity = streams.load_identity(credentials)
         # role of the remote node -> its handler
         self.handlers: Mapping[str, Handler] = {}
         self.revoked_keys: set[str] = set()
-        self.connections: set[Connection] = set()
+        # Dictionaries keep the order of connections independent of their memory addresses.
+        self.connections: dict[Connection, None] = {}
         self._credentials = credentials
         self._tasks = tasks
-        self._source_address = (source_host, 0) if source_host else None
+        self._streams = streams
+        self._source_host = source_host
         self._loop = asyncio.get_running_loop()
-        self._contexts: dict[tuple[Credentials, bool], ssl.SSLContext] = {}
         self._pool: dict[str, Connection] = {}
         self._dials: dict[Peer, _Dial] = {}
-        self._watched: set[Connection] = set()
+        self._watched: dict[Connection, None] = {}
         self._has_watched = asyncio.Event()
         self._partition: PartitionScope = "none"
         self._closed_peer_bytes = 0
@@ -99,17 +98,12 @@ class Endpoint:
         tasks.start_service(self._close_idle_connections())
 
     def start_listening(self, address: str, meter: ByteMeter | None = None) -> None:
-        self._get_context(self._credentials, is_server=True)
-        try:
-            listener = socket.create_server(split_address(address), backlog=_BACKLOG)
-        except (OSError, OverflowError) as error:
-            raise InputError(f"cannot listen on {address}: {error}") from error
-        listener.setblocking(False)
-        self._tasks.start_service(self._accept_connections(listener, meter))
+        streams = self._streams.accept_streams(address, self._credentials, meter)
+        self._tasks.start_service(self._accept_connections(streams))
 
     def reload_credentials(self) -> None:
         """Use the current certificate files for new connections."""
-        self._contexts.clear()
+        self._streams.reload_credentials()
 
     async def dial_node(
         self,
@@ -120,15 +114,13 @@ class Endpoint:
         """Open a connection outside the pool. Raises OSError, or RefusalError if either side refuses."""
         if self._partition == "all":
             raise ConnectionRefusedError("this node is partitioned")
-        context = self._get_context(credentials or self._credentials, is_server=False)
         with contextlib.ExitStack() as cleanup:
             async with asyncio.timeout(_CONNECT_TIMEOUT_S) as timeout:
-                plain = cleanup.enter_context(socket.socket(type=socket.SOCK_STREAM | socket.SOCK_NONBLOCK))
-                if self._source_address:
-                    plain.bind(self._source_address)
-                await self._loop.sock_connect(plain, split_address(address))
+                stream = await self._streams.connect_stream(
+                    address, credentials or self._credentials, self._source_host
+                )
                 timeout.reschedule(self._loop.time() + handshake_timeout_s)
-                connection = await self._open_connection(TlsStream(plain, context))
+                connection = await self._open_connection(stream)
                 cleanup.callback(connection.abort)
                 if error := await asyncio.shield(connection.greeted):
                     raise error
@@ -176,13 +168,6 @@ class Endpoint:
         for connection in list(self.connections):
             connection.abort()
 
-    def _get_context(self, credentials: Credentials, *, is_server: bool) -> ssl.SSLContext:
-        if (credentials, is_server) not in self._contexts:
-            self._contexts[credentials, is_server] = tls.create_context(
-                credentials.ca_file, credentials.certificate_file, credentials.key_file, is_server=is_server
-            )
-        return self._contexts[credentials, is_server]
-
     def _is_partitioned(self, connection: Connection) -> bool:
         is_peer_link = connection.identity.role == self.identity.role
         return self._partition == "all" or (self._partition == "peers" and is_peer_link)
@@ -196,14 +181,14 @@ class Endpoint:
                 "forbidden", f"{self.identity.name} does not accept the role {identity.role!r}"
             )
         connection.is_cut = self._is_partitioned(connection)
-        self.connections.add(connection)
+        self.connections[connection] = None
         if identity.role == tls.CLINIC_ROLE:
             self._pool[identity.name] = connection
         connection.closed.add_done_callback(lambda _: self._forget_connection(connection))
         return self.handlers[identity.role]
 
     def _forget_connection(self, connection: Connection) -> None:
-        self.connections.discard(connection)
+        self.connections.pop(connection, None)
         self._closed_peer_bytes += _get_peer_bytes(connection)
         if self._pool.get(connection.identity.name) is connection:
             del self._pool[connection.identity.name]
@@ -223,26 +208,14 @@ class Endpoint:
         self.link.estimator.add_sample((self._loop.time() - started_at) / 3)
         return connection
 
-    async def _accept_connections(self, listener: socket.socket, meter: ByteMeter | None) -> None:
-        with listener:
-            while True:
-                try:
-                    accepted, _ = await self._loop.sock_accept(listener)
-                except OSError as error:
-                    logger.warning("cannot accept a connection: %s", error)
-                    await asyncio.sleep(TICK_S)
-                    continue
-                # In a reconnection storm, handshakes with peers that have given up would crowd out the rest.
-                if is_established(accepted):
-                    self._tasks.start_task(self._serve_socket(accepted, meter))
-                else:
-                    accepted.close()
+    async def _accept_connections(self, streams: AsyncIterator[TlsStream]) -> None:
+        async for stream in streams:
+            self._tasks.start_task(self._serve_stream(stream))
 
-    async def _serve_socket(self, accepted: socket.socket, meter: ByteMeter | None) -> None:
-        context = self._get_context(self._credentials, is_server=True)
+    async def _serve_stream(self, stream: TlsStream) -> None:
         with contextlib.suppress(OSError):
             async with asyncio.timeout(_HANDSHAKE_TIMEOUT_S):
-                await self._open_connection(TlsStream(accepted, context, meter))
+                await self._open_connection(stream)
 
     async def _open_connection(self, stream: TlsStream) -> Connection:
         try:
@@ -257,7 +230,7 @@ class Endpoint:
     def _watch_connection(self, connection: Connection) -> None:
         if connection not in self._watched:
             connection.lease.renewed_at = self._loop.time()
-            self._watched.add(connection)
+            self._watched[connection] = None
             self._has_watched.set()
 
     def _compute_tick_delay(self) -> float:
@@ -273,7 +246,7 @@ class Endpoint:
             await asyncio.sleep(self._compute_tick_delay())
             now = self._loop.time()
             self._watched = {
-                connection
+                connection: None
                 for connection in self._watched
                 if not connection.closed.done() and (connection.call_count or connection.is_stalled)
             }

@@ -1,0 +1,31 @@
+"""What a node uses of its machine. The deterministic simulation injects its own."""
+
+import sqlite3
+import time
+from pathlib import Path
+
+from peermoe.runtime.tasks import Worker
+from peermoe.storage.database import ContentCheck, open_database
+from peermoe.transport.network import TLS_NETWORK, Network
+
+
+class Environment:
+    network: Network = TLS_NETWORK
+
+    def create_worker(self, name: str, thread_count: int = 1, niceness: int = 0) -> Worker:
+        return Worker(name, thread_count, niceness)
+
+    def open_database(
+        self, path: Path, schema: str, *, is_durable: bool, check: ContentCheck | None = None
+    ) -> sqlite3.Connection:
+        return open_database(path, schema, is_durable=is_durable, check=check)
+
+    def get_precise_time(self) -> float:
+        """The loop caches its time for one iteration, which a pause of the process can prolong."""
+        return time.monotonic()
+
+    def get_wall_time(self) -> float:
+        return time.time()
+
+
+HOST_ENVIRONMENT = Environment()
