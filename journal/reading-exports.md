@@ -11,7 +11,33 @@ also disposes of title rows and `sep=;` lines. Encodings are not guessed: a wron
 message names the option. pandas was not tried, because every clinic process would carry it.
 
 The parser is strict. The lenient default reads everything after an unbalanced quote as one cell, which drops rows with no
-sign. A row with more cells than the header is refused for the same reason: `temp 38,5,2` would get label 5.
+sign. A row with more cells than the header is invalid for the same reason: `temp 38,5,2` would get label 5.
+
+## Stray quotes
+
+Strictness was not enough. Database dumps write tab-separated text without quoting, so `"I cannot breathe` in one row and
+`laceration 2"` two rows later make one valid quoted value, and three notes became one with the last label. Turning quoting
+off for tabs would break spreadsheets' files, which do quote. The reader now checks whether the first and last line of a
+multi-line record are each a complete row with a valid label. With tabs they are then rows. With commas, `"temp 38,5` can be the
+first line of a real note, so the lines are reported as ambiguous and skipped.
+
+## Invalid rows
+
+Refusing a file for one bad label cost a clinic a month of notes for one typing error. Skipping without a limit would hide
+a wrong label set. The limit is 3 rows or 10%, whichever is more. `Emergent` alone is not mapped to a level, because the
+names differ between triage scales; `2 - Emergent` carries its own number.
+
+## Duplicated files
+
+| Option | Outcome |
+|---|---|
+| Drop equal notes | Wrong: `Chest pain,2` is many visits. It also changes the label prior. |
+| Keep each note's highest count in any file | Wrong for weekly files of short complaints, which share most notes. |
+| Compare file hashes | Misses a copy that was saved again, and overlapping periods. |
+| Equal note multisets, copy names with half the notes shared, and shared runs of six notes | Chosen. Linear time. |
+
+Workbooks are read with openpyxl's streaming mode. python-calamine was not tried: its sheets are dense arrays, so one stray
+cell in the last row and column would decide the memory use.
 
 ## Errors without notes
 
@@ -38,7 +64,7 @@ which often lack the last line break. An early read repairs itself, since a chan
 177 mechanically altered copies of three files (generated notes, a wide triage table, `links.csv`) were compared with
 their originals. They found one silent misread: the rate `1.000` in a semicolon file was read as 1 Mbps. The first version
 refused only `1,000`, on the wrong guess that a point is always decimal. They also found two needless refusals, of labels
-and rates in exponent form. All three are fixed. A totals row is refused as an unknown label, with its row number.
+and rates in exponent form. All three are fixed.
 
 `read_notes` takes 30, 308 and 2,170 ms for 5,000, 50,000 and 500,000 notes (best of 5, one core of a shared 32-vCPU AMD
 EPYC VM). A bare `csv.reader` is 3 to 5 times faster. The difference is normalisation in Python, and was left, because a

@@ -7,6 +7,7 @@ import msgspec
 from msgspec import Meta
 
 from peermoe.errors import InputError
+from peermoe.text_files import read_text
 
 Positive = Annotated[float, Meta(gt=0)]
 NonNegative = Annotated[float, Meta(ge=0)]
@@ -123,8 +124,8 @@ def load_config(path: Path, config_type: type[ConfigT]) -> ConfigT:
         return path.absolute().parent / value
 
     try:
-        return msgspec.toml.decode(path.read_bytes(), type=config_type, dec_hook=resolve_path)
-    except (OSError, UnicodeDecodeError, msgspec.MsgspecError) as error:
+        return msgspec.toml.decode(read_text(path), type=config_type, dec_hook=resolve_path)
+    except msgspec.MsgspecError as error:
         raise InputError(f"cannot load the configuration {path}: {error}") from error
 
 

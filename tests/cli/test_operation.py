@@ -98,7 +98,7 @@ def test_predict_joins_columns_as_training_does(tmp_path):
 
 
 @pytest.mark.parametrize("line_break", ["\n", "\r\n", "\r"])
-@pytest.mark.parametrize("encoding", ["cp1252", "utf-16"])
+@pytest.mark.parametrize("encoding", ["cp1252", "utf-16-le"])
 def test_predict_decodes_stdin_as_it_does_a_file(monkeypatch, line_break, encoding):
     def read_stdin(note_format):
         content = line_break.join(["café burn", "", "cough"]).encode(encoding)

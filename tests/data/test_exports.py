@@ -51,7 +51,7 @@ def test_first_poll_reads_complete_files_at_once(harness):
     harness.write_file("b.TSV", "b\t2", header="text\tlabel\n")
     harness.write_file("Test.csv", "t,3\n")
     harness.write_file("cut.csv", "c,1\nche")
-    for name in ("._a.csv", "~$a.csv", "a.csv.part", "notes.txt"):
+    for name in ("._a.csv", "~$a.csv", "a.csv.part", "README.txt"):
         harness.write_file(name, "ignored,1\n")
     snapshot = harness.poll_after(0)
     assert (snapshot.train, snapshot.test) == (Notes(["a", "b"], [0, 1], 1), Notes(["t"], [2], 0))
@@ -88,12 +88,13 @@ def test_file_without_final_line_break_is_read_after_the_longer_delay(running):
 
 
 def test_failed_file_keeps_its_last_valid_content_and_is_reported_once(running):
-    running.write_file("train.csv", "a,1\nb,9\n")
+    running.write_file("train.csv", "a,9\nb,9\n")
     running.write_file("week2.csv", "c,3\n")
     snapshot = running.poll_after(SETTLE_SECONDS)
     assert snapshot.train.texts == ["a", "c"]
     assert snapshot.errors == [
-        f"{running.directory}/train.csv, row 3: unknown label '9'; expected one of: 1, 2, 3"
+        f"{running.directory}/train.csv, row 2: unknown label '9'; expected one of: 1, 2, 3 "
+        "(2 of 2 rows are invalid, so the file is refused)"
     ]
     assert running.poll_after(RETRY_SECONDS) is None
     running.write_file("train.csv", "a,1\nb,2\n")
@@ -136,3 +137,46 @@ def test_check_raises_for_unusable_exports(harness, files, message):
 def test_check_accepts_a_clinic_without_notes(harness):
     harness.write_file("train.csv", "")
     assert check_exports(harness.directory, LABELS, NoteFormat()).train == Notes([], [], 0)
+
+
+def format_rows(numbers):
+    return "".join(f"note {number},1\n" for number in numbers)
+
+
+@pytest.mark.parametrize(
+    ("name", "numbers", "expected_numbers"),
+    [
+        ("train (1).csv", range(20), range(20)),
+        ("backup.csv", reversed(range(20)), range(20)),
+        ("Copy of train.csv", [21, 3, 1, 20], range(22)),
+        ("last 20 visits.csv", range(12, 32), range(32)),
+        ("other visits.csv", [3, 1, 20], [*range(21), 1, 3]),
+        ("train (2).csv", [3, 20, 21], [*range(22), 3]),
+    ],
+)
+def test_notes_repeated_from_another_file_count_once(harness, name, numbers, expected_numbers):
+    harness.write_file("train.csv", format_rows(range(20)))
+    harness.write_file(name, format_rows(numbers))
+    assert sorted(harness.poll_after(0).train.texts) == sorted(
+        f"note {number}" for number in expected_numbers
+    )
+
+
+def test_copies_of_the_test_file_are_not_trained_on(harness):
+    harness.write_file("latest.csv", "a,1\n")
+    for name in ("test.csv", "test (1).csv", "Test - Copy.csv", "triage_test.tsv"):
+        harness.write_file(name, "t,3\n")
+    snapshot = harness.poll_after(0)
+    assert (snapshot.train.texts, snapshot.test.texts) == (["a"], ["t"])
+
+
+def test_every_file_that_may_hold_notes_is_read_or_reported(harness):
+    harness.write_file("march.txt", "a\t1\nb\t9\n", header="text\tlabel\n")
+    harness.write_file("april.xls", "")
+    harness.write_file("may.txt", "c,1\n", header="")
+    for snapshot in (harness.poll_after(0), check_exports(harness.directory, LABELS, NoteFormat())):
+        assert snapshot.train.texts == ["a"]
+        unsupported, headerless, invalid_row = snapshot.errors
+        assert "april.xls is not read" in unsupported
+        assert "may.txt: no header" in headerless
+        assert "march.txt, row 3: unknown label '9'" in invalid_row

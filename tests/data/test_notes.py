@@ -3,13 +3,15 @@ import io
 import traceback
 from pathlib import Path
 
+import openpyxl
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
+from peermoe import text_files
 from peermoe.config import NoteFormat
 from peermoe.data import table
-from peermoe.data.notes import Notes, index_labels, parse_rows, read_notes
+from peermoe.data.notes import Notes, index_labels, parse_notes, read_notes
 from peermoe.errors import InputError
 
 LABELS = ("1", "2", "3", "4", "5")
@@ -43,6 +45,12 @@ VARIANTS = {
     "line break in quotes": CLEAN.replace(", toux", ",\r\ntoux"),
     "decimal labels": CLEAN.replace(",3", ",3.0").replace(",2", ", 02 ", 1).replace(",2", ",2.00E+00"),
     "decomposed accents": CLEAN.replace("è", "e\u0300"),
+    "UTF-16": CLEAN.encode("utf-16"),
+    "UTF-16, big-endian": ("\ufeff" + CLEAN).encode("utf-16-be"),
+    "labels with a scale": CLEAN.replace(",3", ",Level 3").replace(",2", ",ESI 2", 1).replace(",2", ",esi-2"),
+    "labels with a name": CLEAN.replace(",3", ",3 Urgent")
+    .replace(",2", ",2 - Emergent", 1)
+    .replace(",2\n", ",ESI 2 (high risk)\n"),
     "other columns": 'id,label,text,unit\n1,3,"fièvre, toux",a\n2,2,chest pain\n3,2,chest pain,\n',
     "concatenated exports": CLEAN.replace("2\n", "2\n\ufefftext,label\n", 1),
 }
@@ -61,6 +69,73 @@ def test_encoding_is_configurable(read_content, encoding):
 def test_rows_without_label_or_text_are_skipped_and_counted(read_content):
     notes = read_content(CLEAN + "cough,\ncough,N/A\ncough,NULL\n,3\nEnd of report\n")
     assert notes == Notes(EXPECTED.texts, EXPECTED.label_indices, 5)
+
+
+@pytest.mark.parametrize("row", ["Total,2", "Grand total:,207", "NULL,3", "#N/A,3", "cough,Unknown"])
+def test_totals_and_missing_values_are_not_notes(read_content, row):
+    notes = read_content(f"{CLEAN}{row}\n")
+    assert (notes, notes.problems) == (Notes(EXPECTED.texts, EXPECTED.label_indices, 1), [])
+
+
+@pytest.mark.parametrize(
+    "texts",
+    [
+        ['"I cannot breathe', "cough", 'laceration 2"'],
+        ['"I cannot breathe', "cough", "rash"],
+        ['"I cannot breathe" she says', '"dizzy', '"weak'],
+    ],
+)
+def test_stray_quotes_in_tab_separated_rows_are_text(read_content, texts):
+    rows = "".join(f"{text}\t{label}\n" for text, label in zip(texts, "144", strict=True))
+    assert read_content(f"text\tlabel\n{rows}") == Notes(texts, [0, 3, 3], 0)
+
+
+def test_stray_quote_leaves_a_later_quoted_value_intact(read_content):
+    notes = read_content('text,label\n"dizzy,2\ncough,4\n"fever,\nrash",3\n')
+    assert notes == Notes(['"dizzy', "cough", "fever, rash"], [1, 3, 2], 0)
+
+
+def test_rows_that_may_be_one_quoted_value_are_skipped_and_reported(read_content):
+    notes = read_content(CLEAN + '"I cannot breathe,1\ncough,4\nlaceration 2",4\n')
+    assert notes == Notes(EXPECTED.texts, EXPECTED.label_indices, 3)
+    assert "row 5: this row and the next 2 are either one quoted value or separate" in notes.problems[0]
+
+
+@pytest.mark.parametrize("row", ["cough,7", "cough,2-3", "cough,2 days", "cough,ESI 6", "temp 38,5,2"])
+def test_few_invalid_rows_are_reported_and_many_refuse_the_file(read_content, row):
+    content = "text,label\n" + "rash,4\n" * 90
+    notes = read_content(content + f"{row}\n" * 10)
+    assert notes == Notes(["rash"] * 90, [3] * 90, 10)
+    assert "row 92: " in notes.problems[0]
+    assert "skipped 10 of 100 rows: 92, 93" in notes.problems[0]
+    with pytest.raises(InputError, match=r"row 92: .*11 of 101 rows are invalid"):
+        read_content(content + f"{row}\n" * 11)
+
+
+def test_single_column_may_contain_delimiters():
+    content = 'Text\nfever, cough; rash\n"a, b"\n"dizzy" she says, twice\n'
+    assert list(table.iterate_rows(Path("a.csv"), content, ["text"])) == [
+        (2, ["fever, cough; rash"]),
+        (3, ["a, b"]),
+        (4, ['"dizzy" she says, twice']),
+    ]
+
+
+def test_workbook_reads_like_the_clean_file(tmp_path):
+    path, workbook = tmp_path / "train.xlsx", openpyxl.Workbook()
+    workbook.active.append(["Triage export"])
+    sheet = workbook.create_sheet()
+    for row in (["Text", "Label"], ["fièvre, toux", 3], [], ["chest pain", 2.0], ["chest pain", "2"]):
+        sheet.append(row)
+    workbook.save(path)
+    assert read_notes(path, LABELS, NoteFormat()) == EXPECTED
+    workbook.copy_worksheet(sheet)
+    workbook.save(path)
+    with pytest.raises(InputError, match="2 sheets with the columns"):
+        read_notes(path, LABELS, NoteFormat())
+    path.write_text(CLEAN)
+    with pytest.raises(InputError, match="as a workbook"):
+        read_notes(path, LABELS, NoteFormat())
 
 
 def test_label_set_may_include_words_and_missing_value_markers(read_content):
@@ -83,7 +158,7 @@ def test_wide_triage_table(read_content):
     ("content", "message"),
     [
         (
-            'Title\ntext,label\n"Quill\nMRN 4471902",2\n\nQuill,7\n',
+            'Title\ntext,label\n"Quill\nMRN 4471902",2\n\nQuill,7\nQuill,7\n',
             "row 6: unknown label '7'; expected one of: 1, 2",
         ),
         ("text,label\nQuill,urgent\n", "row 2: unknown label 'urgent'"),
@@ -94,8 +169,7 @@ def test_wide_triage_table(read_content):
         ("text,label\n3,quill\n", "row 2: the text column holds a label"),
         ("text,label\nQuill temp 38,5,2\n", "row 2: 3 fields, but the header has 2"),
         ("text,label,\nQuill temp 38,5,2\n", "row 2: 3 fields, but the header has 2"),
-        ('text,label\n"Quill,2\ncough,3\n', "row 2: invalid CSV"),
-        ('text,label\n"Quill,2\n"cough",3\n', "row 2: invalid CSV"),
+        ('text,label\n"Quill, cough,3\n', "row 2: invalid CSV"),
         ("text,label\n" + "Quill" * 30_000 + ",2\n", "row 2: invalid CSV .field larger than field limit"),
         ("Quill MRN 4471902,2\n", "no header in the first 100 rows has the columns 'label', 'text'"),
         ("text,acuity\nQuill,2\n", "row 1: the header lacks the column 'label'"),
@@ -124,7 +198,7 @@ def test_unreadable_files_and_options_are_named(tmp_path, read_content, monkeypa
         read_content(CLEAN, encoding="ansi-x")
     with pytest.raises(InputError, match="not the label column 'label'"):
         read_content(CLEAN, text_columns=("text", "label"))
-    monkeypatch.setattr(table, "MAXIMUM_FILE_BYTES", 10)
+    monkeypatch.setattr(text_files, "MAXIMUM_FILE_BYTES", 10)
     with pytest.raises(InputError, match="over the limit of 10"):
         read_content(CLEAN)
 
@@ -143,7 +217,8 @@ def test_ambiguous_label_set_is_refused(labels):
 def test_csv_writer_output_reads_back(rows, delimiter):
     file = io.StringIO(newline="")
     csv.writer(file, delimiter=delimiter).writerows([("text", "label"), *((a, LABELS[b]) for a, b in rows)])
-    actual = list(parse_rows(Path("a.csv"), file.getvalue(), LABELS, NoteFormat()))
+    notes = parse_notes(Path("a.csv"), file.getvalue(), LABELS, NoteFormat())
+    actual = list(zip(notes.texts, notes.label_indices, strict=True))
     assert actual == [(" ".join(text.split()), index) for text, index in rows]
 
 
@@ -151,8 +226,9 @@ def test_csv_writer_output_reads_back(rows, delimiter):
 @given(st.lists(st.sampled_from(["text,label\n", *'a3,;\t"\r\n\0 '])).map("".join))
 def test_malformed_content_raises_only_input_error(content):
     try:
-        rows = list(parse_rows(Path("a.csv"), content, LABELS, NoteFormat()))
+        notes = parse_notes(Path("a.csv"), content, LABELS, NoteFormat())
     except InputError as error:
         assert str(error).startswith("a.csv")
     else:
-        assert all(row is None or (row[0] and row[1] == 2) for row in rows)
+        assert all(notes.texts)
+        assert set(notes.label_indices) <= {2}

@@ -8,7 +8,7 @@ from typing import Annotated
 import typer
 
 from peermoe.cli import options
-from peermoe.data.exports import check_exports
+from peermoe.data.exports import check_exports, list_exports
 from peermoe.data.generate import SCENARIOS, generate_clinics, write_data_directory
 from peermoe.data.links import LINK_PROFILES, read_links
 from peermoe.data.notes import DEFAULT_LABELS, Notes, read_notes
@@ -52,10 +52,11 @@ def check_data(
     note_format = options.create_note_format(text_column, label_column, file_encoding)
     label_set = DEFAULT_LABELS if labels is None else options.parse_labels(labels)
     if not path.is_dir():
-        typer.echo(_describe_notes(read_notes(path, label_set, note_format), label_set))
+        notes = read_notes(path, label_set, note_format)
+        typer.echo("\n".join([_describe_notes(notes, label_set), *notes.problems]))
         return
     # A clinic's own directory may have subdirectories too, but a data directory has no exports of its own.
-    has_exports = any(file.name != "links.csv" for file in path.glob("[!.]*.[cCtT][sS][vV]"))
+    has_exports = any(file.name != "links.csv" and file.suffix != ".json" for file in list_exports(path))
     clinic_directories = (
         [] if has_exports else sorted(child for child in path.glob("[!.]*") if child.is_dir())
     )
@@ -64,6 +65,8 @@ def check_data(
         typer.echo(f"{directory} train: {_describe_notes(snapshot.train, label_set)}")
         if snapshot.test:
             typer.echo(f"{directory} test: {_describe_notes(snapshot.test, label_set)}")
+        for message in snapshot.errors + snapshot.notices:
+            typer.echo(message)
     if (links_path := path / "links.csv").exists():
         links = read_links(links_path).values()
         typer.echo(f"{links_path}: {len(links)} clinics, {sum(link.inbound for link in links)} inbound")

@@ -79,8 +79,9 @@ def _check_model(config: ClinicConfig) -> str:
 
 
 def _check_exports(config: ClinicConfig, data_directory: Path) -> str:
-    notes = check_exports(data_directory, load_genesis(config.genesis_file).model.labels, config.notes).train
-    return f"{len(notes.texts)} training notes, {notes.skipped_row_count} rows skipped"
+    snapshot = check_exports(data_directory, load_genesis(config.genesis_file).model.labels, config.notes)
+    summary = f"{len(snapshot.train.texts)} training notes, {snapshot.train.skipped_row_count} rows skipped"
+    return ". ".join([summary, *snapshot.errors, *snapshot.notices])
 
 
 def _is_running(config: ClinicConfig | CoordinatorConfig) -> bool:

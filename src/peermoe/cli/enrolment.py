@@ -14,7 +14,7 @@ from peermoe.cli import options
 from peermoe.cli.node_api import load_coordinator_config
 from peermoe.config import LinkConfig, RoundConfig, split_address
 from peermoe.coordinator.budget import check_budget
-from peermoe.data.table import iterate_rows, read_text
+from peermoe.data.table import iterate_rows
 from peermoe.enrolment.authority import check_clinic_name, load_authority
 from peermoe.enrolment.cutoffs import CutoffStore
 from peermoe.enrolment.founding import NetworkOptions, initialise_network
@@ -26,6 +26,7 @@ from peermoe.ledger.records import load_genesis
 from peermoe.matching import create_matcher
 from peermoe.model.registry import resolve_factory
 from peermoe.storage.files import replace_file
+from peermoe.text_files import read_text
 
 _MAX_LIFETIME_DAYS = 3650
 _HOST_PATTERN = re.compile(r"[\w.-]+")

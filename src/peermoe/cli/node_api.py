@@ -15,6 +15,7 @@ from peermoe.config import ClinicConfig, CoordinatorConfig, load_config
 from peermoe.errors import InputError, RefusalError
 from peermoe.storage.files import read_file
 from peermoe.testing.cluster.manifest import load_manifest
+from peermoe.text_files import read_text
 
 ConfigOption = Annotated[Path | None, typer.Option(help="The configuration of a node on this machine.")]
 ClusterOption = Annotated[Path | None, typer.Option(help="Or the cluster.json of a local cluster.")]
@@ -52,8 +53,8 @@ class NodeApi:
 
 def load_node_config(path: Path) -> ClinicConfig | CoordinatorConfig:
     try:
-        is_clinic = "coordinator_addresses" in tomllib.loads(read_file(path).decode())
-    except ValueError as error:
+        is_clinic = "coordinator_addresses" in tomllib.loads(read_text(path))
+    except tomllib.TOMLDecodeError as error:
         raise InputError(f"cannot load the configuration {path}: {error}") from error
     return load_config(path, ClinicConfig) if is_clinic else load_config(path, CoordinatorConfig)
 

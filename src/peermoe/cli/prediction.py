@@ -20,12 +20,14 @@ from peermoe.cli.node_api import (
 )
 from peermoe.config import ClinicConfig, NoteFormat
 from peermoe.data.notes import join_text_columns
-from peermoe.data.table import decode_text, iterate_rows, read_text
+from peermoe.data.table import iterate_rows
+from peermoe.data.workbook import read_table_text
 from peermoe.errors import InputError
 from peermoe.model.export import load_offline_model
 from peermoe.model.registry import resolve_factory
 from peermoe.storage.files import replace_file
 from peermoe.testing.cluster.manifest import load_manifest
+from peermoe.text_files import decode_text
 
 _BATCH_LENGTH: Final = 512
 _EXPORT_TIMEOUT_S: Final = 3600.0
@@ -58,7 +60,7 @@ def _read_rows(
         raise InputError("give notes either as arguments or in --input, not both")
     columns = note_format.text_columns
     if input_file:
-        rows = iterate_rows(input_file, read_text(input_file, note_format.encoding), columns)
+        rows = iterate_rows(input_file, read_table_text(input_file, note_format.encoding, columns), columns)
         notes = [(number, join_text_columns(columns, values)) for number, values in rows]
     else:
         lines = texts or io.StringIO(
@@ -72,7 +74,9 @@ def predict_notes(
     texts: Annotated[
         list[str] | None, typer.Argument(help="Notes.", show_default="the lines of stdin")
     ] = None,
-    input_file: Annotated[Path | None, typer.Option("--input", help="A CSV file of notes.")] = None,
+    input_file: Annotated[
+        Path | None, typer.Option("--input", help="A CSV, TSV or .xlsx file of notes.")
+    ] = None,
     model_file: Annotated[
         Path | None, typer.Option("--model-file", "--model", help="Predict offline from this export.")
     ] = None,

@@ -1,14 +1,17 @@
 """Follows a clinic's export directory, so that new and changed files are used without a restart."""
 
 import os
+import re
 import time
 from collections.abc import Callable, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 
 from peermoe.config import NoteFormat
-from peermoe.data.notes import Notes, collect_notes, parse_rows, read_notes
-from peermoe.data.table import read_text
+from peermoe.data.duplicates import find_duplicates
+from peermoe.data.notes import Notes, parse_notes, read_export_text, read_notes
+from peermoe.data.table import MissingHeaderError
+from peermoe.data.workbook import WORKBOOK_SUFFIXES
 from peermoe.errors import InputError
 
 # How long a file must be unchanged before it is read.
@@ -16,15 +19,25 @@ SETTLE_SECONDS = 2.0
 # The same for a file without a final line break, whose writer may have stalled in the middle of a row.
 UNTERMINATED_SETTLE_SECONDS = 30.0
 # A failed file is read again even if it is unchanged, because an I/O error may be transient.
-RETRY_SECONDS = 60.0
+RETRY_SECONDS = 2 * UNTERMINATED_SETTLE_SECONDS
+
+_EXPORT_SUFFIXES = (".csv", ".tsv", ".tab", ".txt", *WORKBOOK_SUFFIXES)
+# Formats that may hold notes and cannot be read. Such a file is reported, so that it is not missed.
+_UNSUPPORTED_SUFFIXES = (
+    *(".xls", ".xlsb", ".ods", ".numbers", ".json", ".jsonl", ".xml", ".parquet", ".dat"),
+    *(".zip", ".gz", ".7z", ".pdf", ".docx", ".rtf", ".sav", ".dta", ".sas7bdat"),
+)
+_NON_EXPORT_PATTERN = re.compile(r"\.|~\$|(readme|licen[cs]e|changelog|sha\d+sums)\.txt$", re.I)
 
 
 @dataclass(frozen=True)
 class ExportSnapshot:
     train: Notes
     test: Notes | None
-    # One message per file that failed. The file's last valid content stays in `train` or `test`.
+    # One message per file that failed or has invalid rows. A failed file's last valid content stays in use.
     errors: list[str]
+    # One message per file whose notes repeat another file's, and are counted once.
+    notices: list[str] = field(default_factory=list)
 
 
 @dataclass
@@ -37,33 +50,61 @@ class _ExportFile:
     error: str | None = None
 
 
-def _list_exports(directory: Path) -> dict[Path, os.stat_result]:
-    """Hidden files and office lock files are not exports."""
+def list_exports(directory: Path) -> dict[Path, os.stat_result]:
+    """Hidden files, office lock files and documentation are not exports."""
     try:
         with os.scandir(directory) as entries:
             return {
                 directory / entry.name: entry.stat()
                 for entry in sorted(entries, key=lambda entry: entry.name)
-                if entry.name.lower().endswith((".csv", ".tsv"))
-                and not entry.name.startswith((".", "~$"))
+                if entry.name.lower().endswith(_EXPORT_SUFFIXES + _UNSUPPORTED_SUFFIXES)
+                and not _NON_EXPORT_PATTERN.match(entry.name)
                 and entry.is_file()
             }
     except OSError as error:
         raise InputError(f"cannot read export directory {directory}: {error.strerror}") from None
 
 
-def _concatenate_notes(parts: Sequence[Notes]) -> Notes:
+def _is_test_file(path: Path) -> bool:
+    """`test (1).csv` and `triage_test.csv` are test files, and `latest.csv` is not."""
+    words = re.findall(r"[a-z]+", path.stem.lower())
+    return bool({"test", "testset"}.intersection(words)) and "train" not in words
+
+
+def _describe_unsupported_file(path: Path) -> str | None:
+    if path.suffix.lower() not in _UNSUPPORTED_SUFFIXES:
+        return None
+    return f"{path} is not read, because {path.suffix} is not supported; save it as .csv or .xlsx, or move it"
+
+
+def _concatenate_notes(files: dict[Path, Notes], notices: list[str]) -> Notes:
+    rows = {path: list(zip(notes.texts, notes.label_indices, strict=True)) for path, notes in files.items()}
+    duplicates = find_duplicates(rows)
+    kept_rows = [
+        row for path in rows for index, row in enumerate(rows[path]) if index not in duplicates[path]
+    ]
+    notices += [
+        f"{path}: {len(indices)} of {len(rows[path])} notes repeat another file, and are counted once"
+        for path, indices in duplicates.items()
+        if indices
+    ]
     return Notes(
-        [text for part in parts for text in part.texts],
-        [index for part in parts for index in part.label_indices],
-        sum(part.skipped_row_count for part in parts),
+        [text for text, _ in kept_rows],
+        [label_index for _, label_index in kept_rows],
+        sum(notes.skipped_row_count for notes in files.values()),
     )
 
 
 def _build_snapshot(files: dict[Path, Notes], errors: list[str]) -> ExportSnapshot:
-    train = [notes for path, notes in files.items() if path.stem.lower() != "test"]
-    test = [notes for path, notes in files.items() if path.stem.lower() == "test"]
-    return ExportSnapshot(_concatenate_notes(train), _concatenate_notes(test) if test else None, errors)
+    train = {path: notes for path, notes in files.items() if not _is_test_file(path)}
+    test = {path: notes for path, notes in files.items() if _is_test_file(path)}
+    notices: list[str] = []
+    return ExportSnapshot(
+        _concatenate_notes(train, notices),
+        _concatenate_notes(test, notices) if test else None,
+        errors + [problem for notes in files.values() for problem in notes.problems],
+        notices,
+    )
 
 
 class ExportDirectory:
@@ -98,7 +139,7 @@ class ExportDirectory:
         return _build_snapshot(files, [error for error in errors if error])
 
     def _update_files(self) -> bool:
-        statuses = _list_exports(self._directory)
+        statuses = list_exports(self._directory)
         has_changed = bool(self._files.keys() - statuses.keys())
         self._files = {path: self._files.get(path) or _ExportFile() for path in statuses}
         now = self._clock()
@@ -115,14 +156,19 @@ class ExportDirectory:
 
     def _read_file(self, path: Path, file: _ExportFile, now: float) -> bool:
         """Return whether the notes or the error changed. A file that appears half-written changes neither."""
-        content, rows, error_message = "", [], None
+        if error_message := _describe_unsupported_file(path):
+            file.read_at, file.error = None, error_message
+            return True
+        content, notes = "", None
         try:
-            content = read_text(path, self._note_format.encoding)
-            rows = list(parse_rows(path, content, self._labels, self._note_format))
+            content = read_export_text(path, self._note_format)
+            notes = parse_notes(path, content, self._labels, self._note_format)
         except InputError as error:
             error_message = str(error)
         # At start there are no earlier notes to train on, so a valid last row counts as the end.
-        is_complete = content.endswith(("\n", "\r")) or (self._is_first_poll and bool(rows and rows[-1]))
+        is_complete = content.endswith(("\n", "\r")) or (
+            self._is_first_poll and bool(notes and notes.ends_in_note)
+        )
         file.read_at = file.changed_at + UNTERMINATED_SETTLE_SECONDS
         if not is_complete and now < file.read_at:
             return False
@@ -130,16 +176,30 @@ class ExportDirectory:
         if error_message:
             file.read_at = now + RETRY_SECONDS
             return error_message != previous_error
-        file.read_at, file.notes = None, collect_notes(rows)
+        file.read_at, file.notes = None, notes
         return True
 
 
 def check_exports(directory: Path, labels: Sequence[str], note_format: NoteFormat) -> ExportSnapshot:
     """Read every export now, and raise InputError for the first that is invalid."""
-    files = {path: read_notes(path, labels, note_format) for path in _list_exports(directory)}
-    if all(path.stem.lower() == "test" for path in files):
-        raise InputError(f"{directory} has no train.csv, and no other .csv or .tsv file of training notes")
-    snapshot = _build_snapshot(files, [])
+    files, errors = {}, []
+    for path in list_exports(directory):
+        try:
+            if message := _describe_unsupported_file(path):
+                errors.append(message)
+            else:
+                files[path] = read_notes(path, labels, note_format)
+        except MissingHeaderError as error:
+            # A text file or workbook without the columns may be something else, so it stops nothing.
+            if path.suffix.lower() in (".csv", ".tsv"):
+                raise
+            errors.append(str(error))
+    if all(map(_is_test_file, files)):
+        message = (
+            f"{directory} has no train.csv, and no other .csv, .tsv, .txt or .xlsx file of training notes"
+        )
+        raise InputError(". ".join([message, *errors]))
+    snapshot = _build_snapshot(files, errors)
     if snapshot.train.skipped_row_count and not snapshot.train.texts:
         raise InputError(
             f"{directory}: none of the {snapshot.train.skipped_row_count} training rows has both text in "

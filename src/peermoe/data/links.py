@@ -8,8 +8,9 @@ from pathlib import Path
 
 import numpy as np
 
-from peermoe.data.table import iterate_rows, read_text
+from peermoe.data.table import iterate_rows
 from peermoe.errors import InputError
+from peermoe.text_files import read_text
 
 LINK_COLUMNS = ("clinic", "uplink_mbps", "downlink_mbps", "inbound")
 # The inbound clinics that a network needs to make progress through one failure.

@@ -2,39 +2,31 @@
 
 import csv
 import io
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
+from dataclasses import dataclass
 from pathlib import Path
+from typing import NamedTuple
 
 from peermoe.errors import InputError
 
-MAXIMUM_FILE_BYTES = 512 * 1024 * 1024
 MAXIMUM_TITLE_LINE_COUNT = 100
 _DELIMITERS = ",;\t|"
+# The delimiter of a table with one column, in whose values commas are ordinary characters.
+_UNIT_SEPARATOR = "\x1f"
 
 
-def read_text(path: Path, encoding: str) -> str:
-    try:
-        if (file_size := path.stat().st_size) > MAXIMUM_FILE_BYTES:
-            raise InputError(
-                f"{path} has {file_size} bytes, over the limit of {MAXIMUM_FILE_BYTES}; split it"
-            )
-        return decode_text(path.read_bytes(), encoding, str(path))
-    except OSError as error:
-        raise InputError(f"cannot read {path}: {error.strerror}") from None
+class MissingHeaderError(InputError):
+    """No row near the start names all the columns."""
 
 
-def decode_text(content: bytes, encoding: str, source_name: str) -> str:
-    try:
-        return content.decode(encoding).removeprefix("\ufeff")
-    except LookupError:
-        raise InputError(f"cannot read {source_name}: unknown encoding {encoding!r}") from None
-    except UnicodeDecodeError as error:
-        row_number = error.object.count(b"\n", 0, error.start) + 1
-        # `from None`, because the original exception holds the file's content.
-        raise InputError(
-            f"{source_name}, row {row_number}: the file is not valid {encoding}; save it as UTF-8 or set the "
-            "encoding option, for example to cp1252 or utf-16"
-        ) from None
+class Row(NamedTuple):
+    # The row's first line, counted as an editor does.
+    number: int
+    values: list[str]
+    # The first non-empty cell of any column, where a totals row has its caption.
+    first_cell: str = ""
+    # Why the row cannot be read, in which case `values` is empty.
+    problem: str | None = None
 
 
 def _normalise_name(name: str) -> str:
@@ -42,7 +34,7 @@ def _normalise_name(name: str) -> str:
     return "".join(character for character in name.casefold() if character.isalnum()) or name.strip()
 
 
-def _find_header(path: Path, lines: Iterator[str], columns: Sequence[str]) -> tuple[int, str, list[str]]:
+def find_header(path: Path, lines: Iterator[str], columns: Sequence[str]) -> tuple[int, str, list[str]]:
     """Consume `lines` up to the first that names all `columns`. Return its number, delimiter and cells."""
     missing_columns = list(columns)
     location = f"{path}: no header in the first {MAXIMUM_TITLE_LINE_COUNT} rows"
@@ -53,22 +45,126 @@ def _find_header(path: Path, lines: Iterator[str], columns: Sequence[str]) -> tu
             )
             names = set(map(_normalise_name, cells))
             absent_columns = [column for column in columns if _normalise_name(column) not in names]
-            if not absent_columns:
-                return row_number, delimiter, cells
-            if len(absent_columns) < len(missing_columns):
+            if not absent_columns and (len(cells) > 1 or line.rstrip("\r\n")[-1] not in _DELIMITERS):
+                return row_number, delimiter if len(cells) > 1 else _UNIT_SEPARATOR, cells
+            if 0 < len(absent_columns) < len(missing_columns):
                 missing_columns, location = absent_columns, f"{path}, row {row_number}: the header"
     # The cells that were found are not listed: without a header they are notes.
     verb = "has" if len(missing_columns) == len(columns) else "lacks"
-    raise InputError(
+    raise MissingHeaderError(
         f"{location} {verb} the column{'s' * (len(missing_columns) > 1)} "
         f"{', '.join(map(repr, missing_columns))}; check the configured column names and the encoding"
     )
 
 
-def iterate_rows(path: Path, content: str, columns: Sequence[str]) -> Iterator[tuple[int, list[str]]]:
-    """Yield the first line number and the stripped values of `columns` for each non-empty row."""
+@dataclass(frozen=True)
+class _RowParser:
+    """Some writers quote values, and others copy a note's double quotes as they are. This reads both."""
+
+    delimiter: str
+    column_count: int
+    column_indices: list[int]
+    is_valid: Callable[[list[str]], bool] | None
+
+    def create_reader(self, lines: Iterator[str]) -> Iterator[list[str]]:
+        # Strict, because a lenient parser reads the rows after an unbalanced quote as one value.
+        return csv.reader(lines, delimiter=self.delimiter, skipinitialspace=True, strict=True)
+
+    def build_row(self, number: int, cells: list[str]) -> Row:
+        if "".join(cells[self.column_count :]).strip():
+            problem = (
+                f"{len(cells)} fields, but the header has {self.column_count}; "
+                f"put double quotes around a value that contains {self.delimiter!r}"
+            )
+            return Row(number, [], problem=problem)
+        cells += [""] * (self.column_count - len(cells))
+        first_cell = next(filter(None, map(str.strip, cells)), "")
+        return Row(number, [cells[index].strip() for index in self.column_indices], first_cell)
+
+    def split_line(self, line: str) -> list[str]:
+        """Split one line by itself. Quotes that do not enclose a value are part of the text."""
+        try:
+            return next(self.create_reader(iter([line])))
+        except csv.Error:
+            return line.split(self.delimiter)
+
+    def is_complete_row(self, line: str) -> bool:
+        cells = self.split_line(line)
+        if len(cells) < self.column_count or len(line) > csv.field_size_limit():
+            return False
+        row = self.build_row(0, cells)
+        return not row.problem and (self.is_valid is None or self.is_valid(row.values))
+
+    def has_merged_rows(self, lines: list[str], cells: list[str]) -> bool:
+        """Whether the lines of one quoted record are also complete rows by themselves."""
+        lines = [line for line in lines if line.strip()]
+        if self.column_count == 1 or len(lines) == 1:
+            return False
+        if not (self.is_complete_row(lines[0]) and self.is_complete_row(lines[-1])):
+            return False
+        if self.is_valid or self.delimiter == "\t":
+            return True
+        # Prose has commas too, so without a validator the evidence is a numeric column such as an identifier.
+        numeric_indices = [index for index, cell in enumerate(cells[: self.column_count]) if cell.isdigit()]
+        return bool(numeric_indices) and all(
+            self.split_line(line)[index].strip().isdigit()
+            for line in (lines[0], lines[-1])
+            for index in numeric_indices
+        )
+
+    def parse_separately(self, first_number: int, lines: list[str], problem: str) -> Iterator[Row]:
+        for number, line in enumerate(lines, first_number):
+            if self.is_complete_row(line) or ('"' not in line and len(line) <= csv.field_size_limit()):
+                yield self.build_row(number, self.split_line(line))
+            else:
+                yield Row(number, [], problem=problem)
+
+    def parse_lines(self, lines: io.StringIO, number: int) -> Iterator[Row]:
+        record_lines: list[str] = []
+
+        def read_line() -> str:
+            record_lines.append(line := lines.readline())
+            return line
+
+        reader = self.create_reader(iter(read_line, ""))
+        while True:
+            try:
+                cells = next(reader)
+            except StopIteration:
+                return
+            except csv.Error as error:
+                # The quote that ended the record may open the next one, so that line is parsed again.
+                if len(record_lines) > 1:
+                    lines.seek(lines.tell() - len(record_lines.pop()))
+                problem = (
+                    f"invalid CSV ({error}); a value that starts with a double quote must end with one, "
+                    "and a double quote inside it must be doubled"
+                )
+                yield from self.parse_separately(number, record_lines, problem)
+                reader = self.create_reader(iter(read_line, ""))
+            else:
+                if len(record_lines) == 1 or not self.has_merged_rows(record_lines, cells):
+                    yield self.build_row(number, cells)
+                elif self.delimiter == "\t":
+                    yield from self.parse_separately(number, record_lines, "an unbalanced double quote")
+                else:
+                    problem = (
+                        f"this row and the next {len(record_lines) - 1} are either one quoted value or "
+                        "separate rows with stray double quotes; remove the line breaks or the quotes"
+                    )
+                    yield from (
+                        Row(number + offset, [], problem=problem) for offset in range(len(record_lines))
+                    )
+            number += len(record_lines)
+            record_lines.clear()
+
+
+def parse_table(
+    path: Path, content: str, columns: Sequence[str], is_valid: Callable[[list[str]], bool] | None = None
+) -> Iterator[Row]:
+    """Yield each non-empty row. `is_valid` tells a row's values from a fragment of a multi-line value."""
     lines = io.StringIO(content, newline="")
-    header_number, delimiter, header = _find_header(path, lines, columns)
+    header_number, delimiter, header = find_header(path, lines, columns)
     names = list(map(_normalise_name, header))
     for column in columns:
         if names.count(_normalise_name(column)) > 1:
@@ -77,26 +173,16 @@ def iterate_rows(path: Path, content: str, columns: Sequence[str]) -> Iterator[t
     header_values = [header[index].strip() for index in indices]
     # A delimiter at the end of the header opens no column; a value below it has been shifted there.
     column_count = max(index for index, name in enumerate(names) if name) + 1
+    for row in _RowParser(delimiter, column_count, indices, is_valid).parse_lines(lines, header_number + 1):
+        # Concatenated exports repeat the header, with its byte-order mark if it had one.
+        is_header = [value.lstrip("\ufeff") for value in row.values] == header_values
+        if row.problem or (row.first_cell and not is_header):
+            yield row
 
-    # Strict, because a lenient parser reads the rows after an unbalanced quote as one value.
-    reader = csv.reader(lines, delimiter=delimiter, skipinitialspace=True, strict=True)
-    row_number = header_number + 1
-    try:
-        for cells in reader:
-            if "".join(cells[column_count:]).strip():
-                raise InputError(
-                    f"{path}, row {row_number}: {len(cells)} fields, but the header has {column_count}; "
-                    f"put double quotes around a value that contains {delimiter!r}"
-                )
-            cells += [""] * (column_count - len(cells))
-            values = [cells[index].strip() for index in indices]
-            # Concatenated exports repeat the header, with its byte-order mark if it had one.
-            is_header = [value.lstrip("\ufeff") for value in values] == header_values
-            if not is_header and "".join(cells).strip():
-                yield row_number, values
-            row_number = header_number + reader.line_num + 1
-    except csv.Error as error:
-        raise InputError(
-            f"{path}, row {row_number}: invalid CSV ({error}); a value that starts with a double quote "
-            "must end with one, and a double quote inside it must be doubled"
-        ) from None
+
+def iterate_rows(path: Path, content: str, columns: Sequence[str]) -> Iterator[tuple[int, list[str]]]:
+    """Yield each row's number and values of `columns`. Raises InputError at the first unreadable row."""
+    for row in parse_table(path, content, columns):
+        if row.problem:
+            raise InputError(f"{path}, row {row.number}: {row.problem}")
+        yield row.number, row.values

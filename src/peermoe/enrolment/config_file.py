@@ -8,7 +8,8 @@ import tomli_w
 
 from peermoe.config import NodeConfig, Section
 from peermoe.errors import InputError
-from peermoe.storage.files import read_file, replace_file
+from peermoe.storage.files import replace_file
+from peermoe.text_files import read_text
 
 _COMMENTS: Final = {
     "format_version": "Relative paths start at this file's directory. Changes need a restart.",
@@ -82,4 +83,4 @@ def write_config(path: Path, config: NodeConfig) -> None:
 def append_table(path: Path, key: str, section: Section) -> None:
     """Appending keeps the operator's own edits and comments."""
     entry = _render_entry(key, _convert_to_builtins(section, path.parent))
-    replace_file(path, read_file(path) + f"\n{entry}".encode(), 0o644)
+    replace_file(path, f"{read_text(path)}\n{entry}".encode(), 0o644)
