@@ -47,3 +47,18 @@ sample limited by the allowance, it scores 47.8%.
 The first round on 12 processes took 9.2 s, against about 1 s for the others, because creating the first optimiser imports
 much of PyTorch in every clinic. `TorchModel` now creates one before the launcher forks, and the first round on 24
 processes takes 2.5 s, no longer than the others.
+
+## Frozen tensors, buffers and routing
+
+Four faults came from treating every tensor alike.
+
+| Fault | Chosen | Rejected, and why |
+|---|---|---|
+| A frozen 8 MB backbone sent an all-zero delta through the coordinator in every round, so `init` refused 8 clinics. | The frozen tensors are one more lineage, with only version 0. Repair and relays spread it like any initial weights. | Leaving them out of the updates alone still has every clinic download, hash and store the backbone each round. Reading them from a local checkpoint breaks clinics that have none. |
+| int4 made BatchNorm variances negative: they share a block's scale with larger weight deltas. | An expert's buffers travel as float32. | Blocks of their own still fail where one channel's variance is a thousand times another's. Logarithms would be safe under any encoding, but change what the API and exports hold. |
+| A constant mask with -inf had the delta -inf - -inf = NaN, so the coordinator dropped every shared update in silence. | Such buffers are frozen, and the clinic checks its own update. | |
+| Dropout before the gate made training read experts that were never loaded, as zeros. | A `TorchFunctionMode` loads an expert when an operation first takes one of its tensors. | Module hooks miss stacked tensors. Loading all experts costs 1.3 GB at full size. Repeating `route_inputs` in training mode draws other random numbers than `forward`. |
+
+Exact buffers do not cover a stale contribution, whose delta was computed from a larger variance than the head's. A negative
+`running_var` is therefore loaded as its magnitude, and the next round's delta corrects the version. Clamping it to zero, as
+before, multiplies that channel by 1/sqrt(eps), about 300.

@@ -78,7 +78,7 @@ class ClinicApi:
         return {
             "round": node.rounds.round_number,
             "connected": int(context.link.is_welcomed),
-            "served_expert_count": len(node.model.versions.keys() - {SHARED}),
+            "served_expert_count": sum(expert >= 0 for expert in node.model.versions),
             "unsaved_contribution_count": len(node.author.submissions),
             "held_blob_count": len(context.store.sizes),
             "held_bytes": sum(context.store.sizes.values()),

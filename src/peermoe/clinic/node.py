@@ -76,7 +76,7 @@ class ClinicNode:
             tasks,
             worker,
             self._read_local_blob,
-            max_blob_bytes=max(layout.expert.file_size, layout.shared.file_size) + 4096,
+            max_blob_bytes=layout.max_file_size + 4096,
             cache_bytes=max(_CACHED_EXPERT_COUNT * layout.expert.file_size, _MIN_CACHE_BYTES)
             if config.listen_address
             else 0,

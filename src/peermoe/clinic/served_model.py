@@ -13,7 +13,7 @@ from peermoe.clinic.context import ClinicContext
 from peermoe.clinic.version_fetcher import VersionFetcher, Weights
 from peermoe.errors import RefusalError
 from peermoe.ledger.records import format_expert
-from peermoe.model.protocol import SHARED, Tensors
+from peermoe.model.protocol import FROZEN, SHARED, Tensors
 from peermoe.protocol.control import Head, RequestHeads, Served, Welcome
 from peermoe.runtime.tasks import Signal
 
@@ -227,6 +227,8 @@ class ServedModel:
                 await self._wait_for_turn(expert)
                 head, served = self.heads[expert], self.versions.get(expert)
                 try:
+                    if expert == SHARED and self._context.genesis.model.frozen_shapes:
+                        await self.load_version(FROZEN)
                     current = (served.digest, served.weights) if served else None
                     weights = await self._fetcher.fetch_weights(
                         head, current, lambda: self._get_priority(expert)
@@ -253,6 +255,8 @@ class ServedModel:
         is_unchanged = served is not None and served.digest == head.digest
         layout = self._context.layout.get_layout(head.expert)
         tensors = served.tensors if served and is_unchanged else layout.view_tensors(weights)
+        if head.expert == SHARED and FROZEN in self.versions and not is_unchanged:
+            tensors = {**self.versions[FROZEN].tensors, **tensors}
         self.versions[head.expert] = ServedVersion(head.lineage, head.version, head.digest, weights, tensors)
         # Only the report of a round's merge is urgent, and only once no other is being fetched.
         is_urgent = head.expert in self.priorities and self._syncs.keys() & self.priorities.keys() == {

@@ -11,7 +11,7 @@ from peermoe.data.notes import DEFAULT_LABELS, index_labels
 from peermoe.errors import InputError
 from peermoe.ledger.records import NetworkCreated, format_expert
 from peermoe.model.layout import ModelLayout
-from peermoe.model.protocol import SHARED, ModelSpec
+from peermoe.model.protocol import FROZEN, SHARED, ModelSpec
 from peermoe.model.registry import BUILTIN_MODEL, PACKAGED_MODELS, create_spec, load_model
 from peermoe.storage.files import replace_file
 
@@ -44,7 +44,7 @@ def list_witness_names(clinic_count: int) -> list[str]:
 def compute_initial_digests(spec: ModelSpec, factory: str | None) -> dict[int, str]:
     model, layout = load_model(spec, factory), ModelLayout(spec)
     digests = {}
-    for expert in (SHARED, *range(spec.expert_count)):
+    for expert in range(FROZEN if spec.frozen_shapes else SHARED, spec.expert_count):
         if (tensors := model.create_initial_weights(expert)) is None:
             raise InputError(
                 f"model {spec.name!r} has no initial weights for expert {format_expert(expert)} on this "

@@ -6,7 +6,7 @@ from typing import Any, Final, Literal
 import msgspec
 
 from peermoe.errors import InputError
-from peermoe.model.protocol import SHARED, ModelSpec
+from peermoe.model.protocol import FROZEN, SHARED, ModelSpec
 
 # A contribution's base may be at most this many merges behind the head of its lineage.
 MAX_STALENESS: Final = 8
@@ -186,7 +186,7 @@ def format_delta_key(digest: str, expert: int, base_version: int) -> str:
 
 
 def format_expert(expert: int) -> int | str:
-    return "shared" if expert == SHARED else expert
+    return "shared" if expert == SHARED else "frozen" if expert == FROZEN else expert
 
 
 def format_record(sequence: int, record: Record) -> dict[str, Any]:

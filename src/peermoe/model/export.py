@@ -11,7 +11,8 @@ import safetensors
 import safetensors.numpy
 
 from peermoe.errors import InputError
-from peermoe.model.protocol import SHARED, ModelSpec, Shapes, Tensors, Vector
+from peermoe.model.frozen import inline_frozen_shapes, select_frozen
+from peermoe.model.protocol import FROZEN, SHARED, ModelSpec, Shapes, Tensors, Vector
 from peermoe.model.registry import load_model
 
 FORMAT_VERSION: Final = 1
@@ -31,7 +32,14 @@ def write_model_file(
     versions: Mapping[int, int] | None = None,
 ) -> bytes:
     """Return the file's content. `versions` maps experts, and `SHARED`, to their version numbers."""
-    groups = {_get_prefix(expert): tensors for expert, tensors in {SHARED: shared, **experts}.items()}
+    common = {**shared, **experts.get(FROZEN, {})}
+    frozen = {name: common.pop(name) for name in spec.frozen_shapes or {}}
+    groups: dict[str, Tensors] = {
+        _get_prefix(expert): {**tensors, **select_frozen(frozen, expert)}
+        for expert, tensors in {SHARED: common, **experts}.items()
+        if expert != FROZEN
+    }
+    versions = {expert: version for expert, version in (versions or {}).items() if expert != FROZEN}
     groups[_PERSONAL_PREFIX] = personal or {}
     # safetensors ignores strides, so every array must be contiguous.
     tensors = {
@@ -41,8 +49,8 @@ def write_model_file(
     }
     metadata = {
         "peermoe_format_version": str(FORMAT_VERSION),
-        "spec": msgspec.json.encode(spec).decode(),
-        "versions": msgspec.json.encode(dict(versions or {})).decode(),
+        "spec": msgspec.json.encode(inline_frozen_shapes(spec)).decode(),
+        "versions": msgspec.json.encode(versions).decode(),
     }
     return safetensors.numpy.save(tensors, metadata)
 

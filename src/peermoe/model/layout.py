@@ -6,7 +6,7 @@ import struct
 
 import numpy as np
 
-from peermoe.model.protocol import SHARED, ModelSpec, Shapes, Tensors, Vector
+from peermoe.model.protocol import FROZEN, SHARED, ModelSpec, Shapes, Tensors, Vector
 
 
 class Layout:
@@ -65,7 +65,10 @@ class ModelLayout:
     def __init__(self, spec: ModelSpec) -> None:
         self.expert = Layout(spec.expert_shapes)
         self.shared = Layout(spec.shared_shapes)
-        self.model_bytes = 4 * (spec.expert_count * self.expert.element_count + self.shared.element_count)
+        self.frozen = Layout(spec.frozen_shapes or {})
+        common_count = self.shared.element_count + self.frozen.element_count
+        self.model_bytes = 4 * (spec.expert_count * self.expert.element_count + common_count)
+        self.max_file_size = max(layout.file_size for layout in (self.expert, self.shared, self.frozen))
 
     def get_layout(self, expert: int) -> Layout:
-        return self.shared if expert == SHARED else self.expert
+        return self.shared if expert == SHARED else self.frozen if expert == FROZEN else self.expert

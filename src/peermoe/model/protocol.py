@@ -17,6 +17,8 @@ ExpertLoader = Callable[[int], Tensors]
 
 # The index under which the shared parts are versioned beside the experts.
 SHARED: Final = -1
+# The index of the tensors that never change; see `frozen.py`. It exists only with `frozen_shapes`.
+FROZEN: Final = -2
 
 
 class ModelSpec(msgspec.Struct, frozen=True, kw_only=True):
@@ -27,6 +29,11 @@ class ModelSpec(msgspec.Struct, frozen=True, kw_only=True):
     expert_count: int
     expert_shapes: Shapes
     shared_shapes: Shapes
+    # Unset fields are not encoded, so they leave the hash of a genesis record without them unchanged.
+    # A trainer receives these tensors as part of `shared`, and returns no update for them.
+    frozen_shapes: Shapes | msgspec.UnsetType = msgspec.UNSET
+    # Expert tensors that every encoding carries as float32.
+    exact_tensors: tuple[str, ...] | msgspec.UnsetType = msgspec.UNSET
     # True if every clinic can compute the initial weights; otherwise they spread through peers.
     seeded: bool = True
     seed: int = 0

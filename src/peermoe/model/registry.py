@@ -13,6 +13,7 @@ import msgspec
 
 from peermoe.errors import InputError
 from peermoe.model import builtin, synthetic
+from peermoe.model.frozen import InlineModel, inline_frozen_shapes
 from peermoe.model.mean_aggregator import MeanAggregator
 from peermoe.model.protocol import Model, ModelSpec, SharedAggregator
 
@@ -58,7 +59,7 @@ def load_model(spec: ModelSpec, factory: str | None = None) -> Model:
         return builtin.create_model(spec) if spec.name == BUILTIN_MODEL else synthetic.SyntheticModel(spec)
     if mismatch := describe_spec_mismatch(spec, model.spec):
         raise InputError(f"model {factory!r} is not the expected model: {mismatch}")
-    return model
+    return InlineModel(model) if model.spec.frozen_shapes and not spec.frozen_shapes else model
 
 
 def create_aggregator(spec: ModelSpec) -> SharedAggregator:
@@ -68,6 +69,11 @@ def create_aggregator(spec: ModelSpec) -> SharedAggregator:
 
 def describe_spec_mismatch(expected: ModelSpec, actual: ModelSpec) -> str | None:
     """Name the first field that differs, with both values. Return None if the specs are equal."""
+    # A spec without these fields has its frozen tensors inline, and encodes all tensors alike.
+    if not expected.frozen_shapes:
+        actual = inline_frozen_shapes(actual)
+    if not expected.exact_tensors:
+        actual = msgspec.structs.replace(actual, exact_tensors=msgspec.UNSET)
     # The round trip makes lists and tuples equal.
     expected_fields, actual_fields = (
         msgspec.json.decode(msgspec.json.encode(spec)) for spec in (expected, actual)

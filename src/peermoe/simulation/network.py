@@ -11,6 +11,7 @@ from peermoe.blobs.codec import DEFAULT_ENCODING, ENCODINGS, Buffer, get_encodin
 from peermoe.blobs.merge_rule import Coefficient, MergeInput, compute_coefficients
 from peermoe.blobs.step import apply_step, encode_step
 from peermoe.matching.protocol import Cohorts, Matcher, MatchReport, MatchRequest, Move, Split
+from peermoe.model.frozen import InlineModel
 from peermoe.model.layout import ModelLayout
 from peermoe.model.protocol import (
     SHARED,
@@ -62,6 +63,7 @@ class SimulatedNetwork:
     def __init__(
         self, model: Model, aggregator: SharedAggregator, matcher: Matcher, settings: Settings | None = None
     ) -> None:
+        model = InlineModel(model) if model.spec.frozen_shapes else model
         self.model, self.aggregator, self.matcher = model, aggregator, matcher
         self.settings = settings or Settings()
         self.round_number = 0

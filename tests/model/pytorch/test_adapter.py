@@ -3,14 +3,17 @@ import mmap
 import threading
 from pathlib import Path
 
+import msgspec
 import numpy as np
 import pytest
 
 from peermoe.errors import InputError
 from peermoe.model.aggregation import aggregate_updates
+from peermoe.model.frozen import InlineModel, inline_frozen_shapes
 from peermoe.model.layout import ModelLayout
 from peermoe.model.mean_aggregator import MeanAggregator
-from peermoe.model.protocol import SHARED
+from peermoe.model.protocol import FROZEN, SHARED
+from peermoe.model.registry import describe_spec_mismatch
 
 torch = pytest.importorskip("torch")
 pytorch = pytest.importorskip("peermoe.model.pytorch")
@@ -68,6 +71,7 @@ class Clinic:
         self.trainer = model.create_trainer("clinic")
         self.trainer.set_notes(texts, label_indices)
         self.weights = {}
+        self.frozen = model.create_initial_weights(FROZEN) if model.spec.frozen_shapes else {}
         for expert in range(SHARED, model.spec.expert_count):
             self.store_weights(expert, model.create_initial_weights(expert))
 
@@ -77,7 +81,11 @@ class Clinic:
 
     def store_weights(self, expert, tensors):
         layout = self.layout.get_layout(expert)
-        self.weights[expert] = layout.view_tensors(layout.build_file(tensors))
+        self.weights[expert] = layout.view_tensors(
+            layout.build_file({name: tensors[name] for name in layout.shapes})
+        )
+        if expert == SHARED:
+            self.weights[SHARED] |= self.frozen
 
     def compute_updates(self, round_number=1):
         experts = sorted(self.trainer.select_experts(round_number, self.shared))
@@ -105,7 +113,12 @@ def test_spec_follows_the_declaration():
     spec = create_model().spec
     assert (spec.expert_count, spec.seeded) == (3, False)
     assert spec.expert_shapes == {"experts.weight": (2, 8), "experts.bias": (2,), "gains": (2,)}
-    assert spec.shared_shapes["norm.num_batches_tracked"] == ()
+    assert spec.frozen_shapes == {
+        "-1/frozen": (),
+        "-1/routes": (4,),
+        "-1/mask": (2,),
+        "-1/norm.num_batches_tracked": (),
+    }
     assert "offset" not in spec.shared_shapes
 
 
@@ -132,8 +145,8 @@ def test_checkpoint_reaches_another_clinic_exactly(tmp_path):
     clinic.trainer = other_model.create_trainer("other")
     expected = original(torch.arange(9)).float().softmax(dim=1).detach().numpy()
     np.testing.assert_allclose(clinic.predict_texts(TEXTS[:9]), expected, atol=1e-6)
-    assert clinic.shared["norm.num_batches_tracked"] == 12345
-    assert clinic.shared["routes"].tolist() == [0, 1, 2, (1 << 24) - 1]
+    assert clinic.shared["-1/norm.num_batches_tracked"] == 12345
+    assert clinic.shared["-1/routes"].tolist() == [0, 1, 2, (1 << 24) - 1]
 
 
 def test_steps_below_bfloat16_resolution_are_kept():
@@ -145,8 +158,70 @@ def test_steps_below_bfloat16_resolution_are_kept():
     assert all(0 < np.abs(update.delta["gains"]).max() < 1e-4 for update in updates)
 
 
-def test_integer_and_frozen_tensors_have_zero_deltas():
-    clinic = Clinic(create_model(torch.bfloat16))
+def test_frozen_tensors_are_in_no_update():
+    def freeze_biases(module):
+        for expert in module.experts:
+            expert.bias.requires_grad_(False)
+
+    clinic = Clinic(create_model(**create_modified_module(freeze_biases), frozen=["norm.running_mean"]))
+    updates, shared_update = clinic.compute_updates()
+    assert [set(update.delta) for update in updates] == [{"experts.weight", "gains"}] * 3
+    assert set(shared_update.tensors) == {"embedding.weight", "norm.weight", "norm.bias", "norm.running_var"}
+    inline = Clinic(InlineModel(create_model(**create_modified_module(freeze_biases))))
+    np.testing.assert_array_equal(clinic.predict_texts(TEXTS[:9]), inline.predict_texts(TEXTS[:9]))
+
+
+def test_expert_buffers_are_exact_and_a_spec_without_the_new_fields_matches():
+    def add_buffers(module):
+        for expert in module.experts:
+            expert.register_buffer("variance", torch.ones(2))
+
+    spec = create_model(**create_modified_module(add_buffers)).spec
+    assert spec.exact_tensors == ("experts.variance",)
+    old_spec = msgspec.structs.replace(inline_frozen_shapes(spec), exact_tensors=msgspec.UNSET)
+    assert old_spec.shared_shapes["routes"] == (4,)
+    assert describe_spec_mismatch(old_spec, spec) is None
+    assert "frozen_shapes" in describe_spec_mismatch(spec, msgspec.structs.replace(spec, frozen_shapes={}))
+
+
+@pytest.mark.parametrize("is_inline", [False, True])
+def test_masks_with_infinities_do_not_block_updates(is_inline):
+    def add_masks(module):
+        for name in ("causal", "own"):
+            module.register_buffer(name, torch.tensor([0, -torch.inf]))
+
+    model = create_model(**create_modified_module(add_masks), shared=["*"], personal=["offset", "own"])
+    clinic = Clinic(InlineModel(model) if is_inline else model)
+    _, update = clinic.compute_updates()
+    assert all(np.isfinite(tensor).all() for tensor in update.tensors.values())
+    clinic.trainer.personalise_model(1, clinic.shared, clinic.weights.get)
+    assert clinic.trainer.export_personal()["offset"].any()
+
+
+class SparseNetwork(Network):
+    """Reads only the selected experts. In training mode it selects expert 1 instead of expert 0."""
+
+    def forward(self, numbers):
+        hidden = self.norm(self.embedding(numbers // 3))
+        routes = self.route_numbers(numbers).clamp(min=int(self.training))
+        outputs = [self.experts[route](row) for route, row in zip(routes, hidden, strict=True)]
+        return torch.stack(outputs) * self.gains[routes] + self.offset
+
+
+def test_training_reads_experts_that_route_inputs_does_not_name():
+    def compute_shared_update(**changes):
+        clinic = Clinic(
+            create_model(create_module=SparseNetwork, **changes), ["0", "3", "6"] * 9, [0, 1, 0] * 9
+        )
+        return dict(clinic.trainer.train_shared(1, clinic.shared, clinic.weights.get).tensors)
+
+    expected = compute_shared_update(route_inputs=None)
+    assert expected["embedding.weight"].any()
+    np.testing.assert_equal(compute_shared_update(), expected)
+
+
+def test_inline_integer_and_frozen_tensors_have_zero_deltas():
+    clinic = Clinic(InlineModel(create_model(torch.bfloat16)))
     clinic.store_weights(SHARED, {**clinic.shared, "frozen": np.array(1.001, np.float32)})
     _, update = clinic.compute_updates()
     unchanged = {name for name, delta in update.tensors.items() if not delta.any()}
@@ -162,7 +237,9 @@ def test_retraining_gives_identical_deltas():
 
 
 def test_only_routed_experts_are_loaded_and_rare_ones_are_selected():
-    clinic = Clinic(create_model(experts_per_round=1), ["0"] * 90 + ["1"] * 10, [0] * 100)
+    clinic = Clinic(
+        create_model(create_module=SparseNetwork, experts_per_round=1), ["0"] * 90 + ["1"] * 10, [0] * 100
+    )
     del clinic.weights[2]
     clinic.run_rounds(1)
     selections = [list(clinic.trainer.select_experts(index, clinic.shared)) for index in range(100)]

@@ -7,13 +7,12 @@ from peermoe.coordinator.core.context import Context
 from peermoe.ledger.records import ClinicsMoved, LineageClosed, LineageSplit, VersionCommitted
 from peermoe.ledger.state import LedgerState
 from peermoe.matching.protocol import Cohorts, Move, Split
-from peermoe.model.protocol import SHARED
 
 
 def describe_cohorts(state: LedgerState) -> Cohorts:
     lineages: dict[int, dict[int, int]] = defaultdict(dict)
     for lineage, chain in state.lineages.items():
-        if chain.expert != SHARED:
+        if chain.expert >= 0:
             lineages[chain.expert][lineage] = chain.created_round
     return Cohorts(dict(lineages), state.assignments)
 

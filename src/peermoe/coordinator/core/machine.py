@@ -197,7 +197,7 @@ class CoordinatorMachine:
 
     def _check_experts(self, experts: Iterable[int], *, allows_shared: bool = True) -> None:
         for expert in experts:
-            if expert not in self.state.versions or (expert == SHARED and not allows_shared):
+            if expert not in self.state.versions or (expert < 0 and not allows_shared):
                 raise RefusalError("unknown_expert", f"expert {expert} does not exist")
 
     def _handle_held(self, name: str, held: control.Held) -> None:

@@ -11,7 +11,6 @@ from peermoe.coordinator.core.fleet import Member
 from peermoe.coordinator.core.merges import MergeOutcome, MergeTracker
 from peermoe.ledger.records import RoundOpened, format_expert
 from peermoe.model.layout import ModelLayout
-from peermoe.model.protocol import SHARED
 from peermoe.protocol.control import Assignment, Intent, Withdraw
 from peermoe.protocol.reports import ClinicResult, LineageResult, RoundResult
 
@@ -87,7 +86,7 @@ class Round:
         self._undone: set[str] = set()
         self._lineages: dict[int, _LineageRound] = {}
         for lineage, chain in self._state.lineages.items():
-            if chain.expert != SHARED:
+            if chain.expert >= 0:
                 result = LineageResult(expert=format_expert(chain.expert), lineage=lineage)
                 self._lineages[lineage] = entry = _LineageRound(chain.expert, result)
                 if chain.merged_round == self.number:

@@ -1,34 +1,36 @@
 """Binds a module's tensors to the shared, expert and personal groups, and copies them as float32."""
 
 import ctypes
+import dataclasses
 import mmap
 import operator
 import re
 from collections import defaultdict
 from collections.abc import Iterator
-from dataclasses import dataclass
 from typing import Final
 
 import torch
 
 from peermoe.errors import InputError
-from peermoe.model.protocol import SHARED, Shapes, Tensors, Vector
+from peermoe.model.frozen import format_frozen_name
+from peermoe.model.protocol import FROZEN, SHARED, Shapes, Tensors, Vector
 from peermoe.model.pytorch.declaration import Declaration
 
 # Groups are numbered like experts.
-PERSONAL: Final = SHARED - 1
+PERSONAL: Final = FROZEN - 1
 # float32 holds every integer up to this magnitude exactly.
 _MAX_EXACT_INTEGER: Final = 1 << 24
 _FIELDS: Final = ("personal", "experts", "stacked_experts", "shared")
 
 
-@dataclass(frozen=True)
+@dataclasses.dataclass(frozen=True)
 class Slot:
     """A tensor of the module, or one expert's row of a stacked tensor."""
 
     module: torch.nn.Module
     name: str
     is_trainable: bool
+    is_frozen: bool
     row: int | None = None
 
     @property
@@ -38,7 +40,8 @@ class Slot:
         return tensor
 
     def select_part(self, tensor: torch.Tensor) -> torch.Tensor:
-        return tensor.detach() if self.row is None else tensor.detach()[self.row]
+        # Unlike `detach`, `data` lets one row be loaded while autograd holds another for the backward pass.
+        return tensor.data if self.row is None else tensor.data[self.row]
 
     def get_view(self) -> torch.Tensor:
         return self.select_part(self.tensor)
@@ -50,6 +53,15 @@ def convert_tensor(tensor: torch.Tensor) -> Vector:
 
 def _match_pattern(pattern: str, name: str) -> re.Match[str] | None:
     return re.fullmatch(re.escape(pattern).replace(r"\*", ".*?").replace(r"\{expert\}", r"(\d+)"), name)
+
+
+def _is_frozen(declaration: Declaration, name: str, tensor: torch.Tensor) -> bool:
+    if any(_match_pattern(pattern, name) for pattern in declaration.frozen):
+        return True
+    if isinstance(tensor, torch.nn.Parameter):
+        return not tensor.requires_grad
+    # A mean of indices, counters or masks (which may hold -inf) has no meaning.
+    return not tensor.is_floating_point() or not bool(tensor.isfinite().all())
 
 
 def _assign_tensor(
@@ -69,21 +81,23 @@ def _assign_tensor(
         raise InputError(
             f"tensor {name!r} ({tensor.dtype}, shape {tuple(tensor.shape)}) cannot be in {field}"
         )
+    is_frozen = _is_frozen(declaration, name, tensor)
+    slot = Slot(module, name, tensor.requires_grad and not is_frozen, is_frozen)
     if field == "experts":
         # Without its index, a tensor has the same name in every expert.
         local_name = name[: match.start(1)] + name[match.end(1) :].removeprefix(".")
-        yield int(match[1]), local_name, Slot(module, name, tensor.requires_grad)
+        yield int(match[1]), local_name, slot
     elif field == "stacked_experts":
-        yield from ((row, name, Slot(module, name, tensor.requires_grad, row)) for row in range(len(tensor)))
+        yield from ((row, name, dataclasses.replace(slot, row=row)) for row in range(len(tensor)))
     else:
-        yield PERSONAL if field == "personal" else SHARED, name, Slot(module, name, tensor.requires_grad)
+        yield PERSONAL if field == "personal" else SHARED, name, slot
 
 
 def _group_tensors(declaration: Declaration, module: torch.nn.Module) -> dict[int, dict[str, Slot]]:
     state = module.state_dict(keep_vars=True)
     tensors = {name: tensor for name, tensor in state.items() if isinstance(tensor, torch.Tensor)}
     # A misspelt personal pattern would let a broader one send the tensor to peers.
-    for field in _FIELDS:
+    for field in (*_FIELDS, "frozen"):
         for pattern in getattr(declaration, field):
             if not any(_match_pattern(pattern, name) for name in tensors):
                 raise InputError(f"the {field} pattern {pattern!r} matches no tensor of the module")
@@ -103,6 +117,10 @@ def _group_tensors(declaration: Declaration, module: torch.nn.Module) -> dict[in
     return dict(groups)
 
 
+def _get_shapes(slots: dict[str, Slot]) -> Shapes:
+    return {name: tuple(slot.get_view().shape) for name, slot in slots.items()}
+
+
 class BoundModule:
     """One instance of the declared module. It is not thread-safe."""
 
@@ -114,26 +132,40 @@ class BoundModule:
         self.groups = _group_tensors(declaration, self.module)
         self.expert_count = max(self.groups) + 1
         self._loaded_weights: dict[int, Tensors] = {}
+        # The last shared weights, which include the frozen tensors unless those are inline.
+        self._shared: Tensors = {}
         if not self.expert_count:
             raise InputError("no tensor is declared in experts or stacked_experts")
+        shapes = [_get_shapes(self.groups.get(expert, {})) for expert in range(self.expert_count)]
         for expert in range(self.expert_count):
-            if not self.get_shapes(expert) or self.get_shapes(expert) != self.get_shapes(0):
+            if not shapes[expert] or shapes[expert] != shapes[0]:
                 raise InputError(
                     f"experts must be numbered from 0 and have equal shapes, but expert {expert} has "
-                    f"{self.get_shapes(expert)} and expert 0 has {self.get_shapes(0)}"
+                    f"{shapes[expert]} and expert 0 has {shapes[0]}"
                 )
 
+    def list_slots(self, group: int) -> dict[str, Slot]:
+        """Return the slots that a version of `group` holds."""
+        if group == FROZEN:
+            return {
+                format_frozen_name(expert, name): slot
+                for expert in range(SHARED, self.expert_count)
+                for name, slot in self.groups[expert].items()
+                if self._is_frozen(expert, name)
+            }
+        return {name: slot for name, slot in self.groups[group].items() if not self._is_frozen(group, name)}
+
     def get_shapes(self, group: int) -> Shapes:
-        return {name: tuple(slot.get_view().shape) for name, slot in self.groups.get(group, {}).items()}
+        return _get_shapes(self.list_slots(group))
 
     def read_weights(self, group: int) -> dict[str, Vector]:
         weights = {}
-        for name, slot in self.groups[group].items():
+        for name, slot in self.list_slots(group).items():
             view = slot.get_view()
             if not view.is_floating_point() and (view.double().abs() > _MAX_EXACT_INTEGER).any():
                 raise InputError(
-                    f"tensor {name!r} has an integer of magnitude over {_MAX_EXACT_INTEGER}, which float32 "
-                    "cannot hold; register the buffer with persistent=False"
+                    f"tensor {slot.name!r} has an integer of magnitude over {_MAX_EXACT_INTEGER}, which "
+                    "float32 cannot hold; register the buffer with persistent=False"
                 )
             weights[name] = convert_tensor(view)
         return weights
@@ -142,11 +174,15 @@ class BoundModule:
         """Copy `weights` into the module, unless this same object was the last one loaded."""
         if self._loaded_weights.get(group) is weights:
             return
+        if group == SHARED:
+            self._shared = weights
         for name, slot in self.groups[group].items():
-            view, values = slot.get_view(), torch.tensor(weights[name])
-            # Quantisation can leave a small variance just below zero.
+            array = weights[name] if name in weights else self._shared[format_frozen_name(group, name)]
+            view, values = slot.get_view(), torch.tensor(array)
+            # A stale contribution, or a network without `exact_tensors`, can take a variance below zero. Its
+            # magnitude is of the right order, whereas zero would multiply the layer's output by 300.
             if name.endswith("running_var"):
-                values.clamp_(min=0)
+                values.abs_()
             view.copy_(values if view.is_floating_point() else values.round())
         self._loaded_weights[group] = weights
 
@@ -166,3 +202,8 @@ class BoundModule:
         # glibc keeps freed blocks of up to 32 MiB in its heap, and they would stay resident.
         ctypes.CDLL(None).malloc_trim(0)
         self.invalidate_weights()
+
+    def _is_frozen(self, group: int, name: str) -> bool:
+        """All experts have one layout, so a tensor leaves it only if it is frozen in each of them."""
+        groups = range(self.expert_count) if group >= 0 else [group]
+        return group != PERSONAL and all(self.groups[other][name].is_frozen for other in groups)

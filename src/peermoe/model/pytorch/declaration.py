@@ -29,6 +29,9 @@ class Declaration:
     # Tensors whose first dimension is the expert's index.
     stacked_experts: Sequence[str] = ()
     shared: Sequence[str] = ()
+    # Shared or expert tensors that never change, such as a table of positions in a floating-point buffer.
+    # Parameters without `requires_grad`, and buffers of integers or with infinities, need not be listed.
+    frozen: Sequence[str] = ()
 
     # Returns the indices of the experts that each text reads, with one row per text; negative values are
     # padding. It must not depend on expert weights. With None, every text reads every expert.
@@ -49,7 +52,7 @@ class Declaration:
     thread_count: int = 1
 
     def __post_init__(self) -> None:
-        for field in ("personal", "experts", "stacked_experts", "shared"):
+        for field in ("personal", "experts", "stacked_experts", "shared", "frozen"):
             if isinstance(patterns := getattr(self, field), str):
                 raise InputError(f"{field} is the string {patterns!r}; expected a list of patterns")
         for pattern in self.experts:

@@ -3,13 +3,14 @@
 import functools
 from pathlib import Path
 
+import msgspec
 import safetensors
 import safetensors.torch
 import torch
 
 from peermoe.errors import InputError
 from peermoe.model.mean_aggregator import SAMPLE_SIZE_OPTION
-from peermoe.model.protocol import SHARED, ModelSpec, Tensors, Trainer
+from peermoe.model.protocol import FROZEN, SHARED, ModelSpec, Tensors, Trainer
 from peermoe.model.pytorch.binding import BoundModule
 from peermoe.model.pytorch.declaration import Declaration
 from peermoe.model.pytorch.trainer import TorchTrainer
@@ -23,12 +24,18 @@ class TorchModel:
         module = BoundModule(declaration)
         # The first optimiser imports much of PyTorch. Here that happens once, before the fork and any round.
         declaration.create_optimizer([torch.zeros(1, 1)])
+        if not module.get_shapes(0):
+            raise InputError("every tensor of the experts is frozen")
+        # The encoding error of a buffer, such as a variance, can exceed its value.
+        buffer_names = sorted(name for name, slot in module.list_slots(0).items() if not slot.is_trainable)
         self.spec = ModelSpec(
             name=declaration.name,
             labels=tuple(declaration.labels),
             expert_count=module.expert_count,
             expert_shapes=module.get_shapes(0),
             shared_shapes=module.get_shapes(SHARED),
+            frozen_shapes=module.get_shapes(FROZEN) or msgspec.UNSET,
+            exact_tensors=tuple(buffer_names) or msgspec.UNSET,
             # PyTorch's initialisers are not bit-reproducible across releases and processors.
             seeded=False,
             seed=declaration.seed,

@@ -10,6 +10,7 @@ from peermoe.errors import InputError
 from peermoe.model.protocol import SHARED, ExpertLoader, Tensors, Vector
 from peermoe.model.pytorch.binding import PERSONAL, BoundModule, Slot, convert_tensor
 from peermoe.model.pytorch.declaration import Declaration, Inputs
+from peermoe.model.pytorch.on_demand import OnDemandExperts
 
 Routes = list[list[int]]
 
@@ -92,12 +93,13 @@ class ModuleRunner(BoundModule):
         for name, slot in self.groups[group].items():
             if slot.is_trainable:
                 delta[name] = np.asarray(result[name] - base[name])
-            elif slot.tensor.is_floating_point():
-                # Comparing with the rounded base gives a frozen bfloat16 tensor a delta of exactly zero.
+            elif not slot.is_frozen:
+                # Comparing with the rounded base gives a constant bfloat16 buffer a delta of exactly zero.
                 rounded_base = convert_tensor(torch.tensor(base[name]).to(slot.tensor.dtype))
-                delta[name] = np.asarray(_BUFFER_DELTA_SCALE * (result[name] - rounded_base))
-            else:
-                # A mean of indices, masks or counters has no meaning, so they keep their initial values.
+                is_changed = result[name] != rounded_base
+                change = np.subtract(result[name], rounded_base, np.zeros_like(base[name]), where=is_changed)
+                delta[name] = np.asarray(_BUFFER_DELTA_SCALE * change)
+            elif name in base:
                 delta[name] = np.zeros_like(base[name])
         return delta
 
@@ -108,12 +110,14 @@ class ModuleRunner(BoundModule):
         load_expert: ExpertLoader,
     ) -> None:
         optimizer = self._declaration.create_optimizer([master for _, master in masters]) if masters else None
+        on_demand = OnDemandExperts(self, lambda expert: self.load_weights(expert, load_expert(expert)))
         for inputs, labels in batches:
-            # Training moves the gate, so each batch is routed again. Routing must not update buffers.
+            # TorchScript code bypasses `on_demand`. Routing must not update buffers.
             self.module.eval()
             self.load_experts(self.route_inputs(inputs, len(labels)), load_expert)
             self.module.train()
-            loss = self._compute_loss(inputs, labels)
+            with on_demand:
+                loss = self._compute_loss(inputs, labels)
             if optimizer is None or not loss.requires_grad:
                 continue
             self.module.zero_grad()

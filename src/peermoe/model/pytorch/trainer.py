@@ -109,7 +109,11 @@ class TorchTrainer:
             personal = self._train_groups(round_number, shared, {PERSONAL: self._personal}, load_expert)[
                 PERSONAL
             ]
-            if all(np.isfinite(tensor).all() for tensor in personal.values()):
+            # A constant mask may hold infinities.
+            if all(
+                (np.isfinite(tensor) | (tensor == self._personal[name])).all()
+                for name, tensor in personal.items()
+            ):
                 self._personal = personal
 
     def compute_signatures(self, shared: Tensors, load_expert: ExpertLoader) -> dict[int, Signature]:

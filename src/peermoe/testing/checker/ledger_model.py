@@ -7,6 +7,7 @@ from peermoe.testing.checker.history import Record
 from peermoe.testing.checker.report import Report
 
 SHARED = -1
+_NAMED_EXPERTS = {"shared": SHARED, "frozen": -2}
 MAX_MERGES_BEHIND = 8
 
 
@@ -40,7 +41,7 @@ class Claim:
 
 
 def get_expert(record: Record) -> int:
-    return SHARED if record["expert"] == "shared" else int(record["expert"])
+    return _NAMED_EXPERTS.get(record["expert"]) or int(record["expert"])
 
 
 def get_identity(record: Record) -> tuple[str, int, int]:

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from peermoe.testing.checker import tracers
 from peermoe.testing.checker.history import NO_RESPONSE, Tracer
-from peermoe.testing.checker.ledger_model import SHARED, Version
+from peermoe.testing.checker.ledger_model import Version
 from peermoe.testing.checker.recorder import Recorder
 
 TEXTS = (
@@ -26,7 +26,7 @@ class Workload:
         self.ledger = recorder.ledger
         self.random = random.Random(seed)
         self.clinics = list(recorder.clinics)
-        self.experts = [expert for expert in self.ledger.versions if expert != SHARED]
+        self.experts = [expert for expert in self.ledger.versions if expert >= 0]
         # The busiest experts have the deepest reduction trees and are the likeliest to split.
         save_counts = Counter(expert for _, expert, _ in self.ledger.identities)
         self.traced_experts = sorted(self.experts, key=lambda item: -save_counts[item])[:traced_expert_count]

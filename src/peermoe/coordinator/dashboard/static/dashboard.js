@@ -102,7 +102,7 @@ function renderCharts({ rounds, experts }) {
     { field: "peer_bytes", label: "between peers", className: "primary" },
     { field: "server_bytes", label: "through the coordinator", className: "warning" },
   );
-  const routed = experts.filter(({ expert }) => expert !== "shared");
+  const routed = experts.filter(({ expert }) => typeof expert === "number");
   const cohortCount = routed.reduce((sum, { cohort_sizes }) => sum + cohort_sizes.length, 0);
   getElement("cohort-count").textContent = `${cohortCount} cohorts on ${routed.length} experts; clinics in each`;
   getElement("experts").replaceChildren(createCohortChart(routed));

@@ -1,0 +1,62 @@
+"""Loads an expert at the moment when an operation first reads one of its tensors."""
+
+from collections.abc import Callable, Iterable, Iterator
+from typing import Any
+
+import torch
+from torch.overrides import TorchFunctionMode
+
+from peermoe.model.pytorch.binding import BoundModule
+
+
+class OnDemandExperts(TorchFunctionMode):
+    """In training mode, dropout or a noisy gate can select experts that `route_inputs` did not name."""
+
+    def __init__(self, bound: BoundModule, load_expert: Callable[[int], None]) -> None:
+        super().__init__()
+        self._load_expert = load_expert
+        # id of a tensor -> the experts in it that are not loaded yet. Only a stacked tensor has several.
+        self._unloaded: dict[int, set[int]] = {}
+        self._stacked_ids: set[int] = set()
+        # Keeping the tensors alive keeps their ids unique, should `forward` replace a buffer.
+        self._slots = [
+            (expert, slot, slot.tensor)
+            for expert in range(bound.expert_count)
+            for slot in bound.groups[expert].values()
+        ]
+        for expert, slot, tensor in self._slots:
+            self._unloaded.setdefault(id(tensor), set()).add(expert)
+            if slot.row is not None:
+                self._stacked_ids.add(id(tensor))
+
+    def __torch_function__(
+        self, function: Callable[..., Any], types: Any, args: tuple[Any, ...] = (), kwargs: Any = None
+    ) -> Any:
+        kwargs = kwargs or {}
+        for tensor in _iterate_tensors((*args, *kwargs.values())):
+            if unloaded := self._unloaded.get(id(tensor)):
+                experts = set(unloaded)
+                if function is torch.Tensor.__getitem__ and id(tensor) in self._stacked_ids:
+                    experts &= _list_indexed_rows(len(tensor), args[1])
+                for expert in sorted(experts):
+                    self._load_expert(expert)
+                unloaded -= experts
+        return function(*args, **kwargs)
+
+
+def _iterate_tensors(values: Iterable[Any]) -> Iterator[torch.Tensor]:
+    for value in values:
+        if isinstance(value, torch.Tensor):
+            yield value
+        elif isinstance(value, list | tuple):
+            yield from _iterate_tensors(value)
+
+
+def _list_indexed_rows(row_count: int, index: Any) -> set[int]:
+    """Return the rows that `tensor[index]` may read."""
+    first = index[0] if isinstance(index, tuple) and index else index
+    if type(first) is int:
+        return {first % row_count}
+    if isinstance(first, torch.Tensor) and first.dtype in (torch.int32, torch.int64):
+        return set((first % row_count).flatten().tolist())
+    return set(range(row_count))
