@@ -237,3 +237,28 @@ async def test_released_file_outlives_its_committed_pin(tmp_path):
             while (tmp_path / "blobs" / entry.pin.digest).exists():
                 await asyncio.sleep(0.05)
     assert pin_counts == [0]
+
+
+@pytest.mark.parametrize("is_suspended", [True, False])
+async def test_write_times_out_only_while_the_process_runs(tmp_path, monkeypatch, is_suspended):
+    monkeypatch.setattr("peermoe.blobs.store._WRITE_TIMEOUT_S", 0.4)
+    entry, may_finish, disk_usage = create_entry(10), threading.Event(), shutil.disk_usage
+    monkeypatch.setattr("shutil.disk_usage", lambda path: may_finish.wait() and disk_usage(path))
+    async with open_store(tmp_path) as store:
+        write = asyncio.ensure_future(store.put_blobs([entry]))
+        await asyncio.sleep(0.01)
+        try:
+            if is_suspended:
+                # Blocks the event loop, as a suspension of the process does.
+                may_finish.wait(1.1)
+                await asyncio.sleep(0.01)
+            else:
+                with pytest.raises(RefusalError, match="does not complete"):
+                    await write
+        finally:
+            may_finish.set()
+        if is_suspended:
+            await write
+        while not store.pins:
+            await asyncio.sleep(0.01)
+        await store.put_blobs([create_entry(10, 1)])

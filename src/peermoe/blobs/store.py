@@ -4,7 +4,6 @@ import asyncio
 import contextlib
 import errno
 import logging
-import math
 import os
 import shutil
 import sqlite3
@@ -18,6 +17,7 @@ from blake3 import blake3
 from peermoe.environment import HOST_ENVIRONMENT, Environment
 from peermoe.errors import InputError, RefusalError
 from peermoe.runtime.tasks import Signal, TaskOwner
+from peermoe.runtime.timeouts import Timer
 from peermoe.storage.files import sync_directory
 
 logger = logging.getLogger(__name__)
@@ -86,7 +86,8 @@ class BlobStore:
         self._puts: list[tuple[Sequence[Entry], asyncio.Future[RefusalError | None]]] = []
         self._releases: set[Pin] = set()
         self._queued = Signal()
-        self._write_deadline = math.inf
+        # Done while a commit is overdue.
+        self._stalled: asyncio.Future[None] = asyncio.get_running_loop().create_future()
         try:
             self._directory.mkdir(exist_ok=True)
             self._database = environment.open_database(directory / "blobs.sqlite", _SCHEMA, is_durable=True)
@@ -98,17 +99,16 @@ class BlobStore:
 
     async def put_blobs(self, entries: Sequence[Entry]) -> None:
         """Return once `entries` are fsynced. Raises RefusalError if the disk is full or failing."""
-        loop = asyncio.get_running_loop()
-        result = loop.create_future()
-        if loop.time() < self._write_deadline:
+        if not self._stalled.done():
+            result = asyncio.get_running_loop().create_future()
             self._puts.append((entries, result))
             self._queued.notify_waiters()
-        while not result.done():
-            if loop.time() >= self._write_deadline:
-                raise RefusalError("disk_full", f"a write to {self._directory.parent} does not complete")
-            await asyncio.wait([result], timeout=1.0)
-        if error := result.result():
-            raise error
+            await asyncio.wait([result, self._stalled], return_when=asyncio.FIRST_COMPLETED)
+            if result.done():
+                if error := result.result():
+                    raise error
+                return
+        raise RefusalError("disk_full", f"a write to {self._directory.parent} does not complete")
 
     def release_pins(self, pins: Iterable[Pin]) -> None:
         for pin in pins:
@@ -183,11 +183,13 @@ class BlobStore:
             }
             used_bytes = sum(self.sizes.values())
             timeout_s = _WRITE_TIMEOUT_S + sum(map(len, new_blobs.values())) / _MIN_WRITE_BYTES_PER_S
-            self._write_deadline = asyncio.get_running_loop().time() + timeout_s
+            timer = Timer(timeout_s, lambda: self._stalled.set_result(None))
             error = await self._writer.run_function(
                 self._write_batch, releases, freed, entries, new_blobs, used_bytes
             )
-            self._write_deadline = math.inf
+            timer.cancel()
+            if self._stalled.done():
+                self._stalled = asyncio.get_running_loop().create_future()
             if error is None:
                 self.sizes.update({digest: len(data) for digest, data in new_blobs.items()})
                 self.pins.update({entry.pin: entry.metadata for entry in entries})
