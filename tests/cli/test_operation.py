@@ -50,6 +50,20 @@ def test_a_personal_export_predicts_offline_as_the_clinic_does(cluster, tmp_path
         assert actual["probabilities"] == pytest.approx(expected["probabilities"], abs=1e-3)
 
 
+def test_every_prediction_path_abstains_and_answers_the_rest_of_the_batch(cluster, tmp_path):
+    texts = ["", "asdf qwer zxcv", "Why has my card payment not been refunded yet?", "chest pain. HR 120"]
+    notes_file, model_file = tmp_path / "notes.csv", tmp_path / "model.safetensors"
+    notes_file.write_text("id,text\n" + "".join(f"{index},{text}\n" for index, text in enumerate(texts)))
+    run_command(cluster, "export", "--output", model_file)
+    for rows in (
+        cluster.post_json(CLINIC, "/v1/predict", {"texts": texts})["predictions"],
+        parse_lines(run_command(cluster, "predict", "--clinic", CLINIC, "--input", notes_file)),
+        parse_lines(run_peermoe("predict", "--model-file", model_file, *texts)),
+    ):
+        assert [row["label"] is None for row in rows] == [True, True, True, False]
+        assert [row.get("abstain_reason") for row in rows[::2]] == ["empty_text", "unfamiliar_text"]
+
+
 def test_rollback_restores_the_weights_of_a_round_under_higher_versions(cluster, tmp_path):
     heads = {
         record["expert"]: record

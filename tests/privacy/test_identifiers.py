@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import socket
 import subprocess
 from dataclasses import replace
@@ -141,6 +142,14 @@ def test_no_frame_between_nodes_has_an_identifier(planted_run):
     for message_part in (b"PMOE", b"Intent", b"SharedOffer", b"Finished", b"bad_export"):
         assert any(message_part in content for content in frames.values()), message_part
     assert find_identifiers(frames) == {}
+
+
+def test_signatures_carry_no_proxy_under_residual_matching(planted_run):
+    cluster, _ = planted_run
+    frames = b"".join(read_files(cluster.directory / "frames").values())
+    # A signature is the MessagePack array [note count, proxy, residual]. A proxy has 48 bytes, a residual 10.
+    assert re.search(rb"\x93.\xc4\x00\xc4\x0a", frames, re.DOTALL)
+    assert not re.search(rb"\x93.\xc4\x30.{48}\xc4\x0a", frames, re.DOTALL)
 
 
 def test_no_answer_metric_export_or_ledger_record_has_an_identifier(planted_run):

@@ -37,15 +37,7 @@ Predictor = Callable[[Sequence[str]], list[dict[str, Any]]]
 
 def _create_offline_predictor(model_file: Path, factory: str | None) -> Predictor:
     model = load_offline_model(model_file, factory and resolve_factory(factory, Path.cwd()))
-    labels = model.spec.labels
-
-    def predict_labels(texts: Sequence[str]) -> list[dict[str, Any]]:
-        return [
-            {"label": labels[row.argmax()], "probabilities": dict(zip(labels, row.tolist(), strict=True))}
-            for row in model.predict_probabilities(texts)
-        ]
-
-    return predict_labels
+    return lambda texts: model.predict_texts(texts).format_rows(model.spec.labels)
 
 
 def _create_online_predictor(api: NodeApi) -> Predictor:
@@ -55,19 +47,17 @@ def _create_online_predictor(api: NodeApi) -> Predictor:
 def _read_rows(
     texts: Sequence[str], input_file: Path | None, note_format: NoteFormat
 ) -> list[tuple[int, str]]:
-    """Return each non-empty note with its row number, or its position among the arguments."""
+    """Return each note with its row number, or its position among the arguments. Blank lines are skipped."""
     if input_file and texts:
         raise InputError("give notes either as arguments or in --input, not both")
     columns = note_format.text_columns
     if input_file:
         rows = iterate_rows(input_file, read_table_text(input_file, note_format.encoding, columns), columns)
-        notes = [(number, join_text_columns(columns, values)) for number, values in rows]
-    else:
-        lines = texts or io.StringIO(
-            decode_text(sys.stdin.buffer.read(), note_format.encoding, "stdin"), newline=None
-        )
-        notes = [(number, join_text_columns(columns[:1], [line])) for number, line in enumerate(lines, 1)]
-    return [(number, text) for number, text in notes if text]
+        return [(number, join_text_columns(columns, values)) for number, values in rows]
+    if texts:
+        return list(enumerate(texts, 1))
+    lines = io.StringIO(decode_text(sys.stdin.buffer.read(), note_format.encoding, "stdin"), newline=None)
+    return [(number, line.strip()) for number, line in enumerate(lines, 1) if line.strip()]
 
 
 def predict_notes(
@@ -94,7 +84,7 @@ def predict_notes(
         ),
     ] = None,
 ) -> None:
-    """Print one JSON line per note: its row, label and probabilities."""
+    """Print one JSON line per note: its row, label and probabilities, or why the model abstains."""
     if bool(model_file) == bool(config or cluster):
         raise InputError(
             "give either --model-file, or a running clinic with --config or --cluster and --clinic"

@@ -11,6 +11,7 @@ import msgspec
 
 from peermoe.clinic.served_model import ServedModel, ServedVersion
 from peermoe.clinic.training import redact_trainer_errors
+from peermoe.model.prediction import compute_predictions
 from peermoe.model.protocol import SHARED, RoutedBatch, Trainer
 from peermoe.runtime.tasks import Worker
 
@@ -65,7 +66,7 @@ class Predictor:
         self.note_count += len(texts)
         used = {expert: versions.setdefault(expert, self._model.versions[expert]) for expert in experts}
         with redact_trainer_errors():
-            answer: bytes = await run_model(self._encode_predictions, batch, shared, used)
+            answer: bytes = await run_model(self._encode_predictions, texts, batch, shared, used)
         return answer
 
     async def _run_adaptively(
@@ -86,21 +87,18 @@ class Predictor:
         return run_timed() if is_quick else await self._worker.run_function(run_timed)
 
     def _encode_predictions(
-        self, batch: RoutedBatch, shared: ServedVersion, versions: dict[int, ServedVersion]
+        self,
+        texts: Sequence[str],
+        batch: RoutedBatch,
+        shared: ServedVersion,
+        versions: dict[int, ServedVersion],
     ) -> bytes:
         """Return the elements of a JSON array, without its brackets."""
         tensors = {expert: served.tensors for expert, served in versions.items()}
-        probabilities = self._trainer.predict_batch(batch, shared.tensors, tensors)
-        references = {
-            expert: {"expert": expert, "version": served.version} for expert, served in versions.items()
-        }
-        rows = zip(probabilities.argmax(axis=1).tolist(), probabilities.tolist(), batch.experts, strict=True)
-        predictions = [
-            {
-                "label": self._labels[index],
-                "probabilities": dict(zip(self._labels, row, strict=True)),
-                "experts": [references[expert] for expert in route],
-            }
-            for index, row, route in rows
-        ]
-        return msgspec.json.encode(predictions)[1:-1]
+        numbers = {expert: served.version for expert, served in {SHARED: shared, **versions}.items()}
+        predictions = compute_predictions(self._trainer, texts, batch, shared.tensors, tensors, numbers)
+        references = {expert: {"expert": expert, "version": numbers[expert]} for expert in versions}
+        rows = predictions.format_rows(self._labels)
+        for row, route in zip(rows, batch.experts, strict=True):
+            row["experts"] = [references[expert] for expert in route]
+        return msgspec.json.encode(rows)[1:-1]

@@ -19,7 +19,7 @@ from peermoe.clinic.served_model import ServedModel, ServedVersion
 from peermoe.clinic.training import Selection, Training
 from peermoe.clinic.version_fetcher import VersionFetcher
 from peermoe.errors import RefusalError
-from peermoe.matching.protocol import MatchReport
+from peermoe.matching.protocol import MatchReport, restrict_signatures
 from peermoe.model.protocol import SHARED, HeldOutScore, Tensors
 from peermoe.protocol.control import (
     Assignment,
@@ -253,10 +253,11 @@ class RoundRunner:
 
     async def _build_match_report(self, closing: RoundClosing, shared: Tensors) -> MatchReport:
         training, signatures = self._training, {}
-        if closing.include_signatures:
+        if closing.signature_field:
             signatures = await training.run_trainer(
                 partial(training.trainer.compute_signatures, shared, training.create_loader({}))
             )
+            signatures = restrict_signatures(signatures, closing.signature_field)
         scores: dict[int, dict[int, HeldOutScore]] = defaultdict(dict)
         for head in closing.candidates:
             with self._report_failure():

@@ -19,6 +19,7 @@ from peermoe.clinic.served_model import ServedModel, ServedVersion
 from peermoe.data.exports import ExportDirectory
 from peermoe.data.notes import Notes
 from peermoe.errors import RefusalError
+from peermoe.model.prediction import compute_predictions
 from peermoe.model.protocol import ExpertLoader, ExpertUpdate, Tensors, Trainer
 from peermoe.protocol.control import MAX_EXAMPLE_COUNT, Declaration
 
@@ -185,11 +186,14 @@ class Training:
                 experts = {
                     expert: load_expert(expert) for expert in {e for route in batch.experts for e in route}
                 }
-                predicted = self.trainer.predict_batch(batch, shared, experts).argmax(axis=1)
+                predicted = compute_predictions(
+                    self.trainer, notes.texts[rows], batch, shared, experts, versions
+                ).label_indices
                 correct_count += int((predicted == np.asarray(notes.label_indices[rows])).sum())
             return correct_count / len(notes.texts)
 
         notes = self._test_notes
+        versions = {expert: served.version for expert, served in self._model.versions.items()}
         return (
             await self.run_trainer(lambda: evaluate(notes))
             if notes and notes.texts and self.is_enabled

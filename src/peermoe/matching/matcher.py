@@ -11,9 +11,9 @@ from numpy.typing import NDArray
 from peermoe.errors import InputError
 from peermoe.matching.confirmation import SplitConfirmation
 from peermoe.matching.mixture import Mixture, partition_groups
-from peermoe.matching.protocol import Cohorts, Matcher, MatchReport, MatchRequest, Move, Split
+from peermoe.matching.protocol import Cohorts, Matcher, MatchReport, MatchRequest, Move, SignatureField, Split
 from peermoe.matching.reconcile import reconcile_partition
-from peermoe.matching.signatures import SignatureField, SignatureTable, stack_signatures
+from peermoe.matching.signatures import SignatureTable, stack_signatures
 from peermoe.model.protocol import ModelSpec
 
 _FIRST_SIGNATURE_ROUND: Final = 6
@@ -68,7 +68,7 @@ class SignatureMatcher:
             return {}
         phase = (round_number - _FIRST_SIGNATURE_ROUND) % _INTERVAL
         if phase == 0:
-            return dict.fromkeys(usage, MatchRequest(include_signatures=True))
+            return dict.fromkeys(usage, MatchRequest(self._strategy.field))
         if phase == _INTERVAL - 1 and self._strategy.confirms_splits:
             candidates = self._confirmation.select_candidates(round_number, cohorts, usage)
             return {clinic: MatchRequest(candidates=values) for clinic, values in candidates.items()}

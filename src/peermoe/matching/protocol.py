@@ -2,11 +2,13 @@
 
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
-from typing import Protocol
+from typing import Literal, Protocol
 
 import msgspec
 
 from peermoe.model.protocol import HeldOutScore, Signature
+
+SignatureField = Literal["residual", "proxy"]
 
 
 @dataclass(frozen=True)
@@ -28,7 +30,8 @@ class Cohorts:
 class MatchRequest:
     """What a clinic reports after the round's merges."""
 
-    include_signatures: bool = False
+    # The part of its signatures that the matcher reads. No other part may leave the clinic.
+    signature_field: SignatureField | None = None
     # expert -> lineages whose heads the clinic fetches and scores on held-out notes
     candidates: Mapping[int, Sequence[int]] | None = None
 
@@ -37,6 +40,16 @@ class MatchReport(msgspec.Struct, frozen=True, array_like=True):
     signatures: dict[int, Signature] = {}
     # expert -> lineage -> score. A head that could not be fetched is absent.
     scores: dict[int, dict[int, HeldOutScore]] = {}
+
+
+def restrict_signatures(signatures: Mapping[int, Signature], field: SignatureField) -> dict[int, Signature]:
+    """Return the signatures that have `field`, with the other field emptied."""
+    other_field = "proxy" if field == "residual" else "residual"
+    return {
+        expert: msgspec.structs.replace(signature, **{other_field: b""})
+        for expert, signature in signatures.items()
+        if getattr(signature, field)
+    }
 
 
 @dataclass(frozen=True)

@@ -3,14 +3,12 @@
 from collections import Counter
 from collections.abc import Mapping
 from dataclasses import dataclass
-from typing import Final, Literal
+from typing import Final
 
 import numpy as np
 
-from peermoe.matching.protocol import MatchReport
+from peermoe.matching.protocol import MatchReport, SignatureField
 from peermoe.model.protocol import Vector
-
-SignatureField = Literal["residual", "proxy"]
 
 # Clinics differ even within a group, so a signature's precision saturates near this note count.
 _SATURATION_NOTE_COUNT: Final = 20

@@ -12,6 +12,7 @@ import safetensors.numpy
 
 from peermoe.errors import InputError
 from peermoe.model.frozen import inline_frozen_shapes, select_frozen
+from peermoe.model.prediction import Predictions, compute_predictions, concatenate_predictions
 from peermoe.model.protocol import FROZEN, SHARED, ModelSpec, Shapes, Tensors, Vector
 from peermoe.model.registry import load_model
 
@@ -78,15 +79,20 @@ class OfflineModel:
         self._load_weights = functools.cache(self._read_weights)
         self._shared = self._load_weights(SHARED)
 
-    def predict_probabilities(self, texts: Sequence[str]) -> Vector:
-        """Return probabilities of shape (texts, `spec.labels`)."""
-        probabilities = np.empty((len(texts), len(self.spec.labels)), np.float32)
+    def predict_texts(self, texts: Sequence[str]) -> Predictions:
+        parts = []
         for start in range(0, len(texts), _BATCH_LENGTH):
-            rows = slice(start, start + _BATCH_LENGTH)
-            batch = self._trainer.route_texts(texts[rows], self._shared)
+            chunk = texts[start : start + _BATCH_LENGTH]
+            batch = self._trainer.route_texts(chunk, self._shared)
             experts = {expert: self._load_weights(expert) for expert in set[int]().union(*batch.experts)}
-            probabilities[rows] = self._trainer.predict_batch(batch, self._shared, experts)
-        return probabilities
+            parts.append(
+                compute_predictions(self._trainer, chunk, batch, self._shared, experts, self.versions)
+            )
+        return concatenate_predictions(parts, len(self.spec.labels))
+
+    def predict_probabilities(self, texts: Sequence[str]) -> Vector:
+        """Return probabilities of shape (texts, `spec.labels`). Only `predict_texts` reports abstentions."""
+        return self.predict_texts(texts).probabilities
 
     def _read_group(self, prefix: str) -> dict[str, Vector]:
         names = self._file.keys()

@@ -182,6 +182,12 @@ class SyntheticTrainer:
         probabilities: Vector = odds / odds.sum(axis=1, keepdims=True)
         return probabilities
 
+    def find_abstain_reasons(
+        self, batch: RoutedBatch, shared: Tensors, experts: Mapping[int, Tensors]
+    ) -> list[str | None]:
+        """Version 0 is answered too, because an answer only shows which weights are served."""
+        return [None] * len(batch.experts)
+
     def export_personal(self) -> Tensors:
         return {}
 

@@ -12,7 +12,7 @@ from peermoe.blobs.messages import Count, Sources
 from peermoe.blobs.plan import MergePlan
 from peermoe.blobs.store import Digest, Pin
 from peermoe.config import Address
-from peermoe.matching.protocol import MatchReport
+from peermoe.matching.protocol import MatchReport, SignatureField
 from peermoe.model.protocol import ModelSpec
 from peermoe.transport.endpoint import Peer
 
@@ -279,7 +279,7 @@ class RoundClosing(_Message, frozen=True):
     # True if no training round follows at once, so that every served expert can be refreshed.
     refreshes_all: bool
     idle_s: float
-    include_signatures: bool = False
+    signature_field: SignatureField | None = None
     candidates: list[Head] = []
 
 

@@ -10,7 +10,15 @@ import numpy as np
 from peermoe.blobs.codec import DEFAULT_ENCODING, ENCODINGS, Buffer, get_encoding
 from peermoe.blobs.merge_rule import Coefficient, MergeInput, compute_coefficients
 from peermoe.blobs.step import apply_step, encode_step
-from peermoe.matching.protocol import Cohorts, Matcher, MatchReport, MatchRequest, Move, Split
+from peermoe.matching.protocol import (
+    Cohorts,
+    Matcher,
+    MatchReport,
+    MatchRequest,
+    Move,
+    Split,
+    restrict_signatures,
+)
 from peermoe.model.frozen import InlineModel
 from peermoe.model.layout import ModelLayout
 from peermoe.model.protocol import (
@@ -236,7 +244,10 @@ class SimulatedNetwork:
     def _create_report(self, clinic: str, request: MatchRequest) -> MatchReport:
         trainer = self.trainers[clinic]
         loader = self._create_loader(clinic)
-        signatures = trainer.compute_signatures(self.shared, loader) if request.include_signatures else {}
+        field = request.signature_field
+        signatures = (
+            restrict_signatures(trainer.compute_signatures(self.shared, loader), field) if field else {}
+        )
         scores: dict[int, dict[int, HeldOutScore]] = defaultdict(dict)
         for expert, lineages in (request.candidates or {}).items():
             for lineage in lineages:

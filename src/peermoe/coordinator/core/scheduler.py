@@ -270,9 +270,7 @@ class Scheduler:
                 for lineages in (request.candidates or {}).values()
                 for lineage in lineages
             ]
-            message = RoundClosing(
-                current.number, refreshes_all, idle_s, request.include_signatures, candidates
-            )
+            message = RoundClosing(current.number, refreshes_all, idle_s, request.signature_field, candidates)
             self._context.outbox.send_message(clinic, message)
         self._closing = _Closing(self._fleet.now + self.deadline_s / 2, connected)
 

@@ -59,10 +59,7 @@ class HashRows:
         return HashRows(self.hashes[offsets[0] : offsets[-1]], offsets - offsets[0])
 
     def get_buckets(self, bucket_count: int, shift: int = 0) -> Indices:
-        """Map 16 bits of each hash, from bit `shift`, to a bucket. Only the bias maps to bucket 0."""
-        bits = (self.hashes >> np.uint32(shift)) & np.uint32(0xFFFF)
-        buckets = (bits * np.uint32(bucket_count - 1) >> np.uint32(16)) + (self.hashes != 0)
-        return np.asarray(buckets, np.intp)
+        return compute_buckets(self.hashes, bucket_count, shift)
 
     def compute_sketch(self, dimension: int) -> NDArray[np.float32]:
         """Return each row's signed count sketch, with unit length unless it is zero."""
@@ -76,11 +73,19 @@ class HashRows:
 
 @dataclass(frozen=True)
 class Features:
-    """`terms` feeds the classifier. `words` feeds the gate, and `is_phrase_start` is aligned with it."""
+    """`terms` feeds the classifier and `words` the gate. The other arrays are aligned with `words`."""
 
     terms: HashRows
     words: HashRows
     is_phrase_start: NDArray[np.bool_]
+    # The terms of each word and of its stem, of shape (words, 2).
+    word_terms: Hashes
+
+
+def compute_buckets(hashes: Hashes, bucket_count: int, shift: int = 0) -> Indices:
+    """Map 16 bits of each hash, from bit `shift`, to a bucket. Only the bias maps to bucket 0."""
+    bits = (hashes >> np.uint32(shift)) & np.uint32(0xFFFF)
+    return np.asarray((bits * np.uint32(bucket_count - 1) >> np.uint32(16)) + (hashes != 0), np.intp)
 
 
 def compute_offsets(lengths: Indices) -> Indices:
@@ -102,6 +107,7 @@ def extract_features(texts: Sequence[str], options: Options) -> Features:
         _concatenate_rows([chunk.terms for chunk in chunks]),
         _concatenate_rows([chunk.words for chunk in chunks]),
         np.concatenate([np.zeros(0, bool), *(chunk.is_phrase_start for chunk in chunks)]),
+        np.concatenate([np.zeros((0, 2), np.uint32), *(chunk.word_terms for chunk in chunks)]),
     )
 
 
@@ -167,7 +173,8 @@ def _extract_chunk(texts: Sequence[str], options: Options) -> Features:
     gate_rows = np.flatnonzero(is_word | is_start)
     gate_words = (_combine_hashes(hashes[gate_rows], np.uint32(0)) | np.uint32(1)) * is_word[gate_rows]
     is_phrase_start = np.diff(np.cumsum(kinds >= _PUNCTUATION)[gate_rows], prepend=0) > 0
-    return Features(_split_rows(terms[is_term]), _split_rows(gate_words), is_phrase_start)
+    word_terms = np.stack([words[gate_rows], stems[gate_rows]], axis=1)
+    return Features(_split_rows(terms[is_term]), _split_rows(gate_words), is_phrase_start, word_terms)
 
 
 def _split_rows(hashes: Hashes) -> HashRows:

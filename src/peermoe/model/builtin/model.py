@@ -1,16 +1,13 @@
 """Initial weights and trainers of the built-in model."""
 
 from dataclasses import dataclass
-from typing import Final
 
 import numpy as np
 
 from peermoe.model.builtin.randomness import create_uniform_array
+from peermoe.model.builtin.spec import INITIAL_SCALE
 from peermoe.model.builtin.trainer import BuiltinTrainer
 from peermoe.model.protocol import SHARED, Model, ModelSpec, Tensors, Trainer
-
-# Too small to affect a prediction. It gives each expert's first version its own digest.
-_INITIAL_SCALE: Final = np.float32(2.0**-12)
 
 
 @dataclass(frozen=True)
@@ -21,7 +18,7 @@ class BuiltinModel:
         if expert == SHARED:
             return {name: np.zeros(shape, np.float32) for name, shape in self.spec.shared_shapes.items()}
         return {
-            name: create_uniform_array(tuple(shape), self.spec.seed, expert, name) * _INITIAL_SCALE
+            name: create_uniform_array(tuple(shape), self.spec.seed, expert, name) * INITIAL_SCALE
             for name, shape in self.spec.expert_shapes.items()
         }
 

@@ -13,6 +13,8 @@ MODEL_NAME: Final = "builtin"
 EXPERT_COUNT: Final = 64
 # Every note reads this expert in addition to its routed one.
 GENERAL_EXPERT: Final = 0
+# The largest initial weight. It affects no prediction, but gives each expert's first version its own digest.
+INITIAL_SCALE: Final = 2.0**-12
 
 _DEFAULT_EXPERT_BUCKET_COUNT: Final = 3072
 _MAX_EXPERT_BUCKET_COUNT: Final = 8192

@@ -8,13 +8,15 @@ import numpy as np
 
 from peermoe.errors import InputError
 from peermoe.model.builtin import gate, layers, personal
-from peermoe.model.builtin.features import HashRows, Indices, extract_features
+from peermoe.model.builtin.familiarity import FamiliarityTest
+from peermoe.model.builtin.features import Features, Indices, extract_features
 from peermoe.model.builtin.local_update import TrainingBatch, compute_interaction_delta, compute_linear_deltas
 from peermoe.model.builtin.notes import Notes, count_routes
 from peermoe.model.builtin.randomness import create_generator
 from peermoe.model.builtin.solver import compute_losses, compute_probabilities, compute_residuals
-from peermoe.model.builtin.spec import EXPERT_COUNT, GENERAL_EXPERT, parse_options
+from peermoe.model.builtin.spec import EXPERT_COUNT, GENERAL_EXPERT, INITIAL_SCALE, parse_options
 from peermoe.model.builtin.statistics import compute_statistics, detect_random_labels
+from peermoe.model.prediction import EMPTY_TEXT, UNFAMILIAR_TEXT, UNTRAINED_MODEL
 from peermoe.model.protocol import (
     SHARED,
     ExpertLoader,
@@ -31,7 +33,7 @@ from peermoe.model.protocol import (
 
 @dataclass(frozen=True)
 class _Batch:
-    terms: HashRows
+    features: Features
     routes: Indices
 
     @cached_property
@@ -45,6 +47,7 @@ class BuiltinTrainer:
         self._options = parse_options(spec.options)
         self._clinic = clinic
         self._offsets = np.zeros((EXPERT_COUNT, len(spec.labels)), np.float32)
+        self._familiarity: tuple[Tensors, FamiliarityTest] | None = None
         self.set_notes([], [])
 
     def set_notes(self, texts: Sequence[str], label_indices: Sequence[int]) -> None:
@@ -156,16 +159,37 @@ class BuiltinTrainer:
 
     def route_texts(self, texts: Sequence[str], shared: Tensors) -> RoutedBatch:
         features = extract_features(texts, self._options)
-        return _Batch(
-            features.terms, gate.route_notes(features.words, shared, self._options.routed_expert_count)
-        )
+        return _Batch(features, gate.route_notes(features.words, shared, self._options.routed_expert_count))
 
     def predict_batch(self, batch: RoutedBatch, shared: Tensors, experts: Mapping[int, Tensors]) -> Vector:
         assert isinstance(batch, _Batch)
-        if not batch.terms.row_count:
+        if not batch.features.terms.row_count:
             return np.zeros((0, len(self._spec.labels)), np.float32)
-        logits = layers.compute_logits(batch.terms, batch.routes, shared, experts.__getitem__)
+        logits = layers.compute_logits(batch.features.terms, batch.routes, shared, experts.__getitem__)
         return compute_probabilities(personal.apply_offsets(logits, batch.routes[0], self._offsets)).T
+
+    def find_abstain_reasons(
+        self, batch: RoutedBatch, shared: Tensors, experts: Mapping[int, Tensors]
+    ) -> list[str | None]:
+        assert isinstance(batch, _Batch)
+        term_counts = batch.features.terms.lengths.tolist()
+        if not term_counts:
+            return []
+        reasons: list[str | None]
+        if shared["linear_frequencies"].any():
+            cached = self._familiarity
+            if cached is None or cached[0] is not shared:
+                cached = self._familiarity = shared, FamiliarityTest(shared)
+            is_unfamiliar = cached[1].detect_unfamiliar_texts(batch.features)
+            reasons = [UNFAMILIAR_TEXT if value else None for value in is_unfamiliar.tolist()]
+        else:
+            # Without a shared update there is no gate, and only API contributions can have trained expert 0.
+            is_trained = np.abs(experts[GENERAL_EXPERT]["linear"]).max() > 2 * INITIAL_SCALE
+            reasons = [None if is_trained else UNTRAINED_MODEL] * len(term_counts)
+        # Every row has the bias term.
+        return [
+            reason if count > 1 else EMPTY_TEXT for count, reason in zip(term_counts, reasons, strict=True)
+        ]
 
     def export_personal(self) -> Tensors:
         return {"offsets": self._offsets}

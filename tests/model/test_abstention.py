@@ -1,0 +1,78 @@
+import itertools
+
+import numpy as np
+import pytest
+
+from benchmarks.quality.datasets import Clinic, generate_dataset
+from benchmarks.quality.federated import create_network
+from benchmarks.short_rows import generate_rows
+from peermoe.model import registry
+from peermoe.model.export import load_offline_model, write_model_file
+from peermoe.model.prediction import ABSTAINED, compute_predictions
+from peermoe.model.protocol import SHARED
+from peermoe.simulation.network import Settings
+
+LABELS = tuple("12345")
+BANKING_QUERIES = [
+    " ".join(words)
+    for words in itertools.product(
+        ("Why was my", "How do I cancel the", "I need help with a", "Is there a fee for this"),
+        ("card payment", "bank transfer", "cash withdrawal", "top up"),
+        ("from last week?", "in euros?", "that is still pending?"),
+    )
+]
+
+
+def create_short_clinics():
+    def split_rows(rows):
+        return [values[0] for values, _ in rows], np.array([label - 1 for _, label in rows])
+
+    return [
+        Clinic(f"site-{index}", *split_rows(train), *split_rows(test))
+        for index, (train, test) in enumerate(generate_rows(3, 200, 0))
+    ]
+
+
+def export_model(directory, clinics, round_count):
+    spec = registry.create_spec("builtin", LABELS)
+    network = create_network(spec, clinics, "usage", Settings())
+    for _ in range(round_count):
+        network.run_round()
+    path = directory / "model.safetensors"
+    path.write_bytes(write_model_file(spec, network.shared, network.export_experts()))
+    return load_offline_model(path)
+
+
+@pytest.mark.parametrize("source", ["first", "second", "short"])
+def test_a_small_network_answers_its_own_notes_and_abstains_on_other_topics(tmp_path, source):
+    clinics = create_short_clinics() if source == "short" else generate_dataset(source, "skew", 4, 0).clinics
+    model = export_model(tmp_path, clinics, 2)
+    own = model.predict_texts([text for clinic in clinics for text in clinic.test_texts])
+    assert np.mean(own.label_indices == ABSTAINED) <= 0.01
+    assert model.predict_texts(BANKING_QUERIES).abstain_reasons.count("unfamiliar_text") >= 44
+    assert model.predict_texts(["", " ?! "]).abstain_reasons == ["empty_text"] * 2
+
+
+def test_an_untrained_network_abstains(tmp_path):
+    (row,) = export_model(tmp_path, [], 0).predict_texts(["chest pain"]).format_rows(LABELS)
+    assert (row["label"], row["abstain_reason"]) == (None, "untrained_model")
+
+
+class PlainTrainer:
+    """It has no `find_abstain_reasons`, and is its own batch."""
+
+    experts = ([0], [1], [1])
+
+    def predict_batch(self, batch, shared, experts):
+        return np.eye(2, dtype=np.float32)[[1, 1, 1]]
+
+
+@pytest.mark.parametrize(
+    ("shared_version", "expected"),
+    [(0, ["untrained_model", None, "empty_text"]), (1, [None, None, "empty_text"])],
+)
+def test_any_model_abstains_on_empty_text_and_on_initial_weights(shared_version, expected):
+    trainer, versions = PlainTrainer(), {SHARED: shared_version, 0: 0, 1: 3}
+    predictions = compute_predictions(trainer, ["a", "b", " "], trainer, {}, {}, versions)
+    assert predictions.abstain_reasons == expected
+    assert predictions.format_rows(["x", "y"])[1] == {"label": "y", "probabilities": {"x": 0, "y": 1}}
