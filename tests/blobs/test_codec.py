@@ -143,3 +143,23 @@ def test_contribution_far_below_one_quantisation_step_reaches_the_weights():
         step, remainder = encode_step(encoding, np.array([7, 0.01], np.float32), remainder)
         weights = apply_step(encoding, layout, weights, step)
     assert layout.view_vector(weights).tolist() == pytest.approx([2100, 3], abs=0.51)
+
+
+@for_all_encodings
+def test_flush_to_zero_does_not_change_a_sum(encoding):
+    torch = pytest.importorskip("torch")
+    subnormals = np.arange(1, 200, dtype=np.uint32).view(np.float32)
+    blob = encoding.encode_vector(create_vector(subnormals.size, 0, -10))
+
+    def compute_sum():
+        total = subnormals.copy()
+        encoding.accumulate_blob(blob, total, 1e-30)
+        return total.tobytes()
+
+    expected = compute_sum()
+    try:
+        torch.set_flush_denormal(True)
+        assert compute_sum() == expected
+        assert not (subnormals * np.float32(1.5)).view(np.uint32).any()
+    finally:
+        torch.set_flush_denormal(False)

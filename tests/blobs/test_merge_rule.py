@@ -2,7 +2,15 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from peermoe.blobs.merge_rule import MergeInput, compute_coefficients
+from peermoe.blobs.merge_rule import (
+    NO_HISTORY,
+    MergeInput,
+    NormContext,
+    NormHistory,
+    advance_history,
+    compute_coefficients,
+    summarise_histories,
+)
 
 
 def get_values(inputs):
@@ -45,3 +53,64 @@ def test_a_hundredfold_delta_is_clipped_and_reported():
     coefficients = compute_coefficients([MergeInput(10, norm, 0) for norm in (1.0, 100.0, 1.0)])
     assert [coefficient.clip_factor for coefficient in coefficients] == pytest.approx([1, 0.03, 1])
     assert 100 * coefficients[1].value == pytest.approx(3 * coefficients[0].value)
+
+
+class Lineage:
+    """Merges on one lineage of 10,000 weights, whose sibling lineages have the history `network`."""
+
+    def __init__(self, network=NO_HISTORY):
+        self.context = NormContext(network=network, element_count=10_000)
+
+    def merge_norms(self, *norms, is_external=False):
+        """Return the norm that remains of each contribution after clipping."""
+        inputs = [MergeInput(10, norm, 0, is_external) for norm in norms]
+        coefficients = compute_coefficients(inputs, self.context)
+        history = advance_history(inputs, self.context)
+        network = summarise_histories([self.context.network] * 2 + [history])
+        self.context = self.context._replace(lineage=history, network=network)
+        return [norm * coefficient.clip_factor for norm, coefficient in zip(norms, coefficients, strict=True)]
+
+
+@pytest.mark.parametrize("is_external", [False, True])
+@pytest.mark.parametrize("tiny_norm", [0.0, 1e-9, 1e-3])
+def test_a_tiny_delta_never_clips_its_partner(tiny_norm, is_external):
+    lineage = Lineage()
+    for _ in range(20):
+        assert lineage.merge_norms(tiny_norm, 1.0, is_external=is_external) == [tiny_norm, 1.0]
+
+
+def test_tiny_api_deltas_leave_the_trainers_bound_unchanged():
+    lineage = Lineage(NormHistory(1.0, True))
+    for _ in range(20):
+        lineage.merge_norms(1e-3, 1e-3, 1e-3, is_external=True)
+    assert lineage.merge_norms(2.0) == [2.0]
+
+
+@pytest.mark.parametrize("cohort_size", [1, 2, 9])
+@pytest.mark.parametrize("norms", [[1e12] * 50, [4.0] * 50, [3 * 1.2**index for index in range(50)]])
+def test_all_api_outliers_together_count_less_than_two_ordinary_deltas(norms, cohort_size):
+    lineage = Lineage(NormHistory(1.0, True))
+    assert sum(sum(lineage.merge_norms(*[norm] * cohort_size, is_external=True)) for norm in norms) < 2
+
+
+def test_a_lone_diverging_trainer_is_bounded_by_the_network():
+    lineage = Lineage(NormHistory(1.0, True))
+    assert max(lineage.merge_norms(10.0**exponent)[0] for exponent in range(12)) == pytest.approx(9)
+
+
+def test_the_bound_follows_a_cohort_whose_norms_all_change():
+    lineage = Lineage(NormHistory(0.01, True))
+    lineage.merge_norms(0.01, 0.01, 0.01)
+    remaining_norms = [lineage.merge_norms(1.0, 1.0, 1.0)[0] for _ in range(4)]
+    assert remaining_norms == pytest.approx([0.09, 0.27, 0.81, 1.0])
+
+
+def test_without_trainers_the_bound_follows_api_deltas_of_ordinary_size():
+    lineage = Lineage()
+    assert lineage.merge_norms(0.1, is_external=True) == [0.1]
+    assert lineage.merge_norms(1e4, is_external=True)[0] <= 0.1
+    assert [lineage.merge_norms(50.0, is_external=True)[0] for _ in range(5)][-1] == 50.0
+
+
+def test_without_history_no_delta_counts_for_more_than_one_per_weight():
+    assert Lineage().merge_norms(1e4, is_external=True) == pytest.approx([100])

@@ -13,6 +13,7 @@ from typing import Final
 import numpy as np
 from numpy.typing import NDArray
 
+from peermoe.blobs.float_environment import use_default_float_environment
 from peermoe.errors import InputError
 from peermoe.model.protocol import Vector
 
@@ -59,6 +60,7 @@ class Encoding:
             return _HEADER.size + 4 * element_count
         return _HEADER.size + _count_blocks(element_count) * (2 + BLOCK_LENGTH * self.bits // 8)
 
+    @use_default_float_environment()
     def encode_vector(self, vector: Vector, limit: float = MAX_MAGNITUDE) -> memoryview:
         """Raises ValueError if a value is not finite or exceeds `limit`."""
         blob = np.empty(self.get_size(vector.size), np.uint8).data
@@ -78,6 +80,7 @@ class Encoding:
             self._pack_codes(np.rint(codes, out=codes).reshape(-1), packed)
         return blob.toreadonly()
 
+    @use_default_float_environment()
     def accumulate_blob(self, blob: Buffer, total: Vector, coefficient: float = 1.0) -> None:
         """Add `coefficient` x the decoded blob to `total`."""
         for start, values in self._decode_passes(blob, total.size):

@@ -1,9 +1,11 @@
 """The ledger's deterministic state machine. `apply_record` rejects a record before changing anything."""
 
+import math
 from collections.abc import Sequence
 
 import msgspec
 
+from peermoe.blobs import merge_rule
 from peermoe.errors import RefusalError
 from peermoe.ledger import records
 from peermoe.ledger.records import MAX_STALENESS, Record, format_contribution_id
@@ -37,6 +39,10 @@ class Pending(msgspec.Struct, gc=False):
     holders: tuple[str, ...]
     base_merge_count: int
 
+    def build_merge_input(self, head_merge_count: int) -> merge_rule.MergeInput:
+        record, staleness = self.record, head_merge_count - self.base_merge_count
+        return merge_rule.MergeInput(record.example_count, record.norm, staleness, record.is_external)
+
 
 class Lineage(msgspec.Struct, kw_only=True):
     expert: int
@@ -49,6 +55,7 @@ class Lineage(msgspec.Struct, kw_only=True):
     # Clinics whose contribution on the parent entered the latest merge.
     merged_authors: set[str] = set()
     pending: dict[str, Pending] = {}
+    norm_history: merge_rule.NormHistory = merge_rule.NO_HISTORY
 
 
 class LedgerState(msgspec.Struct, kw_only=True):
@@ -99,6 +106,13 @@ class LedgerState(msgspec.Struct, kw_only=True):
 
     def list_lineages(self, expert: int) -> list[int]:
         return [lineage for lineage, chain in self.lineages.items() if chain.expert == expert]
+
+    def get_norm_context(self, lineage: int) -> merge_rule.NormContext:
+        return merge_rule.NormContext(
+            self.lineages[lineage].norm_history,
+            merge_rule.summarise_histories(chain.norm_history for chain in self.lineages.values()),
+            sum(map(math.prod, self.genesis.model.expert_shapes.values())),
+        )
 
     def find_pending(self, clinic: str, expert: int, base_version: int) -> Pending | None:
         contribution_id = format_contribution_id(clinic, expert, base_version)
@@ -243,7 +257,7 @@ class LedgerState(msgspec.Struct, kw_only=True):
         version.remainder_digest = record.remainder_digest
         if is_merge:
             version.parent_digest, version.step_digest = parent.digest, record.step_digest
-            merged = [chain.pending.pop(contribution_id) for contribution_id in merged_ids]
+            merged = [chain.pending.pop(entry.contribution_id) for entry in record.contributions]
             chain.merged_round = record.round
             chain.merged_authors = {
                 entry.record.clinic for entry in merged if entry.base_merge_count == parent.merge_count
@@ -315,6 +329,7 @@ class LedgerState(msgspec.Struct, kw_only=True):
             ancestry=list(source.ancestry),
             created_round=record.round,
             min_base_version=source.min_base_version,
+            norm_history=source.norm_history,
         )
 
     def _move_clinics(self, record: records.ClinicsMoved) -> None:

@@ -8,7 +8,7 @@ from dataclasses import dataclass, field
 import numpy as np
 
 from peermoe.blobs.codec import get_encoding
-from peermoe.blobs.merge_rule import MergeInput, compute_coefficients
+from peermoe.blobs.merge_rule import compute_coefficients
 from peermoe.blobs.plan import MergePlan, ReductionShape, Term, build_reduction, compute_plan_hash
 from peermoe.coordinator.core.context import Context
 from peermoe.coordinator.core.saves import get_pending_pin
@@ -60,6 +60,7 @@ class MergeTracker:
         self._state = context.state
         self._on_outcome = on_outcome
         self._attempts: dict[bytes, _Attempt] = {}
+        self._lineages_awaiting_history: set[int] = set()
         encoding = get_encoding(self._state.genesis.encoding)
         element_count = ModelLayout(self._state.genesis.model).expert.element_count
         self._partial_bytes = encoding.precise.get_size(element_count)
@@ -92,10 +93,12 @@ class MergeTracker:
             failure = "no holder of a saved contribution is reachable"
         elif not parent_holders and not (head.number == 0 and self._state.genesis.model.seeded):
             failure = f"no holder of the head is reachable ({', '.join(head.holders)})"
+        elif self._awaits_norm_history(lineage):
+            failure = "API contributions wait for the trainers' first merge, which bounds their norm"
         elif len(roots) < 2:
             failure = "fewer than two peers can hold the result"
         else:
-            terms, clipped = self._weigh_contributions(mergeable, head.merge_count)
+            terms, clipped = self._weigh_contributions(lineage, mergeable)
             downlink = min(context.fleet.members[root].downlink_mbps for root in roots) * 125_000
             fan_in = int(min(max(_GATHER_S * downlink / self._partial_bytes, _MIN_FAN_IN), _MAX_FAN_IN))
             plan = MergePlan(
@@ -149,16 +152,26 @@ class MergeTracker:
         for attempt in attempts.values():
             self._on_outcome(MergeOutcome(attempt.plan.lineage, failure=reason))
 
+    def _awaits_norm_history(self, lineage: int) -> bool:
+        """A lineage waits once, so that trainers that never save cannot block it."""
+        state = self._state
+        if (
+            lineage in self._lineages_awaiting_history
+            or not all(pending.record.is_external for pending in state.lineages[lineage].pending.values())
+            or state.get_norm_context(lineage).network.is_from_trainers
+            or not any(member.example_counts for member in self._context.fleet.members.values())
+        ):
+            return False
+        self._lineages_awaiting_history.add(lineage)
+        return True
+
     def _weigh_contributions(
-        self, mergeable: list[tuple[Pending, list[str]]], merge_count: int
+        self, lineage: int, mergeable: list[tuple[Pending, list[str]]]
     ) -> tuple[list[Term], dict[str, float]]:
+        merge_count = self._state.get_head(lineage).merge_count
         coefficients = compute_coefficients(
-            [
-                MergeInput(
-                    pending.record.example_count, pending.record.norm, merge_count - pending.base_merge_count
-                )
-                for pending, _ in mergeable
-            ]
+            [pending.build_merge_input(merge_count) for pending, _ in mergeable],
+            self._state.get_norm_context(lineage),
         )
         # The ledger records exactly the float32 value that the reducers multiply by.
         values = (
