@@ -110,27 +110,27 @@ def test_stale_base_and_late_repeats(cluster):
         change_disk=lambda name: replace_state(Path(cluster.nodes[name].state_directory), None),
     )
     assert cluster.save_tracer(first) == 200
+    assert cluster.save_tracer(replace(first, clinic=cluster.inbound_names[-1])) == 200
     cluster.list_records()
     check_refusal(cluster, conflicting, "conflicting_contribution", first.contribution_id)
     check_refusal(cluster, stale, "stale_base", "oldest valid base, 2")
     check_promises(cluster, expert)
 
 
-def test_equal_deltas_of_two_clinics_are_held_and_counted_separately(cluster):
+def test_equal_deltas_on_two_bases_are_held_and_counted_separately(cluster):
     """Their blobs share a digest, so the release of one must not delete the other."""
-    first_expert, second_expert = cluster.allocate_expert(), cluster.allocate_expert()
-    first = cluster.save_contribution(cluster.outbound_names[0], first_expert)
+    experts = [cluster.allocate_expert() for _ in cluster.inbound_names]
+    first = cluster.save_contribution(cluster.outbound_names[0], cluster.allocate_expert())
     copies = [
-        replace(cluster.create_tracer(name, first_expert), delta=first.delta)
-        for name in cluster.inbound_names
+        replace(cluster.create_tracer(name, expert), delta=first.delta)
+        for name, expert in zip(cluster.inbound_names, experts, strict=True)
     ]
-    copies.append(replace(cluster.create_tracer(first.clinic, second_expert), delta=first.delta))
     cluster.tracers += copies
     for tracer in copies:
         assert cluster.save_tracer(tracer) == 201
     assert len({cluster.get_saved_record(tracer)["digest"] for tracer in [first, *copies]}) == 1
-    check_promises(cluster, first_expert)
-    check_promises(cluster, second_expert)
+    for expert in (first.expert, *experts):
+        check_promises(cluster, expert)
 
 
 def test_zero_delta_gives_a_new_version_with_the_same_digest(cluster):
@@ -157,9 +157,9 @@ def test_min_version_reaches_a_clinic_outside_the_cohort(cluster):
 def test_largest_accepted_deltas_do_not_block_their_lineage(cluster):
     """Whatever the API saves must merge, or else every later contribution to the expert waits behind it."""
     expert = cluster.allocate_expert()
-    for name in cluster.clinic_names[:4]:
+    for index, name in enumerate(cluster.clinic_names[:4]):
         tracer = cluster.create_tracer(name, expert)
-        tracer.delta = np.full_like(tracer.delta, 0.99 * MAX_MAGNITUDE)
+        tracer.delta = np.full_like(tracer.delta, (0.99 - 0.001 * index) * MAX_MAGNITUDE)
         assert cluster.submit_tracer(tracer).status in (201, 422)
     cluster.run_round()
     cluster.run_round()

@@ -115,6 +115,9 @@ MUTATIONS = {
     "false-refusal": Mutation(
         "system", f"{_CORE}.saves.SaveTracker._find_saved", _refuse_valid_base, ("submit_contribution",)
     ),
+    "delta-per-clinic": Mutation(
+        "system", f"{_CORE}.saves.SaveTracker._find_same_delta", lambda *_: None, ("submit_contribution",)
+    ),
     "reports-survive-restart": Mutation(
         "system", f"{_CORE}.holdings.Holdings.forget_clinic", lambda *_: None, ("lose_disk",)
     ),

@@ -46,6 +46,10 @@ class Oracle:
         self._submission_sequences = {}
         self._move_sequences = {}
         self._served = {}
+        # By (expert, base digest, digest): the save, and the sequences of the last refusal and open request.
+        self._saved_deltas, self._delta_refusals, self._requests = {}, {}, {}
+        self._open_request_counts = Counter()
+        self._retired_ids = set()
 
     def get_head(self, lineage):
         """Return the head's number, digest and remainder digest."""
@@ -103,12 +107,16 @@ class Oracle:
         match message:
             case control.Receipt():
                 saved = self.records.get(message.sequence)
-                is_saved = isinstance(saved, records.ContributionSaved) and get_pin(saved) == message.pin
+                is_saved = isinstance(saved, records.ContributionSaved) and (
+                    (saved.contribution_id, saved.digest) == (message.original_id, message.pin.digest)
+                    or get_pin(saved) == message.pin
+                )
+                self.counts["duplicate_receipts"] += bool(message.original_id)
                 assert is_saved, f"P1: {message} is not in the ledger"
             case control.Head():
                 digest = self._digests.get((message.expert, message.version))
                 assert digest == message.digest, f"P4: {message} is not in the ledger"
-            case control.Refusal() if message.code != "catching_up":
+            case control.Refusal() if message.code != "catching_up" and not message.sequence:
                 self.counts[message.code] += 1
                 key = (message.declaration.get_pin(clinic), message.declaration.base_digest)
                 self._refused[key] = message.code
@@ -153,8 +161,11 @@ class Oracle:
                 del self.chains[record.lineage], self.head_holders[record.lineage]
             case records.NodeRevoked():
                 self.revoked.add(record.name)
+                self._retired_ids.update(record.retired_contributions)
                 for identity in record.retired_contributions:
                     assert self.pending.pop(identity)[0].clinic == record.name
+            case records.ContributionRefused():
+                self._delta_refusals[record.expert, record.base_digest, record.digest] = len(self.records)
             case records.RoundClosed():
                 self.round = record.round
 
@@ -174,9 +185,29 @@ class Oracle:
             move_sequence = self._move_sequences.get((record.clinic, record.expert), 0)
             assert move_sequence > self._submission_sequences[key], f"{record} was refused as {code}"
             self.counts["saved_after_refusal_and_move"] += 1
+        if record.is_external:
+            self._check_delta(record)
         self._saved.add(key)
         self._saved_ids.add(record.contribution_id)
         self.pending[record.contribution_id] = record, self._name_holders(record)
+
+    def _check_delta(self, record):
+        key = (record.expert, record.base_digest, record.digest)
+        refused_sequence, requested_sequence = self._delta_refusals.get(key, 0), self._requests.get(key, 0)
+        assert requested_sequence >= refused_sequence, f"{record} was refused, and not requested again"
+        if earlier := self._saved_deltas.get(key):
+            rollbacks = (v for v in self.chains[record.lineage] if isinstance(v, records.VersionRolledBack))
+            is_undone = earlier.contribution_id in self._retired_ids or any(
+                earlier.base_version < rollback.version <= record.base_version for rollback in rollbacks
+            )
+            assert is_undone, f"P2: {record} repeats the delta of {earlier}"
+        self._saved_deltas[key] = record
+
+    def record_request(self, declaration, count_change):
+        """A client's request for the delta opens or ends."""
+        key = (declaration.expert, declaration.base_digest, declaration.digest)
+        self._open_request_counts[key] += count_change
+        self._requests[key] = math.inf if self._open_request_counts[key] else len(self.records)
 
     def _check_version(self, record):
         parent_version, parent_digest, parent_remainder = self.get_head(record.lineage)

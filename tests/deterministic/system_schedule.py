@@ -255,6 +255,7 @@ class SystemSchedule:
         generator = self.random
         if self._submissions and generator.random() < 0.5:
             node, declaration, data = generator.choice(self._submissions)
+            node = generator.choice((node, generator.choice(list(self.clinics.values()))))
         else:
             node, expert = generator.choice(list(self.clinics.values())), generator.randrange(EXPERT_COUNT)
             bases = [(0, self.genesis.initial_digests[expert])]
@@ -276,8 +277,18 @@ class SystemSchedule:
             return None
         self.oracle.record_submission(node.name, declaration)
         node.process.run_function(node.service.rounds.follow_expert, declaration.expert)
-        node.process.run_function(node.service.author.submit_contribution, declaration, data, Priority.UPLOAD)
+        node.process.run_function(node.tasks.start_task, self._send_request(node.service, declaration, data))
         return f"{node.name} {declaration}"
+
+    async def _send_request(self, service, declaration, data):
+        submission = service.author.submit_contribution(declaration, data, Priority.UPLOAD)
+        submission.open_request_count += 1
+        self.oracle.record_request(declaration, 1)
+        try:
+            await submission.changed.wait_until(lambda: submission.outcome, self.draw_duration())
+        finally:
+            submission.open_request_count -= 1
+            self.oracle.record_request(declaration, -1)
 
     def call_coordinator(self, operation):
         for node in self.coordinators:

@@ -148,13 +148,19 @@ class ClinicApi:
         self._node.rounds.follow_expert(expert)
         waiting = list(self._node.author.submissions)
         submission = self._node.author.submit_contribution(declaration, data, Priority.UPLOAD)
-        receipt = await self._wait_for_receipt(submission)
+        submission.open_request_count += 1
+        try:
+            receipt = await self._wait_for_receipt(submission)
+        finally:
+            submission.open_request_count -= 1
+        is_repeat = not submission.is_new or submission in waiting or receipt.original_id
         answer = {
-            "contribution_id": format_contribution_id(context.name, expert, query.base_version),
+            "contribution_id": receipt.original_id
+            or format_contribution_id(context.name, expert, query.base_version),
             "holders": receipt.holders,
             "sequence": receipt.sequence,
         }
-        return create_json_response(answer, 201 if submission.is_new and submission not in waiting else 200)
+        return create_json_response(answer, 200 if is_repeat else 201)
 
     def _encode_delta(self, body: bytes) -> memoryview:
         try:

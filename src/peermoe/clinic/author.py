@@ -52,6 +52,9 @@ class Submission:
     # Whether the coordinator has said that the identity is unused, so that a receipt is news.
     is_new: bool = False
     failed_attempts: int = 0
+    # The API requests that wait for the outcome.
+    open_request_count: int = 0
+    overridden_sequence: int = 0
     candidates: Sequence[Peer] = ()
     changed: Signal = field(default_factory=Signal)
     task: asyncio.Task[None] | None = None
@@ -134,6 +137,11 @@ class Author:
                     self._settle_submission(submission, message)
             elif message.declaration != submission.declaration:
                 continue
+            elif isinstance(message, Refusal) and message.sequence and submission.open_request_count:
+                submission.overridden_sequence = message.sequence
+                self._send_declaration(submission)
+            elif isinstance(message, Refusal) and 0 < message.sequence <= submission.overridden_sequence:
+                continue
             elif isinstance(message, Refusal) and message.code != "catching_up":
                 self._settle_submission(submission, RefusalError(message.code, message.message))
             else:
@@ -169,15 +177,20 @@ class Author:
             submission.task = None
         if isinstance(outcome, RefusalError):
             self._withdraw_from_round(submission)
-            if submission.is_fsynced:
-                self._context.store.release_pins([self._get_pin(submission)])
+        if submission.is_fsynced and (isinstance(outcome, RefusalError) or outcome.original_id):
+            self._context.store.release_pins([self._get_pin(submission)])
 
     def _withdraw_from_round(self, submission: Submission) -> None:
         if submission.round_number is not None:
             self._context.link.send_message(Withdraw(submission.round_number, submission.declaration.expert))
 
     def _send_declaration(self, submission: Submission) -> None:
-        message = Declare(submission.declaration, submission.is_fsynced, submission.is_asking)
+        message = Declare(
+            submission.declaration,
+            submission.is_fsynced,
+            submission.is_asking,
+            submission.overridden_sequence,
+        )
         self._context.link.send_message(message, 0.0 if submission.is_asking else _DECLARE_DELAY_S)
 
     async def _ask_for_holders(self, submission: Submission) -> None:

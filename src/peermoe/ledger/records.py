@@ -93,6 +93,16 @@ class ContributionSaved(_Record, frozen=True, kw_only=True, tag="contribution_sa
         return [self.contribution_id, *delta_keys]
 
 
+class ContributionRefused(_Record, frozen=True, kw_only=True, tag="contribution_refused"):
+    """Ends every earlier submission of an API delta whose base is valid for some clinic."""
+
+    clinic: str
+    expert: int
+    base_digest: str
+    digest: str
+    code: str
+
+
 class MergedContribution(msgspec.Struct, frozen=True, gc=False):
     contribution_id: str
     coefficient: float
@@ -173,6 +183,7 @@ Record = (
     | LineageSplit
     | ClinicsMoved
     | LineageClosed
+    | ContributionRefused
 )
 
 

@@ -8,6 +8,7 @@ import msgspec
 from peermoe.blobs import merge_rule
 from peermoe.errors import RefusalError
 from peermoe.ledger import records
+from peermoe.ledger.deltas import DeltaIndex
 from peermoe.ledger.records import MAX_STALENESS, Record, format_contribution_id
 from peermoe.model.protocol import SHARED
 
@@ -84,6 +85,7 @@ class LedgerState(msgspec.Struct, kw_only=True):
     assignments: dict[str, dict[int, int]] = {}
     # clinic -> experts that it has contributed to through the API
     followed: dict[str, set[int]] = {}
+    deltas: DeltaIndex = msgspec.field(default_factory=DeltaIndex)
 
     @property
     def round_number(self) -> int:
@@ -151,6 +153,8 @@ class LedgerState(msgspec.Struct, kw_only=True):
         match record:
             case records.ContributionSaved():
                 self._save_contribution(record)
+            case records.ContributionRefused():
+                self.deltas.add_record(self.sequence + 1, record)
             case records.VersionCommitted():
                 self._commit_version(record)
             case records.VersionRolledBack():
@@ -205,7 +209,8 @@ class LedgerState(msgspec.Struct, kw_only=True):
             self.joined_sequences.pop(record.name, None)
         for chain in self.lineages.values():
             for contribution_id in record.retired_contributions:
-                chain.pending.pop(contribution_id, None)
+                if pending := chain.pending.pop(contribution_id, None):
+                    self.deltas.forget_save(pending.record)
 
     def _get_chain(self, expert: int, lineage: int) -> Lineage:
         chain = self.lineages.get(lineage)
@@ -233,6 +238,7 @@ class LedgerState(msgspec.Struct, kw_only=True):
         base.authors.add(record.clinic)
         if record.is_external:
             self.followed.setdefault(record.clinic, set()).add(record.expert)
+            self.deltas.add_record(self.sequence + 1, record)
         chain.pending[identity] = Pending(record, self.sequence + 1, record.holders, base.merge_count)
 
     def _check_successor(self, record: records.VersionCommitted | records.VersionRolledBack) -> Version:
@@ -304,6 +310,7 @@ class LedgerState(msgspec.Struct, kw_only=True):
         for number in self.versions[expert].keys() - in_use:
             del self.versions[expert][number]
             self.pruned_sequences[expert] = self.sequence
+        self.deltas.prune_bases(expert, {version.digest for version in self.versions[expert].values()})
 
     def _change_holders(self, record: records.HoldersChanged) -> None:
         chain = self._get_chain(record.expert, record.lineage)

@@ -74,6 +74,8 @@ class Declare(_Message, frozen=True, gc=False):
     declaration: Declaration
     is_fsynced: bool
     needs_holders: bool
+    # The sequence of a recorded refusal of this delta that a client's request has since outlasted.
+    overridden_sequence: int = 0
 
 
 class Intent(_Message, frozen=True):
@@ -252,12 +254,16 @@ class Receipt(_Message, frozen=True, gc=False):
     sequence: int
     # False for a trainer's contribution, whose receipt may be held back for MAX_RECEIPT_DELAY_S.
     is_awaited: bool = True
+    # Set if the same delta on the same base was saved under another identity.
+    original_id: str | None = None
 
 
 class Refusal(_Message, frozen=True):
     declaration: Declaration
     code: str
     message: str
+    # Set if the only reason is this earlier refusal, which a client's open request overrides.
+    sequence: int = 0
 
 
 class Release(_Message, frozen=True):

@@ -6,9 +6,14 @@ from collections.abc import Callable
 from peermoe.blobs.store import Pin
 from peermoe.coordinator.core.context import Context
 from peermoe.errors import RefusalError
-from peermoe.ledger.records import ContributionSaved, format_contribution_id
+from peermoe.ledger.records import (
+    ContributionRefused,
+    ContributionSaved,
+    format_contribution_id,
+    format_delta_key,
+)
 from peermoe.ledger.state import Pending
-from peermoe.protocol.control import Declaration, Declare, Holders, Receipt, Refusal
+from peermoe.protocol.control import Declare, Holders, Receipt, Refusal
 
 # Looks up an identity in the committed history up to a sequence. Raises RefusalError if that part of the
 # history is not available yet.
@@ -29,15 +34,15 @@ class SaveTracker:
         self._state = context.state
         self._lookup_history = lookup_history
         self._on_settled = on_settled
-        self._declarations: dict[str, dict[Pin, Declaration]] = defaultdict(dict)
+        self._declarations: dict[str, dict[Pin, Declare]] = defaultdict(dict)
 
     def handle_declare(self, clinic: str, message: Declare) -> None:
         declaration = message.declaration
         pin = declaration.get_pin(clinic)
-        if self._answer_if_settled(pin, declaration):
+        if self._answer_if_settled(pin, message):
             return
         if message.is_fsynced:
-            self._declarations[clinic][pin] = declaration
+            self._declarations[clinic][pin] = message
             self._context.holdings.add_report(clinic, pin, 0.0)
             self.try_save(pin)
             if pin not in self._declarations[clinic]:
@@ -55,11 +60,12 @@ class SaveTracker:
         self._declarations.pop(clinic, None)
 
     def try_save(self, pin: Pin) -> None:
-        declaration = self._declarations[pin.clinic].get(pin) if pin.clinic in self._declarations else None
-        if declaration is None:
+        message = self._declarations[pin.clinic].get(pin) if pin.clinic in self._declarations else None
+        if message is None:
             return
+        declaration = message.declaration
         holders = tuple(self._context.holdings.list_contribution_holders(pin)[:2])
-        if len(holders) < 2 or self._answer_if_settled(pin, declaration):
+        if len(holders) < 2 or self._answer_if_settled(pin, message):
             return
         reports = self._context.holdings.get_reports(pin)
         record = ContributionSaved(
@@ -77,27 +83,74 @@ class SaveTracker:
         )
         self._send_receipt(pin, self._context.outbox.append_record(record), record, record.is_external)
 
-    def _answer_if_settled(self, pin: Pin, declaration: Declaration) -> bool:
+    def _answer_if_settled(self, pin: Pin, message: Declare) -> bool:
         """Send the receipt or the refusal if the ledger already decides the declaration."""
+        declaration, state = message.declaration, self._state
         try:
-            if saved := self._find_saved(pin):
+            saved = self._find_saved(pin)
+            if declaration.is_external and not (saved and saved[1].digest == pin.digest):
+                saved = self._find_same_delta(pin, declaration.base_digest) or saved
+            if saved:
                 if saved[1].digest != pin.digest:
-                    message = f"{saved[1].contribution_id} is already saved with digest {saved[1].digest}"
-                    raise RefusalError("conflicting_contribution", message)
+                    reason = f"{saved[1].contribution_id} is already saved with digest {saved[1].digest}"
+                    raise RefusalError("conflicting_contribution", reason)
                 self._send_receipt(pin, *saved, True)
                 return True
-            lineage = self._state.get_lineage(pin.clinic, pin.expert)
-            self._state.check_base(lineage, pin.base_version, declaration.base_digest)
+            state.check_base(
+                state.get_lineage(pin.clinic, pin.expert), pin.base_version, declaration.base_digest
+            )
         except RefusalError as error:
-            if self._declarations[pin.clinic].get(pin) == declaration:
-                del self._declarations[pin.clinic][pin]
             fleet = self._context.fleet
-            fleet.record_problem(fleet.members[pin.clinic], self._state.round_number, error.code, str(error))
-            self._context.outbox.require_commit()
-            self._context.outbox.send_message(pin.clinic, Refusal(declaration, error.code, str(error)))
-            self._on_settled(pin.clinic, pin.expert, False)
+            fleet.record_problem(fleet.members[pin.clinic], state.round_number, error.code, str(error))
+            if declaration.is_external and error.code != "catching_up":
+                self._record_refusal(pin, declaration.base_digest, error.code)
+            self._send_refusal(pin, Refusal(declaration, error.code, str(error)))
             return True
+        if declaration.is_external:
+            refusal = state.deltas.get_history(pin.expert, declaration.base_digest, pin.digest).refusal
+            if refusal and refusal[0] > message.overridden_sequence:
+                sequence, record = refusal
+                reason = f"record {sequence} refused this delta at {record.clinic}"
+                self._send_refusal(pin, Refusal(declaration, record.code, reason, sequence))
+                return True
         return False
+
+    def _record_refusal(self, pin: Pin, base_digest: str, code: str) -> None:
+        """Another clinic, or an old disk of this one, may still be trying to save the same delta."""
+        base = self._state.versions[pin.expert].get(pin.base_version)
+        if base and base.digest == base_digest:
+            self._context.outbox.append_record(
+                ContributionRefused(
+                    clinic=pin.clinic,
+                    expert=pin.expert,
+                    base_digest=base_digest,
+                    digest=pin.digest,
+                    code=code,
+                )
+            )
+
+    def _send_refusal(self, pin: Pin, refusal: Refusal) -> None:
+        waiting = self._declarations[pin.clinic].get(pin)
+        if waiting and waiting.declaration == refusal.declaration:
+            del self._declarations[pin.clinic][pin]
+        self._context.outbox.require_commit()
+        self._context.outbox.send_message(pin.clinic, refusal)
+        self._on_settled(pin.clinic, pin.expert, False)
+
+    def _find_same_delta(self, pin: Pin, base_digest: str) -> tuple[int, ContributionSaved] | None:
+        """Return the save of this delta on these base weights, by any clinic."""
+        state, base = self._state, self._state.versions[pin.expert].get(pin.base_version)
+        if base is None and 0 <= pin.base_version <= state.last_numbers[pin.expert]:
+            key = format_delta_key(pin.digest, pin.expert, pin.base_version)
+            saved = self._lookup_history(key, state.pruned_sequences[pin.expert])
+            if saved and saved[1].base_digest == base_digest:
+                return saved
+        elif base is None or base.digest != base_digest:
+            return None
+        saved = state.deltas.get_history(pin.expert, base_digest, pin.digest).save
+        # A rollback republishes the base's weights without the delta, which can then count again.
+        min_base_version = state.lineages[state.get_lineage(pin.clinic, pin.expert)].min_base_version
+        return None if saved and saved[1].base_version < min_base_version <= pin.base_version else saved
 
     def _find_saved(self, pin: Pin) -> tuple[int, ContributionSaved] | None:
         is_used = self._state.is_identity_used(pin.clinic, pin.expert, pin.base_version)
@@ -111,5 +164,9 @@ class SaveTracker:
 
     def _send_receipt(self, pin: Pin, sequence: int, record: ContributionSaved, is_awaited: bool) -> None:
         self._declarations[pin.clinic].pop(pin, None)
-        self._context.outbox.send_message(pin.clinic, Receipt(pin, record.holders, sequence, is_awaited))
+        is_original = (record.clinic, record.base_version) == (pin.clinic, pin.base_version)
+        original_id = None if is_original else record.contribution_id
+        self._context.outbox.send_message(
+            pin.clinic, Receipt(pin, record.holders, sequence, is_awaited, original_id)
+        )
         self._on_settled(pin.clinic, pin.expert, True)
