@@ -106,3 +106,25 @@ def test_live_clinic_that_misses_the_deadline_is_merged_later(start_tracer_clust
     cluster.update_script(example_counts={})
     cluster.run_round()
     check_promises(cluster, rare_expert)
+
+
+def test_training_that_outlasts_its_round_is_reported_and_merged_later(start_tracer_cluster):
+    cluster = start_tracer_cluster(deadline_s=2, outbound_count=1)
+    (slow,), expert = cluster.outbound_names, cluster.allocate_expert()
+    cluster.update_script(example_counts={slow: {expert: 10}}, blocked_trainers=[slow])
+    cluster.release_rounds()
+    wait_until((cluster.model_directory / f"training-{slow}").exists)
+    cluster.wait_for_round(cluster.get_status()["round"] + 1)
+    wait_until(lambda: cluster.get_problem_count("trainer_overdue"))
+
+    # No later round selects the expert, so only the late update can change it.
+    cluster.update_script(example_counts={}, blocked_trainers=[])
+    wait_until(lambda: cluster.get_head(expert)["version"])
+    check_promises(cluster, expert)
+
+    (cluster.model_directory / f"training-{slow}").unlink()
+    cluster.update_script(example_counts={slow: {expert: 10}}, blocked_trainers=[slow])
+    process = cluster.restart_node(slow)
+    wait_until((cluster.model_directory / f"training-{slow}").exists)
+    process.terminate()
+    assert process.wait(15) == 0

@@ -71,6 +71,8 @@ class RoundRunner:
         self._current_rounds: dict[int, int] = {}
         self._reported_upload_bytes = 0
         self._declared_at: float | None = None
+        self._skipped_closing: RoundClosing | None = None
+        self._late_report: tuple[float | None, MatchReport] = None, MatchReport()
         model.on_failure = lambda expert: context.link.send_message(Withdraw(self.round_number, expert, True))
 
     def handle_welcome(self, welcome: Welcome) -> None:
@@ -108,6 +110,16 @@ class RoundRunner:
     async def _run_round(self, opening: RoundOpen) -> None:
         self._author.start_round(opening.round)
         selection, shared = Selection({}, {}, set()), None
+        watchdog = self._training.watchdog
+        watchdog.start_round(opening.round, opening.deadline_s)
+        if watchdog.is_hung:
+            await self._declare_intent(opening.round, [], selection)
+            self._context.link.send_message(Withdraw(opening.round, SHARED))
+            return
+        await watchdog.wait_until_idle()
+        if skipped := self._skipped_closing:
+            self._skipped_closing = None
+            await watchdog.run_job(self._compute_late_report(skipped))
         if opening.is_training:
             with self._report_failure():
                 await self._training.reload_notes()
@@ -117,7 +129,7 @@ class RoundRunner:
         with self._model.suspend_refresh():
             holders = await self._declare_intent(opening.round, experts, selection)
             if shared:
-                await self._train_experts(opening.round, shared.tensors, experts, holders)
+                await watchdog.run_job(self._train_experts(opening.round, shared.tensors, experts, holders))
         if opening.trains_shared:
             await self._offer_shared_update(opening.round, shared)
 
@@ -201,9 +213,12 @@ class RoundRunner:
                 for declaration, data in batch:
                     expert = declaration.expert
                     remaining.remove(expert)
-                    self._author.submit_contribution(
-                        declaration, data, priorities[expert], round_number, holders[expert]
-                    )
+                    if round_number == self.round_number:
+                        self._author.submit_contribution(
+                            declaration, data, priorities[expert], round_number, holders[expert]
+                        )
+                    else:
+                        self._author.submit_contribution(declaration, data, Priority.BACKLOG)
         for expert in remaining:
             self._context.link.send_message(Withdraw(round_number, expert))
 
@@ -223,6 +238,22 @@ class RoundRunner:
         self._context.link.send_message(Withdraw(round_number, SHARED))
 
     async def _close_round(self, closing: RoundClosing) -> None:
+        if not await self._training.watchdog.wait_unless_overdue():
+            # A clinic that is always late still personalises and reports, one round behind.
+            self._skipped_closing = closing
+            self._send_finished(closing.round, *self._late_report)
+            self._late_report = None, MatchReport()
+            return
+        self._skipped_closing, self._late_report = None, (None, MatchReport())
+        self._send_finished(closing.round, *await self._compute_report(closing))
+        if closing.idle_s >= _CHECKPOINT_IDLE_S:
+            with contextlib.suppress(OSError):
+                for expert, served in list(self._model.versions.items()):
+                    await self._context.worker.run_function(
+                        self._fetcher.write_checkpoint, expert, served.digest, served.weights
+                    )
+
+    async def _compute_report(self, closing: RoundClosing) -> tuple[float | None, MatchReport]:
         accuracy, report = None, MatchReport()
         with self._report_failure():
             shared = (await self._model.load_head(SHARED)).tensors
@@ -236,13 +267,10 @@ class RoundRunner:
                 )
                 report = await self._build_match_report(closing, shared)
                 accuracy = await self._training.evaluate_accuracy(shared)
-        self._send_finished(closing.round, accuracy, report)
-        if closing.idle_s >= _CHECKPOINT_IDLE_S:
-            with contextlib.suppress(OSError):
-                for expert, served in list(self._model.versions.items()):
-                    await self._context.worker.run_function(
-                        self._fetcher.write_checkpoint, expert, served.digest, served.weights
-                    )
+        return accuracy, report
+
+    async def _compute_late_report(self, closing: RoundClosing) -> None:
+        self._late_report = await self._compute_report(closing)
 
     async def _refresh_all_experts(self, round_number: int) -> None:
         experts = self._used_experts.union(self._model.versions) - {SHARED}

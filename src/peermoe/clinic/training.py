@@ -16,6 +16,7 @@ import safetensors.numpy
 from peermoe.blobs.store import compute_digest
 from peermoe.clinic.context import ClinicContext
 from peermoe.clinic.served_model import ServedModel, ServedVersion
+from peermoe.clinic.watchdog import TrainerWatchdog
 from peermoe.data.exports import ExportDirectory
 from peermoe.data.notes import Notes
 from peermoe.errors import RefusalError
@@ -65,6 +66,7 @@ class Training:
     ) -> None:
         self.trainer = trainer
         self.is_enabled = is_enabled
+        self.watchdog = TrainerWatchdog(context.tasks, context.link.report_problem)
         self._context = context
         self._model = model
         self._exports = exports
@@ -78,11 +80,13 @@ class Training:
 
         def run_job() -> T:
             self._is_job_abandoned = is_abandoned
-            return function()
-
-        try:
             with redact_trainer_errors():
-                return await self._worker.run_function(run_job)
+                return function()
+
+        if self.watchdog.is_hung:
+            raise RefusalError("trainer_overdue", "the trainer does not return; restart the clinic")
+        try:
+            return await self.watchdog.run_job(self._worker.run_function(run_job))
         finally:
             # A job that outlives its round must not keep the next round waiting behind its downloads.
             is_abandoned.set()
