@@ -110,6 +110,8 @@ class ClinicConfig(NodeConfig, frozen=True, kw_only=True):
     train: bool = True
     # "package.module:function" or "file.py:function", for a model that is not part of peermoe.
     model_factory: str | None = None
+    # A file of words that this clinic keeps besides the network's, or "none" to turn its filter off.
+    vocabulary: Path | None = None
     upload_slots: Annotated[int, Meta(ge=2)] = 64
     disk_limit_mb: Positive | None = None
     # Present if this node is also a ledger witness.
@@ -121,7 +123,7 @@ ConfigT = TypeVar("ConfigT", bound=NodeConfig)
 
 def load_config(path: Path, config_type: type[ConfigT]) -> ConfigT:
     def resolve_path(_: type, value: str) -> Path:
-        return path.absolute().parent / value
+        return Path(value) if value == "none" else path.absolute().parent / value
 
     try:
         return msgspec.toml.decode(read_text(path), type=config_type, dec_hook=resolve_path)

@@ -40,6 +40,7 @@ def start_cluster(
     encoding: options.EncodingOption = None,
     seed: options.SeedOption = None,
     labels: options.LabelsOption = None,
+    vocabulary: options.VocabularyOption = None,
     text_column: options.TextColumnOption = None,
     label_column: options.LabelColumnOption = "label",
     file_encoding: options.FileEncodingOption = "utf-8",
@@ -64,7 +65,7 @@ def start_cluster(
         state_directory=state.resolve(),
         clinics=list_clinics(data, require_links=shape_links),
         model_overrides=options.parse_model_overrides(
-            model, model_options, labels, expert_size, encoding, seed
+            model, model_options, labels, expert_size, encoding, seed, vocabulary
         ),
         note_format=options.create_note_format(text_column, label_column, file_encoding),
         rounds=options.create_round_config(rounds, round_interval, round_deadline, matching, reduction),

@@ -24,6 +24,7 @@ from peermoe.errors import InputError, RefusalError
 from peermoe.ledger.records import load_genesis
 from peermoe.model.layout import ModelLayout
 from peermoe.model.registry import describe_spec_mismatch, load_model
+from peermoe.text import TextFilter, Vocabulary
 
 _MAX_CLOCK_OFFSET_S: Final = 60.0
 
@@ -81,6 +82,9 @@ def _check_model(config: ClinicConfig) -> str:
 def _check_exports(config: ClinicConfig, data_directory: Path) -> str:
     snapshot = check_exports(data_directory, load_genesis(config.genesis_file).model.labels, config.notes)
     summary = f"{len(snapshot.train.texts)} training notes, {snapshot.train.skipped_row_count} rows skipped"
+    spec = load_model(load_genesis(config.genesis_file).model, config.model_factory, config.vocabulary).spec
+    kept_share = TextFilter(spec.vocabulary or Vocabulary()).measure_kept_share(snapshot.train.texts)
+    summary += f"; the vocabulary keeps {kept_share:.0%} of their words"
     return ". ".join([summary, *snapshot.errors, *snapshot.notices])
 
 

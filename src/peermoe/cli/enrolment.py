@@ -71,6 +71,7 @@ def create_network(
     model: options.ModelOption = None,
     model_options: options.ModelOptionsOption = None,
     labels: options.LabelsOption = None,
+    vocabulary: options.VocabularyOption = None,
     expert_size: options.ExpertSizeOption = None,
     encoding: options.EncodingOption = None,
     seed: options.SeedOption = None,
@@ -92,7 +93,7 @@ def create_network(
         matching=matching,
     )
     settings = ModelSettings(
-        **options.parse_model_overrides(model, model_options, labels, expert_size, encoding, seed)
+        **options.parse_model_overrides(model, model_options, labels, expert_size, encoding, seed, vocabulary)
     )
     if matching is not None:
         create_matcher(matching, settings.create_spec())

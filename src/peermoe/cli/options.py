@@ -15,6 +15,7 @@ import typer
 from peermoe.config import NoteFormat, RoundConfig
 from peermoe.errors import InputError
 from peermoe.model.registry import resolve_factory
+from peermoe.text import read_vocabulary
 
 _SIZE_PATTERN: Final = re.compile(r"(\d{1,12}(?:\.\d{1,9})?) ?(?:([kmg])(i?))?b?", re.IGNORECASE)
 
@@ -66,6 +67,12 @@ LabelsOption = Annotated[
 ]
 ExpertSizeOption = Annotated[
     str | None, typer.Option(metavar="SIZE", help="One expert in float32, such as 64KiB or 20MB.")
+]
+VocabularyOption = Annotated[
+    str | None,
+    typer.Option(
+        metavar="FILE|none", help="Words to keep besides the shipped ones; none lets names through."
+    ),
 ]
 EncodingOption = Annotated[
     str | None, typer.Option(help="Of contributions and steps; float32 is lossless.", show_default="int4")
@@ -152,6 +159,7 @@ def parse_model_overrides(
     expert_size: str | None,
     encoding: str | None,
     seed: int | None,
+    vocabulary: str | None = None,
 ) -> dict[str, Any]:
     """Return the fields of `ModelSettings` that the user gave."""
     fields = {
@@ -161,6 +169,7 @@ def parse_model_overrides(
         "expert_bytes": None if expert_size is None else parse_size(expert_size),
         "encoding": encoding,
         "seed": seed,
+        "vocabulary": None if vocabulary is None else read_vocabulary(vocabulary),
     }
     return {name: value for name, value in fields.items() if value is not None}
 

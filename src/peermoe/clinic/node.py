@@ -65,7 +65,8 @@ class ClinicNode:
         if self.endpoint.identity.role != tls.CLINIC_ROLE:
             raise InputError(f"{config.credentials.certificate_file} is not a clinic's certificate")
         name, layout = self.endpoint.identity.name, ModelLayout(genesis.model)
-        self._definition = load_model(genesis.model, config.model_factory)
+        self._definition = load_model(genesis.model, config.model_factory, config.vocabulary)
+        self.spec = self._definition.spec
         self._initial_experts = {digest: expert for expert, digest in genesis.initial_digests.items()}
         worker = environment.create_worker("blobs", 2, _WORKER_NICENESS)
         store = BlobStore(
@@ -176,7 +177,7 @@ class ClinicNode:
                 config.listen_address and (config.advertised_address or config.listen_address),
                 config.link.uplink_mbps,
                 config.link.downlink_mbps,
-                context.genesis.model,
+                msgspec.structs.replace(context.genesis.model, vocabulary=msgspec.UNSET),
                 has_initial_weights,
                 self.holder.list_held(),
             )

@@ -24,6 +24,7 @@ _COMMENTS: Final = {
     "data_directory": "The .csv and .tsv exports. New files are read each round; test.csv is only scored.",
     "train": "With false, the node holds replicas and answers predictions, but does not train.",
     "model_factory": "The local code of a custom model: package.module:function or file.py:function.",
+    "vocabulary": 'A file of words to keep besides the network\'s. With "none", names reach the model.',
     "upload_slots": "The most concurrent uploads to peers.",
     "disk_limit_mb": "Above this size of stored blobs the node refuses new replicas.",
     "credentials": "The node's identity. Keep the key private, and outside state_directory.",
@@ -40,6 +41,7 @@ _EXAMPLES: Final = {
     "advertised_address": "clinic.example.org:7402",
     "data_directory": "/srv/exports",
     "model_factory": "model.py:create_model",
+    "vocabulary": "words.txt",
     "disk_limit_mb": 20000,
 }
 

@@ -14,6 +14,7 @@ from peermoe.model.layout import ModelLayout
 from peermoe.model.protocol import FROZEN, SHARED, ModelSpec
 from peermoe.model.registry import BUILTIN_MODEL, PACKAGED_MODELS, create_spec, load_model
 from peermoe.storage.files import replace_file
+from peermoe.text import Vocabulary
 
 
 class ModelSettings(msgspec.Struct, frozen=True, kw_only=True):
@@ -25,6 +26,7 @@ class ModelSettings(msgspec.Struct, frozen=True, kw_only=True):
     seed: int = 0
     options: dict[str, float | int | str | bool] = {}
     encoding: str = DEFAULT_ENCODING
+    vocabulary: Vocabulary | None = None
 
     @property
     def factory(self) -> str | None:
@@ -34,7 +36,8 @@ class ModelSettings(msgspec.Struct, frozen=True, kw_only=True):
         """Raises InputError for any invalid setting."""
         index_labels(self.labels)
         get_encoding(self.encoding)
-        return create_spec(self.model, self.labels, self.expert_bytes, self.seed, self.options)
+        spec = create_spec(self.model, self.labels, self.expert_bytes, self.seed, self.options)
+        return msgspec.structs.replace(spec, vocabulary=self.vocabulary or spec.vocabulary)
 
 
 def list_witness_names(clinic_count: int) -> list[str]:

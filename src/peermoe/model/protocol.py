@@ -8,6 +8,8 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from peermoe.text import Vocabulary
+
 Vector = NDArray[np.float32]
 Tensors = Mapping[str, Vector]
 Shapes = dict[str, tuple[int, ...]]
@@ -34,6 +36,8 @@ class ModelSpec(msgspec.Struct, frozen=True, kw_only=True):
     frozen_shapes: Shapes | msgspec.UnsetType = msgspec.UNSET
     # Expert tensors that every encoding carries as float32.
     exact_tensors: tuple[str, ...] | msgspec.UnsetType = msgspec.UNSET
+    # Unset means the shipped vocabulary.
+    vocabulary: Vocabulary | msgspec.UnsetType = msgspec.UNSET
     # True if every clinic can compute the initial weights; otherwise they spread through peers.
     seeded: bool = True
     seed: int = 0

@@ -13,9 +13,11 @@ import msgspec
 
 from peermoe.errors import InputError
 from peermoe.model import builtin, synthetic
+from peermoe.model.filtering import FilteredModel
 from peermoe.model.frozen import InlineModel, inline_frozen_shapes
 from peermoe.model.mean_aggregator import MeanAggregator
 from peermoe.model.protocol import Model, ModelSpec, SharedAggregator
+from peermoe.text import Vocabulary, read_vocabulary
 
 BUILTIN_MODEL: Final = "builtin"
 SYNTHETIC_MODEL: Final = synthetic.MODEL_NAME
@@ -47,8 +49,18 @@ def create_spec(
     return spec
 
 
-def load_model(spec: ModelSpec, factory: str | None = None) -> Model:
-    """`factory` runs code, so it must come from local configuration and never from a message or a spec."""
+def load_model(spec: ModelSpec, factory: str | None = None, vocabulary: Path | None = None) -> Model:
+    """`factory` runs code, so it must come from local configuration and never from a message or a spec.
+
+    `vocabulary` is a file of further words, or `none`. The returned model's spec includes it.
+    """
+    if vocabulary is not None:
+        overridden = (spec.vocabulary or Vocabulary()).apply_override(read_vocabulary(vocabulary))
+        spec = msgspec.structs.replace(spec, vocabulary=overridden)
+    return FilteredModel(_create_model(spec, factory), spec)
+
+
+def _create_model(spec: ModelSpec, factory: str | None) -> Model:
     if factory and factory not in PACKAGED_MODELS:
         model = _call_factory(factory, tuple(spec.labels))
     elif spec.name not in PACKAGED_MODELS:
@@ -74,6 +86,8 @@ def describe_spec_mismatch(expected: ModelSpec, actual: ModelSpec) -> str | None
         actual = inline_frozen_shapes(actual)
     if not expected.exact_tensors:
         actual = msgspec.structs.replace(actual, exact_tensors=msgspec.UNSET)
+    # A clinic may override the vocabulary.
+    actual = msgspec.structs.replace(actual, vocabulary=expected.vocabulary)
     # The round trip makes lists and tuples equal.
     expected_fields, actual_fields = (
         msgspec.json.decode(msgspec.json.encode(spec)) for spec in (expected, actual)

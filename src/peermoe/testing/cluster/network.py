@@ -15,6 +15,7 @@ from peermoe.ledger.records import load_genesis
 from peermoe.model.registry import describe_spec_mismatch
 from peermoe.storage.files import read_file, replace_file
 from peermoe.testing.cluster.options import ClusterOptions
+from peermoe.text.vocabulary import NO_VOCABULARY
 from peermoe.transport.tls import WITNESS_ROLE
 
 
@@ -36,6 +37,10 @@ class NetworkFiles:
     @property
     def genesis_file(self) -> Path:
         return self.directory / "genesis.json"
+
+    @property
+    def vocabulary_file(self) -> Path:
+        return self.directory / "vocabulary.txt"
 
     @property
     def token_file(self) -> Path:
@@ -69,6 +74,19 @@ def load_network(files: NetworkFiles) -> StoredNetwork | None:
 
 def store_network(files: NetworkFiles, network: StoredNetwork) -> None:
     replace_file(files.network_file, msgspec.json.encode(network))
+
+
+def write_vocabulary_override(files: NetworkFiles, settings: ModelSettings) -> Path | None:
+    """Return the clinics' `vocabulary` setting, which a change after the genesis record needs."""
+    if (
+        settings.vocabulary is None
+        or settings.vocabulary == load_genesis(files.genesis_file).model.vocabulary
+    ):
+        return None
+    if not settings.vocabulary.is_closed:
+        return Path(NO_VOCABULARY)
+    replace_file(files.vocabulary_file, "\n".join(settings.vocabulary.additions).encode())
+    return files.vocabulary_file
 
 
 def create_network(files: NetworkFiles, settings: ModelSettings, options: ClusterOptions) -> StoredNetwork:

@@ -51,6 +51,7 @@ class _NodeWriter:
         self._options = options
         self._files = files
         self._stored = stored
+        self._vocabulary = network.write_vocabulary_override(files, stored.settings)
         self._authority = load_authority(files.ca_file, files.ca_key_file)
         names = [COORDINATOR_NAME, *(clinic.name for clinic in options.clinics)]
         self._addresses = dict(zip(names, addresses.list_addresses(stored.address_blocks), strict=False))
@@ -72,6 +73,7 @@ class _NodeWriter:
             notes=self._options.note_format,
             train=self._options.train,
             model_factory=self._stored.settings.factory,
+            vocabulary=self._vocabulary,
             disk_limit_mb=self._options.disk_limit_mb,
             witness=self._files.get_credentials(witness) if witness else None,
         )

@@ -1,0 +1,44 @@
+"""The one point at which text enters a model, and therefore the one at which it is filtered."""
+
+from collections.abc import Sequence
+from typing import Any, cast
+
+from peermoe.model.protocol import Model, ModelSpec, RoutedBatch, Tensors, Trainer
+from peermoe.text import TextFilter, Vocabulary
+
+
+class FilteredTrainer:
+    def __init__(self, trainer: Trainer, text_filter: TextFilter) -> None:
+        self._trainer = trainer
+        self._text_filter = text_filter
+
+    def filter_texts(self, texts: Sequence[str]) -> list[str]:
+        return list(map(self._text_filter.filter_text, texts))
+
+    def set_notes(self, texts: Sequence[str], label_indices: Sequence[int]) -> None:
+        self._trainer.set_notes(self.filter_texts(texts), label_indices)
+
+    def route_texts(self, texts: Sequence[str], shared: Tensors) -> RoutedBatch:
+        return self._trainer.route_texts(self.filter_texts(texts), shared)
+
+    def __getattr__(self, name: str) -> Any:
+        """No other method of a trainer takes text."""
+        return getattr(self._trainer, name)
+
+
+class FilteredModel:
+    def __init__(self, model: Model, spec: ModelSpec) -> None:
+        self.spec = spec
+        self._model = model
+        self._text_filter = TextFilter(spec.vocabulary or Vocabulary())
+
+    def create_initial_weights(self, expert: int) -> Tensors | None:
+        return self._model.create_initial_weights(expert)
+
+    def create_trainer(self, clinic: str) -> Trainer:
+        return cast(Trainer, FilteredTrainer(self._model.create_trainer(clinic), self._text_filter))
+
+
+def filter_model(model: Model) -> Model:
+    """Return `model` behind the vocabulary of its spec. A filtered model is returned as it is."""
+    return model if isinstance(model, FilteredModel) else FilteredModel(model, model.spec)

@@ -1,0 +1,53 @@
+"""Maps the many ways to type or export one note to one string."""
+
+import functools
+import re
+import unicodedata
+from typing import Final
+
+_REPLACEMENTS: Final = {
+    **dict.fromkeys("\u2018\u2019\u201b\u02bc\u00b4\u2032", "'"),
+    **dict.fromkeys("\u201c\u201d\u201e\u201f\u00ab\u00bb\u2033", '"'),
+    **dict.fromkeys("\u2044\u2215", "/"),
+    "\u2212": "-",
+    "\u00d7": "x",
+    "\u00ba": "\u00b0",
+    "\u3002": ".",
+    "\u3001": ",",
+    # Bullets start a new clause, as a line does.
+    **dict.fromkeys("\u2022\u25cf\u25e6\u25aa\u2023\uf0b7", "\n"),
+}
+_LINE_BREAKS: Final = "\n\r\v\f\x1c\x1d\x1e\x85\u2028\u2029"
+_CLAUSE_ENDINGS: Final = tuple(".,;:|?!")
+_IRREGULAR_PATTERN: Final = re.compile(r"[^ -~]")
+
+
+@functools.lru_cache(maxsize=4096)
+def _replace_character(character: str) -> str:
+    category = unicodedata.category(character)
+    if character in _LINE_BREAKS:
+        return "\n"
+    if character in _REPLACEMENTS:
+        return _REPLACEMENTS[character]
+    if category in ("Cc", "Cs", "Zs"):
+        return " "
+    if category == "Nd":
+        return str(unicodedata.decimal(character))
+    # NFKC alone would join a fraction to the digit before it, and turn one and a half into 11/2.
+    if unicodedata.decomposition(character).startswith("<fraction>"):
+        return " " + unicodedata.normalize("NFKC", character).replace("\u2044", "/")
+    return {"Cf": "", "Pd": "-"}.get(category, character)
+
+
+def normalise_text(text: str) -> str:
+    """Return `text` in NFKC, on one line, with single spaces and ASCII digits, quotes and dashes.
+
+    A line break becomes a full stop, because it ends a clause and with it the scope of a negation.
+    """
+    if not (text.isascii() and text.isprintable()):
+        text = _IRREGULAR_PATTERN.sub(lambda match: _replace_character(match[0]), text)
+        *lines, text = [*filter(None, map(str.strip, unicodedata.normalize("NFKC", text).split("\n")))] or [
+            ""
+        ]
+        text = " ".join([*(line if line.endswith(_CLAUSE_ENDINGS) else line + "." for line in lines), text])
+    return " ".join(text.split()) if "  " in text else text.strip()
