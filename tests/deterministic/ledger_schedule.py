@@ -6,14 +6,13 @@ import random
 import sqlite3
 from collections import Counter
 from dataclasses import dataclass
-from unittest import mock
 
 from peermoe.ledger.batch import create_genesis_batch, encode_payload, replay_batches
 from peermoe.ledger.log import LOG_SCHEMA, BatchLog
 from peermoe.ledger.records import EpochStarted, NodeEnrolled
 from peermoe.ledger.recovery import Recovery
 from peermoe.ledger.replication import Replication
-from peermoe.ledger.witness import PrependHistory, Promise, ReadBatches, Witness
+from peermoe.ledger.witness import Admit, PrependHistory, Promise, ReadBatches, Witness
 from tests.ledger.builders import create_genesis
 
 # The calls that one coordinator may need to recover and commit once the faults have stopped.
@@ -23,7 +22,7 @@ MAX_RECOVERY_CALLS = 600
 @functools.cache
 def create_empty_image():
     with contextlib.closing(sqlite3.connect(":memory:")) as database:
-        database.executescript(f"PRAGMA page_size = 1024; {LOG_SCHEMA}")
+        database.executescript(f"PRAGMA page_size = 1024; {';'.join(LOG_SCHEMA)}")
         return database.serialize()
 
 
@@ -35,6 +34,10 @@ class WitnessNode:
         self.images = [create_empty_image()]
         # What the witness must regain before its disk loss counts as repaired.
         self.lost_progress = None
+        self.has_old_disk = False
+
+    def is_voter(self):
+        return self.witness.handle_request(Promise(0, "")).is_voter
 
     def get_progress(self):
         reply = self.witness.handle_request(Promise(0, ""))
@@ -43,7 +46,7 @@ class WitnessNode:
     def is_repaired(self):
         (epoch, position), (lost_epoch, lost_position) = self.get_progress(), self.lost_progress
         has_history = BatchLog(self.database).get_first_index() == 1
-        return has_history and epoch >= lost_epoch and position >= lost_position
+        return has_history and self.is_voter() and epoch >= lost_epoch and position >= lost_position
 
 
 @dataclass
@@ -58,7 +61,8 @@ class Coordinator:
     """Drives the state machines as LedgerDriver does: one call at a time to each witness."""
 
     def __init__(self, schedule, local_tail, reachable):
-        self.machine = Recovery(schedule.witnesses, local_tail, f"nonce-{schedule.counts['coordinators']}")
+        nonce = f"nonce-{schedule.counts['coordinators']}"
+        self.machine = Recovery(schedule.witnesses, local_tail, nonce, schedule.page_bytes)
         self.local_tail = local_tail
         self.reachable = reachable
         self.calls = {}
@@ -90,7 +94,11 @@ class Coordinator:
             if machine.adopted is not None:
                 self.state, self.unacknowledged = replay_batches(machine.adopted), list(machine.adopted)
                 self.machine = Replication(
-                    self._schedule.witnesses, machine.epoch, machine.nonce, machine.adopted
+                    self._schedule.witnesses,
+                    machine.epoch,
+                    machine.nonce,
+                    machine.adopted,
+                    self._schedule.page_bytes,
                 )
                 self.append_record(EpochStarted(epoch=machine.epoch))
         elif self.unacknowledged and machine.committed_index >= self.unacknowledged[-1].index:
@@ -116,12 +124,17 @@ class LedgerSchedule:
         self.acknowledged = [create_genesis_batch(create_genesis(witnesses=self.names))]
         self.coordinators = []
         self.step = self.repaired_step = 0
-        self.unrepaired = None
+        self.unrepaired = {}
         # ACKNOWLEDGEMENT_LIFETIME_S passes between the repair of one disk loss and the next loss.
         self.expiry_step = 0
         # Requests whose connection was reset. They may still arrive, after any later request.
         self.orphaned_requests = []
         self.snapshot_share = self.random.choice((0.0, 0.2, 0.6))
+        # Small limits split reads and appends into several calls, as a long log does.
+        self.page_bytes = self.random.choice((1, 200, 1 << 20, 1 << 20))
+        # `join` records that a founding witness has never voted; `cluster up` does not.
+        for node in self.witnesses.values() if self.random.random() < 0.7 else ():
+            node.witness.handle_request(Admit(0))
 
     def acknowledge_batch(self, batch):
         if batch.index <= len(self.acknowledged):
@@ -146,7 +159,7 @@ class LedgerSchedule:
             self.reset_connection: self.random.choice((0, 4)),
             self.deliver_orphan: 2,
             self.copy_image: 2,
-            self.lose_disk: self.random.choice((1, 6)),
+            self.lose_disk: self.random.choice((1, 6, 12)),
             self.copy_history: 6,
         }
         self.start_coordinator(self.random.choice(self.names), None)
@@ -155,8 +168,9 @@ class LedgerSchedule:
         ):
             action(self.random.choice(self.names), self.random.choice(self.coordinators))
             self.step += 1
-            if self.unrepaired and self.unrepaired.is_repaired():
-                self.unrepaired, self.repaired_step = None, self.step
+            for name in [name for name, node in self.unrepaired.items() if node.is_repaired()]:
+                del self.unrepaired[name]
+                self.repaired_step = self.step
 
     def advance_call(self, _, coordinator):
         """Either the witness executes a request, or the coordinator receives the reply."""
@@ -209,17 +223,28 @@ class LedgerSchedule:
 
     def lose_disk(self, name, _):
         """The coordinators learn of the restart only later, and a reply that is in flight still arrives."""
-        if self.unrepaired is None:
-            self.counts["disk_losses"] += 1
-            node = self.unrepaired = self.witnesses[name]
-            self.expiry_step = self.repaired_step
-            node.lost_progress = node.get_progress()
-            node.database.deserialize(self.random.choice(node.images))
-            for coordinator in self.coordinators:
-                if name in coordinator.calls and coordinator.calls[name].reply and self.random.random() < 0.5:
-                    coordinator.finish_call(name)
-                if self.random.random() < 0.5:
-                    self.reset_connection(name, coordinator)
+        node = self.witnesses[name]
+        if name in self.unrepaired or len(self.unrepaired) >= len(self.names) // 2:
+            return
+        # A minority may be empty at once, but only one may be old, because an old disk cannot be detected.
+        has_old_disk = any(other.has_old_disk for other in self.unrepaired.values())
+        image = node.images[0] if has_old_disk else self.random.choice((node.images[0], *node.images))
+        self.counts["concurrent_disk_losses" if self.unrepaired else "disk_losses"] += 1
+        self.unrepaired[name], self.expiry_step = node, self.repaired_step
+        node.lost_progress = node.get_progress()
+        node.database.deserialize(image)
+        node.has_old_disk = image is not node.images[0]
+        # An admission is sent on the connection to one process, and a disk loss ends that process.
+        self.orphaned_requests = [
+            pair for pair in self.orphaned_requests if pair[0] != name or not isinstance(pair[1], Admit)
+        ]
+        for coordinator in self.coordinators:
+            call = coordinator.calls.get(name)
+            if call and call.reply and self.random.random() < 0.5:
+                coordinator.finish_call(name)
+            is_admitting = isinstance(call.request if call else coordinator.machine.get_request(name), Admit)
+            if is_admitting or self.random.random() < 0.5:
+                self.reset_connection(name, coordinator)
 
     def copy_history(self, name, _):
         node = self.witnesses[name]
@@ -243,10 +268,8 @@ class LedgerSchedule:
     def check_liveness(self):
         """Each running coordinator commits or is fenced. Then one with an empty disk recovers everything."""
         for coordinator in self.coordinators if self.random.random() < 0.5 else ():
-            if self.unrepaired:
-                self.reset_connection(
-                    next(n for n in self.names if self.witnesses[n] is self.unrepaired), coordinator
-                )
+            for name in self.unrepaired:
+                self.reset_connection(name, coordinator)
             self.run_to_completion(coordinator)
         self.counts["coordinators"] += 1
         self.run_to_completion(last := Coordinator(self, self.acknowledged[:1], self.names))
@@ -268,11 +291,7 @@ class LedgerSchedule:
 def run_ledger_schedule(seed: int) -> Counter[str]:
     """Return event counts. Raises AssertionError if an invariant is violated."""
     schedule = LedgerSchedule(seed)
-    # Small limits split reads and appends into several calls, as a long log does.
-    page_bytes = schedule.random.choice((1, 200, 1 << 20, 1 << 20))
     with contextlib.ExitStack() as stack:
-        stack.enter_context(mock.patch("peermoe.ledger.recovery._READ_BYTES", page_bytes))
-        stack.enter_context(mock.patch("peermoe.ledger.replication._APPEND_BYTES", page_bytes))
         for node in schedule.witnesses.values():
             stack.callback(node.database.close)
         schedule.run_faults()

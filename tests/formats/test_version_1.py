@@ -1,6 +1,7 @@
 """Files as the first release stored them. Every later release must still open them."""
 
 import shutil
+import zlib
 from pathlib import Path
 from typing import get_args
 
@@ -8,9 +9,11 @@ import msgspec
 import numpy as np
 import pytest
 
+from peermoe.audit.chain import ChainVerifier
 from peermoe.blobs.codec import get_encoding
 from peermoe.blobs.store import BlobStore
 from peermoe.coordinator.archive import Archive
+from peermoe.errors import InputError
 from peermoe.ledger.batch import Batch, create_genesis_batch, is_chained, replay_batches
 from peermoe.ledger.log import LOG_SCHEMA
 from peermoe.ledger.records import Record, load_genesis
@@ -32,12 +35,31 @@ def batches(directory):
     return msgspec.msgpack.decode((directory / "batches.msgpack").read_bytes(), type=list[Batch])
 
 
-def test_genesis_file_gives_the_first_batch_of_the_chain(directory, batches):
-    """A new field of the genesis record or of ModelSpec would change this hash for existing networks."""
+def test_genesis_file_gives_the_first_record_of_the_chain(directory, batches):
     genesis = load_genesis(directory / "genesis.json")
     assert (genesis.encoding, genesis.model.expert_shapes) == ("int4", {"weight": (69,)})
-    assert create_genesis_batch(genesis).compute_hash() == batches[1].previous_hash
+    assert batches[0].decode_records() == [(1, genesis)]
     assert is_chained(batches)
+
+
+async def test_network_founded_with_another_zlib_build_opens(directory, batches, tmp_path):
+    """Builds differ in how they split stored blocks, which changed the hash of the first batch."""
+    compressor, content = zlib.compressobj(0), batches[0].decompress_payload()
+    payload = compressor.compress(content[:100]) + compressor.flush(zlib.Z_FULL_FLUSH)
+    payload += compressor.compress(content[100:]) + compressor.flush()
+    first = msgspec.structs.replace(batches[0], payload=payload)
+    chain = [first, msgspec.structs.replace(batches[1], previous_hash=first.compute_hash())]
+    founder = Archive(tmp_path, first, tasks := TaskOwner())
+    for batch in chain:
+        founder.add_batch(batch, (), starts_at_snapshot=batch is first)
+    await founder.read_tail()
+
+    genesis = load_genesis(directory / "genesis.json")
+    assert await Archive(tmp_path, create_genesis_batch(genesis), tasks).read_tail() == chain
+    ChainVerifier(genesis).verify_batch(first)
+    with pytest.raises(InputError, match="belongs to another network"):
+        Archive(tmp_path, create_genesis_batch(msgspec.structs.replace(genesis, network="other")), tasks)
+    await tasks.cancel_tasks()
 
 
 def test_records_and_snapshot_give_the_same_state(batches):
@@ -61,7 +83,8 @@ def test_witness_database_keeps_its_promise_and_log(directory, batches):
         False,
         True,
     ]
-    assert witness.handle_request(ReadBatches(1, 1 << 20)).batches == batches
+    reply = witness.handle_request(ReadBatches(1, 1 << 20))
+    assert (reply.batches, reply.is_voter) == (batches, True)
 
 
 async def test_coordinator_database_keeps_its_log_and_identities(directory, batches):

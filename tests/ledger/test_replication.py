@@ -14,7 +14,7 @@ from peermoe.ledger.log import LOG_SCHEMA
 from peermoe.ledger.records import ClinicJoined, EpochStarted
 from peermoe.ledger.recovery import Recovery
 from peermoe.ledger.replication import Replication
-from peermoe.ledger.witness import Append, PrependHistory, Promise, ReadBatches, Witness
+from peermoe.ledger.witness import Admit, Append, PrependHistory, Promise, ReadBatches, Witness
 from peermoe.runtime.tasks import TaskOwner
 from tests.ledger.builders import create_genesis
 
@@ -22,10 +22,17 @@ NAMES = ("a", "b", "c", "d", "e")
 GENESIS = create_genesis_batch(create_genesis(NAMES))
 
 
-def create_witness():
+def create_empty_witness():
     database = sqlite3.connect(":memory:")
-    database.executescript(LOG_SCHEMA)
+    database.executescript(";".join(LOG_SCHEMA))
     return Witness(database)
+
+
+def create_witness():
+    """As `join` leaves a founding witness, or as one returns with a copy of that disk."""
+    witness = create_empty_witness()
+    witness.handle_request(Admit(0))
+    return witness
 
 
 @pytest.fixture
@@ -118,10 +125,66 @@ def test_commit_needs_a_majority_and_recovery_one_more(witnesses):
 
 
 @pytest.mark.parametrize("absent", NAMES)
-def test_record_survives_a_wiped_witness_an_absent_one_and_the_coordinator_disk(witnesses, absent):
+def test_record_survives_an_old_disk_an_absent_one_and_the_coordinator_disk(witnesses, absent):
     assert Writer(witnesses).commit_join("x", "abc")
     witnesses["a"] = create_witness()
     assert "x" in Writer(witnesses, [name for name in NAMES if name != absent]).state.joined_sequences
+
+
+def start_recovery(witnesses, names):
+    return exchange_requests(Recovery(NAMES, [GENESIS], "x"), witnesses, names)
+
+
+@pytest.mark.parametrize("create_second", [create_empty_witness, create_witness], ids=["empty", "old"])
+def test_recovery_waits_for_the_only_witness_that_has_not_lost_a_record(witnesses, create_second):
+    assert Writer(witnesses).commit_join("x", "abc")
+    witnesses.update(a=create_empty_witness(), b=create_second())
+    recovery = start_recovery(witnesses, "abde")
+    assert recovery.adopted is None
+    assert "x" in replay_batches(exchange_requests(recovery, witnesses, NAMES).adopted).joined_sequences
+
+
+def test_network_is_not_founded_again_while_a_witness_is_unheard(witnesses):
+    assert Writer(witnesses).commit_join("x", NAMES)
+    witnesses.update({name: create_empty_witness() for name in "abcd"})
+    assert start_recovery(witnesses, "abcd").adopted is None
+    writer = Writer(witnesses)
+    assert writer.commit_join("y", NAMES)
+    assert writer.state.joined_sequences.keys() == {"x", "y"}
+
+
+def test_empty_witnesses_do_not_revive_a_superseded_writer(witnesses):
+    old = Writer(witnesses)
+    assert old.commit_join("x", NAMES)
+    assert Writer(witnesses, "abcd").commit_join("y", "abcd")
+    for name in "ab":
+        witnesses[name] = create_empty_witness()
+        old.replication.handle_failure(name)
+    assert not old.commit_join("lost", "abe")
+
+
+def test_empty_witness_votes_once_it_has_caught_up(witnesses):
+    writer = Writer(witnesses)
+    assert writer.commit_join("x", NAMES)
+    witnesses["a"] = create_empty_witness()
+    writer.replication.handle_failure("a")
+    assert not writer.commit_join("y", "abc")
+    assert writer.replicate_log("abcd")
+    assert writer.commit_join("z", "abc")
+    assert "z" in Writer(witnesses, "abde").state.joined_sequences
+
+
+def test_recovery_reads_only_the_batches_that_the_local_copy_lacks(witnesses):
+    writer = Writer(witnesses)
+    for clinic in "xyz":
+        writer.commit_join(clinic, NAMES)
+    recovery, read_count = Recovery(NAMES, writer.batches[:-1], "x"), 0
+    while recovery.adopted is None:
+        for name in NAMES:
+            if request := recovery.get_request(name):
+                recovery.handle_reply(name, request, reply := witnesses[name].handle_request(request))
+                read_count += len(reply.batches)
+    assert (recovery.adopted, read_count) == (writer.batches, 1)
 
 
 def test_superseded_writer_is_fenced_and_its_suffix_is_replaced(witnesses):

@@ -9,7 +9,7 @@ from peermoe.config import Credentials
 from peermoe.environment import Environment
 from peermoe.errors import RefusalError
 from peermoe.ledger.log import LOG_SCHEMA, check_log_tail
-from peermoe.ledger.witness import Append, Witness, WitnessReply, WitnessRequest
+from peermoe.ledger.witness import DATABASE_NAME, Append, Witness, WitnessReply, WitnessRequest
 from peermoe.runtime.tasks import TaskOwner
 from peermoe.transport.connection import Connection
 
@@ -27,7 +27,7 @@ class WitnessLink:
         tasks: TaskOwner,
         environment: Environment,
     ) -> None:
-        path = directory / "witness.sqlite"
+        path = directory / DATABASE_NAME
         self._witness = Witness(
             environment.open_database(path, LOG_SCHEMA, is_durable=True, check=check_log_tail)
         )

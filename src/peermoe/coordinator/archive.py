@@ -9,20 +9,21 @@ from pathlib import Path
 
 from peermoe.environment import HOST_ENVIRONMENT, Environment
 from peermoe.errors import InputError, RefusalError
-from peermoe.ledger.batch import Batch, is_chained
+from peermoe.ledger.batch import Batch, is_chained, replay_batches
 from peermoe.ledger.log import LOG_SCHEMA, BatchLog, check_log_tail
 from peermoe.ledger.records import ContributionSaved, Record
 from peermoe.runtime.tasks import TaskOwner
 
 logger = logging.getLogger(__name__)
 
-_SCHEMA = f"""{LOG_SCHEMA};
+_VERSION_1_SCHEMA = f"""{LOG_SCHEMA[0]};
 CREATE TABLE identities (
     expert INTEGER, base_version INTEGER, clinic TEXT, sequence INTEGER,
     PRIMARY KEY (expert, base_version, clinic)
 ) WITHOUT ROWID;
 CREATE TABLE network (genesis_hash BLOB)
 """
+_SCHEMA = (_VERSION_1_SCHEMA, f"{LOG_SCHEMA[1]}; DROP TABLE network")
 _WRITE_PERIOD_S = 0.5
 _CACHED_BATCH_COUNT = 32
 _UNLIMITED_BYTES = 1 << 62
@@ -36,17 +37,13 @@ class Archive:
     ) -> None:
         self._path = path = directory / "ledger.sqlite"
         self._database = environment.open_database(path, _SCHEMA, is_durable=False, check=check_log_tail)
-        with self._database:
-            self._database.execute(
-                "INSERT INTO network SELECT ? WHERE NOT EXISTS (SELECT * FROM network)",
-                (genesis.compute_hash(),),
-            )
-        if self._database.execute("SELECT * FROM network").fetchone() != (genesis.compute_hash(),):
-            raise InputError(f"{path} belongs to another network than the configured genesis file")
         # The event loop's own connection, for lookups that must answer within a state machine step.
         self._lookup_database = environment.open_database(path, _SCHEMA, is_durable=False)
         self._genesis = genesis
         self._log = BatchLog(self._database)
+        # The records are compared, because their encoding differs between releases and compressor builds.
+        if replay_batches(self._read_tail()[:1]).genesis != replay_batches([genesis]).genesis:
+            raise InputError(f"{path} belongs to another network than the configured genesis file")
         self._worker = environment.create_worker("archive")
         self._unwritten: list[tuple[Batch, NumberedRecords, bool]] = []
         self._unwritten_saves: dict[str, tuple[int, ContributionSaved]] = {}

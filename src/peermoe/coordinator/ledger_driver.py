@@ -58,6 +58,7 @@ class LedgerDriver:
         self._first_indices: dict[str, int] = {}
         self._tail_bytes = self._snapshot_bytes = 0
         self._recovery_keys: set[str] = set()
+        self._non_voters: set[str] = set()
 
     @property
     def is_superseded_by_minority(self) -> bool:
@@ -71,7 +72,10 @@ class LedgerDriver:
             else count_majority(len(self._witnesses))
         )
         connected = ", ".join(sorted(self.connections)) or "none"
-        return f"waiting for {needed} of {len(self._witnesses)} witnesses to answer (connected: {connected})"
+        wait = f"waiting for {needed} of {len(self._witnesses)} witnesses to answer (connected: {connected})"
+        if empty := ", ".join(sorted(self._non_voters & self.connections.keys())):
+            return f"{wait}; those with an empty disk ({empty}) count only if every witness answers"
+        return wait
 
     def handle_request(self, connection: Connection, body: bytes) -> None:
         raise RefusalError("forbidden", "a witness may not call the coordinator")
@@ -215,6 +219,7 @@ class LedgerDriver:
             elif not self._expire_acknowledgements(machine, name, sent_at):
                 continue
             self._first_indices[name] = reply.position.first_index
+            (self._non_voters.discard if reply.is_voter else self._non_voters.add)(name)
             machine.handle_reply(name, request, reply)
             if isinstance(machine, Replication) and machine.is_fenced and machine is self._machine:
                 self._tasks.stop_node(

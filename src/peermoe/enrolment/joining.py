@@ -18,6 +18,7 @@ from peermoe.enrolment.genesis import write_genesis
 from peermoe.enrolment.invitation import Invitation, decode_token
 from peermoe.enrolment.messages import EnrolmentReply, EnrolmentRequest, NetworkDescription
 from peermoe.errors import InputError, RefusalError
+from peermoe.ledger.witness import create_founding_witness
 from peermoe.model.protocol import ModelSpec
 from peermoe.model.registry import PACKAGED_MODELS, load_model
 from peermoe.storage.files import read_file, replace_file
@@ -104,14 +105,19 @@ def _create_request(key_file: Path) -> bytes:
 
 
 def _enrol_keys(
-    client: EnrolmentClient, token: str, invitation: Invitation, clinic: Credentials, witness: Credentials
+    client: EnrolmentClient, token: str, invitation: Invitation, config: ClinicConfig, witness: Credentials
 ) -> None:
+    clinic = config.credentials
+
     def request_certificates(witness_key_file: Path | None) -> None:
         witness_request = _create_request(witness_key_file) if witness_key_file else None
         request = EnrolmentRequest(token, _create_request(clinic.key_file), witness_request)
         reply = client.send_request("/v1/enrolments", request, EnrolmentReply)
         replace_file(clinic.certificate_file, reply.clinic.certificate, 0o644)
         if reply.witness and witness_key_file:
+            # The coordinator hands a founding key out only until that witness first connects.
+            if reply.witness.key:
+                create_founding_witness(config.state_directory)
             replace_file(witness.key_file, reply.witness.key or read_file(witness_key_file))
             replace_file(witness.certificate_file, reply.witness.certificate, 0o644)
 
@@ -148,7 +154,7 @@ def join_network(directory: Path, token: str, site: SiteOptions) -> JoinResult:
     _check_site(site, config, network.genesis.model)
 
     witness = config.witness or create_credentials(directory, "witness")
-    _enrol_keys(client, token, invitation, config.credentials, witness)
+    _enrol_keys(client, token, invitation, config, witness)
     if not was_enrolled:
         replace_file(config.credentials.ca_file, ca_certificate, 0o644)
         write_genesis(config.genesis_file, network.genesis)

@@ -4,11 +4,10 @@ import sqlite3
 from collections.abc import Sequence
 
 import msgspec
-from blake3 import blake3
 
 from peermoe.ledger.batch import Batch
 
-LOG_SCHEMA = """
+_VERSION_1_SCHEMA = """
 CREATE TABLE batches (
     batch_index INTEGER PRIMARY KEY, last_sequence INTEGER, hash BLOB, previous_hash BLOB, content BLOB
 );
@@ -16,6 +15,12 @@ CREATE INDEX batches_by_sequence ON batches (last_sequence);
 CREATE TABLE log_state (first_index INTEGER, promised_epoch INTEGER, promise_nonce TEXT);
 INSERT INTO log_state VALUES (1, 0, '')
 """
+# Version 1 did not record disk losses, so only a log with batches is known to have been in use.
+_VERSION_2_MIGRATION = """
+ALTER TABLE log_state ADD COLUMN is_voter INTEGER;
+UPDATE log_state SET is_voter = EXISTS (SELECT * FROM batches)
+"""
+LOG_SCHEMA = (_VERSION_1_SCHEMA, _VERSION_2_MIGRATION)
 
 _BATCH_DECODER = msgspec.msgpack.Decoder(Batch)
 
@@ -35,11 +40,19 @@ def check_log_tail(database: sqlite3.Connection) -> None:
     query = "SELECT batch_index, hash, content FROM batches ORDER BY batch_index DESC"
     snapshot_index = None
     for index, batch_hash, content in database.execute(query):
-        if not isinstance(content, bytes) or blake3(content).digest() != batch_hash:
+        batch = _decode_batch(index, content)
+        if batch.compute_hash() != batch_hash:
             raise sqlite3.DatabaseError(f"batch {index} does not have its stored hash")
-        snapshot_index = snapshot_index or _BATCH_DECODER.decode(content).snapshot_index
+        snapshot_index = snapshot_index or batch.snapshot_index
         if index <= snapshot_index:
             return
+
+
+def _decode_batch(index: int, content: bytes) -> Batch:
+    try:
+        return _BATCH_DECODER.decode(content)
+    except (msgspec.DecodeError, TypeError) as error:
+        raise sqlite3.DatabaseError(f"batch {index} is malformed: {error}") from error
 
 
 class BatchLog:

@@ -3,14 +3,14 @@
 The driver sends each witness `get_request(witness)`, one request at a time, and feeds back the reply.
 """
 
-from collections.abc import Collection
+from collections.abc import Collection, Mapping
 from itertools import dropwhile
 
 from peermoe.ledger.batch import Batch, is_chained
 from peermoe.ledger.log import LogPosition
 from peermoe.ledger.witness import Promise, ReadBatches, WitnessReply, WitnessRequest
 
-_READ_BYTES = 4 << 20
+PAGE_BYTES = 4 << 20
 
 
 def count_majority(witness_count: int) -> int:
@@ -23,17 +23,25 @@ def _get_start_index(position: LogPosition) -> int:
 
 
 class Recovery:
-    def __init__(self, witnesses: Collection[str], local_tail: list[Batch], nonce: str) -> None:
+    def __init__(
+        self, witnesses: Collection[str], local_tail: list[Batch], nonce: str, page_bytes: int = PAGE_BYTES
+    ) -> None:
         """`local_tail` is the coordinator's copy from its last snapshot on, or the genesis batch."""
-        # One more than a majority, because one of the witnesses may have lost its disk.
+        # One more than a majority, because one of the voters may have returned with an old disk.
         self.quorum = count_majority(len(witnesses)) + 1
         self.epoch = 0
         # The adopted log from its last committed snapshot on, once recovery is complete.
         self.adopted: list[Batch] | None = None
         self.nonce = nonce
+        self._witness_count = len(witnesses)
         self._local_tail = local_tail
-        self._seen_epochs: dict[str, int] = {}
-        self._promises: dict[str, LogPosition] = {}
+        # The genesis batch alone may be encoded differently from the stored one.
+        self._reusable_tail = local_tail if len(local_tail) > 1 else []
+        self._page_bytes = page_bytes
+        self._replies: dict[str, WitnessReply] = {}
+        # Poll 0 collects the promises, and poll 1 the positions. A witness that promises early can lose its
+        # disk and be caught up by the old coordinator, but only until a quorum has promised.
+        self._poll = 0
         self._target: LogPosition | None = None
         self._source: str | None = None
         self._read: list[Batch] = []
@@ -41,52 +49,65 @@ class Recovery:
     def get_request(self, witness: str) -> WitnessRequest | None:
         if self.adopted is not None:
             return None
-        if self.epoch == 0:
-            return None if witness in self._seen_epochs else Promise(0, self.nonce)
-        if witness not in self._promises:
-            return Promise(self.epoch, self.nonce)
+        if witness not in self._replies:
+            return Promise(self.epoch, self.nonce, self._poll)
         if self._target and witness == self._source:
-            return ReadBatches(_get_start_index(self._target) + len(self._read), _READ_BYTES)
+            return ReadBatches(_get_start_index(self._target) + len(self._read), self._page_bytes)
         return None
 
     def handle_reply(self, witness: str, request: WitnessRequest, reply: WitnessReply) -> None:
-        if self.adopted is not None:
+        if request != self.get_request(witness):
             return
-        if self.epoch == 0:
-            self._seen_epochs[witness] = reply.promised_epoch
-            if len(self._seen_epochs) >= self.quorum:
-                self._raise_epoch(max(self._local_tail[-1].epoch, *self._seen_epochs.values()) + 1)
-        elif isinstance(request, Promise) and request.epoch == self.epoch:
-            if reply.is_accepted:
-                self._promises[witness] = reply.position
-                self._choose_source()
-            else:
-                self._raise_epoch(max(self.epoch, reply.promised_epoch) + 1)
-        elif isinstance(request, ReadBatches) and request == self.get_request(witness):
+        if isinstance(request, ReadBatches):
             self._extend_read(reply.batches)
+        elif self.epoch and not reply.is_accepted:
+            self._raise_epoch(max(self.epoch, reply.promised_epoch) + 1)
+        else:
+            self._replies[witness] = reply
+            self._advance_phase()
 
     def handle_failure(self, witness: str) -> None:
         """The witness stalled or disconnected, so it must promise again before it counts."""
-        self._promises.pop(witness, None)
+        self._replies.pop(witness, None)
         if witness == self._source:
             self._source = self._target = None
+            self._advance_phase()
+
+    def _has_quorum(self, replies: Mapping[str, WitnessReply]) -> bool:
+        """A witness that lost its disk counts as unheard. Once all have answered, no other copy exists."""
+        voter_count = sum(reply.is_voter for reply in replies.values())
+        return voter_count >= self.quorum or len(replies) == self._witness_count
+
+    def _advance_phase(self) -> None:
+        if self._source or not self._has_quorum(self._replies):
+            return
+        if self.epoch == 0:
+            seen_epochs = (reply.promised_epoch for reply in self._replies.values())
+            self._raise_epoch(max(self._local_tail[-1].epoch, *seen_epochs) + 1)
+        elif self._poll == 0:
+            self._poll = 1
+            self._replies.clear()
+        else:
             self._choose_source()
 
     def _raise_epoch(self, epoch: int) -> None:
-        self.epoch = epoch
-        self._promises.clear()
+        self.epoch, self._poll = epoch, 0
+        self._replies.clear()
         self._source = self._target = None
 
     def _choose_source(self) -> None:
-        if self._source or len(self._promises) < self.quorum:
-            return
         self._source, self._target = max(
-            self._promises.items(), key=lambda item: (item[1].last_epoch, item[1].last_index)
+            ((witness, reply.position) for witness, reply in self._replies.items()),
+            key=lambda item: (item[1].last_epoch, item[1].last_index),
         )
-        self._read = []
         last_local = self._local_tail[-1]
         if (last_local.epoch, last_local.index) >= (self._target.last_epoch, self._target.last_index):
             self.adopted = self._local_tail
+            return
+        # The local copy has only committed batches, so it is a prefix and only the rest is read.
+        needed_indices = range(_get_start_index(self._target), self._target.last_index)
+        reused = [batch for batch in self._reusable_tail if batch.index in needed_indices]
+        self._read = reused if reused and reused[0].index == needed_indices.start else []
 
     def _extend_read(self, batches: list[Batch]) -> None:
         assert self._target
@@ -102,4 +123,5 @@ class Recovery:
                 )
                 return
         # The source's log changed after its promise: a rival wrote to it, or it lost its disk.
+        self._reusable_tail = []
         self._raise_epoch(self.epoch + 1)

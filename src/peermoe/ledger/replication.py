@@ -5,10 +5,8 @@ from dataclasses import dataclass
 
 from peermoe.ledger.batch import Batch
 from peermoe.ledger.log import LogPosition
-from peermoe.ledger.recovery import count_majority
-from peermoe.ledger.witness import Append, Promise, WitnessReply, WitnessRequest
-
-_APPEND_BYTES = 4 << 20
+from peermoe.ledger.recovery import PAGE_BYTES, count_majority
+from peermoe.ledger.witness import Admit, Append, Promise, WitnessReply, WitnessRequest
 
 
 @dataclass
@@ -18,10 +16,23 @@ class _Progress:
     needs_snapshot: bool = False
     acknowledged_index: int = 0
     promised_epoch: int = 0
+    # The last poll in which the witness confirmed that this epoch is its highest.
+    confirmed_poll: int = 0
+    # For a witness that is not a voter: the poll and the index that its admission requires.
+    admission: tuple[int, int] | None = None
 
 
 class Replication:
-    def __init__(self, witnesses: Collection[str], epoch: int, nonce: str, adopted: list[Batch]) -> None:
+    def __init__(
+        self,
+        witnesses: Collection[str],
+        epoch: int,
+        nonce: str,
+        adopted: list[Batch],
+        page_bytes: int = PAGE_BYTES,
+    ) -> None:
+        self._page_bytes = page_bytes
+        self._poll = 0
         self.epoch = epoch
         # Advances only through a batch of this epoch, as in Raft.
         self.committed_index = 0
@@ -44,9 +55,16 @@ class Replication:
 
     @property
     def is_fenced(self) -> bool:
-        return len(self._progress) - self.superseded_count < self._majority
+        """Whether this epoch can never commit again. A superseded witness also blocks most admissions."""
+        usable_count = sum(
+            progress.promised_epoch <= self.epoch and not progress.admission
+            for progress in self._progress.values()
+        )
+        return self.superseded_count > 0 and usable_count < self._majority
 
-    def append_batch(self, payload: bytes, last_sequence: int, *, is_snapshot: bool = False) -> Batch:
+    def append_batch(
+        self, payload: bytes, last_sequence: int, *, is_snapshot: bool = False, used_allowance_bytes: int = 0
+    ) -> Batch:
         batch = Batch(
             index=self.last_index + 1,
             epoch=self.epoch,
@@ -55,6 +73,7 @@ class Replication:
             snapshot_index=self._snapshot_index,
             is_snapshot=is_snapshot,
             payload=payload,
+            used_allowance_bytes=used_allowance_bytes,
         )
         self._tail.append(batch)
         self._hashes.append(batch.compute_hash())
@@ -64,8 +83,10 @@ class Replication:
         progress = self._progress[witness]
         if progress.promised_epoch > self.epoch:
             return None
-        if progress.next_index is None:
-            return Promise(self.epoch, self._nonce)
+        if progress.next_index is None or progress.confirmed_poll < self._poll:
+            return Promise(self.epoch, self._nonce, self._poll)
+        if self._can_admit(progress):
+            return Admit(self.epoch)
         if progress.needs_snapshot or progress.next_index < self._tail[0].index:
             return Append(self.epoch, self._slice_tail(self._snapshot_index), starts_at_snapshot=True)
         if progress.next_index <= self.last_index:
@@ -75,8 +96,17 @@ class Replication:
     def handle_reply(self, witness: str, request: WitnessRequest, reply: WitnessReply) -> None:
         progress = self._progress[witness]
         progress.promised_epoch = reply.promised_epoch
-        if reply.promised_epoch != self.epoch or not isinstance(request, Promise | Append):
+        if reply.promised_epoch != self.epoch:
+            if isinstance(request, Admit):
+                self.handle_failure(witness)
             return
+        if reply.is_voter:
+            progress.admission = None
+        elif not progress.admission:
+            self._poll += 1
+            progress.admission = (self._poll, self.last_index)
+        if isinstance(request, Promise):
+            progress.confirmed_poll = request.poll
         if isinstance(request, Append) and request.epoch == self.epoch and reply.is_accepted:
             progress.acknowledged_index = request.batches[-1].index
             progress.next_index, progress.needs_snapshot = progress.acknowledged_index + 1, False
@@ -100,6 +130,17 @@ class Replication:
             if progress.acknowledged_index > self.committed_index
         ]
 
+    def _can_admit(self, progress: _Progress) -> bool:
+        """The witness may have forgotten a promise to a newer epoch, or a batch that it acknowledged. So it
+        needs the log as of its return, and the others must confirm this epoch after its return."""
+        if not progress.admission or progress.acknowledged_index < progress.admission[1]:
+            return False
+        confirmed = [
+            other for other in self._progress.values() if other.confirmed_poll >= progress.admission[0]
+        ]
+        voter_count = sum(not other.admission for other in confirmed)
+        return voter_count >= self._majority or len(confirmed) == len(self._progress)
+
     def _contains_position(self, position: LogPosition) -> bool:
         offset = position.last_index - self._tail[0].index
         return 0 <= offset < len(self._tail) and self._hashes[offset] == position.last_hash
@@ -107,14 +148,16 @@ class Replication:
     def _slice_tail(self, index: int) -> list[Batch]:
         start = stop = index - self._tail[0].index
         byte_count = 0
-        while stop < len(self._tail) and byte_count < _APPEND_BYTES:
+        while stop < len(self._tail) and byte_count < self._page_bytes:
             byte_count += len(self._tail[stop].payload)
             stop += 1
         return self._tail[start:stop]
 
     def _advance_commit(self) -> None:
-        indices = sorted((progress.acknowledged_index for progress in self._progress.values()), reverse=True)
-        index = indices[self._majority - 1]
+        indices = (
+            0 if progress.admission else progress.acknowledged_index for progress in self._progress.values()
+        )
+        index = sorted(indices, reverse=True)[self._majority - 1]
         if index <= self.committed_index or index < self._first_own_index:
             return
         first_index = self._tail[0].index

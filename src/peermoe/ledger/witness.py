@@ -1,11 +1,16 @@
 """The witness's side of ledger replication. Every reply follows the fsync of what it acknowledges."""
 
 import sqlite3
+from contextlib import closing
+from pathlib import Path
 
 import msgspec
 
 from peermoe.ledger.batch import Batch, is_chained
-from peermoe.ledger.log import BatchLog, LogPosition
+from peermoe.ledger.log import LOG_SCHEMA, BatchLog, LogPosition
+from peermoe.storage.database import open_database
+
+DATABASE_NAME = "witness.sqlite"
 
 
 class _Request(msgspec.Struct, frozen=True, array_like=True, tag=True):
@@ -17,6 +22,8 @@ class Promise(_Request, frozen=True):
 
     epoch: int
     nonce: str
+    # Tells a coordinator's repeated requests apart; the witness ignores it.
+    poll: int = 0
 
 
 class Append(_Request, frozen=True):
@@ -35,14 +42,31 @@ class PrependHistory(_Request, frozen=True):
     batches: list[Batch]
 
 
-WitnessRequest = Promise | Append | ReadBatches | PrependHistory
+class Admit(_Request, frozen=True):
+    """The coordinator of `epoch` has caught the witness up, so it votes from now on."""
+
+    epoch: int
+
+
+WitnessRequest = Promise | Append | Admit | ReadBatches | PrependHistory
 
 
 class WitnessReply(msgspec.Struct, frozen=True, array_like=True):
     is_accepted: bool
     promised_epoch: int
     position: LogPosition
+    # False from a disk loss until the witness has caught up: it may have forgotten promises and batches.
+    is_voter: bool
     batches: list[Batch] = []
+
+
+def create_founding_witness(state_directory: Path) -> None:
+    """Record that a founding witness has never voted, which tells its empty log from a lost disk."""
+    path = state_directory / DATABASE_NAME
+    if not path.exists():
+        state_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+        with closing(open_database(path, LOG_SCHEMA, is_durable=True)) as database:
+            Witness(database).handle_request(Admit(0))
 
 
 class Witness:
@@ -52,8 +76,8 @@ class Witness:
 
     def handle_request(self, request: WitnessRequest) -> WitnessReply:
         with self._database:
-            epoch, nonce = self._database.execute(
-                "SELECT promised_epoch, promise_nonce FROM log_state"
+            epoch, nonce, is_voter = self._database.execute(
+                "SELECT promised_epoch, promise_nonce, is_voter FROM log_state"
             ).fetchone()
             is_accepted, batches = True, []
             match request:
@@ -72,13 +96,16 @@ class Witness:
                             request.batches, starts_at_snapshot=request.starts_at_snapshot
                         )
                     )
+                case Admit():
+                    if is_accepted := request.epoch == epoch:
+                        is_voter = self._database.execute("UPDATE log_state SET is_voter = 1").rowcount
                 case ReadBatches():
                     batches = self._log.read_batches(
                         request.index, request.max_bytes, is_backward=request.is_backward
                     )
                 case PrependHistory():
                     is_accepted = bool(self._log.prepend_history(request.batches))
-            return WitnessReply(is_accepted, epoch, self._log.get_position(), batches)
+            return WitnessReply(is_accepted, epoch, self._log.get_position(), bool(is_voter), batches)
 
     def _store_promise(self, epoch: int, nonce: str) -> int:
         self._database.execute("UPDATE log_state SET promised_epoch = ?, promise_nonce = ?", (epoch, nonce))

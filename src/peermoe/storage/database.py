@@ -3,7 +3,7 @@
 import logging
 import sqlite3
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from pathlib import Path
 
 from peermoe.errors import InputError
@@ -11,14 +11,15 @@ from peermoe.storage.files import sync_directory
 
 logger = logging.getLogger(__name__)
 
-FORMAT_VERSION = 1
+# One SQL script, or one for each format version: a database of version N runs those after the first N.
+Schema = str | Sequence[str]
 
 # Raises sqlite3.DatabaseError if the content is damaged.
 ContentCheck = Callable[[sqlite3.Connection], None]
 
 
 def open_database(
-    path: Path, schema: str, *, is_durable: bool, check: ContentCheck | None = None
+    path: Path, schema: Schema, *, is_durable: bool, check: ContentCheck | None = None
 ) -> sqlite3.Connection:
     """Open or create a database. With `is_durable`, a commit returns only after an fsync.
 
@@ -36,20 +37,21 @@ def open_database(
 
 
 def prepare_database(
-    database: sqlite3.Connection, path: Path, schema: str, is_durable: bool, check: ContentCheck | None
+    database: sqlite3.Connection, path: Path, schema: Schema, is_durable: bool, check: ContentCheck | None
 ) -> bool:
-    """Create the schema, or check the content. Return whether the database is new."""
+    """Create or migrate the schema, and check the content. Return whether the database is new."""
     (version,) = database.execute("PRAGMA user_version").fetchone()
-    if version not in (0, FORMAT_VERSION):
-        raise InputError(f"{path} has format version {version}; this release reads {FORMAT_VERSION}")
+    scripts = [schema] if isinstance(schema, str) else schema
+    if not 0 <= version <= len(scripts):
+        raise InputError(f"{path} has format version {version}; this release reads {len(scripts)}")
     database.execute(f"PRAGMA synchronous = {'FULL' if is_durable else 'NORMAL'}")
     database.execute("PRAGMA journal_mode = WAL")
     database.execute("PRAGMA cache_size = -256")
-    if version == 0:
-        database.executescript(f"BEGIN; {schema}; PRAGMA user_version = {FORMAT_VERSION}; COMMIT")
-    elif is_durable and database.execute("PRAGMA quick_check(1)").fetchone() != ("ok",):
+    if version and is_durable and database.execute("PRAGMA quick_check(1)").fetchone() != ("ok",):
         raise sqlite3.DatabaseError("the integrity check failed")
-    elif is_durable:
+    if remaining := "; ".join(scripts[version:]):
+        database.executescript(f"BEGIN; {remaining}; PRAGMA user_version = {len(scripts)}; COMMIT")
+    if version and is_durable:
         # A process that was killed before its fsync leaves a commit that is readable but not durable.
         database.execute("PRAGMA wal_checkpoint(TRUNCATE)")
     if check:
@@ -58,7 +60,7 @@ def prepare_database(
 
 
 def _connect_database(
-    path: Path, schema: str, is_durable: bool, check: ContentCheck | None
+    path: Path, schema: Schema, is_durable: bool, check: ContentCheck | None
 ) -> sqlite3.Connection:
     database = sqlite3.connect(path, check_same_thread=False)
     try:
