@@ -5,7 +5,7 @@ import time
 from pathlib import Path
 
 from peermoe.runtime.tasks import Worker
-from peermoe.storage.database import ContentCheck, open_database
+from peermoe.storage.database import ContentCheck, Schema, open_database
 from peermoe.transport.network import TLS_NETWORK, Network
 
 
@@ -16,7 +16,7 @@ class Environment:
         return Worker(name, thread_count, niceness)
 
     def open_database(
-        self, path: Path, schema: str, *, is_durable: bool, check: ContentCheck | None = None
+        self, path: Path, schema: Schema, *, is_durable: bool, check: ContentCheck | None = None
     ) -> sqlite3.Connection:
         return open_database(path, schema, is_durable=is_durable, check=check)
 

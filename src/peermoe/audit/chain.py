@@ -1,16 +1,41 @@
 """Verifies the hash chain batch by batch: links, rules and snapshots. No I/O."""
 
-import zlib
+from typing import Any
 
 import msgspec
 
-from peermoe.ledger.batch import Batch, create_genesis_batch, replay_batches
+from peermoe.ledger.batch import PAYLOAD_ERRORS, Batch, create_genesis_batch, replay_batches
 from peermoe.ledger.records import NetworkCreated
-from peermoe.ledger.state import LedgerState, RuleViolationError, create_state
+from peermoe.ledger.state import RuleViolationError, create_state
 
 
 class ChainViolationError(Exception):
     """The chain is invalid from this batch on."""
+
+
+def _describe_genesis(batch: Batch) -> tuple[object, ...]:
+    """Omits the payload's bytes, which differ between releases and compressor builds."""
+    return batch.decode_records(), msgspec.structs.replace(batch, format_version=2, payload=b"")
+
+
+def _list_differing_fields(stored: Any, snapshot: msgspec.Struct, replayed: msgspec.Struct) -> list[str]:
+    """`stored` is the untyped form of `snapshot`. A release that predates a field did not store it."""
+    return [
+        field
+        for field in snapshot.__struct_fields__
+        if field in stored
+        and not _is_equal(stored[field], getattr(snapshot, field), getattr(replayed, field))
+    ]
+
+
+def _is_equal(stored: Any, value: Any, replayed: Any) -> bool:
+    if value == replayed or type(value) is not type(replayed) or not isinstance(stored, dict):
+        return bool(value == replayed)
+    if isinstance(value, msgspec.Struct):
+        return not _list_differing_fields(stored, value, replayed)
+    return value.keys() == replayed.keys() and all(
+        _is_equal(stored[key], value[key], replayed[key]) for key in value
+    )
 
 
 class ChainVerifier:
@@ -33,14 +58,14 @@ class ChainVerifier:
             elif batch.index > 1:
                 self._replay_records(batch)
             self._check_header(batch)
-        except (zlib.error, msgspec.DecodeError, UnicodeDecodeError) as error:
+        except PAYLOAD_ERRORS as error:
             raise ChainViolationError(f"batch {batch.index} has a malformed payload: {error}") from error
         self.last_index, self.last_hash = batch.index, batch.compute_hash()
 
     def _check_link(self, batch: Batch) -> None:
         if batch.index != self.last_index + 1:
             raise ChainViolationError(f"batch {batch.index} follows batch {self.last_index}")
-        if batch.index == 1 and batch != self._genesis_batch:
+        if batch.index == 1 and _describe_genesis(batch) != _describe_genesis(self._genesis_batch):
             raise ChainViolationError("batch 1 differs from the configured genesis record")
         if batch.previous_hash != self.last_hash:
             raise ChainViolationError(
@@ -50,14 +75,13 @@ class ChainVerifier:
 
     def _check_snapshot(self, batch: Batch) -> None:
         snapshot = replay_batches([batch])
-        if differing := [
-            field
-            for field in LedgerState.__struct_fields__
-            if getattr(snapshot, field) != getattr(self.state, field)
-        ]:
+        stored = msgspec.msgpack.decode(batch.decompress_payload())
+        if differing := _list_differing_fields(stored, snapshot, self.state):
             raise ChainViolationError(
                 f"the snapshot in batch {batch.index} differs from the replay in: {', '.join(differing)}"
             )
+        # Coordinators continue from the snapshot, with the defaults of the fields that it lacks.
+        self.state = snapshot
         self._snapshot_indices.add(batch.index)
         self.snapshot_count += 1
 
