@@ -25,6 +25,8 @@ BLOCK_LENGTH: Final = 64
 MAX_MAGNITUDE: Final = 1e12
 # No sum of contributions that holders accept reaches this, so none can block its lineage.
 MAX_SUM_MAGNITUDE: Final = 1e20
+# Large matrices travel as factors, and everything else as `int4`.
+LOW_RANK: Final = "lowrank"
 DEFAULT_ENCODING: Final = "int4"
 
 _HEADER: Final = struct.Struct("<4sHHQ")  # magic, format version, bits, element count
@@ -164,8 +166,11 @@ ENCODINGS: Final = {
 
 
 def get_encoding(name: str) -> Encoding:
+    """Return the encoding of dense values in a network with the encoding `name`."""
+    if name == LOW_RANK:
+        return ENCODINGS["int4"]
     if name not in ENCODINGS:
-        raise InputError(f"unknown encoding {name!r}; choose one of {', '.join(ENCODINGS)}")
+        raise InputError(f"unknown encoding {name!r}; choose one of {', '.join([LOW_RANK, *ENCODINGS])}")
     return ENCODINGS[name]
 
 

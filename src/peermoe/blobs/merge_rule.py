@@ -35,7 +35,7 @@ class Coefficient(NamedTuple):
     clip_factor: float  # below 1 if the contribution's norm was clipped
 
 
-class NormHistory(msgspec.Struct, frozen=True, array_like=True, gc=False):
+class NormHistory(msgspec.Struct, frozen=True, gc=False):
     """What earlier merges of a lineage say about the norm of its updates."""
 
     # 0 if unknown.

@@ -1,6 +1,9 @@
 """Turns a merge's weighted sum into a step, and applies a step to its parent."""
 
+from collections.abc import Sequence
+
 from peermoe.blobs.codec import MAX_SUM_MAGNITUDE, Buffer, Encoding
+from peermoe.blobs.update_codec import UpdateCodec
 from peermoe.model.layout import Layout
 from peermoe.model.protocol import Vector
 
@@ -23,4 +26,12 @@ def apply_step(encoding: Encoding, layout: Layout, parent: Buffer, step: Buffer)
     file, vector = layout.allocate_file()
     vector[:] = layout.view_vector(parent)
     encoding.accumulate_blob(step, vector)
+    return file.toreadonly()
+
+
+def apply_steps(codec: UpdateCodec, parent: Buffer, steps: Sequence[Buffer]) -> memoryview:
+    """Return the weights file of the version that `steps` derive from the weights file `parent`."""
+    file, vector = codec.layout.allocate_file()
+    vector[:] = codec.layout.view_vector(parent)
+    codec.apply_steps(vector, steps)
     return file.toreadonly()

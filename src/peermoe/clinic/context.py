@@ -1,10 +1,12 @@
 """What the parts of a clinic share."""
 
+import functools
 from dataclasses import dataclass
 
 from peermoe.blobs.codec import Encoding
 from peermoe.blobs.exchange import BlobExchange
 from peermoe.blobs.store import BlobStore
+from peermoe.blobs.update_codec import UpdateCodec
 from peermoe.clinic.coordinator_link import CoordinatorLink
 from peermoe.environment import Environment
 from peermoe.ledger.records import NetworkCreated
@@ -25,6 +27,10 @@ class ClinicContext:
     exchange: BlobExchange
     link: CoordinatorLink
     environment: Environment
+
+    @functools.cached_property
+    def codec(self) -> UpdateCodec:
+        return UpdateCodec(self.genesis.model, self.genesis.encoding)
 
     @property
     def step_size(self) -> int:

@@ -5,6 +5,7 @@ from typing import Any, Final, Literal
 
 import msgspec
 
+from peermoe.blobs.merge_rule import NormHistory
 from peermoe.errors import InputError
 from peermoe.model.protocol import FROZEN, SHARED, ModelSpec
 
@@ -84,6 +85,8 @@ class ContributionSaved(_Record, frozen=True, kw_only=True, tag="contribution_sa
     norm: float
     # Submitted through the API, which makes the clinic a lasting member of the expert's cohort.
     is_external: bool = False
+    # In bytes; 0 if the network's encoding implies it.
+    size: int = 0
 
     def list_lookup_keys(self) -> list[str]:
         """A retry finds the record by its identity, or from another clinic by its delta."""
@@ -122,6 +125,11 @@ class VersionCommitted(_Record, frozen=True, kw_only=True, tag="version_committe
     step_digest: str | None = None
     # The rounding error that the next step adds back.
     remainder_digest: str | None = None
+    # In bytes; 0 if the network's encoding implies them.
+    step_size: int = 0
+    remainder_size: int = 0
+    # The lineage's history after a merge.
+    norm_history: NormHistory | None = None
 
 
 class VersionRolledBack(_Record, frozen=True, kw_only=True, tag="version_rolled_back"):

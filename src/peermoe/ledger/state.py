@@ -28,6 +28,8 @@ class Version(msgspec.Struct, kw_only=True):
     parent_digest: str | None = None
     step_digest: str | None = None
     remainder_digest: str | None = None
+    step_size: int = 0
+    remainder_size: int = 0
     # Clinics with a saved contribution on this base.
     authors: set[str] = set()
 
@@ -264,12 +266,15 @@ class LedgerState(msgspec.Struct, kw_only=True):
         if is_merge:
             version.parent_digest, version.step_digest = parent.digest, record.step_digest
             merged = [chain.pending.pop(entry.contribution_id) for entry in record.contributions]
+            chain.norm_history = record.norm_history or chain.norm_history
+            version.step_size, version.remainder_size = record.step_size, record.remainder_size
             chain.merged_round = record.round
             chain.merged_authors = {
                 entry.record.clinic for entry in merged if entry.base_merge_count == parent.merge_count
             }
         else:
             version.parent_digest, version.step_digest = parent.parent_digest, parent.step_digest
+            version.step_size, version.remainder_size = parent.step_size, parent.remainder_size
 
     def _roll_back_version(self, record: records.VersionRolledBack) -> None:
         parent = self._check_successor(record)
