@@ -1,0 +1,143 @@
+"""The emulator's process. It owns the namespaces, so nothing is left behind however it ends."""
+
+import asyncio
+import ctypes
+import math
+import os
+import resource
+import signal
+import socket
+import sys
+from collections.abc import Sequence
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from functools import partial
+from typing import BinaryIO, Final
+
+import msgspec
+
+from peermoe.errors import InputError
+from peermoe.testing.cluster.exit_codes import run_and_exit
+from peermoe.testing.emulator.api_proxy import serve_apis
+from peermoe.testing.emulator.forwarder import Counters, Forwarder, Statistics, sum_counters
+from peermoe.testing.emulator.namespaces import Namespace, create_site, create_user_namespace
+from peermoe.testing.emulator.sites import Site, SocketAddress
+
+_PR_SET_PDEATHSIG, _PR_SET_NAME = 1, 15
+_SO_SNDBUFFORCE, _SO_RCVBUFFORCE = 32, 33
+_TUNNEL_BUFFER_BYTES: Final = 64 << 20
+_SITES_PER_FORWARDER: Final = 4
+_CORES_PER_FORWARDER: Final = 4
+# A forwarder that waits for a core delays packets beyond their round trip.
+_NICENESS: Final = -15
+
+
+def _bind_to_parent(name: bytes) -> None:
+    prctl = ctypes.CDLL(None).prctl
+    prctl(_PR_SET_PDEATHSIG, ctypes.c_ulong(signal.SIGKILL))
+    prctl(_PR_SET_NAME, name)
+
+
+def _open_tunnel(address: SocketAddress) -> socket.socket:
+    """The forwarders share the port, and the kernel gives each sender's batches to one of them."""
+    tunnel = socket.socket(type=socket.SOCK_DGRAM)
+    tunnel.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEPORT, 1)
+    for option in (_SO_SNDBUFFORCE, _SO_RCVBUFFORCE):
+        with suppress(PermissionError):
+            tunnel.setsockopt(socket.SOL_SOCKET, option, _TUNNEL_BUFFER_BYTES)
+    tunnel.setblocking(False)
+    tunnel.bind(address)
+    return tunnel
+
+
+class LinkEmulator:
+    """Create it while the calling process has one thread and no event loop."""
+
+    def __init__(self, sites: Sequence[Site], tunnel_address: SocketAddress | None = None) -> None:
+        """Build the sites whose tunnel address is `tunnel_address`, and route to the others."""
+        self._sites, self._tunnel_address = sites, tunnel_address
+        # In order of rate, so that each forwarder gets its share of the fast links.
+        self._local_sites = sorted(
+            (site for site in sites if site.tunnel_address == tunnel_address),
+            key=lambda site: site.uplink_mbps,
+        )
+        forwarder_count = min(
+            math.ceil(len(self._local_sites) / _SITES_PER_FORWARDER),
+            math.ceil(len(os.sched_getaffinity(0)) / _CORES_PER_FORWARDER),
+        )
+        self._counters = [Counters() for _ in range(forwarder_count)]
+        read_end, write_end = os.pipe()
+        sys.stdout.flush()
+        sys.stderr.flush()
+        with open(read_end, "rb") as reader:
+            with open(write_end, "wb", buffering=0) as writer:
+                if (pid := os.fork()) == 0:
+                    run_and_exit(partial(self._run_emulator, writer))
+            self._pid = pid
+            reply = msgspec.json.decode(reader.readline() or b'"its process exited"')
+        if isinstance(reply, str):
+            self.close()
+            raise InputError(f"cannot emulate links: {reply}")
+        self.pids: list[int] = [pid, *reply["forwarder_pids"]]
+        self.namespaces = {
+            name: Namespace(f"/proc/{pid}/ns/user", f"/proc/{pid}/fd/{descriptor}")
+            for name, descriptor in reply["namespaces"].items()
+        }
+
+    def get_statistics(self) -> Statistics:
+        return sum_counters(self._counters)
+
+    def close(self) -> None:
+        os.kill(self._pid, signal.SIGKILL)
+        os.waitpid(self._pid, 0)
+
+    def _run_emulator(self, writer: BinaryIO) -> None:
+        os.setsid()
+        resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
+        try:
+            listeners, reply = self._start_sites()
+        except (OSError, InputError) as error:
+            message = f"{error}; this needs ip and tc (iproute2), user namespaces and access to /dev/net/tun"
+            writer.write(msgspec.json.encode(message) + b"\n")
+            return
+        writer.write(msgspec.json.encode(reply) + b"\n")
+        asyncio.run(serve_apis(listeners))
+
+    def _start_sites(self) -> tuple[dict[int, socket.socket], dict[str, object]]:
+        sites = self._local_sites
+        # Sockets on the machine's own network, and the priority, need the rights of the outer namespace.
+        listeners = [site.api_address and socket.create_server(site.api_address) for site in sites]
+        tunnels = [self._tunnel_address and _open_tunnel(self._tunnel_address) for _ in self._counters]
+        routes: dict[bytes, int | SocketAddress] = {
+            socket.inet_aton(site.address): (
+                socket.gethostbyname(site.tunnel_address[0]),
+                site.tunnel_address[1],
+            )
+            for site in self._sites
+            if site.tunnel_address
+        }
+        with suppress(PermissionError):
+            os.setpriority(os.PRIO_PROCESS, 0, _NICENESS)
+        create_user_namespace()
+        _bind_to_parent(b"peermoe-links")
+        with ThreadPoolExecutor() as executor:
+            created = list(zip(sites, executor.map(create_site, sites), strict=True))
+        routes.update((socket.inet_aton(site.address), descriptors.tun) for site, descriptors in created)
+        forwarder_pids = []
+        for index, (tunnel, counters) in enumerate(zip(tunnels, self._counters, strict=True)):
+            delays_ms = {
+                descriptors.tun: site.delay_ms for site, descriptors in created[index :: len(tunnels)]
+            }
+            if (pid := os.fork()) == 0:
+                _bind_to_parent(b"peermoe-delay")
+                for listener in filter(None, listeners):
+                    listener.close()
+                run_and_exit(Forwarder(delays_ms, routes, tunnel, counters).forward_packets)
+            forwarder_pids.append(pid)
+        # The API proxy carries large responses and no emulated traffic, so it runs at the usual priority.
+        os.setpriority(os.PRIO_PROCESS, 0, max(0, os.getpriority(os.PRIO_PROCESS, 0)))
+        namespaces = {site.name: descriptors.node_namespace for site, descriptors in created}
+        return (
+            {namespaces[site.name]: item for site, item in zip(sites, listeners, strict=True) if item},
+            {"namespaces": namespaces, "forwarder_pids": forwarder_pids},
+        )
