@@ -2,8 +2,8 @@
 
     python -m benchmarks.link_accuracy [--machines 2]
 
-For each link tier it prints the idle round trip, then in each direction the rate of one connection, the round trip
-under a load that fills the queue, and the emulator's CPU time.
+For each link tier it prints the idle round trip, then in each direction the rate of one connection,
+the round trip under a load that fills the queue, and the emulator's CPU time.
 """
 
 import argparse
@@ -97,19 +97,19 @@ def main() -> None:
         emulators = [resources.enter_context(closing(LinkEmulator(sites, tunnel))) for tunnel in tunnels]
         for client in clients:
             probe = connect_sites(emulators, client, server)
-            print(
-                f"round trip of {client.delay_ms + server.delay_ms} ms: {measure_round_trip_ms(*probe, 1):.1f} ms"
-            )
+            idle_ms = measure_round_trip_ms(*probe, 1)
+            print(f"round trip of {client.delay_ms + server.delay_ms} ms: {idle_ms:.1f} ms")
             for direction, mbps, order in (("up", client.uplink_mbps, 1), ("down", client.downlink_mbps, -1)):
                 cpu_s = measure_cpu_s(emulators)
                 sockets = connect_sites(emulators, client, server)[::order]
                 rate = executor.submit(measure_rate_mbps, *sockets, options.duration)
                 time.sleep(options.duration)
                 loaded_ms = measure_round_trip_ms(*probe, options.duration * 0.8)
-                gigabytes = rate.result() / 8000 * 2 * options.duration
+                measured_mbps = rate.result() / _PAYLOAD_FRACTION
+                cpu_percent = 100 * (measure_cpu_s(emulators) - cpu_s) / (2 * options.duration)
                 print(
-                    f"  {direction:4} {mbps:4g} Mbps: {rate.result() / _PAYLOAD_FRACTION:6.1f} Mbps with headers, "
-                    f"round trip {loaded_ms:3.0f} ms, {(measure_cpu_s(emulators) - cpu_s) / gigabytes:.1f} CPU-s/GB"
+                    f"  {direction:4} {mbps:4g} Mbps: {measured_mbps:6.1f} Mbps with headers, "
+                    f"round trip {loaded_ms:3.0f} ms, {cpu_percent:.0f}% of a core"
                 )
 
 

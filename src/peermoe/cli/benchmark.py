@@ -24,7 +24,7 @@ def format_summary(report: Report) -> str:
     ratio = (
         "none (links not shaped)"
         if summary.median_bound_ratio is None
-        else f"{summary.median_bound_ratio:.2f}"
+        else f"{summary.median_bound_ratio:.2f} ({report.links} links)"
     )
     return (
         f"start-up: {report.startup_s:.1f} s\n"
@@ -54,9 +54,10 @@ def measure_rounds(
     expert_size: options.ExpertSizeOption = None,
     link_profile: Annotated[str, typer.Option(help=f"One of: {', '.join(LINK_PROFILES)}.")] = "reference",
     shape_links: options.ShapeLinksOption = False,
+    emulate_links: options.EmulateLinksOption = False,
     link_scale: options.LinkScaleOption = 1,
     server_mbps: options.ServerRateOption = 2000,
-    latency_ms: options.LatencyOption = "0:0",
+    latency_ms: options.LatencyOption = None,
     paused_fraction: options.PausedFractionOption = 0,
     faults: options.FaultsOption = None,
     model: Annotated[str, typer.Option(help="Any other model trains on generated notes.")] = SYNTHETIC_MODEL,
@@ -80,9 +81,10 @@ def measure_rounds(
             ),
             rounds=options.create_round_config(rounds, 0, round_deadline, matching, reduction),
             shape_links=shape_links,
+            emulate_links=emulate_links,
             link_scale=link_scale,
             server_mbps=server_mbps,
-            round_trip_range_ms=options.parse_latency_range(latency_ms),
+            round_trip_range_ms=options.parse_latency_range(latency_ms, emulate_links),
             paused_fraction=paused_fraction,
             faults=load_faults(faults) if faults else (),
             fail_on_node_exit=True,

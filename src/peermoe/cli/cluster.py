@@ -47,9 +47,10 @@ def start_cluster(
     matching: options.MatchingOption = None,
     reduction: options.ReductionOption = options.Reduction.AUTO,
     shape_links: options.ShapeLinksOption = False,
+    emulate_links: options.EmulateLinksOption = False,
     link_scale: options.LinkScaleOption = 1,
     server_mbps: options.ServerRateOption = 2000,
-    latency_ms: options.LatencyOption = "0:0",
+    latency_ms: options.LatencyOption = None,
     paused_fraction: options.PausedFractionOption = 0,
     faults: options.FaultsOption = None,
     disk_limit_mb: options.DiskLimitOption = None,
@@ -63,7 +64,7 @@ def start_cluster(
         raise InputError(f"--state {state} is inside --data {data}, where it would be taken for a clinic")
     cluster_options = ClusterOptions(
         state_directory=state.resolve(),
-        clinics=list_clinics(data, require_links=shape_links),
+        clinics=list_clinics(data, require_links=shape_links or emulate_links),
         model_overrides=options.parse_model_overrides(
             model, model_options, labels, expert_size, encoding, seed, vocabulary
         ),
@@ -71,9 +72,10 @@ def start_cluster(
         rounds=options.create_round_config(rounds, round_interval, round_deadline, matching, reduction),
         train=not no_train,
         shape_links=shape_links,
+        emulate_links=emulate_links,
         link_scale=link_scale,
         server_mbps=server_mbps,
-        round_trip_range_ms=options.parse_latency_range(latency_ms),
+        round_trip_range_ms=options.parse_latency_range(latency_ms, emulate_links),
         disk_limit_mb=disk_limit_mb,
         coordinator_api_port=api_port,
         paused_fraction=paused_fraction,

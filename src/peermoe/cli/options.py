@@ -100,12 +100,25 @@ RoundDeadlineOption = Annotated[
 ]
 MatchingOption = Annotated[str | None, typer.Option(help="The strategy that forms cohorts.")]
 ReductionOption = Annotated[Reduction, typer.Option(help="How a large cohort's sums are combined.")]
-ShapeLinksOption = Annotated[bool, typer.Option("--shape-links", help="Enforce the link rates.")]
+ShapeLinksOption = Annotated[
+    bool, typer.Option("--shape-links", help="Each node paces itself to its link rates.")
+]
+EmulateLinksOption = Annotated[
+    bool,
+    typer.Option("--emulate-links", help="Enforce the link rates outside the nodes, with kernel queues."),
+]
 LinkScaleOption = Annotated[float, typer.Option(callback=require_positive, help="Multiplies every rate.")]
 ServerRateOption = Annotated[
     float, typer.Option(callback=require_positive, help="The coordinator's link rate.")
 ]
-LatencyOption = Annotated[str, typer.Option(metavar="MIN:MAX", help="Round-trip times to add between nodes.")]
+LatencyOption = Annotated[
+    str | None,
+    typer.Option(
+        metavar="MIN:MAX",
+        help="Round-trip times between nodes.",
+        show_default="20:80 on emulated links, else 0:0",
+    ),
+]
 PausedFractionOption = Annotated[
     float, typer.Option(callback=_require_fraction, help="The share of clinics paused at any moment.")
 ]
@@ -126,7 +139,9 @@ def parse_size(text: str) -> int:
     return int(Decimal(match[1]) * (1024 if match[3] else 1000) ** exponent)
 
 
-def parse_latency_range(text: str) -> tuple[float, float]:
+def parse_latency_range(text: str | None, emulate_links: bool = False) -> tuple[float, float]:
+    if text is None:
+        return (20, 80) if emulate_links else (0, 0)
     minimum_text, separator, maximum_text = text.partition(":")
     try:
         minimum, maximum = float(minimum_text), float(maximum_text if separator else minimum_text)

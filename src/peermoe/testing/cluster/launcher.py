@@ -27,6 +27,7 @@ from peermoe.testing.cluster.options import ClusterOptions
 from peermoe.testing.cluster.provision import ProvisionedCluster, lock_state_directory, provision_cluster
 from peermoe.testing.cluster.report import Report, RoundReport, Workload, compute_round_report
 from peermoe.testing.cluster.supervisor import Program, Supervisor
+from peermoe.testing.emulator.process import LinkEmulator
 
 _POLL_INTERVAL_S: Final = 0.1
 # A status costs the coordinator one system call per clinic.
@@ -79,7 +80,7 @@ class _Run:
         spec, layout = cluster.genesis.model, ModelLayout(cluster.genesis.model)
         self._workload = Workload(
             links={clinic.name: options.scale_link(clinic.link) for clinic in options.clinics},
-            server_mbps=options.server_mbps * options.link_scale if options.shape_links else None,
+            server_mbps=options.server_mbps * options.link_scale if options.link_mode != "unshaped" else None,
             contribution_bytes=get_encoding(cluster.genesis.encoding).get_size(layout.expert.element_count),
             default_contribution_count=spec.experts_per_round if options.train else 0,
         )
@@ -87,6 +88,7 @@ class _Run:
             full_model_exchange_bytes=2 * len(options.clinics) * layout.model_bytes,
             clinic_count=len(options.clinics),
             encoding=cluster.genesis.encoding,
+            links=options.link_mode,
             round_results=[] if options.report_details else msgspec.UNSET,
         )
 
@@ -246,8 +248,18 @@ def run_cluster(options: ClusterOptions, observer: Observer) -> Report:
             )
         # A deployed coordinator has its own cores. Here it would get one share among hundreds of processes.
         niceness = min(len(options.clinics) // _CLINICS_PER_NICENESS, _MAX_CLINIC_NICENESS)
-        programs = [Program(node, run_clinic, niceness) for node in cluster.manifest.clinics]
-        programs.append(Program(cluster.manifest.coordinator, run_coordinator))
+        namespaces = (
+            resources.enter_context(closing(LinkEmulator(cluster.sites))).namespaces if cluster.sites else {}
+        )
+        for node in cluster.manifest.nodes:
+            if node.name in namespaces:
+                node.command[:] = namespaces[node.name].wrap_command(node.command)
+        programs = [
+            Program(node, run_coordinator, 0, namespaces.get(node.name))
+            if node is cluster.manifest.coordinator
+            else Program(node, run_clinic, niceness, namespaces.get(node.name))
+            for node in cluster.manifest.nodes
+        ]
         supervisor = resources.enter_context(closing(Supervisor(programs)))
         run = _Run(options, cluster, supervisor, observer, started_at)
         asyncio.run(run.run_until_stopped())

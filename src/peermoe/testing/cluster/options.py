@@ -11,6 +11,7 @@ from peermoe.data.exports import check_exports
 from peermoe.data.links import FAULT_TOLERANT_INBOUND_COUNT, Link, read_links
 from peermoe.enrolment.authority import check_clinic_name
 from peermoe.errors import InputError
+from peermoe.testing.cluster.report import LinkMode
 from peermoe.testing.cluster.schedule import Fault
 
 # Without links.csv all clinics are equal, so the rates only have to be plausible.
@@ -33,7 +34,9 @@ class ClusterOptions:
     note_format: NoteFormat = field(default_factory=NoteFormat)
     rounds: RoundConfig = field(default_factory=lambda: RoundConfig(interval_s=0))
     train: bool = True
+    # Who enforces the rates and round trips: each node for itself, or the emulator outside the nodes.
     shape_links: bool = False
+    emulate_links: bool = False
     link_scale: float = 1.0
     server_mbps: float = 2000.0
     round_trip_range_ms: tuple[float, float] = (0.0, 0.0)
@@ -46,6 +49,14 @@ class ClusterOptions:
     fail_on_node_exit: bool = False
     report_file: Path | None = None
     report_details: bool = False
+
+    def __post_init__(self) -> None:
+        if self.shape_links and self.emulate_links:
+            raise InputError("--shape-links and --emulate-links both enforce the link rates; give only one")
+
+    @property
+    def link_mode(self) -> LinkMode:
+        return "emulated" if self.emulate_links else "self-paced" if self.shape_links else "unshaped"
 
     def scale_link(self, link: Link) -> Link:
         return Link(link.uplink_mbps * self.link_scale, link.downlink_mbps * self.link_scale, link.inbound)
@@ -62,7 +73,7 @@ def list_clinics(data_directory: Path, *, require_links: bool) -> list[ClinicInp
     links_file = next((path for path in paths if path.name.lower() == "links.csv"), None)
     if links_file is None:
         if require_links:
-            raise InputError(f"--shape-links needs the rates in {data_directory / 'links.csv'}: no such file")
+            raise InputError(f"the link rates must be in {data_directory / 'links.csv'}: no such file")
         return [ClinicInput(path.name, _DEFAULT_LINK, path) for path in directories]
     links = read_links(links_file)
     if missing_names := [path.name for path in directories if path.name not in links]:

@@ -27,6 +27,7 @@ from peermoe.testing.cluster import addresses, network
 from peermoe.testing.cluster.manifest import MANIFEST_NAME, Manifest, Node
 from peermoe.testing.cluster.options import ClinicInput, ClusterOptions, check_clinics
 from peermoe.testing.cluster.schedule import Fault, resolve_targets
+from peermoe.testing.emulator.sites import Site, get_site_address
 from peermoe.transport.tls import CLINIC_ROLE, COORDINATOR_ROLE
 
 _LOCK_NAME: Final = "launcher.lock"
@@ -42,6 +43,8 @@ class ProvisionedCluster:
     genesis: NetworkCreated
     faults: list[Fault]
     seed: int
+    # Empty unless the links are emulated.
+    sites: list[Site]
 
 
 class _NodeWriter:
@@ -55,6 +58,10 @@ class _NodeWriter:
         self._authority = load_authority(files.ca_file, files.ca_key_file)
         names = [COORDINATOR_NAME, *(clinic.name for clinic in options.clinics)]
         self._addresses = dict(zip(names, addresses.list_addresses(stored.address_blocks), strict=False))
+        if options.emulate_links:
+            for index, name in enumerate(names):
+                self._addresses[name] = self._addresses[name]._replace(host=get_site_address(index))
+        self.sites: dict[str, Site] = {}
 
     def write_coordinator(self, rounds: RoundConfig) -> Node:
         link = Link(self._options.server_mbps, self._options.server_mbps, inbound=True)
@@ -68,7 +75,7 @@ class _NodeWriter:
         config = ClinicConfig(
             **self._create_common_fields(clinic.name, clinic.link),
             coordinator_addresses=[self._format_peer_address(COORDINATOR_NAME)],
-            source_host=self._addresses[clinic.name].host,
+            source_host=None if self._options.emulate_links else self._addresses[clinic.name].host,
             data_directory=clinic.data_directory,
             notes=self._options.note_format,
             train=self._options.train,
@@ -86,16 +93,27 @@ class _NodeWriter:
         options, scaled = self._options, self._options.scale_link(link)
         # Both ends delay what they send, so each adds half of a round trip.
         generator = random.Random(f"latency/{self._stored.settings.seed}/{name}")
+        delay_ms = generator.uniform(*options.round_trip_range_ms) / 2
+        api_port = api_port or self._addresses[name].port
+        if options.emulate_links:
+            self.sites[name] = Site(
+                name=name,
+                address=self._addresses[name].host,
+                uplink_mbps=scaled.uplink_mbps,
+                downlink_mbps=scaled.downlink_mbps,
+                delay_ms=delay_ms,
+                api_address=("127.0.0.1", api_port),
+            )
         return {
             "state_directory": options.state_directory / "nodes" / name,
             "genesis_file": self._files.genesis_file,
             "credentials": self._files.get_credentials(name),
-            "api": ApiConfig(port=api_port or self._addresses[name].port, token_file=self._files.token_file),
+            "api": ApiConfig(port=api_port, token_file=self._files.token_file),
             "link": LinkConfig(
                 uplink_mbps=scaled.uplink_mbps,
                 downlink_mbps=scaled.downlink_mbps,
                 enforce=options.shape_links,
-                latency_ms=generator.uniform(*options.round_trip_range_ms) / 2,
+                latency_ms=0 if options.emulate_links else delay_ms,
             ),
             "pid_file": options.state_directory / "run" / f"{name}.pid",
             "fault_injection": True,
@@ -177,4 +195,4 @@ def provision_cluster(options: ClusterOptions, resources: ExitStack) -> Provisio
         clinics = list(executor.map(writer.write_clinic, options.clinics))
     token = read_file(files.token_file).decode()
     manifest = Manifest(token=token, coordinator=writer.write_coordinator(rounds), clinics=clinics)
-    return ProvisionedCluster(manifest, genesis, faults, settings.seed)
+    return ProvisionedCluster(manifest, genesis, faults, settings.seed, list(writer.sites.values()))

@@ -4,6 +4,7 @@ import math
 import statistics
 from collections.abc import Collection, Iterable, Mapping, Sequence
 from dataclasses import dataclass
+from typing import Literal
 
 import msgspec
 
@@ -11,6 +12,8 @@ from peermoe.data.links import Link
 from peermoe.protocol.reports import ClinicResult, RoundResult
 
 _BYTES_PER_MEGABIT = 1e6 / 8
+
+LinkMode = Literal["unshaped", "self-paced", "emulated"]
 
 
 class FaultEvent(msgspec.Struct, kw_only=True):
@@ -59,6 +62,7 @@ class Report(msgspec.Struct, kw_only=True):
     rounds: list[RoundReport] = []
     clinic_count: int
     encoding: str
+    links: LinkMode = "unshaped"
     startup_s: float | None = None
     # Over the clinic processes, after the last round.
     mean_pss_bytes: int | None = None

@@ -25,6 +25,7 @@ from peermoe.errors import InputError
 from peermoe.testing.cluster import processes
 from peermoe.testing.cluster.exit_codes import run_and_exit
 from peermoe.testing.cluster.manifest import Node
+from peermoe.testing.emulator.namespaces import Namespace
 
 _PR_SET_PDEATHSIG: Final = 1
 _PR_SET_NAME: Final = 15
@@ -39,6 +40,7 @@ class Program:
     node: Node
     run: Callable[[Path], None]
     niceness: int = 0
+    namespace: Namespace | None = None
 
 
 class _SupervisorProcess:
@@ -120,6 +122,8 @@ class _SupervisorProcess:
             self._exit_codes[name] = os.waitstatus_to_exitcode(result[1])
 
     def _run_node(self, program: Program) -> None:
+        if program.namespace:
+            program.namespace.enter()  # First, because a change of credentials clears the signal below.
         self._prctl(_PR_SET_PDEATHSIG, ctypes.c_ulong(signal.SIGKILL))
         if os.getppid() != self._pid:
             return  # The supervisor died before the line above took effect.
