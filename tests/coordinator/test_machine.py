@@ -18,9 +18,9 @@ PIN = DECLARATION.get_pin("a")
 
 
 class Driver:
-    def __init__(self):
+    def __init__(self, config=None):
         self.genesis, self.records, self.messages = create_genesis(), [], []
-        matcher, config = create_matcher("usage", self.genesis.model), RoundConfig(interval_s=0)
+        matcher, config = create_matcher("usage", self.genesis.model), config or RoundConfig(interval_s=0)
         self.machine = CoordinatorMachine(create_state(self.genesis), config, matcher, lambda *_: None, 0.0)
         for clinic in CLINICS:
             self.connect_clinic(clinic)

@@ -164,8 +164,10 @@ class Scheduler:
     def _get_period_s(self, current: Round) -> float:
         if not current.record.training:
             return _MIN_IDLE_PERIOD_S
-        has_trained = any(self._fleet.members[clinic].example_counts for clinic in current.participants)
-        return max(self._config.interval_s, 0.0 if has_trained else _MIN_IDLE_PERIOD_S)
+        return max(self._config.interval_s, 0.0 if self._has_trainers(current) else _MIN_IDLE_PERIOD_S)
+
+    def _has_trainers(self, current: Round) -> bool:
+        return any(self._fleet.members[clinic].example_counts for clinic in current.participants)
 
     def _explain_wait(self) -> str:
         """Return why no round can open now, or an empty string."""
@@ -261,7 +263,7 @@ class Scheduler:
         is_last = self._config.limit is not None and self._state.run_round_count >= self._config.limit
         period_s = self._get_period_s(current)
         idle_s = current.opened_at + period_s - self._fleet.now
-        refreshes_all = is_last or idle_s > 0 or period_s == _MIN_IDLE_PERIOD_S
+        refreshes_all = is_last or idle_s > 0 or not self._has_trainers(current)
         connected = {name for name, member in self._fleet.members.items() if member.is_connected}
         for clinic in sorted(connected):
             request = requests.get(clinic, MatchRequest())
