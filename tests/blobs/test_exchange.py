@@ -66,7 +66,7 @@ async def test_slow_holder_is_served_only_until_its_hedge_pulls(tmp_path):
     async with open_network(tmp_path) as network:
         author = ExchangeNode(network, "author")
         transfer = Transfer(DIGEST, len(CONTENT), Priority.UPLOAD, CONTENT)
-        offers = {Pin(0, 0, DIGEST, "author"): Offer(transfer, Priority.UPLOAD)}
+        offers = {Pin(0, 0, DIGEST): Offer(transfer, Priority.UPLOAD)}
 
         async def ask_holder(holder):
             connection = await author.endpoint.connect_peer(holder.peer)

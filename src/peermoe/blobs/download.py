@@ -8,8 +8,8 @@ from typing import NamedTuple
 
 import numpy as np
 
+from peermoe.blobs.access import PUBLIC, is_expected_content
 from peermoe.blobs.messages import Fetch, Sources
-from peermoe.blobs.store import compute_digest
 from peermoe.errors import RefusalError
 from peermoe.runtime.tasks import Signal, Worker, discard_futures
 from peermoe.transport.connection import Connection
@@ -54,7 +54,15 @@ def list_sources(sources: Sources, own_name: str) -> list[Source]:
 class Transfer:
     """A blob in memory. Its first `received` bytes can be served while the rest arrives."""
 
-    def __init__(self, digest: str, size: int, priority: int, data: bytes | memoryview | None = None) -> None:
+    def __init__(
+        self,
+        digest: str,
+        size: int,
+        priority: int,
+        data: bytes | memoryview | None = None,
+        access_key: bytes = PUBLIC,
+    ) -> None:
+        self.access_key = access_key
         self.digest = digest
         self.size = size
         self.priority = priority
@@ -66,6 +74,10 @@ class Transfer:
         self._sources: list[Source] = []
         if data is not None:
             self.complete(data)
+
+    @property
+    def key(self) -> tuple[str, int, bytes]:
+        return self.digest, self.size, self.access_key
 
     def complete(self, data: bytes | memoryview) -> None:
         self.data, self.received, self.is_verified = memoryview(data).toreadonly(), self.size, True
@@ -100,7 +112,9 @@ class Transfer:
                     if isinstance(error, RefusalError) and error.code in _TEMPORARY_CODES:
                         timeout_s = _TEMPORARY_TIMEOUT_S
                     continue
-                if await worker.run_sized(self.size // 4, compute_digest, self.data) == self.digest:
+                if await worker.run_sized(
+                    self.size // 4, is_expected_content, self.data, self.digest, self.access_key
+                ):
                     self.complete(self.data)
                     return
                 reason, self.received = "a source sent bytes with another digest", 0
@@ -121,7 +135,9 @@ class Transfer:
         in_flight: deque[tuple[int, asyncio.Future[bytes]]] = deque()
 
         def request_range(start: int, stop: int) -> tuple[int, asyncio.Future[bytes]]:
-            request = Fetch(self.digest, self.size, start, stop - start, self.priority, upstream)
+            request = Fetch(
+                self.digest, self.size, start, stop - start, self.priority, upstream, self.access_key
+            )
             return stop, connection.start_call(request)
 
         endpoint.link.download_count += 1

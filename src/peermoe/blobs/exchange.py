@@ -6,6 +6,7 @@ from collections.abc import Awaitable, Callable, Coroutine, Iterator, Sequence
 from dataclasses import dataclass
 from typing import Any
 
+from peermoe.blobs.access import PUBLIC, compute_access_key
 from peermoe.blobs.download import MAX_CHUNK_BYTES, Source, Transfer, list_sources
 from peermoe.blobs.messages import Fetch, Priority, Sources
 from peermoe.errors import RefusalError
@@ -64,47 +65,61 @@ class BlobExchange:
         self._tasks = tasks
         self._worker = worker
         self.read_local = read_local
+        # Whether the local blob with a digest is available only with its access key.
+        self.is_restricted: Callable[[str], bool] = lambda _: False
         self._max_blob_bytes = max_blob_bytes
         self._cache_bytes = cache_bytes
         self._slot_count = slot_count
         self._loop = asyncio.get_running_loop()
-        self._downloads: dict[tuple[str, int], Transfer] = {}
-        self._cache: dict[tuple[str, int], _Use] = {}
+        self._downloads: dict[tuple[str, int, bytes], Transfer] = {}
+        self._cache: dict[tuple[str, int, bytes], _Use] = {}
         self._cached_bytes = 0
         self._offers: dict[str, list[Offer]] = {}
         self._slots: dict[tuple[Connection, str], _Use] = {}
         tasks.start_service(self._expire_periodically())
 
     def start_transfer(
-        self, digest: str, size: int, sources: Sequence[Source], priority: int, retry_s: float = 0.0
+        self,
+        digest: str,
+        size: int,
+        sources: Sequence[Source],
+        priority: int,
+        retry_s: float = 0.0,
+        access_key: bytes = PUBLIC,
     ) -> Transfer:
         """Return the blob's transfer, which concurrent callers share. A local copy is used first."""
         if size > self._max_blob_bytes:
             raise RefusalError("blob_too_large", f"{size} bytes exceed the limit of {self._max_blob_bytes}")
-        key = (digest, size)
+        key = (digest, size, access_key)
         if cached := self._cache.pop(key, None):
             self._cache[key], cached.used_at = cached, self._loop.time()
             return cached.transfer
         if key not in self._downloads:
-            self._downloads[key] = Transfer(digest, size, priority)
+            self._downloads[key] = Transfer(digest, size, priority, None, access_key)
             self._tasks.start_task(self._run_transfer(self._downloads[key], retry_s))
         self._downloads[key].add_sources(sources, priority)
         return self._downloads[key]
 
     async def fetch_blob(
-        self, digest: str, size: int, sources: Sources, priority: int, retry_s: float = 0.0
+        self,
+        digest: str,
+        size: int,
+        sources: Sources,
+        priority: int,
+        retry_s: float = 0.0,
+        access_key: bytes = PUBLIC,
     ) -> memoryview:
         """Raises RefusalError if no source delivers the blob."""
         listed = list_sources(sources, self.endpoint.identity.name)
-        return await self.start_transfer(digest, size, listed, priority, retry_s).wait_for_data()
+        return await self.start_transfer(digest, size, listed, priority, retry_s, access_key).wait_for_data()
 
     def raise_priority(self, digest: str, size: int, priority: int) -> None:
-        if transfer := self._downloads.get((digest, size)):
+        if transfer := self._downloads.get((digest, size, PUBLIC)):
             transfer.add_sources((), priority)
 
     def cache_transfer(self, transfer: Transfer) -> None:
         """Keep a complete blob in memory for the peers that are about to ask for it."""
-        key = (transfer.digest, transfer.size)
+        key = transfer.key
         self._cached_bytes += transfer.size * (self._cache.pop(key, None) is None)
         self._cache[key] = _Use(transfer, self._loop.time())
         self._trim_cache()
@@ -127,7 +142,9 @@ class BlobExchange:
         if request.upstream is not None:
             transfer, priority = self._use_slot(connection, request, request.upstream), request.priority
         elif offers := [
-            item for item in self._offers.get(request.digest, ()) if item.admit_puller(connection)
+            item
+            for item in self._offers.get(request.digest, ())
+            if item.transfer.access_key == request.access_key and item.admit_puller(connection)
         ]:
             transfer, priority = offers[0].transfer, min(offer.priority for offer in offers)
             offers[-1].served_bytes += request.length
@@ -181,7 +198,9 @@ class BlobExchange:
         sources = list_sources(upstream, self.endpoint.identity.name)
         # A whole group waits for a relay, so its own download goes ahead of the source's other members.
         priority = Priority.MERGE if request.priority < Priority.UPLOAD else request.priority - 1
-        transfer = self.start_transfer(request.digest, request.size, sources, priority)
+        transfer = self.start_transfer(
+            request.digest, request.size, sources, priority, 0.0, request.access_key
+        )
         self._slots[key] = _Use(transfer, self._loop.time())
         self.peak_slot_count = max(self.peak_slot_count, len(self._slots))
         return transfer
@@ -205,15 +224,26 @@ class BlobExchange:
             del self._cache[key]
             self._cached_bytes -= cached.transfer.size
 
+    async def _read_permitted(self, transfer: Transfer) -> bytes | memoryview | None:
+        if not transfer.access_key and self.is_restricted(transfer.digest):
+            return None
+        data = await self.read_local(transfer.digest)
+        if data is None or len(data) != transfer.size:
+            return None
+        if not transfer.access_key:
+            return data
+        access_key = await self._worker.run_sized(len(data) // 4, compute_access_key, data)
+        return data if access_key == transfer.access_key else None
+
     async def _run_transfer(self, transfer: Transfer, retry_s: float) -> None:
         try:
-            data = await self.read_local(transfer.digest)
-            if data is not None and len(data) == transfer.size:
+            data = await self._read_permitted(transfer)
+            if data is not None:
                 transfer.complete(data)
             else:
                 await transfer.download(self.endpoint, self._worker, retry_s)
         finally:
-            del self._downloads[transfer.digest, transfer.size]
+            del self._downloads[transfer.key]
             if not (transfer.is_verified or transfer.error):
                 transfer.error = RefusalError("peers_unreachable", f"the fetch of {transfer.digest} ended")
                 transfer.changed.notify_waiters()

@@ -5,6 +5,7 @@ from typing import Annotated
 
 import msgspec
 
+from peermoe.blobs.access import PUBLIC, AccessKey
 from peermoe.blobs.plan import SumNode
 from peermoe.blobs.store import Digest, Pin
 from peermoe.transport.endpoint import Peer
@@ -45,6 +46,7 @@ class Fetch(_Request, frozen=True, gc=False):
     length: Count
     priority: PriorityValue
     upstream: Sources | None
+    access_key: AccessKey = PUBLIC
 
 
 class OfferedBlob(msgspec.Struct, frozen=True, array_like=True):
@@ -52,6 +54,7 @@ class OfferedBlob(msgspec.Struct, frozen=True, array_like=True):
     size: Count
     # A small blob travels in the request; the holder pulls any other over the same connection.
     content: bytes | None = None
+    access_key: AccessKey = PUBLIC
 
 
 class Store(_Request, frozen=True):

@@ -8,6 +8,7 @@ from typing import Literal
 import msgspec
 from blake3 import blake3
 
+from peermoe.blobs.access import PUBLIC, AccessKey
 from peermoe.blobs.store import Digest
 from peermoe.transport.endpoint import Peer
 
@@ -22,6 +23,7 @@ class Term(msgspec.Struct, frozen=True, array_like=True, gc=False):
     digest: Digest
     coefficient: float
     holders: tuple[Peer, ...]
+    access_key: AccessKey = PUBLIC
 
 
 class SumNode(msgspec.Struct, frozen=True, array_like=True):

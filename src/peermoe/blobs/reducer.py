@@ -137,7 +137,7 @@ class Reducer:
         size = self._encoding.get_size(self._element_count)
         try:
             return await self._exchange.fetch_blob(
-                term.digest, size, Sources(holders=term.holders), Priority.MERGE
+                term.digest, size, Sources(holders=term.holders), Priority.MERGE, access_key=term.access_key
             )
         except RefusalError as error:
             raise RefusalError(UNAVAILABLE_CODE, term.contribution_id) from error

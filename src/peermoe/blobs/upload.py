@@ -4,6 +4,7 @@ import contextlib
 import logging
 from collections.abc import Mapping, Sequence
 
+from peermoe.blobs.access import compute_access_key
 from peermoe.blobs.exchange import BlobExchange, Offer
 from peermoe.blobs.messages import OfferedBlob, Store, Stored
 from peermoe.blobs.store import Pin
@@ -58,8 +59,14 @@ async def request_store(
         for pin, offer in offers.items():
             stack.enter_context(exchange.offer_blob(offer))
             transfer, offer.asked = offer.transfer, connection
+            if pin.clinic and not transfer.access_key:
+                transfer.access_key = compute_access_key(transfer.data)
             is_inline = transfer.is_verified and transfer.size <= inline_limit
-            blobs.append(OfferedBlob(pin, transfer.size, bytes(transfer.data) if is_inline else None))
+            blobs.append(
+                OfferedBlob(
+                    pin, transfer.size, bytes(transfer.data) if is_inline else None, transfer.access_key
+                )
+            )
         priority = min(offer.priority for offer in offers.values())
         request = Store(blobs, list(candidates) if forward_count else [], forward_count, priority)
         return (await connection.call_peer(request, Stored)).holders

@@ -5,10 +5,11 @@ import logging
 
 import msgspec
 
+from peermoe.blobs.access import PUBLIC, compute_access_key, is_expected_content
 from peermoe.blobs.download import Source, Transfer
 from peermoe.blobs.exchange import Offer
 from peermoe.blobs.messages import OfferedBlob, Priority, Store, Stored
-from peermoe.blobs.store import Entry, Pin, compute_digest
+from peermoe.blobs.store import Entry, Pin
 from peermoe.blobs.upload import place_blobs
 from peermoe.clinic.context import ClinicContext
 from peermoe.errors import RefusalError
@@ -26,12 +27,27 @@ class Holder:
     def __init__(self, context: ClinicContext) -> None:
         self._context = context
         self._replicating: set[Pin] = set()
+        self._access_keys: dict[Pin, bytes] = {}
+        context.exchange.is_restricted = self._is_restricted
         context.store.on_lost = lambda pins: context.link.send_message(Lost(pins))
+
+    async def load_access_keys(self) -> None:
+        """Call before the first `list_held`."""
+        store = self._context.store
+        for pin in [pin for pin in store.pins if pin.clinic]:
+            if data := await store.read_blob(pin.digest):
+                self._access_keys[pin] = await self._context.worker.run_sized(
+                    len(data) // 4, compute_access_key, data
+                )
 
     def list_held(self) -> list[Held]:
         """A held contribution's metadata is its norm; that of this clinic's own is its declaration."""
         return [
-            Held(pin, msgspec.msgpack.decode(metadata) if pin.clinic not in ("", self._context.name) else 0.0)
+            Held(
+                pin,
+                msgspec.msgpack.decode(metadata) if pin.clinic not in ("", self._context.name) else 0.0,
+                self._access_keys.get(pin, PUBLIC),
+            )
             for pin, metadata in self._context.store.pins.items()
         ]
 
@@ -81,10 +97,17 @@ class Holder:
             reports, entries = [], []
             for pin, offer in offers.items():
                 data = await offer.transfer.wait_for_data()
-                reports.append(Held(pin, await self._measure_contribution(data) if pin.clinic else 0.0))
+                reports.append(
+                    Held(
+                        pin,
+                        await self._measure_contribution(data) if pin.clinic else 0.0,
+                        offer.transfer.access_key,
+                    )
+                )
                 entries.append(Entry(pin, data, msgspec.msgpack.encode(reports[-1].norm)))
             reach_crash_point("holder.before_fsync")
             await self.hold_blobs(entries)
+            self._remember_access_keys(reports)
             reach_crash_point("holder.after_fsync")
             for report in reports:
                 context.link.send_message(report)
@@ -96,9 +119,26 @@ class Holder:
             if forwarding:
                 forwarding.cancel()
 
+    def _is_restricted(self, digest: str) -> bool:
+        """A step can have the bytes of its only contribution. A released blob stays readable for a while."""
+        store = self._context.store
+        return digest in store.sizes and not any(
+            pin.digest == digest and not pin.clinic for pin in store.pins
+        )
+
+    def _remember_access_keys(self, reports: list[Held]) -> None:
+        pins = self._context.store.pins
+        if len(self._access_keys) > 2 * len(pins):
+            self._access_keys = {pin: key for pin, key in self._access_keys.items() if pin in pins}
+        self._access_keys.update((report.pin, report.access_key) for report in reports)
+
     def _receive_blob(self, connection: Connection, blob: OfferedBlob, priority: int) -> Transfer:
         context, pin = self._context, blob.pin
-        if pin.expert not in context.genesis.initial_digests or pin.clinic == context.name:
+        if (
+            pin.expert not in context.genesis.initial_digests
+            or pin.clinic == context.name
+            or bool(pin.clinic) != bool(blob.access_key)
+        ):
             raise RefusalError("bad_request", f"{context.name} cannot hold {pin}")
         if pin.clinic and blob.size != context.step_size:
             raise RefusalError(
@@ -106,10 +146,14 @@ class Holder:
             )
         if blob.content is None:
             sources = [Source(connection, None)]
-            return context.exchange.start_transfer(pin.digest, blob.size, sources, priority, _RESUME_WINDOW_S)
-        if len(blob.content) != blob.size or compute_digest(blob.content) != pin.digest:
+            return context.exchange.start_transfer(
+                pin.digest, blob.size, sources, priority, _RESUME_WINDOW_S, blob.access_key
+            )
+        if len(blob.content) != blob.size or not is_expected_content(
+            blob.content, pin.digest, blob.access_key
+        ):
             raise RefusalError("bad_request", f"the content does not have digest {pin.digest}")
-        transfer = Transfer(pin.digest, blob.size, priority, blob.content)
+        transfer = Transfer(pin.digest, blob.size, priority, blob.content, blob.access_key)
         context.exchange.cache_transfer(transfer)
         return transfer
 

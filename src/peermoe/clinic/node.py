@@ -167,6 +167,7 @@ class ClinicNode:
             await self._read_local_blob(context.genesis.initial_digests[SHARED])
         )
         await self.training.reload_notes()
+        await self.holder.load_access_keys()
         await self.author.resume_submissions()
         for submission in self.author.submissions:
             if submission.declaration.is_external:

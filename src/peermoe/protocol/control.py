@@ -8,6 +8,7 @@ from typing import Annotated
 import msgspec
 from msgspec import Meta
 
+from peermoe.blobs.access import PUBLIC, AccessKey
 from peermoe.blobs.messages import Count, Sources
 from peermoe.blobs.plan import MergePlan
 from peermoe.blobs.store import Digest, Pin
@@ -38,6 +39,7 @@ class Held(_Message, frozen=True, gc=False):
 
     pin: Pin
     norm: Annotated[float, Meta(ge=0, le=1e30)] = 0.0
+    access_key: AccessKey = PUBLIC
 
 
 class Hello(_Message, frozen=True):

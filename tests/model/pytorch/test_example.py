@@ -19,9 +19,12 @@ EXAMPLE_FILE = Path(__file__).parents[3] / "examples" / "torch_moe.py"
 
 # All clinics of a local cluster share one file system, so this factory hides the checkpoint from all but one.
 FACTORY_SOURCE = """
-import os, runpy
+import dataclasses, os, runpy
+from peermoe.model.pytorch import TorchModel
 
-create_example = runpy.run_path({example_file!r})["create_model"]
+def create_example(labels):
+    declaration = runpy.run_path({example_file!r})["create_model"](labels)._declaration
+    return TorchModel(dataclasses.replace(declaration, frozen=["embedding.*"]))
 
 class Model:
     def __init__(self, labels):
@@ -61,6 +64,15 @@ def test_checkpoint_of_one_clinic_spreads_through_peers(start_cluster, tmp_path,
         for tensor_name, tensor in weights.items():
             expected = state[tensor_name.replace("experts.", "experts.3.")]
             np.testing.assert_array_equal(tensor, expected.float().numpy())
+        assert cluster.wait_for_json(name, "/v1/experts/shared")["version"] == 0
+    name = cluster.clinic_names[0]
+    shared = safetensors.numpy.load(cluster.send_request(name, "GET", "/v1/experts/shared/weights").body)
+    assert "embedding.weight" not in shared
+    for scope in ("personal", "shared"):
+        export = safetensors.numpy.load(cluster.send_request(name, "GET", f"/v1/model?scope={scope}").body)
+        np.testing.assert_array_equal(
+            export["shared.embedding.weight"], state["embedding.weight"].float().numpy()
+        )
 
 
 def test_example_trains_on_a_cluster_and_predicts_offline(start_cluster, tmp_path):

@@ -23,15 +23,19 @@ class Holdings:
         # expert -> pin -> clinic -> reported norm
         self._contributions: dict[int, dict[Pin, dict[str, float]]] = defaultdict(dict)
         self._versions: dict[int, dict[Pin, dict[str, float]]] = defaultdict(dict)
+        # Of every reported contribution. They go into merge plans, and never into the ledger.
+        self.access_keys: dict[Pin, bytes] = {}
         # Clinics that may have lost a pin since repair last checked them.
         self.unchecked_clinics: set[str] = set()
         self.pins_by_clinic: dict[str, set[Pin]] = defaultdict(set)
 
-    def add_report(self, clinic: str, pin: Pin, norm: float) -> None:
+    def add_report(self, clinic: str, pin: Pin, norm: float, access_key: bytes = b"") -> None:
         if self._is_obsolete(pin):
             self._outbox.send_message(clinic, Release([pin]))
             return
         self._get_table(pin).setdefault(pin, {})[clinic] = norm
+        if access_key:
+            self.access_keys[pin] = access_key
         self.pins_by_clinic[clinic].add(pin)
 
     def remove_reports(self, clinic: str, pins: Iterable[Pin]) -> None:
@@ -42,6 +46,7 @@ class Holdings:
             del table[pin][clinic]
             if not table[pin]:
                 del table[pin]
+                self.access_keys.pop(pin, None)
 
     def forget_clinic(self, clinic: str) -> None:
         self.remove_reports(clinic, self.pins_by_clinic[clinic])
@@ -82,6 +87,7 @@ class Holdings:
         released: dict[str, list[Pin]] = defaultdict(list)
         for table in (self._contributions[expert], self._versions[expert]):
             for pin in [pin for pin in table if self._is_obsolete(pin)]:
+                self.access_keys.pop(pin, None)
                 for clinic in table.pop(pin):
                     self.pins_by_clinic[clinic].remove(pin)
                     released[clinic].append(pin)

@@ -181,7 +181,8 @@ class MergeTracker:
         for (pending, holders), coefficient, value in zip(mergeable, coefficients, values, strict=True):
             record = pending.record
             peers = tuple(self._context.fleet.list_peers(holders[:2]))
-            terms.append(Term(record.contribution_id, record.digest, value, peers))
+            access_key = self._context.holdings.access_keys.get(get_pending_pin(pending), b"")
+            terms.append(Term(record.contribution_id, record.digest, value, peers, access_key))
             if coefficient.clip_factor < 1:
                 clipped[record.contribution_id] = coefficient.clip_factor
         return terms, clipped

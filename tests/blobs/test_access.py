@@ -1,0 +1,87 @@
+"""A member that knows a held contribution's digest, as every reader of the ledger does, cannot obtain it."""
+
+from pathlib import Path
+from unittest import mock
+
+import pytest
+
+from peermoe.blobs.access import compute_access_key
+from peermoe.blobs.download import Source, Transfer
+from peermoe.blobs.exchange import BlobExchange, Offer
+from peermoe.blobs.messages import PartialSum, Priority, Reduce, Sources
+from peermoe.blobs.plan import SumNode, Term
+from peermoe.blobs.store import Pin
+from peermoe.blobs.upload import place_blobs
+from peermoe.config import ClinicConfig, load_config
+from peermoe.errors import RefusalError
+from peermoe.ledger.records import load_genesis
+from peermoe.runtime.tasks import TaskOwner, Worker
+from peermoe.transport.endpoint import Endpoint, Peer
+from tests.faults.fixtures import start_tracer_cluster  # noqa: F401
+
+
+async def test_held_contribution_needs_its_access_key(start_tracer_cluster):  # noqa: F811
+    cluster = start_tracer_cluster(encoding="float32", expert_bytes=64 << 10)
+    author, member = cluster.outbound_names
+    tracer = cluster.create_tracer(author, cluster.allocate_expert())
+    cluster.save_tracer(tracer)
+    record = cluster.get_saved_record(tracer)
+    digest = record["digest"]
+    content = next(Path(cluster.nodes[author].state_directory).rglob(digest)).read_bytes()
+    configs = {
+        name: load_config(Path(cluster.nodes[name].config_file), ClinicConfig)
+        for name in cluster.clinic_names
+    }
+    peers = {name: Peer(name, configs[name].listen_address) for name in cluster.inbound_names}
+    holder = peers[record["holders"][0]]
+    relay = next(peer for name, peer in peers.items() if name not in record["holders"])
+
+    config, tasks = configs[member], TaskOwner()
+    endpoint = Endpoint(load_genesis(config.genesis_file).network, config.credentials, config.link, tasks)
+    endpoint.handlers = {
+        "clinic": mock.Mock(
+            max_frame_bytes=1 << 20, **{"handle_request.side_effect": RefusalError("not_found", "")}
+        )
+    }
+    exchange = BlobExchange(
+        endpoint,
+        tasks,
+        Worker("test"),
+        mock.AsyncMock(return_value=None),
+        max_blob_bytes=1 << 20,
+        cache_bytes=0,
+        slot_count=1,
+    )
+
+    def fetch_blob(source, access_key=b""):
+        return exchange.start_transfer(
+            digest, len(content), [source], Priority.MERGE, 0, access_key
+        ).wait_for_data()
+
+    try:
+        for access_key in (b"", bytes(8)):
+            for source in (
+                Source(holder, Sources()),
+                Source(holder, None),
+                Source(relay, Sources(holders=(holder,))),
+            ):
+                with pytest.raises(RefusalError):
+                    await fetch_blob(source, access_key)
+        request = Reduce(
+            SumNode((Term(tracer.contribution_id, digest, 1.0, (holder,)),)), 0, cluster.element_count
+        )
+        with pytest.raises(RefusalError):
+            await (await endpoint.connect_peer(holder)).call_peer(request, PartialSum)
+        # Pinned as a version, it would be public.
+        offer = Offer(Transfer(digest, len(content), Priority.MERGE), Priority.MERGE)
+        assert (
+            await place_blobs(
+                exchange, {Pin(tracer.expert, 0, digest, lineage=tracer.expert): offer}, [holder], 1
+            )
+            == []
+        )
+
+        assert await fetch_blob(Source(holder, Sources()), compute_access_key(content)) == content
+    finally:
+        endpoint.close()
+        await tasks.cancel_tasks()
