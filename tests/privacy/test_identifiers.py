@@ -31,7 +31,7 @@ MALFORMED_EXPORTS = {
     "number-as-label": b"text,label\nchest pain,48151623420\n",
     "lower-case-name-as-label": b"text,label\nchest pain,quarrington\n",
     "extra-cell": f"text,label\nchest pain,3,{NOTE}\n".encode(),
-    "unclosed-quote": f'text,label\n"{NOTE},3\ncough,2\n'.encode(),
+    "unclosed-quote": f'text,label\n"{NOTE}, cough,3\n'.encode(),
     "invalid-utf-8": f"text,label\n{NOTE} \xe9,3\n".encode("latin-1"),
     "oversized-cell": f"text,label\n{NOTE * 10_000},3\n".encode(),
 }
