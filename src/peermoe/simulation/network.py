@@ -19,6 +19,7 @@ from peermoe.matching.protocol import (
     Split,
     restrict_signatures,
 )
+from peermoe.model.aggregation import aggregate_updates
 from peermoe.model.frozen import InlineModel
 from peermoe.model.layout import ModelLayout
 from peermoe.model.protocol import (
@@ -26,8 +27,8 @@ from peermoe.model.protocol import (
     ExpertLoader,
     HeldOutScore,
     Model,
-    SharedAggregator,
     SharedUpdate,
+    SumAggregator,
     Tensors,
     Trainer,
     Vector,
@@ -69,7 +70,7 @@ class _Contribution:
 
 class SimulatedNetwork:
     def __init__(
-        self, model: Model, aggregator: SharedAggregator, matcher: Matcher, settings: Settings | None = None
+        self, model: Model, aggregator: SumAggregator, matcher: Matcher, settings: Settings | None = None
     ) -> None:
         model = InlineModel(model) if model.spec.frozen_shapes else model
         self.model, self.aggregator, self.matcher = model, aggregator, matcher
@@ -212,11 +213,11 @@ class SimulatedNetwork:
             if update is not None:
                 scale = np.float32(self.settings.delta_scales.get(clinic, 1.0))
                 tensors = update.tensors if scale == 1 else {k: scale * v for k, v in update.tensors.items()}
-                updates.append(SharedUpdate(tensors, update.example_count))
+                updates.append(SharedUpdate(tensors, update.example_count, update.scalars))
                 self.server_bytes += ENCODINGS["float32"].get_size(sum(t.size for t in tensors.values()))
         if updates:
             layout = self._layout.shared
-            tensors = self.aggregator.aggregate_updates(self.round_number, self.shared, updates)
+            tensors = aggregate_updates(self.aggregator, self.round_number, self.shared, updates)
             self.shared = layout.view_tensors(layout.build_file(tensors))
             self.server_bytes += _HOLDER_COUNT * layout.file_size
             self.peer_bytes += len(self.trainers) * layout.file_size

@@ -5,27 +5,28 @@ from collections.abc import Sequence
 from typing import Final
 
 import numpy as np
+from numpy.typing import NDArray
 
+from peermoe.model.aggregation import aggregate_updates
 from peermoe.model.builtin import gate
-from peermoe.model.builtin.features import normalise_rows
 from peermoe.model.builtin.layers import get_label_basis
 from peermoe.model.builtin.randomness import create_generator
-from peermoe.model.builtin.spec import GENERAL_EXPERT, parse_options
+from peermoe.model.builtin.spec import parse_options
 from peermoe.model.builtin.statistics import get_update_shapes
-from peermoe.model.protocol import ModelSpec, SharedAggregator, SharedUpdate, Tensors, Vector
+from peermoe.model.protocol import ModelSpec, Shapes, SharedUpdate, Tensors, UpdateSummary, Vector
 
 # After this many updates, only one round in `_REFRESH_INTERVAL` changes the shared parts.
 _DENSE_UPDATE_COUNT: Final = 40
 _REFRESH_INTERVAL: Final = 8
 # A sample this many times larger than the first one refits the gate and restarts the schedule.
 _RESTART_GROWTH: Final = 4.0
+# A delta's norm is cut to this multiple of the sample's median.
 _CLIP_RATIO: Final = 3.0
+# The same for the norm, per note, of a statistic. Honest clinics differ more in those.
+_STATISTIC_CLIP_RATIO: Final = 10.0
 _MAX_COUNT_RATIO: Final = 20.0
-# No mean per note, of any statistic, is larger in an honest update.
+# No mean per note, of a calibration scalar, is larger in an honest update.
 _MAX_MEAN: Final = 20.0
-# A clinic counts as half present for a term that it has this many times. A larger value scales up
-# common terms too, and the shared layer oscillates when all clinics are small. See journal/builtin-model.md.
-_PRESENCE_COUNT: Final = 2.0
 _LOG_PRIOR_SCALE_RANGE: Final = (math.log(0.1), math.log(30.0))
 _MAX_LOG_PRIOR_STEP: Final = 0.2
 # Accuracy peaks with logits about this much larger than calibrated ones.
@@ -37,25 +38,28 @@ _MAX_LABEL_ORDER: Final = 0.995
 
 
 class _Sample:
-    """One round's valid updates, weighted by note counts that are capped because they are self-reported."""
+    """The clear parts of one round's updates. Note counts are capped, because they are self-reported."""
 
-    def __init__(self, updates: Sequence[SharedUpdate]) -> None:
-        self.tensors = [update.tensors for update in updates]
-        counts = np.array([float(update.example_count) for update in updates])
-        self.counts = np.minimum(counts, _MAX_COUNT_RATIO * np.median(counts))
-        self.note_count = float(self.counts.sum())
+    def __init__(self, summaries: Sequence[UpdateSummary]) -> None:
+        self._summaries = summaries
+        self.reported_counts = np.array([float(summary.example_count) for summary in summaries])
+        counts = np.minimum(self.reported_counts, _MAX_COUNT_RATIO * np.median(self.reported_counts))
+        self.note_count = float(counts.sum())
         # The weights of the deltas. Square roots keep the few largest clinics from dominating a step.
-        self.shares = np.sqrt(self.counts) / np.sqrt(self.counts).sum()
+        self.shares = np.sqrt(counts) / np.sqrt(counts).sum()
+        # The weights that rescale a sum over a clinic's notes to its capped count.
+        self.sum_weights = counts / self.reported_counts
 
-    def scale_sums(self, name: str) -> list[Vector]:
-        """Return each clinic's sum `name`, rescaled to its capped note count."""
-        return [
-            (tensors[name] / tensors["note_counts"][GENERAL_EXPERT]).clip(-_MAX_MEAN, _MAX_MEAN) * count
-            for tensors, count in zip(self.tensors, self.counts.tolist(), strict=True)
-        ]
+    def get_scalars(self, name: str) -> NDArray[np.float64]:
+        return np.array([summary.scalars.get(name, 0.0) for summary in self._summaries])
 
-    def add_sums(self, name: str) -> Vector:
-        return np.asarray(sum(self.scale_sums(name)), np.float32)
+    def get_norms(self, name: str) -> NDArray[np.float64]:
+        return np.array([summary.norms[name] for summary in self._summaries])
+
+
+def _compute_clip_factors(norms: NDArray[np.float64], max_ratio: float) -> NDArray[np.float64]:
+    limit = max_ratio * float(np.quantile(norms, 0.5, method="lower")) + 1e-12
+    return limit / np.maximum(norms, limit)
 
 
 class BuiltinAggregator:
@@ -68,18 +72,34 @@ class BuiltinAggregator:
         is_due = shared["update_count"][0] < _DENSE_UPDATE_COUNT or round_number % _REFRESH_INTERVAL == 0
         return self._options.sample_size if is_due else 0
 
-    def aggregate_updates(
-        self, round_number: int, shared: Tensors, updates: Sequence[SharedUpdate]
+    def get_update_shapes(self, shared: Tensors) -> Shapes:
+        return get_update_shapes(shared, self._options)
+
+    def weigh_updates(
+        self, round_number: int, shared: Tensors, summaries: Sequence[UpdateSummary]
+    ) -> dict[str, NDArray[np.float64]]:
+        sample = _Sample(summaries)
+        weights = {}
+        for name in self.get_update_shapes(shared):
+            norms = sample.get_norms(name)
+            if name in ("linear", "presence"):
+                weights[name] = sample.shares * _compute_clip_factors(norms, _CLIP_RATIO)
+            else:
+                factors = _compute_clip_factors(norms / sample.reported_counts, _STATISTIC_CLIP_RATIO)
+                weights[name] = sample.sum_weights * factors
+        return weights
+
+    def apply_sums(
+        self, round_number: int, shared: Tensors, summaries: Sequence[UpdateSummary], sums: Tensors
     ) -> Tensors:
-        valid_updates = [update for update in updates if self._is_valid(update, shared)]
-        if not valid_updates:
-            return shared
-        sample = _Sample(valid_updates)
+        sample = _Sample(summaries)
         update_count = float(shared["update_count"][0])
-        result: dict[str, np.ndarray] = {**shared, **self._update_gate(round_number, shared, sample)}
-        result["linear"] = shared["linear"] + self._compute_step(sample)
+        result: dict[str, np.ndarray] = {**shared, **self._update_gate(round_number, shared, sums)}
+        result["linear"] = shared["linear"] + self._compute_step(sample, sums)
         for name in ("linear_frequencies", "expert_frequencies", "note_counts"):
-            estimate = sample.add_sums(name) / np.float32(1 if name == "note_counts" else sample.note_count)
+            estimate = np.maximum(sums[name], 0) / np.float32(
+                1 if name == "note_counts" else sample.note_count
+            )
             result[name] = shared[name] + (estimate - shared[name]) / np.float32(min(update_count + 1, 4))
 
         start_note_count = float(shared["start_note_count"][0]) if update_count else sample.note_count
@@ -91,34 +111,23 @@ class BuiltinAggregator:
         }
         return result | {name: np.array([value], np.float32) for name, value in scalars.items()}
 
-    def _is_valid(self, update: SharedUpdate, shared: Tensors) -> bool:
-        tensors = update.tensors
-        return (
-            update.example_count > 0
-            and {name: t.shape for name, t in tensors.items()} == get_update_shapes(shared, self._options)
-            and all(t.min() >= 0 for name, t in tensors.items() if name.endswith(("_counts", "_frequencies")))
-            and bool(tensors["note_counts"][GENERAL_EXPERT] >= 1 and tensors["calibration"][1] >= 0)
-        )
+    def aggregate_updates(
+        self, round_number: int, shared: Tensors, updates: Sequence[SharedUpdate]
+    ) -> Tensors:
+        return aggregate_updates(self, round_number, shared, updates)
 
-    def _compute_step(self, sample: _Sample) -> Vector:
-        norms = [float(np.linalg.norm(tensors["linear"])) for tensors in sample.tensors]
-        norm_limit = _CLIP_RATIO * float(np.quantile(norms, 0.5, method="lower")) + 1e-12
-        mean = np.zeros_like(self._velocity)
-        presence = np.zeros(mean.shape[1], np.float32)
-        for tensors, share, norm in zip(sample.tensors, sample.shares.tolist(), norms, strict=True):
-            mean += share * norm_limit / max(norm, norm_limit) * tensors["linear"]
-            presence += (
-                share * tensors["linear_frequencies"] / (tensors["linear_frequencies"] + _PRESENCE_COUNT)
-            )
+    def _compute_step(self, sample: _Sample, sums: Tensors) -> Vector:
         # A term is averaged over the clinics that have it. A plain mean would dilute rare terms.
         max_scale = min(self._options.max_rare_term_scale, 1 / float(np.linalg.norm(sample.shares)))
-        mean /= np.maximum(presence, 1 / max_scale)
+        mean = sums["linear"] / np.maximum(sums["presence"], 1 / max_scale)
         self._velocity = self._options.shared_momentum * self._velocity + mean
         return mean + np.float32(self._options.shared_momentum) * self._velocity
 
     def _adapt_prior_scale(self, shared: Tensors, sample: _Sample) -> float:
         """Strengthen the priors while the model is overconfident on validation notes, else weaken them."""
-        slopes, curvatures = np.stack(sample.scale_sums("calibration"), axis=1)
+        limits = _MAX_MEAN * sample.reported_counts
+        slopes = sample.get_scalars("slope").clip(-limits, limits) * sample.sum_weights
+        curvatures = sample.get_scalars("curvature").clip(0, limits) * sample.sum_weights
         # Random labels make any model look overconfident, so clinics far beyond the rest are left out.
         ratios = slopes / (curvatures + _CALIBRATION_DAMPING / 4)
         is_typical = ratios <= np.median(ratios) + _MAX_EXCESS_OVERCONFIDENCE
@@ -130,23 +139,17 @@ class BuiltinAggregator:
         )
         return float(np.clip(shared["log_prior_scale"][0] + step, *_LOG_PRIOR_SCALE_RANGE))
 
-    def _update_gate(self, round_number: int, shared: Tensors, sample: _Sample) -> dict[str, Vector]:
+    def _update_gate(self, round_number: int, shared: Tensors, sums: Tensors) -> dict[str, Vector]:
         generator = create_generator(self._spec.seed, round_number)
-        if shared["update_count"][0] == 0:
-            counts = sample.add_sums("word_counts")
-            vectors = gate.compute_word_vectors(sample.add_sums("word_vectors"), counts)
+        if "word_vectors" in sums:
+            counts = np.maximum(sums["word_counts"], 0)
+            vectors = gate.compute_word_vectors(sums["word_vectors"], counts)
             prototypes = gate.fit_prototypes(
                 np.zeros_like(shared["prototypes"]), (vectors * counts).T, generator
             )
             return {"word_vectors": vectors, "prototypes": prototypes}
-        if shared["update_count"][0] < self._options.gate_update_count:
-            sums = np.concatenate(sample.scale_sums("prototypes"))
-            return {"prototypes": gate.fit_prototypes(shared["prototypes"], sums, generator)}
-        if self._options.gate_learning_rate:
-            step = sample.add_sums("prototypes") / (sample.add_sums("note_counts")[:, None] + 10)
-            step *= self._options.gate_learning_rate
-            step[GENERAL_EXPERT] = 0
-            return {"prototypes": normalise_rows(shared["prototypes"] + step)}
+        if "cell_sums" in sums:
+            return {"prototypes": gate.fit_prototypes(shared["prototypes"], sums["cell_sums"], generator)}
         return {}
 
 
@@ -159,5 +162,5 @@ def _measure_label_order(shared: Tensors) -> float:
     return min(_MAX_LABEL_ORDER, 1 - float(np.mean(waves) / line) ** 2)
 
 
-def create_aggregator(spec: ModelSpec) -> SharedAggregator:
+def create_aggregator(spec: ModelSpec) -> BuiltinAggregator:
     return BuiltinAggregator(spec)

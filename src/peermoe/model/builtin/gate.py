@@ -10,7 +10,7 @@ import numpy as np
 
 from peermoe.model.builtin.features import Features, HashRows, Indices, normalise_rows
 from peermoe.model.builtin.randomness import create_uniform_array
-from peermoe.model.builtin.solver import SparseDesign, compute_probabilities
+from peermoe.model.builtin.solver import SparseDesign
 from peermoe.model.builtin.spec import EXPERT_COUNT, Options
 from peermoe.model.protocol import Tensors, Vector
 
@@ -18,7 +18,8 @@ from peermoe.model.protocol import Tensors, Vector
 _SHRINKAGE_COUNT: Final = 10.0
 # A direction this close to a prototype does not seed another one.
 _MAX_SEED_COSINE: Final = 0.95
-_LEARNED_GATE_SHARPNESS: Final = 10.0
+_CELL_BIT_COUNT: Final = 3
+CELL_COUNT: Final = EXPERT_COUNT << _CELL_BIT_COUNT
 
 
 def _create_word_design(words: HashRows, bucket_count: int) -> SparseDesign:
@@ -71,11 +72,22 @@ def sum_word_contexts(features: Features, labels: Indices, label_count: int, opt
     return {"word_counts": counts, "word_vectors": phrases.multiply_residuals(contexts.T)}
 
 
-def sum_prototype_gradients(inputs: Vector, routes: Indices, losses: Vector, prototypes: Vector) -> Vector:
-    """Return the ascent direction of a softmax mixture over the two `routes`, whose `losses` are given."""
-    scores = _LEARNED_GATE_SHARPNESS * (prototypes[routes] * inputs).sum(axis=2)
-    weights = compute_probabilities(scores - losses) - compute_probabilities(scores)
-    return sum_by_route((weights[:, :, None] * inputs).reshape(routes.size, -1), routes.reshape(-1))
+def sum_by_cell(words: HashRows, shared: Tensors) -> Vector:
+    """Return the sum of the gate inputs in each cell: a prototype's notes, divided by random hyperplanes.
+
+    The coordinator sees only sums over clinics. The cells let it find a prototype that covers two topics.
+    """
+    inputs, prototypes = compute_gate_inputs(words, shared), shared["prototypes"]
+    scores = inputs @ prototypes.T
+    routes = scores.argmax(axis=1)
+    residuals = inputs - scores.max(axis=1, keepdims=True) * prototypes[routes]
+    normals = create_uniform_array(
+        (inputs.shape[1], _CELL_BIT_COUNT), "cells", int(shared["update_count"][0])
+    )
+    cells = (routes << _CELL_BIT_COUNT) + (residuals @ normals > 0) @ (1 << np.arange(_CELL_BIT_COUNT))
+    sums = np.zeros((CELL_COUNT, inputs.shape[1]), np.float32)
+    np.add.at(sums, cells, inputs)
+    return sums
 
 
 def compute_word_vectors(context_sums: Vector, counts: Vector) -> Vector:

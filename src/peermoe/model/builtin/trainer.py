@@ -15,7 +15,7 @@ from peermoe.model.builtin.notes import Notes, count_routes
 from peermoe.model.builtin.randomness import create_generator
 from peermoe.model.builtin.solver import compute_losses, compute_probabilities, compute_residuals
 from peermoe.model.builtin.spec import EXPERT_COUNT, GENERAL_EXPERT, INITIAL_SCALE, parse_options
-from peermoe.model.builtin.statistics import compute_statistics, detect_random_labels
+from peermoe.model.builtin.statistics import compute_statistics, detect_random_labels, measure_calibration
 from peermoe.model.prediction import EMPTY_TEXT, UNFAMILIAR_TEXT, UNTRAINED_MODEL
 from peermoe.model.protocol import (
     SHARED,
@@ -96,8 +96,16 @@ class BuiltinTrainer:
         else:
             batch = self._create_batch(round_number, shared, load_expert)
             delta, weight = compute_linear_deltas(batch, shared, {}, self._options)[SHARED], batch.weight
-        statistics = compute_statistics(self._notes, shared, load_expert, self._options)
-        return SharedUpdate({"linear": delta, **statistics}, max(1, round(weight * self._notes.count)))
+        statistics = compute_statistics(self._notes, shared, self._options)
+        presence = statistics["presence"]
+        scalars = measure_calibration(self._notes, shared, load_expert)
+        # The sums over notes are scaled like the note count.
+        return SharedUpdate(
+            {name: weight * sums for name, sums in statistics.items()}
+            | {"linear": delta, "presence": presence},
+            max(1, round(weight * self._notes.count)),
+            {name: weight * value for name, value in scalars.items()},
+        )
 
     def personalise_model(self, round_number: int, shared: Tensors, load_expert: ExpertLoader) -> None:
         self._shared_delta = None
