@@ -15,6 +15,13 @@ SPELLINGS = ("english", "american", "british")
 COMMON_WORD_LEVEL, ORDINARY_WORD_LEVEL, DICTIONARY_LEVEL, MEDICAL_LEVEL = 20, 35, 50, 70
 # The names up to this level include the 1,000 commonest surnames and given names of the 1990 US census.
 COMMON_NAME_LEVEL, RARE_NAME_LEVEL = 50, 95
+# Corrections of SCOWL's common names, which include brands and lack some surnames.
+MISSING_NAMES = {"black", "blue", "read"}
+FALSE_NAMES = {
+    *("advil", "brain", "bursa", "cancer", "cesarean", "cipro", "doppler", "fallopian", "imodium", "left"),
+    *("lupus", "lyme", "maalox", "male", "mass", "motrin", "normal", "oxycontin", "prozac", "superior"),
+    *("tylenol", "valium", "ventolin", "zoloft", "zyrtec"),
+}
 MEDICAL_PATTERN = re.compile(
     r".{3,}(itis|osis|a?emi[ac]|ectomy|[os]tomy|algia|pathy|plasty|scopy|plegia|uria|rrho?ea|penia|cillin|mycin)"
     r"|(hyper|hypo|brady|tachy|cardio|neuro|gastro|ha?emo|ha?emat|osteo|pneumo|broncho|dys|thrombo|intra).{4,}"
@@ -49,9 +56,11 @@ def classify_words(directory: Path) -> dict[str, WordKind]:
         read_scowl(directory, ("upper", "proper-names"), level)
         for level in (COMMON_NAME_LEVEL, RARE_NAME_LEVEL)
     )
+    common_names = (common_names | MISSING_NAMES) - FALSE_NAMES
+    names |= MISSING_NAMES
     kinds = dict.fromkeys(dictionary - names, WordKind.GENERAL)
     kinds |= dict.fromkeys((ordinary & names) - common_names, WordKind.GENERAL_RARE_NAME)
-    kinds |= dict.fromkeys(common & common_names, WordKind.GENERAL_COMMON_NAME)
+    kinds |= dict.fromkeys((common | {"walker"}) & common_names, WordKind.GENERAL_COMMON_NAME)
     kinds |= dict.fromkeys(filter(MEDICAL_PATTERN.fullmatch, medical - names), WordKind.CLINICAL)
     for word in read_word_list("clinical.txt"):
         # Nearly every pair of letters is someone's name, and SCOWL lists chemical symbols as names.

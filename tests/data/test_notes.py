@@ -13,6 +13,7 @@ from peermoe.config import NoteFormat
 from peermoe.data import table
 from peermoe.data.notes import Notes, index_labels, parse_notes, read_notes
 from peermoe.errors import InputError
+from peermoe.text import normalise_text
 
 LABELS = ("1", "2", "3", "4", "5")
 CLEAN = 'text,label\n"fièvre, toux",3\nchest pain,2\nchest pain,2\n'
@@ -219,7 +220,7 @@ def test_csv_writer_output_reads_back(rows, delimiter):
     csv.writer(file, delimiter=delimiter).writerows([("text", "label"), *((a, LABELS[b]) for a, b in rows)])
     notes = parse_notes(Path("a.csv"), file.getvalue(), LABELS, NoteFormat())
     actual = list(zip(notes.texts, notes.label_indices, strict=True))
-    assert actual == [(" ".join(text.split()), index) for text, index in rows]
+    assert actual == [(normalise_text(text), index) for text, index in rows]
 
 
 @settings(derandomize=True, deadline=None, max_examples=300)

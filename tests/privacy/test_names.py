@@ -9,6 +9,8 @@ import pytest
 from peermoe.data.generate import LABELS, generate_clinics
 from peermoe.matching import DEFAULT_STRATEGY, create_matcher
 from peermoe.model import registry
+from peermoe.model.prediction import compute_predictions
+from peermoe.model.protocol import SHARED
 from peermoe.simulation.network import SimulatedNetwork
 from peermoe.text import Vocabulary
 
@@ -110,4 +112,13 @@ def test_custom_model_receives_only_filtered_text(tmp_path, network_vocabulary, 
     trainer = registry.load_model(spec, factory, override).create_trainer("clinic")
     texts = ["Quarrington\u00a0dolor fiebre fever"]
     trainer.set_notes(texts, [0])
-    assert trainer.texts == trainer.route_texts(texts, {}) == [expected_text]
+    assert trainer.texts == trainer.route_texts(texts, {}).trainer_batch == [expected_text]
+
+
+def test_text_that_the_vocabulary_empties_gets_no_label():
+    model = registry.load_model(registry.create_spec("synthetic", LABELS))
+    trainer, shared = model.create_trainer("a"), model.create_initial_weights(SHARED)
+    texts = ["qwer", "cough"]
+    experts = {expert: model.create_initial_weights(expert) for expert in range(model.spec.expert_count)}
+    predictions = compute_predictions(trainer, texts, trainer.route_texts(texts, shared), shared, experts, {})
+    assert predictions.abstain_reasons == ["empty_text", None]

@@ -204,7 +204,7 @@ class ClinicApi:
         )
 
     async def _export_model(self, request: web.Request) -> web.Response:
-        node, spec = self._node, self._context.genesis.model
+        node, spec = self._node, self._node.spec
         if decode_query(request, _ExportQuery).scope == "personal":
             served = {expert: await node.model.load_head(expert) for expert in self._experts.values()}
             tensors = {expert: version.tensors for expert, version in served.items()}

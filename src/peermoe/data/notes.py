@@ -11,6 +11,7 @@ from peermoe.config import NoteFormat
 from peermoe.data.table import parse_table
 from peermoe.data.workbook import read_table_text
 from peermoe.errors import InputError
+from peermoe.text import normalise_text
 
 # Acuity levels.
 DEFAULT_LABELS = ("1", "2", "3", "4", "5")
@@ -113,7 +114,7 @@ def join_text_columns(columns: Sequence[str], values: Sequence[str]) -> str:
     for name, value in zip(columns[1:], values[1:], strict=True):
         if value:
             text += f" {name} {value}"
-    return unicodedata.normalize("NFC", " ".join(text.split()))
+    return normalise_text(text)
 
 
 def _list_columns(note_format: NoteFormat) -> list[str]:

@@ -1,10 +1,21 @@
 """The one point at which text enters a model, and therefore the one at which it is filtered."""
 
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass
 from typing import Any, cast
 
-from peermoe.model.protocol import Model, ModelSpec, RoutedBatch, Tensors, Trainer
+from peermoe.model.protocol import Model, ModelSpec, RoutedBatch, Tensors, Trainer, Vector
 from peermoe.text import TextFilter, Vocabulary
+
+
+@dataclass(frozen=True)
+class FilteredBatch:
+    texts: Sequence[str]
+    trainer_batch: RoutedBatch
+
+    @property
+    def experts(self) -> Sequence[Sequence[int]]:
+        return self.trainer_batch.experts
 
 
 class FilteredTrainer:
@@ -19,7 +30,11 @@ class FilteredTrainer:
         self._trainer.set_notes(self.filter_texts(texts), label_indices)
 
     def route_texts(self, texts: Sequence[str], shared: Tensors) -> RoutedBatch:
-        return self._trainer.route_texts(self.filter_texts(texts), shared)
+        filtered = self.filter_texts(texts)
+        return FilteredBatch(filtered, self._trainer.route_texts(filtered, shared))
+
+    def predict_batch(self, batch: FilteredBatch, shared: Tensors, experts: Mapping[int, Tensors]) -> Vector:
+        return self._trainer.predict_batch(batch.trainer_batch, shared, experts)
 
     def __getattr__(self, name: str) -> Any:
         """No other method of a trainer takes text."""

@@ -8,6 +8,7 @@ from typing import Any, Final
 import numpy as np
 from numpy.typing import NDArray
 
+from peermoe.model.filtering import FilteredBatch
 from peermoe.model.protocol import SHARED, RoutedBatch, Tensors, Trainer, Vector
 
 EMPTY_TEXT: Final = "empty_text"
@@ -61,9 +62,12 @@ def compute_predictions(
     A trainer can define `find_abstain_reasons(batch, shared, experts)`, which returns a reason or None for
     each text. Without it, a text is refused if it reads only version 0 of every part.
     """
+    trainer_batch = batch
+    if isinstance(batch, FilteredBatch):
+        texts, trainer_batch = batch.texts, batch.trainer_batch
     reasons: Sequence[str | None]
     if find_reasons := getattr(trainer, "find_abstain_reasons", None):
-        reasons = find_reasons(batch, shared, experts)
+        reasons = find_reasons(trainer_batch, shared, experts)
     elif versions.get(SHARED) == 0:
         initial_experts = {expert for expert, version in versions.items() if version == 0}
         reasons = [UNTRAINED_MODEL if initial_experts.issuperset(route) else None for route in batch.experts]

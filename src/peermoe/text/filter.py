@@ -58,7 +58,7 @@ def _is_removed(match: re.Match[str]) -> bool:
     has_label = bool(_LABEL_PATTERN.search(classes[max(0, match.start() - 2) : match.start()]))
     has_verb = bool(_VERB_PATTERN.match(classes, match.end()))
     if "B" in span:
-        return has_label or has_verb or "i." in span
+        return (has_label and not classes.startswith("w", match.end())) or has_verb or "i." in span
     if "bb" in span or "b-b" in span:
         return has_label or has_verb or match.start() == 0
     return has_label and (span.count("A") >= 2 or (has_verb and ("A" in span or "b" in span)))
