@@ -145,7 +145,7 @@ def _run_fedavg_setting(dataset: Dataset, momentum: float, **options: object) ->
     """The score has the best fine-tuning, and its `untuned` entry has none."""
     spec = _create_full_spec(dataset, **options)
     merge_rule = functools.partial(compute_coefficients, max_scale=1.0)
-    settings = Settings("float32", refresh_interval=1, expert_momentum=momentum, merge_rule=merge_rule)
+    settings = Settings("float32", expert_momentum=momentum, merge_rule=merge_rule)
     network = create_network(spec, dataset.clinics, "usage", settings)
     result = _train_network(network, dataset, ROUND_COUNT)
     round_bytes = 2 * len(dataset.clinics) * ModelLayout(spec).model_bytes

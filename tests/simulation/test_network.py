@@ -111,9 +111,9 @@ def test_label_order_is_detected_only_if_it_exists(dataset):
     assert orders[1] == 0
 
 
-def test_the_shared_layer_does_not_oscillate_when_all_clinics_are_small_and_no_expert_is_stale():
+def test_the_shared_layer_does_not_oscillate_when_all_clinics_are_small():
     dataset = generate_dataset("first", "iid", 64, 0)
-    settings = Settings(refresh_interval=1)
+    settings = Settings()
     network = create_network(create_spec(dataset.labels), dataset.clinics, "usage", settings)
     versions = []
     for _ in range(10):

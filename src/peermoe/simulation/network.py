@@ -20,6 +20,7 @@ from peermoe.matching.protocol import (
     restrict_signatures,
 )
 from peermoe.model.aggregation import aggregate_updates
+from peermoe.model.filtering import filter_model
 from peermoe.model.frozen import InlineModel
 from peermoe.model.layout import ModelLayout
 from peermoe.model.protocol import (
@@ -41,8 +42,6 @@ _HOLDER_COUNT: Final = 2
 class Settings:
     encoding: str = DEFAULT_ENCODING
     seed: int = 0
-    # A loaded expert that a clinic did not contribute to is refreshed once in this many rounds.
-    refresh_interval: int = 7
     # Not a mode of the product, because it applies a contribution again. The FedAvg baseline uses it.
     expert_momentum: float = 0.0
     # Each round, this fraction of the clinics is paused. Half miss the round, and half deliver late.
@@ -72,7 +71,7 @@ class SimulatedNetwork:
     def __init__(
         self, model: Model, aggregator: SumAggregator, matcher: Matcher, settings: Settings | None = None
     ) -> None:
-        model = InlineModel(model) if model.spec.frozen_shapes else model
+        model = filter_model(InlineModel(model) if model.spec.frozen_shapes else model)
         self.model, self.aggregator, self.matcher = model, aggregator, matcher
         self.settings = settings or Settings()
         self.round_number = 0
@@ -119,18 +118,13 @@ class SimulatedNetwork:
         self._update_shared(live)
         for lineage, entries in contributions.items():
             self._merge_contributions(lineage, entries)
-        contributed = {
-            (entry.clinic, lineage) for lineage, entries in contributions.items() for entry in entries
-        }
 
         reports = {}
-        for index, clinic in enumerate(self.trainers):
+        for clinic in self.trainers:
             if clinic not in usage and not is_last:
                 continue
-            for expert in self._served[clinic]:
-                is_due = is_last or (self.round_number + index + expert) % self.settings.refresh_interval == 0
-                if is_due or (clinic, self.assignments[clinic].get(expert, expert)) in contributed:
-                    self._refresh_expert(clinic, expert)
+            for expert in self.lineages:
+                self._refresh_expert(clinic, expert)
             self.trainers[clinic].personalise_model(
                 self.round_number, self.shared, self._create_loader(clinic)
             )
