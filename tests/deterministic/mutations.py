@@ -1,5 +1,6 @@
 """Deliberate bugs that the schedules must detect. Each wraps one method of the product."""
 
+import asyncio
 import contextlib
 import functools
 import pkgutil
@@ -10,6 +11,7 @@ from unittest import mock
 from msgspec.structs import replace
 
 from peermoe.errors import RefusalError
+from peermoe.ledger.records import VersionRolledBack
 from peermoe.ledger.witness import Append, Promise
 
 
@@ -89,6 +91,15 @@ def _refuse_valid_base(original, tracker, pin):
     return saved
 
 
+def _skip_unchanged_rollback(original, outbox, record):
+    if (
+        isinstance(record, VersionRolledBack)
+        and record.digest == outbox.state.get_head(record.lineage).digest
+    ):
+        return outbox.state.sequence
+    return original(outbox, record)
+
+
 _CORE = "peermoe.coordinator.core"
 MUTATIONS = {
     "majority-promise": Mutation(
@@ -120,6 +131,27 @@ MUTATIONS = {
     ),
     "reports-survive-restart": Mutation(
         "system", f"{_CORE}.holdings.Holdings.forget_clinic", lambda *_: None, ("lose_disk",)
+    ),
+    "lease-is-confirmation": Mutation(
+        "system",
+        "peermoe.coordinator.holder_confirmation.HolderConfirmation.list_under_replicated",
+        lambda _, confirmation: asyncio.sleep(0, confirmation._machine.repairer.list_under_replicated()),
+        ("read_replica_count",),
+    ),
+    "only-heads-repaired": Mutation(
+        "system",
+        f"{_CORE}.repair.Repairer._list_held_versions",
+        lambda original, *arguments: original(*arguments)[:1],
+        ("read_replica_count", "lose_disk"),
+    ),
+    "rollback-skips-unchanged": Mutation(
+        "system", f"{_CORE}.outbox.Outbox.append_record", _skip_unchanged_rollback, ("roll_back_model",)
+    ),
+    "momentum-survives-rollback": Mutation(
+        "system",
+        "peermoe.coordinator.shared_reducer.SharedReducer._copy_aggregator",
+        lambda original, reducer, _: original(reducer, reducer._aggregator_version),
+        ("roll_back_model",),
     ),
     "no-step-remainder": Mutation(
         "system",

@@ -148,7 +148,7 @@ class Oracle:
                 self.pending[record.contribution_id] = saved, self._name_holders(record)
             case records.HoldersChanged():
                 assert not record.remainder_lost, f"P1: one failure lost a remainder in {record}"
-                if record.version:
+                if record.version and record.version == self.get_head(record.lineage)[0]:
                     self.head_holders[record.lineage] = self._name_holders(record)
             case records.LineageSplit():
                 self.chains[record.lineage] = list(self.chains[record.source])

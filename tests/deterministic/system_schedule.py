@@ -21,6 +21,7 @@ from peermoe.errors import RefusalError
 from peermoe.model.layout import ModelLayout
 from peermoe.model.registry import load_model
 from peermoe.protocol.control import Declaration, Release
+from tests.deterministic import durability
 from tests.deterministic.nodes import COORDINATOR_NAMES, Clinic, Coordinator
 from tests.deterministic.oracle import Oracle
 from tests.deterministic.runtime import World
@@ -38,6 +39,7 @@ FAULT_NAMES = (
     "submit_contribution",
     "roll_back_model",
     "revoke_clinic",
+    "read_replica_count",
 )
 # A message that a clinic receives, or the start of a write to its blob store.
 STEP_NAMES = (None, None, "put_blobs", "put_blobs", "Merge", "Merge", "Assignment", "Head", "RoundClosing")
@@ -58,7 +60,7 @@ class SystemSchedule:
             options={
                 "expert_count": EXPERT_COUNT,
                 "experts_per_round": generator.choice((1, 2)),
-                "shared_sample_size": 2,
+                "shared_sample_size": 4,
             },
             seed=seed,
         )
@@ -171,7 +173,7 @@ class SystemSchedule:
                 node.stop_process()
         if not any(node.process and node.process.is_alive for node in self.coordinators):
             self.coordinators[0].start_process(self.coordinators[0].copy_disk())
-        if self._loss and self._loss[1]() and self.oracle.is_fully_replicated():
+        if self._loss and self._loss[1]() and durability.is_fully_replicated(self):
             self._loss[0].is_unrepaired, self._loss = False, None
 
     def draw_duration(self):
@@ -304,6 +306,9 @@ class SystemSchedule:
         )
         return f"to round {round_number}" if records else None
 
+    def read_replica_count(self):
+        return durability.read_replica_count(self)
+
     def revoke_clinic(self):
         """A revocation takes a holder away, so it counts as the one loss. Four inbound clinics remain."""
         node = self.choose_node(self.clinics.values())
@@ -320,8 +325,8 @@ class SystemSchedule:
             return f"round {self.oracle.round + 1} does not close"
         if self.oracle.pending:
             return f"{list(self.oracle.pending)} are not merged"
-        if not self.oracle.is_fully_replicated():
-            return "a head lacks two holders"
+        if not durability.is_fully_replicated(self):
+            return "a version lacks two holders"
         for node in members:
             if node.service.author.submissions:
                 return f"{node.service.author.submissions[0].declaration} of {node.name} has no answer"
@@ -361,7 +366,7 @@ def open_schedule(seed):
 
 def run_system_schedule(seed: int, fault_names: tuple[str, ...] = ()) -> Counter[str]:
     """Return event counts. Any exception is a violation."""
-    with open_schedule(seed) as schedule, schedule.observe_nodes():
+    with open_schedule(seed) as schedule, schedule.observe_nodes(), durability.observe_rollbacks(schedule):
         schedule.run_faults(fault_names)
         schedule.check_liveness()
     return schedule.oracle.counts + Counter(virtual_ms=round(1000 * schedule.world.now))

@@ -216,7 +216,12 @@ class TracerCluster(LocalCluster):
             if record["type"] == "version_committed":
                 versions.append(record)
             elif record["type"] == "holders_changed" and record["contribution_id"] is None:
-                versions[-1] = versions[-1] | {"holders": record["holders"]}
+                versions = [
+                    version | {"holders": record["holders"]}
+                    if version["version"] == record["version"]
+                    else version
+                    for version in versions
+                ]
         return versions
 
     def get_head(self, expert):

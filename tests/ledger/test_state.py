@@ -201,7 +201,7 @@ def test_rollback_is_limited_to_the_retention_window():
     assert_rejected(state, build_rollback(state, 0), "not retained")
 
 
-def test_holders_change_only_for_a_pending_contribution_or_the_head(state):
+def test_holders_change_only_for_a_pending_contribution_or_a_retained_version(state):
     def build_change(**fields):
         return records.HoldersChanged(
             expert=0, lineage=0, **{"digest": create_digest(0), "holders": ("c", "d")} | fields
@@ -213,7 +213,9 @@ def test_holders_change_only_for_a_pending_contribution_or_the_head(state):
     state.apply_record(build_change(contribution_id="a:0:0"))
     assert state.find_pending("a", 0, 0).holders == ("c", "d")
     state.apply_record(commit := build_commit(state, remainder_digest="remainder"))
-    assert_rejected(state, build_change(version=0), "not the head")
+    assert_rejected(state, build_change(version=1), "not retained")
+    state.apply_record(build_change(version=0, holders=("a", "d")))
+    assert state.versions[0][0].holders == ("a", "d") != state.get_head(0).holders
     state.apply_record(build_change(version=1, digest=commit.digest, holders=("a", "b"), remainder_lost=True))
     assert (state.get_head(0).holders, state.get_head(0).remainder_digest) == (("a", "b"), None)
 

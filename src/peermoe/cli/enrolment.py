@@ -162,6 +162,13 @@ def invite_clinics(
     recover: Annotated[
         bool, typer.Option("--recover", help="Replace a lost witness even while the ledger cannot start.")
     ] = False,
+    replace: Annotated[
+        bool,
+        typer.Option(
+            "--replace",
+            help="The machine is lost: joining revokes its keys and keeps its saved contributions.",
+        ),
+    ] = False,
     valid_days: DaysOption = 7,
     output: Annotated[
         Path | None,
@@ -176,6 +183,10 @@ def invite_clinics(
     if output and output.exists():
         raise InputError(f"--output {output} exists; name a new file")
     hosts = _parse_witness_hosts(witness or [], load_genesis(coordinator.genesis_file).witnesses)
+    if replace and (recover or len(hosts) > 1):
+        raise InputError(
+            "--replace needs a running ledger and at most one --witness; it cannot be combined with --recover"
+        )
     if recover and len(hosts) != 1:
         raise InputError(
             "--recover needs exactly one --witness; replacing two at once can lose ledger records"
@@ -207,6 +218,7 @@ def invite_clinics(
             enrolment.enrolment_addresses,
             is_recovery=recover,
             issued_at_ms=issued_at_ms,
+            is_replacement=replace,
         )
         writer.writerow(
             [

@@ -102,8 +102,14 @@ def leave_network(
     config: ConfigOption = None, cluster: ClusterOption = None, clinic: ClinicOption = None
 ) -> None:
     """Move this clinic's replicas to its peers, then revoke its key."""
-    find_clinic(config, cluster, clinic).request_json("POST", "/v1/leave", {}, _TRANSFER_TIMEOUT_S)
-    typer.echo("The clinic has left the network. Stop its service, and delete its directory.")
+    answer = find_clinic(config, cluster, clinic).request_json("POST", "/v1/leave", {}, _TRANSFER_TIMEOUT_S)
+    if answer["hosts_witness"]:
+        typer.echo(
+            "The clinic has left the network, but this machine still hosts a witness of the ledger. Keep its "
+            "service running and its directory intact until the operator has moved the witness elsewhere."
+        )
+    else:
+        typer.echo("The clinic has left the network. Stop its service, and delete its directory.")
 
 
 def roll_back_model(

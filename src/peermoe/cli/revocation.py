@@ -45,10 +45,12 @@ def _wait_for_commit(api: NodeApi, sequence: int, cutoffs_ms: dict[str, int]) ->
             time.sleep(_COMMIT_POLL_S)
 
 
-def _revoke_keys(api: NodeApi, name: str) -> bool:
+def _revoke_keys(api: NodeApi, name: str, keeps_contributions: bool) -> bool:
     """Return whether `name` had a key."""
     try:
-        answer = api.request_json("POST", "/v1/revocations", {"name": name})
+        answer = api.request_json(
+            "POST", "/v1/revocations", {"name": name, "keep_contributions": keeps_contributions}
+        )
     except RefusalError as error:
         if error.code != "unknown_node":
             raise
@@ -62,6 +64,9 @@ def revoke_nodes(
     names: Annotated[list[str], typer.Argument(help="Names of clinics or witnesses.")],
     config: ConfigOption = None,
     cluster: ClusterOption = None,
+    keeps_contributions: Annotated[
+        bool, typer.Option("--keep-contributions", help="Still merge their saved contributions.")
+    ] = False,
 ) -> None:
     """Refuse these nodes' keys and unused invitations for good, and rebuild their replicas."""
     api = find_coordinator(config, cluster)
@@ -76,7 +81,9 @@ def revoke_nodes(
         cutoffs_ms = _withdraw_invitations(config, names)
     finally:
         # A full disk on this machine must not keep a stolen key valid.
-        keyless_names = [name for name in dict.fromkeys(names) if not _revoke_keys(api, name)]
+        keyless_names = [
+            name for name in dict.fromkeys(names) if not _revoke_keys(api, name, keeps_contributions)
+        ]
     if cutoffs_ms:
         _wait_for_commit(api, sequence, cutoffs_ms)
         typer.echo(f"Withdrew the unused invitations of {', '.join(cutoffs_ms)}.")

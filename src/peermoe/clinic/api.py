@@ -73,7 +73,7 @@ class ClinicApi:
             ]
         )
 
-    def _get_metrics(self) -> dict[str, float]:
+    async def _get_metrics(self) -> dict[str, float]:
         node, context = self._node, self._context
         return {
             "round": node.rounds.round_number,
@@ -106,7 +106,9 @@ class ClinicApi:
             raise RefusalError("revoked", f"the key of {self._context.name} is revoked, so it cannot join")
         self._node.model.check_joined()
         detail = "" if link.is_welcomed else link.describe_wait()
-        return create_json_response({"name": self._context.name, "detail": detail, **self._get_metrics()})
+        return create_json_response(
+            {"name": self._context.name, "detail": detail, **await self._get_metrics()}
+        )
 
     async def _predict_texts(self, request: web.Request) -> web.Response:
         body = await decode_body(request, _PredictBody, _MAX_PREDICT_BYTES)
@@ -242,4 +244,6 @@ class ClinicApi:
             raise RefusalError(
                 "peers_unreachable", "the clinic's replicas have not all moved yet; ask again later"
             )
-        return create_json_response({"name": self._context.name, "left": True})
+        return create_json_response(
+            {"name": self._context.name, "left": True, "hosts_witness": bool(node.witness)}
+        )

@@ -37,7 +37,9 @@ from peermoe.transport.connection import Connection, Response
 from peermoe.transport.endpoint import Endpoint
 
 _PEER_REQUEST_DECODER = msgspec.msgpack.Decoder(Fetch | Store | Reduce)
-_COORDINATOR_REQUEST_DECODER = msgspec.msgpack.Decoder(Fetch | Store | WitnessRequest)
+_COORDINATOR_REQUEST_DECODER = msgspec.msgpack.Decoder(
+    Fetch | Store | control.ConfirmSession | WitnessRequest
+)
 _MESSAGES_DECODER = msgspec.msgpack.Decoder(list[control.CoordinatorMessage])
 
 _WORKER_NICENESS = 2
@@ -229,6 +231,8 @@ class _CoordinatorHandler:
 
     def handle_request(self, connection: Connection, body: bytes) -> Response | Coroutine[Any, Any, Response]:
         node, request = self._node, _COORDINATOR_REQUEST_DECODER.decode(body)
+        if isinstance(request, control.ConfirmSession):
+            return None
         if isinstance(request, Fetch):
             if node.is_shared_blob(request.digest):
                 return node.context.exchange.serve_fetch(connection, request)

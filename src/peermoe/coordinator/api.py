@@ -27,8 +27,14 @@ class _Page(msgspec.Struct):
     after: Annotated[int, msgspec.Meta(ge=0, le=1 << 62)] = 0
 
 
+class _StatusQuery(msgspec.Struct):
+    # Without it, `under_replicated_count` relies on the leases, and the read sends nothing to any clinic.
+    confirm: bool = True
+
+
 class _Revocation(msgspec.Struct):
     name: str
+    keep_contributions: bool = False
 
 
 class _Rollback(msgspec.Struct):
@@ -75,15 +81,21 @@ class CoordinatorApi:
             expected_contribution_count=expected_count,
             saved_contribution_count=saved_count,
             unmerged_contribution_count=sum(len(chain.pending) for chain in state.lineages.values()),
-            under_replicated_count=len(machine.repairer.under_replicated),
+            under_replicated_count=len(machine.repairer.list_under_replicated()),
             full_model_exchange_bytes=budget.full_exchange_bytes,
             allowance_bytes=budget.allowance_bytes,
         )
 
-    def _get_metrics(self) -> dict[str, float]:
+    async def _confirm_status(self) -> Status:
+        subjects = await self._service.list_under_replicated()
+        status = self._build_status()
+        status.under_replicated_count = status.under_replicated_count or len(subjects)
+        return status
+
+    async def _get_metrics(self) -> dict[str, float]:
         metrics: dict[str, float] = {"server_bytes_total": self._service.meter.count_bytes(), "ready": 0}
         with contextlib.suppress(RefusalError):
-            status = self._build_status()
+            status = await self._confirm_status()
             fields = msgspec.structs.asdict(status)
             metrics |= {name: value for name, value in fields.items() if isinstance(value, int | float)}
             del metrics["server_bytes"]
@@ -96,8 +108,9 @@ class CoordinatorApi:
             metrics["last_round_peer_bytes"] = sum(clinic.upload_bytes for clinic in result.clinics.values())
         return metrics
 
-    async def _get_status(self, _: web.Request) -> web.Response:
-        return create_json_response(self._build_status())
+    async def _get_status(self, request: web.Request) -> web.Response:
+        is_confirmed = decode_query(request, _StatusQuery).confirm
+        return create_json_response(await self._confirm_status() if is_confirmed else self._build_status())
 
     async def _get_records(self, request: web.Request) -> web.Response:
         after = decode_query(request, _Page).after
@@ -119,7 +132,10 @@ class CoordinatorApi:
         )
 
     async def _get_fleet(self, _: web.Request) -> web.Response:
-        return create_json_response(await self._build_fleet())
+        subjects = await self._service.list_under_replicated()
+        view = await self._build_fleet()
+        view.under_replicated = view.under_replicated or subjects
+        return create_json_response(view)
 
     async def _build_fleet(self) -> FleetView:
         view = describe_fleet(self._service.get_machine())
@@ -132,8 +148,9 @@ class CoordinatorApi:
         return view
 
     async def _revoke_node(self, request: web.Request) -> web.Response:
-        name = (await decode_body(request, _Revocation)).name
-        record = self._service.get_machine().revoke_node(name, "revoked")
+        body = await decode_body(request, _Revocation)
+        machine = self._service.get_machine()
+        record = machine.revoke_node(body.name, "revoked", keeps_contributions=body.keep_contributions)
         await self._service.wait_for_commit()
         return create_json_response(record)
 

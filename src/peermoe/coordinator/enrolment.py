@@ -15,7 +15,6 @@ from cryptography import x509
 from cryptography.hazmat.primitives.asymmetric.ec import EllipticCurvePublicKey
 
 from peermoe.config import split_address
-from peermoe.coordinator.core.operations import announce_revocation
 from peermoe.coordinator.service import CoordinatorService
 from peermoe.enrolment import authority, messages
 from peermoe.enrolment.registrar import Registrar
@@ -23,6 +22,7 @@ from peermoe.errors import InputError, RefusalError
 from peermoe.ledger.records import NodeRevoked, Record
 from peermoe.ledger.state import LedgerState
 from peermoe.runtime.tasks import TaskOwner
+from peermoe.runtime.timeouts import limit_running_time
 from peermoe.transport import tls
 from peermoe.transport.api_server import create_json_response, create_runner, decode_body
 from peermoe.transport.connection import PROTOCOL_VERSION
@@ -69,11 +69,12 @@ class _ServiceLedger:
         return self._service.ledger.connections
 
     async def commit_records(self, *records: Record) -> None:
-        context = self._service.get_machine().context
+        machine = self._service.get_machine()
         for record in records:
-            context.outbox.append_record(record)
             if isinstance(record, NodeRevoked):
-                announce_revocation(context, record)
+                machine.apply_revocation(record)
+            else:
+                machine.context.outbox.append_record(record)
         await self._service.wait_for_commit()
 
 
@@ -169,7 +170,7 @@ class EnrolmentListener:
             self._meter.track_socket(duplicate)
             cleanup.callback(self._meter.release_socket, duplicate)
             loop, handler = asyncio.get_running_loop(), runner.server()
-            async with asyncio.timeout(_CONNECTION_TIMEOUT_S):
+            async with limit_running_time(_CONNECTION_TIMEOUT_S):
                 transport, _ = await loop.connect_accepted_socket(
                     lambda: handler, accepted, ssl=self._context
                 )

@@ -109,6 +109,16 @@ class CoordinatorService:
         self._epoch[0].set_time(self._loop.time())
         return self._epoch[0]
 
+    async def list_under_replicated(self) -> list[str]:
+        """Empty only if two holders of everything are confirmed now, and the ledger has committed that."""
+        sequence = self.get_machine().state.sequence
+        assert self._epoch
+        if subjects := await self._epoch[1].confirmation.list_under_replicated():
+            return subjects
+        timeout_s = self.endpoint.link.estimator.compute_timeout()
+        is_committed = await self._committed.wait_until(lambda: self.progress.sequence >= sequence, timeout_s)
+        return [] if is_committed else ["unconfirmed: the ledger's latest records are not committed"]
+
     async def wait_for_commit(self) -> None:
         """Wait until everything applied so far is committed. A RefusalError leaves the outcome unknown."""
         epoch, count = self._epoch, self._taken_count + 1

@@ -13,6 +13,7 @@ from peermoe.coordinator.allowance import Allowance
 from peermoe.coordinator.budget import get_max_shared_update_bytes
 from peermoe.coordinator.core.machine import CoordinatorMachine
 from peermoe.coordinator.core.views import list_shared_heads
+from peermoe.coordinator.holder_confirmation import HolderConfirmation
 from peermoe.coordinator.shared_reducer import SharedReducer
 from peermoe.errors import RefusalError
 from peermoe.model.layout import ModelLayout
@@ -64,6 +65,7 @@ class Sessions:
         self.shared = SharedReducer(
             machine, allowance, self.connections, self._exchange, worker, self.flushed
         )
+        self.confirmation = HolderConfirmation(machine, allowance, self.connections, endpoint.link.estimator)
         tasks.start_service(self.shared.run_rounds())
         tasks.start_service(self._renew_leases())
 

@@ -1,6 +1,7 @@
 """Aggregates a sample of clinics' updates of the shared parts, and places the result on two peers."""
 
 import asyncio
+import copy
 import logging
 from collections.abc import Mapping
 
@@ -19,7 +20,7 @@ from peermoe.coordinator.core.machine import CoordinatorMachine
 from peermoe.coordinator.core.round import Round
 from peermoe.errors import RefusalError
 from peermoe.model.layout import ModelLayout
-from peermoe.model.protocol import SHARED, SharedUpdate
+from peermoe.model.protocol import SHARED, SharedAggregator, SharedUpdate
 from peermoe.model.registry import create_aggregator
 from peermoe.protocol.control import SharedOffer
 from peermoe.runtime.tasks import Signal, Worker
@@ -52,6 +53,8 @@ class SharedReducer:
         self._layout = layout.shared
         self._max_update_bytes = get_max_shared_update_bytes(layout)
         self._aggregator = create_aggregator(machine.state.genesis.model)
+        # The head on which the aggregator's state, such as momentum, is valid.
+        self._aggregator_version = machine.state.get_head(SHARED).number
         self._weights: Transfer | None = None
         # clinic -> its update's transfer and example count, or None if it declined
         self._offers: dict[str, tuple[Transfer, int] | None] = {}
@@ -146,20 +149,32 @@ class SharedReducer:
         await self._changed.wait_until(lambda: self._is_collected(current))
         parent = await self._load_head()
         received = [offer for _, offer in sorted(self._offers.items()) if offer and offer[0].is_verified]
-        if parent is None or not received:
+        if parent is None or not received or self._machine.state.get_head(SHARED).number != parent_version:
             return
+        aggregator = self._copy_aggregator(parent_version)
         try:
             result = await self._worker.run_function(
-                self._aggregate_updates, current.number, parent, received
+                self._aggregate_updates, aggregator, current.number, parent, received
             )
         except Exception:
             logger.exception("the shared parts stay unchanged in round %d", current.number)
             return
         if result.digest != parent.digest and await self._commit_weights(current, parent_version, result):
-            self._weights = result
+            self._weights, self._aggregator = result, aggregator
+            self._aggregator_version = self._machine.state.get_head(SHARED).number
+
+    def _copy_aggregator(self, parent_version: int) -> SharedAggregator:
+        """A step that is rolled back, or that never commits, must leave no state behind."""
+        if parent_version == self._aggregator_version:
+            return copy.deepcopy(self._aggregator)
+        return create_aggregator(self._machine.state.genesis.model)
 
     def _aggregate_updates(
-        self, round_number: int, parent: Transfer, received: list[tuple[Transfer, int]]
+        self,
+        aggregator: SharedAggregator,
+        round_number: int,
+        parent: Transfer,
+        received: list[tuple[Transfer, int]],
     ) -> Transfer:
         updates = []
         for transfer, example_count in received:
@@ -172,7 +187,7 @@ class SharedReducer:
                 updates.append(SharedUpdate(tensors, example_count))
         if not updates:
             return parent
-        tensors_after = self._aggregator.aggregate_updates(
+        tensors_after = aggregator.aggregate_updates(
             round_number, self._layout.view_tensors(parent.data), updates
         )
         file = self._layout.build_file(tensors_after)

@@ -31,6 +31,8 @@ class Invitation(msgspec.Struct, frozen=True, array_like=True):
     is_recovery: bool = False
     # Unix time. The invitation is void if the cutoff of its clinic or its witness is later.
     issued_at_ms: int = 0
+    # The clinic's machine is lost: joining revokes its keys, and its saved contributions stay valid.
+    is_replacement: bool = False
 
 
 def format_time(unix_time: float) -> str:
@@ -46,6 +48,7 @@ def create_invitation(
     *,
     is_recovery: bool = False,
     issued_at_ms: int = 0,
+    is_replacement: bool = False,
 ) -> Invitation:
     ca_certificate = authority.certificate.public_bytes(Encoding.DER)
     return Invitation(
@@ -57,6 +60,7 @@ def create_invitation(
         ca_certificate,
         is_recovery,
         issued_at_ms,
+        is_replacement,
     )
 
 

@@ -23,9 +23,7 @@ from peermoe.transport.tls import CLINIC_ROLE, WITNESS_ROLE, Identity
 
 logger = logging.getLogger(__name__)
 
-_CLAIM_POLL_S: Final = 1.0
-_CUTOFF_POLL_S: Final = 1.0
-_CUTOFF_RETRY_S: Final = 10.0
+_POLL_S: Final = 1.0
 
 
 class Ledger(Protocol):
@@ -63,18 +61,20 @@ def _check_record(state: LedgerState, record: NodeEnrolled, *, may_replace: bool
     if record.key in state.revoked_keys:
         raise RefusalError("revoked", f"this key of {record.name} is revoked; join into a new directory")
     if keys and not may_replace:
-        message = f"{record.name} is enrolled with another key; revoke it, and then invite it again"
+        message = f"{record.name} is enrolled with another key; if that key is lost, use `invite --replace`"
         raise RefusalError("name_in_use", message)
 
 
-def _list_missing_records(state: LedgerState, *enrolments: NodeEnrolled) -> list[Record]:
-    """A witness has one key, so enrolling a new one revokes the old one."""
+def _list_missing_records(
+    state: LedgerState, *enrolments: NodeEnrolled, is_replacement: bool = False
+) -> list[Record]:
+    """Enrolling a new key revokes the old ones of a witness, and with `is_replacement` of a clinic."""
     records: list[Record] = []
     for item in enrolments:
         if item.invitation in state.used_invitations or item.key in state.revoked_keys:
             continue
         keys = _get_keys(state, item.role, item.name)
-        if item.role == WITNESS_ROLE and keys - {item.key}:
+        if (is_replacement or item.role == WITNESS_ROLE) and keys - {item.key}:
             records.append(NodeRevoked(name=item.name, role=item.role, keys=tuple(keys), reason="replaced"))
         records.append(item)
     return records
@@ -140,8 +140,9 @@ class Registrar:
             )
         else:
             state = self._require_state()
-            _check_record(state, record)
-            await self._ledger.commit_records(*_list_missing_records(state, record))
+            _check_record(state, record, may_replace=invitation.is_replacement)
+            records = _list_missing_records(state, record, is_replacement=invitation.is_replacement)
+            await self._ledger.commit_records(*records)
         logger.info("enrolled %s with key %s (witness: %s)", record.name, record.key, invitation.witness)
         return EnrolmentReply(
             IssuedCertificate(self._issue_certificate(record.name, CLINIC_ROLE, clinic_key)), witness
@@ -162,7 +163,7 @@ class Registrar:
         """Move claims into the ledger, and delete each founding key once its witness runs or is revoked."""
         waiting_names = set(self._founding_keys)
         while True:
-            await asyncio.sleep(_CLAIM_POLL_S)
+            await asyncio.sleep(_POLL_S)
             if (state := self._ledger.get_state()) is None:
                 continue
             with contextlib.suppress(RefusalError):
@@ -178,7 +179,7 @@ class Registrar:
     async def synchronise_cutoffs(self) -> None:
         """Copy later cutoffs from the file to the ledger and from the ledger to the file, until cancelled."""
         while True:
-            await asyncio.sleep(_CUTOFF_POLL_S)
+            await asyncio.sleep(_POLL_S)
             try:
                 local_ms = await asyncio.to_thread(self._cutoffs.read_cutoffs)
                 ledger_ms = self._require_state().invitation_cutoffs_ms
@@ -190,7 +191,7 @@ class Registrar:
                 continue
             except InputError as error:
                 logger.error("cannot synchronise the invitation cutoffs: %s", error)
-                await asyncio.sleep(_CUTOFF_RETRY_S)
+                await asyncio.sleep(10 * _POLL_S)
 
     async def _enrol_witness(
         self, invitation: Invitation, name: str, clinic_record: NodeEnrolled, signing_request: bytes | None
@@ -202,16 +203,18 @@ class Registrar:
         key = authority.load_key(key_file).public_key() if is_founding else _parse_key(signing_request)
         witness_record = _create_record(invitation, WITNESS_ROLE, name, key)
         claim = Claim(clinic_record, witness_record, invitation.issued_at_ms, time.time_ns() // 10**6)
+        is_replacement = invitation.is_replacement
         if state:
-            _check_record(state, claim.clinic)
-            _check_record(state, claim.witness, may_replace=invitation.is_recovery)
+            _check_record(state, claim.clinic, may_replace=is_replacement)
+            _check_record(state, claim.witness, may_replace=invitation.is_recovery or is_replacement)
         if is_founding or invitation.is_recovery:
             self._add_claim(invitation, claim, is_ledger_running=state is not None)
         elif state is None:
             message = f"the ledger is not running, so {name} needs a token from `invite --recover`"
             raise RefusalError("ledger_unavailable", message)
         if state:
-            await self._ledger.commit_records(*_list_missing_records(state, claim.clinic, claim.witness))
+            records = _list_missing_records(state, claim.clinic, claim.witness, is_replacement=is_replacement)
+            await self._ledger.commit_records(*records)
         return IssuedCertificate(self._issue_certificate(name, WITNESS_ROLE, key), founding_key)
 
     def _add_claim(self, invitation: Invitation, claim: Claim, *, is_ledger_running: bool) -> None:

@@ -145,7 +145,7 @@ class VersionRolledBack(_Record, frozen=True, kw_only=True, tag="version_rolled_
 
 
 class HoldersChanged(_Record, frozen=True, kw_only=True, tag="holders_changed"):
-    """New holders of a contribution, or else of the head `version` of `lineage`."""
+    """New holders of a contribution, or else of the retained `version` of `lineage`."""
 
     expert: int
     lineage: int

@@ -284,7 +284,7 @@ class LedgerState(msgspec.Struct, kw_only=True):
         _require(set(record.retired_contributions) == chain.pending.keys(), "unlisted retirement", record)
         chain.pending.clear()
         chain.min_base_version = record.version
-        self._append_version(record, parent.merge_count + 1)
+        self._append_version(record, parent.merge_count + (record.digest != parent.digest))
 
     def _append_version(
         self, record: records.VersionCommitted | records.VersionRolledBack, merge_count: int
@@ -325,12 +325,16 @@ class LedgerState(msgspec.Struct, kw_only=True):
             self._check_holders(record.holders, pending.record.clinic, record)
             pending.holders = record.holders
             return
-        head = self.get_head(record.lineage)
-        _require((record.version, record.digest) == (head.number, head.digest), "not the head", record)
+        retained = {
+            (version.number, version.digest): version for version in self.list_retained(record.lineage)
+        }
+        version = retained.get((record.version or 0, record.digest))
+        if version is None:
+            raise RuleViolationError(f"the version is not retained: {record}")
         self._check_holders(record.holders, None, record)
-        head.holders = record.holders
+        version.holders = record.holders
         if record.remainder_lost:
-            head.remainder_digest = None
+            version.remainder_digest = None
 
     def _split_lineage(self, record: records.LineageSplit) -> None:
         source = self._get_chain(record.expert, record.source)

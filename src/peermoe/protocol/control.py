@@ -192,6 +192,10 @@ class Welcome(_Message, frozen=True):
     followed: list[int] = []
 
 
+class ConfirmSession(_Message, frozen=True):
+    """A call with an empty answer, which proves that the process that reported its blobs still runs."""
+
+
 class KeysRevoked(_Message, frozen=True):
     keys: tuple[str, ...]
 

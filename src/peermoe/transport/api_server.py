@@ -4,7 +4,7 @@ import asyncio
 import codecs
 import hmac
 import logging
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Awaitable, Callable, Iterable, Mapping
 from typing import TypeVar
 
 import msgspec
@@ -111,7 +111,10 @@ class ApiServer(Collector):
     """`get_metrics` returns gauges, and counters under names that end in `_total`."""
 
     def __init__(
-        self, config: NodeConfig, endpoint: Endpoint, get_metrics: Callable[[], Mapping[str, float]]
+        self,
+        config: NodeConfig,
+        endpoint: Endpoint,
+        get_metrics: Callable[[], Awaitable[Mapping[str, float]]],
     ) -> None:
         try:
             self._authorization = b"Bearer " + config.api.token_file.read_bytes().strip()
@@ -122,6 +125,7 @@ class ApiServer(Collector):
         self._port = config.api.port
         self._endpoint = endpoint
         self._get_metrics = get_metrics
+        self._metrics: Mapping[str, float] = {}
         self._api_bytes = 0
         # Static pages, which hold no data and need no token.
         self.public_paths: set[str] = set()
@@ -147,7 +151,7 @@ class ApiServer(Collector):
         tasks.start_service(self._clean_up_on_stop(runner))
 
     def collect(self) -> Iterable[Metric]:
-        for name, value in {**self._get_metrics(), "api_bytes_total": self._api_bytes}.items():
+        for name, value in {**self._metrics, "api_bytes_total": self._api_bytes}.items():
             family = CounterMetricFamily if name.endswith("_total") else GaugeMetricFamily
             yield family(f"peermoe_{name}", name.replace("_", " "), value)
 
@@ -176,6 +180,7 @@ class ApiServer(Collector):
         return create_json_response({"error": code, "message": message}, status)
 
     async def _serve_metrics(self, _: web.Request) -> web.Response:
+        self._metrics = await self._get_metrics()
         registry = CollectorRegistry()
         registry.register(self)
         ProcessCollector(registry=registry)

@@ -30,11 +30,25 @@ def apply_changes(context: Context, changes: Sequence[Split | Move]) -> None:
     state = context.state
     for change in changes:
         _apply_change(context, change)
+    for move in _list_departures(state):
+        _apply_change(context, move)
     populated = {lineage for assigned in state.assignments.values() for lineage in assigned.values()}
     for lineage, chain in list(state.lineages.items()):
         if lineage != chain.expert and lineage not in populated and not chain.pending:
             context.outbox.append_record(LineageClosed(expert=chain.expert, lineage=lineage))
             context.holdings.release_obsolete_pins(chain.expert)
+
+
+def _list_departures(state: LedgerState) -> list[Move]:
+    """Return revoked clinics to the root lineages, so that theirs can close.
+
+    A move rather than a deletion keeps a name's version numbers rising if it is invited again.
+    """
+    names: dict[int, list[str]] = defaultdict(list)
+    for clinic in sorted(state.assignments.keys() - state.keys.get("clinic", {}).keys()):
+        for expert in state.assignments[clinic]:
+            names[expert].append(clinic)
+    return [Move(expert, expert, clinics) for expert, clinics in names.items()]
 
 
 def _apply_change(context: Context, change: Split | Move) -> None:

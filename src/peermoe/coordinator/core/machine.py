@@ -38,15 +38,15 @@ class CoordinatorMachine:
         self.fleet = self.context.fleet
         self.scheduler = Scheduler(self.context, config, matcher, wall_clock_offset)
         self.repairer = Repairer(self.context)
-        self._config = config
+        self.config = config
         self._saves = SaveTracker(self.context, lookup_history, self._handle_settled_contribution)
         self._repaired_at = now
         self._budget: tuple[tuple[int, float], Budget] | None = None
 
     def get_budget(self) -> Budget:
-        key = (max(len(self.state.joined_sequences), self._config.minimum_clinics), self.scheduler.deadline_s)
+        key = (max(len(self.state.joined_sequences), self.config.minimum_clinics), self.scheduler.deadline_s)
         if self._budget is None or self._budget[0] != key:
-            self._budget = key, compute_budget(self.state.genesis, key[0], self._config.interval_s, key[1])
+            self._budget = key, compute_budget(self.state.genesis, key[0], self.config.interval_s, key[1])
         return self._budget[1]
 
     def set_time(self, now: float) -> None:
@@ -60,7 +60,9 @@ class CoordinatorMachine:
             self._repaired_at = self.fleet.now
             self.repairer.repair_holdings(self.scheduler.merges.list_merging_lineages())
             for member in self.fleet.members.values():
-                if member.is_leaving and not operations.has_obligations(self.context, member.name):
+                if member.is_leaving and not operations.has_obligations(
+                    self.context, self.repairer, member.name
+                ):
                     self.revoke_node(member.name, "left")
         return self.context.outbox.take_output()
 
@@ -115,6 +117,7 @@ class CoordinatorMachine:
             return
         absence_s = self.fleet.get_absence_s(name)
         member.is_live, member.absent_since = is_live, self.fleet.now
+        self.context.holdings.unchecked_clinics.add(name)
         if is_live:
             self.context.placement.add_peer(name)
             if self.scheduler.round:
@@ -164,6 +167,7 @@ class CoordinatorMachine:
                 self.fleet.record_problem(member, self.state.round_number, message.code, message.message)
             case control.Leave():
                 member.is_leaving = True
+                self.context.holdings.unchecked_clinics.add(name)
 
     def commit_shared(self, parent_version: int, digest: str) -> bool:
         """Commit new shared weights if their parent is still the head and two live peers hold them."""
@@ -186,14 +190,19 @@ class CoordinatorMachine:
         self.context.heads.publish_head(SHARED)
         return True
 
-    def revoke_node(self, name: str, reason: str) -> NodeRevoked:
-        record = operations.revoke_node(self.context, name, reason)
+    def revoke_node(self, name: str, reason: str, *, keeps_contributions: bool = False) -> NodeRevoked:
+        record = operations.create_revocation(self.state, name, reason, keeps_contributions)
+        self.apply_revocation(record)
+        return record
+
+    def apply_revocation(self, record: NodeRevoked) -> None:
+        name = record.name
+        operations.commit_revocation(self.context, record)
         if record.role == "clinic" and (member := self.fleet.members.get(name)):
             self.disconnect_clinic(name)
             self.context.holdings.forget_clinic(name)
             self.context.heads.follow_experts(member, set())
             member.is_leaving, member.usage, member.example_counts = False, {}, {}
-        return record
 
     def _check_experts(self, experts: Iterable[int], *, allows_shared: bool = True) -> None:
         for expert in experts:

@@ -4,46 +4,40 @@ from peermoe.coordinator.core.context import Context
 from peermoe.coordinator.core.repair import Repairer
 from peermoe.errors import RefusalError
 from peermoe.ledger.records import NodeRevoked, VersionRolledBack, format_expert
+from peermoe.ledger.state import LedgerState
+from peermoe.model.protocol import SHARED
 from peermoe.protocol.control import KeysRevoked
 
 
-def revoke_node(context: Context, name: str, reason: str) -> NodeRevoked:
-    """Revoke every key of a clinic or witness, and retire the clinic's unmerged contributions."""
-    state = context.state
+def create_revocation(state: LedgerState, name: str, reason: str, keeps_contributions: bool) -> NodeRevoked:
+    """Return the record that revokes every key of a clinic or witness."""
     role = next((role for role in ("clinic", "witness") if name in state.keys.get(role, {})), None)
     if role is None:
         raise RefusalError("unknown_node", f"no clinic or witness named {name!r} has an unrevoked key")
     retired = [
-        pending.record
+        pending.record.contribution_id
         for chain in state.lineages.values()
         for pending in chain.pending.values()
-        if role == "clinic" and pending.record.clinic == name
+        if role == "clinic" and pending.record.clinic == name and not keeps_contributions
     ]
-    record = NodeRevoked(
-        name=name,
-        role=role,
-        keys=tuple(sorted(state.keys[role][name])),
-        reason=reason,
-        retired_contributions=tuple(saved.contribution_id for saved in retired),
-    )
+    keys = tuple(sorted(state.keys[role][name]))
+    return NodeRevoked(name=name, role=role, keys=keys, reason=reason, retired_contributions=tuple(retired))
+
+
+def commit_revocation(context: Context, record: NodeRevoked) -> None:
     context.outbox.append_record(record)
-    for expert in {saved.expert for saved in retired}:
+    for expert in context.state.versions if record.retired_contributions else ():
         context.holdings.release_obsolete_pins(expert)
-    announce_revocation(context, record)
-    return record
-
-
-def announce_revocation(context: Context, record: NodeRevoked) -> None:
     for clinic in context.fleet.members:
         context.outbox.send_message(clinic, KeysRevoked(record.keys))
 
 
-def has_obligations(context: Context, clinic: str) -> bool:
+def has_obligations(context: Context, repairer: Repairer, clinic: str) -> bool:
     """Whether the clinic is a holder of record, or the author of an unmerged contribution."""
-    return any(
-        clinic in context.state.get_head(lineage).holders
-        or any(clinic in (pending.record.clinic, *pending.holders) for pending in chain.pending.values())
-        for lineage, chain in context.state.lineages.items()
+    return clinic in repairer.list_holders() or any(
+        pending.record.clinic == clinic
+        for chain in context.state.lineages.values()
+        for pending in chain.pending.values()
     )
 
 
@@ -52,7 +46,9 @@ def roll_back_model(
 ) -> list[VersionRolledBack] | None:
     """Republish every lineage's weights as of the end of `round_number`, all or nothing.
 
-    Returns None while a restored version still lacks two live holders; call again later.
+    A lineage with unchanged weights gets a new version too: its saved and in-flight contributions were
+    trained together with the reverted parts. Returns None while a restored version still lacks two live
+    holders; call again later.
     """
     state = context.state
     if not 0 <= round_number <= state.round_number:
@@ -67,7 +63,7 @@ def roll_back_model(
                 f"round {round_number} is outside the retention window: the oldest retained version "
                 f"of expert {format_expert(chain.expert)} is from round {retained[0].round}",
             )
-        if target.digest != state.get_head(lineage).digest:
+        if chain.expert >= SHARED:
             targets[lineage] = target
     holders = {
         lineage: repairer.gather_holders(lineage, target, [target.digest])

@@ -1,6 +1,8 @@
-"""Restores two holders of every head and every unmerged contribution."""
+"""Restores two holders of every unmerged contribution and every version that a rollback may restore."""
 
-from collections.abc import Collection, Sequence
+import math
+from collections.abc import Collection, Iterator, Sequence
+from typing import NamedTuple
 
 from peermoe.blobs.store import Pin
 from peermoe.coordinator.core.context import Context
@@ -12,36 +14,51 @@ from peermoe.protocol.control import Replicate
 # How long a holder may be silent before it is replaced. No merge can start while both holders of a head are
 # away, so heads are repaired early; a contribution usually merges before its repair would finish.
 _HEAD_GRACE_S = 1.0
-_CONTRIBUTION_GRACE_S = 8.0
-# Clinics need this long to reconnect to a restarted coordinator.
-_START_GRACE_S = 5.0
-_RETRY_S = 4.0
+_GRACE_S = 8.0
+
+
+class _Deficit(NamedTuple):
+    """Something with a holder of record that is not live, or has not reported it in its current session."""
+
+    lineage: int
+    subject: Pending | Version
 
 
 class Repairer:
+    """The ledger is scanned only after it has grown or a holder's state has changed."""
+
     def __init__(self, context: Context) -> None:
-        self.under_replicated: list[str] = []
         self._context = context
         self._state = context.state
         self._fleet = context.fleet
+        self._deficits: list[_Deficit] = []
+        self._holders: set[str] = set()
+        self._scanned_sequence = 0
+        # lineage -> its head's number, and when a scan first saw that head
+        self._head_times: dict[int, tuple[int, float]] = {}
         # first pin of a repair -> when it was last requested, and how often
         self._requests: dict[Pin, tuple[float, int]] = {}
 
+    def list_under_replicated(self) -> list[str]:
+        """Name what lacks two live holders of record that have reported it. No grace period applies."""
+        self._update_deficits()
+        return [self._describe_deficit(deficit) for deficit in self._deficits if not self._is_lost(*deficit)]
+
+    def list_holders(self) -> set[str]:
+        """Return every holder of record."""
+        self._update_deficits()
+        return self._holders
+
     def repair_holdings(self, merging_lineages: Collection[int]) -> None:
-        self.under_replicated = []
-        holdings = self._context.holdings
-        trusted = set(filter(self._is_eligible, self._fleet.members.keys() - holdings.unchecked_clinics))
-        holdings.unchecked_clinics = set()
-        for lineage, chain in self._state.lineages.items():
-            head = self._state.get_head(lineage)
-            is_computable = head.number == 0 and self._state.genesis.model.seeded
-            if not is_computable and lineage not in merging_lineages and not self._repair_head(lineage, head):
-                self.under_replicated.append(f"expert {format_expert(chain.expert)}, version {head.number}")
-            for contribution_id, pending in chain.pending.items():
-                if not trusted.issuperset(pending.holders) and not self._repair_contribution(pending):
-                    self.under_replicated.append(contribution_id)
-                    holdings.unchecked_clinics.update(pending.holders)
-        oldest = self._fleet.now - 30 * _RETRY_S
+        self._update_deficits()
+        for lineage, subject in self._deficits:
+            if isinstance(subject, Pending):
+                self._repair_contribution(subject)
+            elif subject is not self._state.get_head(lineage):
+                self._repair_retained(lineage, subject)
+            elif lineage not in merging_lineages:
+                self._repair_head(lineage, subject)
+        oldest = self._fleet.now - 15 * _GRACE_S
         self._requests = {pin: request for pin, request in self._requests.items() if request[0] > oldest}
 
     def gather_holders(
@@ -64,64 +81,125 @@ class Repairer:
         pins = [Pin(expert, head_number, digest, lineage=lineage) for digest in digests]
         return self._replicate_pins(pins, list(filter(self._is_eligible, ordered)), sources)
 
-    def _is_eligible(self, name: str) -> bool:
-        member = self._fleet.members[name]
-        return member.is_live and member.peer is not None and not member.is_leaving
+    def _update_deficits(self) -> None:
+        holdings = self._context.holdings
+        unchecked, holdings.unchecked_clinics = holdings.unchecked_clinics, set()
+        if self._scanned_sequence != self._state.sequence or not unchecked.isdisjoint(self._holders):
+            self._scanned_sequence = self._state.sequence
+            unchecked.update(*(deficit.subject.holders for deficit in self._deficits))
+            self._deficits = list(self._scan_ledger(unchecked))
+        self._deficits = [deficit for deficit in self._deficits if not self._is_replicated(*deficit)]
 
-    def _is_intact(self, holder: str, confirmed: Collection[str], grace_s: float) -> bool:
-        member = self._fleet.members.get(holder)
+    def _scan_ledger(self, unchecked: set[str]) -> Iterator[_Deficit]:
+        """A record names only holders that have reported, so only a later change can invalidate one."""
+        state, trusted = self._state, set(filter(self._is_eligible, self._fleet.members.keys() - unchecked))
+        self._holders, head_times, self._head_times = set(), self._head_times, {}
+        for lineage, chain in state.lineages.items():
+            number, seen_at = head_times.get(lineage, (-1, 0.0))
+            head_number = chain.ancestry[-1]
+            self._head_times[lineage] = head_number, seen_at if number == head_number else self._fleet.now
+            subjects: list[Pending | Version] = [*chain.pending.values(), *self._list_held_versions(lineage)]
+            for subject in subjects:
+                self._holders.update(subject.holders)
+                if not (subject.holders and trusted.issuperset(subject.holders)):
+                    yield _Deficit(lineage, subject)
+
+    def _list_held_versions(self, lineage: int) -> list[Version]:
+        """Newest first. Every clinic can compute version 0 of a seeded model."""
+        versions, is_seeded = self._state.list_retained(lineage), self._state.genesis.model.seeded
+        return [version for version in reversed(versions) if version.number or not is_seeded]
+
+    def _find_reporters(self, lineage: int, subject: Pending | Version) -> Collection[str]:
+        holdings = self._context.holdings
+        if isinstance(subject, Pending):
+            return holdings.get_reports(get_pending_pin(subject))
+        remainder_digest = subject.remainder_digest if subject is self._state.get_head(lineage) else None
+        return holdings.find_version_holders(
+            self._state.lineages[lineage].expert, subject.digest, remainder_digest
+        )
+
+    def _is_replicated(self, lineage: int, subject: Pending | Version) -> bool:
+        if not (subject.holders and all(map(self._is_eligible, subject.holders))):
+            return False
+        return all(map(self._find_reporters(lineage, subject).__contains__, subject.holders))
+
+    def _is_lost(self, lineage: int, subject: Pending | Version) -> bool:
+        """An earlier version without any copy is no longer a rollback target, and no repair awaits it."""
+        if isinstance(subject, Pending) or subject is self._state.get_head(lineage):
+            return False
+        is_destroyed = all(self._is_destroyed(holder, ()) for holder in subject.holders)
+        return is_destroyed and not self._find_reporters(lineage, subject)
+
+    def _describe_deficit(self, deficit: _Deficit) -> str:
+        if isinstance(deficit.subject, Pending):
+            return deficit.subject.record.contribution_id
+        expert = format_expert(self._state.lineages[deficit.lineage].expert)
+        return f"expert {expert}, version {deficit.subject.number}"
+
+    def _is_eligible(self, name: str) -> bool:
+        member = self._fleet.members.get(name)
+        return member is not None and member.is_live and member.peer is not None and not member.is_leaving
+
+    def _may_return(self, holder: str, confirmed: Collection[str], grace_s: float) -> bool:
+        """Whether repair should still wait for the holder, rather than replace it."""
+        member, absence_s = self._fleet.members.get(holder), self._fleet.get_absence_s(holder)
         if member is None:
-            return (
-                holder in self._state.joined_sequences and self._fleet.get_absence_s(holder) < _START_GRACE_S
-            )
-        is_present = member.is_live or self._fleet.now - member.absent_since < grace_s
-        return is_present and holder in confirmed and member.peer is not None and not member.is_leaving
+            # Clinics need seconds to reconnect to a restarted coordinator.
+            return holder in self._state.joined_sequences and absence_s < max(grace_s, _GRACE_S)
+        return absence_s < grace_s and holder in confirmed and bool(member.peer) and not member.is_leaving
 
     def _is_destroyed(self, holder: str, confirmed: Collection[str]) -> bool:
         is_revoked = holder not in self._state.joined_sequences
         return is_revoked or (holder in self._fleet.members and holder not in confirmed)
 
-    def _repair_head(self, lineage: int, head: Version) -> bool:
-        expert, holdings = self._state.lineages[lineage].expert, self._context.holdings
-        confirmed = holdings.find_version_holders(expert, head.digest, head.remainder_digest)
-        if head.holders and all(self._is_intact(holder, confirmed, _HEAD_GRACE_S) for holder in head.holders):
-            return True
+    def _repair_head(self, lineage: int, head: Version) -> None:
+        confirmed = self._find_reporters(lineage, head)
+        if head.holders and all(self._may_return(name, confirmed, _HEAD_GRACE_S) for name in head.holders):
+            return
         is_remainder_lost = (
             head.remainder_digest is not None
             and not confirmed
             and all(self._is_destroyed(holder, confirmed) for holder in head.holders)
         )
-        has_remainder = head.remainder_digest and not is_remainder_lost
-        digests = (
-            [head.digest, head.remainder_digest] if head.remainder_digest and has_remainder else [head.digest]
-        )
-        holders = self.gather_holders(lineage, head, digests)
-        if holders:
+        remainder = [head.remainder_digest] if head.remainder_digest and not is_remainder_lost else []
+        self._replace_holders(lineage, head, [head.digest, *remainder], is_remainder_lost)
+
+    def _repair_retained(self, lineage: int, version: Version) -> None:
+        # Where merges follow each other within the grace period, the version is about to leave the retention
+        # window, and copying eight versions for every paused holder would compete with those merges.
+        is_expiring = self._fleet.now - self._head_times[lineage][1] < _GRACE_S
+        grace_s, confirmed = math.inf if is_expiring else _GRACE_S, self._find_reporters(lineage, version)
+        if not (
+            version.holders and all(self._may_return(name, confirmed, grace_s) for name in version.holders)
+        ):
+            self._replace_holders(lineage, version, [version.digest], False)
+
+    def _replace_holders(
+        self, lineage: int, version: Version, digests: Sequence[str], is_remainder_lost: bool
+    ) -> None:
+        holders = self.gather_holders(lineage, version, digests)
+        # Lineages share the versions from before their split, so this pass may have recorded them already.
+        if holders and (holders != version.holders or is_remainder_lost):
             self._context.outbox.append_record(
                 HoldersChanged(
-                    expert=expert,
+                    expert=self._state.lineages[lineage].expert,
                     lineage=lineage,
-                    digest=head.digest,
+                    digest=version.digest,
                     holders=holders,
-                    version=head.number,
+                    version=version.number,
                     remainder_lost=is_remainder_lost,
                 )
             )
-        return holders is not None
 
-    def _repair_contribution(self, pending: Pending) -> bool:
+    def _repair_contribution(self, pending: Pending) -> None:
         record, pin = pending.record, get_pending_pin(pending)
         confirmed = self._context.holdings.get_reports(pin)
-        first, second = pending.holders
-        if self._is_intact(first, confirmed, _CONTRIBUTION_GRACE_S) and self._is_intact(
-            second, confirmed, _CONTRIBUTION_GRACE_S
-        ):
-            return True
+        if all(self._may_return(name, confirmed, _GRACE_S) for name in pending.holders):
+            return
         eligible = [name for name in confirmed if name != record.clinic and self._is_eligible(name)]
         # The author's uplink is the last resort.
         sources = sorted(filter(self._fleet.is_live, confirmed), key=lambda name: name == record.clinic)
-        holders = self._replicate_pins([pin], eligible, sources)
-        if holders:
+        if holders := self._replicate_pins([pin], eligible, sources):
             self._context.outbox.append_record(
                 HoldersChanged(
                     expert=record.expert,
@@ -131,7 +209,6 @@ class Repairer:
                     contribution_id=record.contribution_id,
                 )
             )
-        return holders is not None
 
     def _replicate_pins(
         self, pins: list[Pin], holders: list[str], sources: list[str]
@@ -139,8 +216,8 @@ class Repairer:
         if len(holders) >= 2:
             self._requests.pop(pins[0], None)
             return tuple(holders[:2])
-        requested_at, request_count = self._requests.get(pins[0], (self._fleet.now - _RETRY_S, 0))
-        if sources and self._fleet.now - requested_at >= _RETRY_S:
+        requested_at, request_count = self._requests.get(pins[0], (-math.inf, 0))
+        if sources and self._fleet.now - requested_at >= _GRACE_S / 2:
             source = sources[request_count % len(sources)]
             # A rotating choice spreads the repairs of one failure, and avoids a target that keeps failing.
             names = self._context.placement.choose_peers(8, {source, pins[0].clinic, *holders})

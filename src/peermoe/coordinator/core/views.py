@@ -34,7 +34,7 @@ def describe_fleet(machine: CoordinatorMachine) -> FleetView:
     return FleetView(
         clinics=[_describe_clinic(machine, name) for name in sorted(state.keys.get("clinic", ()))],
         lineages=lineages,
-        under_replicated=machine.repairer.under_replicated,
+        under_replicated=machine.repairer.list_under_replicated(),
         problem_counts=dict(machine.fleet.problem_counts),
     )
 

@@ -38,7 +38,7 @@ class NodeClient:
         return None
 
     async def fetch_status(self, coordinator: Node) -> Status | None:
-        body = await self._send_request("GET", coordinator, "/v1/status")
+        body = await self._send_request("GET", coordinator, "/v1/status?confirm=false")
         return msgspec.json.decode(body, type=Status) if body else None
 
     async def fetch_rounds(self, coordinator: Node, after_round: int) -> list[RoundResult] | None:

@@ -1,0 +1,71 @@
+"""Proves a count of zero under-replicated blobs, which a lease alone cannot: it outlives its process."""
+
+import asyncio
+import contextlib
+from collections.abc import Mapping
+
+from peermoe.coordinator.allowance import Allowance
+from peermoe.coordinator.core.machine import CoordinatorMachine
+from peermoe.errors import RefusalError
+from peermoe.protocol.control import ConfirmSession
+from peermoe.transport.connection import Connection
+from peermoe.transport.liveness import RoundTripEstimator
+
+# One request and its response, with TLS and TCP/IP headers.
+_CONFIRMATION_BYTES = 360
+# Of the budget's spare bytes in a round, so that polling the status cannot crowd out shared updates.
+_MAX_SPARE_SHARE = 0.1
+
+
+class HolderConfirmation:
+    def __init__(
+        self,
+        machine: CoordinatorMachine,
+        allowance: Allowance,
+        sessions: Mapping[str, Connection],
+        estimator: RoundTripEstimator,
+    ) -> None:
+        self._machine = machine
+        self._allowance = allowance
+        self._sessions = sessions
+        self._estimator = estimator
+        # When the token bucket of confirmation bytes will be full again.
+        self._refilled_at = 0.0
+
+    async def list_under_replicated(self) -> list[str]:
+        """Empty only if every holder of record answers, in the session that reported its blobs, a request
+        sent after this call began. Only a result that would be empty costs any bytes."""
+        repairer = self._machine.repairer
+        if subjects := repairer.list_under_replicated():
+            return subjects
+        connections = {name: self._sessions[name] for name in sorted(repairer.list_holders())}
+        timeout_s = self._estimator.compute_timeout()
+        if not await self._reserve_bytes(len(connections) * _CONFIRMATION_BYTES, timeout_s):
+            return ["unconfirmed: the byte allowance has no room to ask the holders; ask again later"]
+        unconfirmed = dict(connections)
+
+        async def confirm_holder(name: str) -> None:
+            with contextlib.suppress(ConnectionError, RefusalError):
+                await connections[name].start_call(ConfirmSession(), is_watched=False)
+                del unconfirmed[name]
+
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(timeout_s):
+                await asyncio.gather(*map(confirm_holder, connections))
+        for connection in unconfirmed.values():
+            # This expires the lease, so that later reads need no timeout and repair starts.
+            if not connection.lease.is_probing:
+                connection.probe_if_silent(asyncio.get_running_loop().time(), 0.0)
+        return [f"unconfirmed: the copies on {name}" for name in unconfirmed]
+
+    async def _reserve_bytes(self, byte_count: int, max_wait_s: float) -> bool:
+        machine = self._machine
+        now, period_s = machine.fleet.now, max(machine.config.interval_s, machine.scheduler.deadline_s)
+        quota_bytes = _MAX_SPARE_SHARE * max(machine.get_budget().spare_bytes, 1)
+        refilled_at = max(self._refilled_at, now) + period_s * byte_count / quota_bytes
+        wait_s = refilled_at - now - period_s
+        if byte_count and (wait_s > max_wait_s or byte_count > self._allowance.count_optional_bytes()):
+            return False
+        self._refilled_at = refilled_at
+        await asyncio.sleep(wait_s)
+        return True

@@ -1,0 +1,125 @@
+"""The schedule's action and rules for `under_replicated_count`, retained versions and rollbacks."""
+
+import contextlib
+from unittest import mock
+
+import numpy as np
+
+from peermoe.errors import RefusalError
+from peermoe.ledger import records
+from peermoe.model.mean_aggregator import MeanAggregator
+from peermoe.model.protocol import SHARED
+from tests.deterministic.oracle import get_pin
+
+
+def _list_retained(schedule):
+    """Return the records of the versions after version 0 that a rollback may restore."""
+    retained = []
+    for lineage, chain in schedule.oracle.chains.items():
+        merge_count = 0
+        for index, version in reversed(list(enumerate(chain))):
+            if merge_count > schedule.genesis.retained_versions:
+                break
+            retained.append(version)
+            if isinstance(version, records.VersionRolledBack):
+                initial_digest = schedule.genesis.initial_digests[version.expert]
+                merge_count += version.digest != (chain[index - 1].digest if index else initial_digest)
+            else:
+                merge_count += bool(version.contributions) or lineage == SHARED
+    return retained
+
+
+def _list_deficits(schedule, nodes):
+    """Name each unmerged contribution and retained version with fewer than two copies on `nodes`."""
+    nodes = [node for node in nodes if node.name not in schedule.oracle.revoked]
+    digests = [{pin.digest for pin in node.pins} for node in nodes]
+    return {
+        identity
+        for identity, (saved, _) in schedule.oracle.pending.items()
+        if sum(node.name != saved.clinic and get_pin(saved) in node.pins for node in nodes) < 2
+    } | {
+        f"version {version.version} of expert {version.expert}"
+        for version in _list_retained(schedule)
+        if sum(version.digest in held for held in digests) < 2
+    }
+
+
+def is_fully_replicated(schedule):
+    return schedule.oracle.is_fully_replicated() and not _list_deficits(schedule, schedule.clinics.values())
+
+
+def read_replica_count(schedule):
+    """Read the count, often just after a holder has stopped in a way that the coordinator cannot see."""
+    world, oracle = schedule.world, schedule.oracle
+    coordinator = next((node for node in schedule.coordinators if node.is_running), None)
+    if coordinator is None:
+        return None
+    holder = schedule.choose_node(schedule.clinics.values())
+    match fault := schedule.random.choice(("nothing", "pause", "power loss")):
+        case "pause":
+            holder.process.pause(schedule.draw_duration())
+        case "power loss":
+            holder.start_process(holder.stop_process(notice_s=3), schedule.draw_duration())
+    # Not the nodes that run now: one that resumes or rejoins during the read may confirm its copies.
+    resume_times = {node: node.process.paused_until for node in schedule.clinics.values()}
+    deficits_by_resume_time = {
+        limit: _list_deficits(schedule, [node for node in resume_times if resume_times[node] <= limit])
+        for limit in {world.now, *(time for time in resume_times.values() if time > world.now)}
+    }
+
+    async def check_count():
+        with contextlib.suppress(RefusalError):
+            epoch = coordinator.service.get_machine().state.epoch
+            subjects = await coordinator.service.list_under_replicated()
+            # A superseded coordinator cannot know of later records.
+            if subjects or _has_later_epoch(oracle, epoch):
+                return
+            oracle.counts["zero_replica_counts"] += 1
+            limit = max(limit for limit in deficits_by_resume_time if limit <= world.now)
+            running = [node for node in resume_times if resume_times[node] <= world.now]
+            deficits = deficits_by_resume_time[limit] & _list_deficits(schedule, running)
+            assert not deficits, f"P1: the count is 0, but {sorted(deficits)} lack two running holders"
+
+    coordinator.process.run_function(coordinator.process.create_task, check_count()).add_done_callback(
+        lambda task: task.cancelled() or task.exception() is None or world.errors.append(task.exception())
+    )
+    return f"after {fault} at {holder.name}"
+
+
+def _has_later_epoch(oracle, epoch):
+    return any(
+        isinstance(item, records.EpochStarted) and item.epoch > epoch for item in oracle.records.values()
+    )
+
+
+class _StatefulAggregator(MeanAggregator):
+    """Stands for one with momentum, which is valid only on the weights that its last step produced."""
+
+    last_result = None
+
+    def apply_sums(self, round_number, shared, summaries, sums):
+        for name, tensor in (self.last_result or {}).items():
+            assert np.array_equal(tensor, shared[name]), "the aggregator has the state of a reverted step"
+        self.last_result = super().apply_sums(round_number, shared, summaries, sums)
+        return self.last_result
+
+
+@contextlib.contextmanager
+def observe_rollbacks(schedule):
+    """Nothing that was computed before a rollback may take effect after it."""
+    oracle, acknowledge_records = schedule.oracle, schedule.oracle.acknowledge_records
+
+    def check_batch(numbered_records):
+        numbered_records = list(numbered_records)
+        new_records = [record for sequence, record in numbered_records if sequence not in oracle.records]
+        earlier_ids = set(oracle.pending)
+        acknowledge_records(numbered_records)
+        if any(isinstance(record, records.VersionRolledBack) for record in new_records):
+            survivors = earlier_ids & oracle.pending.keys()
+            assert not survivors, f"{sorted(survivors)} are still unmerged after a rollback"
+
+    with (
+        mock.patch.object(oracle, "acknowledge_records", check_batch),
+        mock.patch("peermoe.coordinator.shared_reducer.create_aggregator", _StatefulAggregator),
+    ):
+        yield

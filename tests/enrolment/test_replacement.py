@@ -1,0 +1,65 @@
+"""A lost machine is replaced on a network of real processes."""
+
+import shutil
+
+import safetensors.numpy
+
+from tests.support.cluster import COORDINATOR
+from tests.support.commands import wait_until
+from tests.support.deployment import SMALL_MODEL, Deployment
+
+
+def save_contribution(deployment, name, expert):
+    response = deployment.send_request(name, "GET", f"/v1/experts/{expert}/weights")
+    delta = {key: 0 * tensor + 1e-3 for key, tensor in safetensors.numpy.load(response.body).items()}
+    query = f"base_version={response.headers['X-Version']}&base_digest={response.headers['X-Digest']}"
+    path = f"/v1/experts/{expert}/contributions?{query}&example_count=10"
+    return deployment.post_json(name, path, safetensors.numpy.save(delta))["contribution_id"]
+
+
+def test_a_replaced_or_revoked_machine_can_keep_its_saved_contributions(tmp_path):
+    with Deployment(tmp_path, "--witnesses", 3, *SMALL_MODEL, clinic_count=4) as deployment:
+        shutil.rmtree(tmp_path / "data")
+        *_, lost, stolen = deployment.clinic_names
+        deployment.start_founders(3)
+        deployment.join_clinic(stolen, deployment.invite_clinics(stolen)[stolen])
+        deployment.start_node(stolen)
+        deployment.wait_for_ready(stolen)
+        # The next round is an hour away, so both stay unmerged.
+        wait_until(lambda: deployment.read_ledger("round_closed"))
+        saved_ids = {save_contribution(deployment, name, index) for index, name in enumerate((lost, stolen))}
+
+        deployment.kill_node(lost)
+        shutil.rmtree(tmp_path / lost)
+        token = deployment.invite_clinics("--replace", f"--witness=witness-3={lost}")[lost]
+        deployment.join_clinic(lost, token)
+        deployment.start_node(lost)
+        deployment.wait_for_json(
+            COORDINATOR,
+            "/v1/status",
+            lambda status: (
+                (status["live_clinic_count"], len(status["connected_witnesses"])) == (4, 3)
+                and not status["under_replicated_count"]
+            ),
+        )
+        deployment.run_command(COORDINATOR, "revoke", stolen, "--keep-contributions")
+        assert [record["name"] for record in deployment.read_ledger("node_revoked")] == [
+            lost,
+            "witness-3",
+            stolen,
+        ]
+
+        deployment.kill_node(COORDINATOR)
+        config_file = deployment.get_config_file(COORDINATOR)
+        config_file.write_text(config_file.read_text().replace("interval_s = 3600", "interval_s = 1"))
+        deployment.start_coordinator()
+        wait_until(
+            lambda: (
+                saved_ids
+                == {
+                    entry["contribution_id"]
+                    for record in deployment.read_ledger("version_committed")
+                    for entry in record["contributions"]
+                }
+            )
+        )
