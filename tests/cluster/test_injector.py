@@ -1,10 +1,12 @@
 import asyncio
 import signal
+import time
+from itertools import islice
 from types import SimpleNamespace
 
 import pytest
 
-from peermoe.testing.cluster import injector
+from peermoe.testing.cluster import injector, schedule
 from peermoe.testing.cluster.schedule import Fault
 
 
@@ -13,6 +15,9 @@ class RecordingSupervisor:
         self.running = set(names)
         self.paused = set()
         self.start_count = 0
+
+    def has_node(self, name):
+        return name != "remote"
 
     def find_pid(self, name):
         return 1 if name in self.running else None
@@ -38,18 +43,27 @@ def create_injector(clinic_count):
 
 
 @pytest.mark.parametrize(("clinic_count", "expected_counts"), [(100, {5}), (30, {1, 2}), (8, {0, 1})])
-async def test_the_paused_share_is_kept_and_ends_on_cancellation(monkeypatch, clinic_count, expected_counts):
-    monkeypatch.setattr(injector, "PAUSE_RANGE_S", (0.005, 0.02))
-    fault_injector, supervisor, log = create_injector(clinic_count)
-    task = asyncio.create_task(fault_injector.keep_paused(0.05, seed=0))
-    counts = set()
-    while len(log) < 20:
+def test_the_paused_share_is_kept(clinic_count, expected_counts):
+    pauses = list(islice(schedule.generate_pauses(list(map(str, range(clinic_count))), 0.05, seed=0), 300))
+    counts = [
+        len({pause.target for pause in pauses if pause.at_s <= time_s < pause.at_s + pause.duration_s})
+        for time_s in range(int(pauses[-1].at_s))
+    ]
+    assert set(counts) == expected_counts
+    assert sum(counts) / len(counts) == pytest.approx(0.05 * clinic_count, rel=0.02)
+    assert all(5 <= pause.duration_s <= 60 for pause in pauses)
+    assert len({pause.target for pause in pauses}) > 5
+
+
+async def test_pauses_join_their_schedule_late_and_end_on_cancellation():
+    fault_injector, supervisor, log = create_injector(100)
+    task = asyncio.create_task(fault_injector.keep_paused(0.05, 0, origin_at=time.time() - 500))
+    while len(supervisor.paused) < 5:
         await asyncio.sleep(0)
-        counts |= {len(supervisor.paused)} if log else set()
+    pauses = islice(schedule.generate_pauses(list(map(str, range(100))), 0.05, seed=0), 300)
+    assert supervisor.paused == {pause.target for pause in pauses if 0 < 500 - pause.at_s < pause.duration_s}
     task.cancel()
     await asyncio.wait([task])
-    assert counts == expected_counts
-    assert len({event.node for event in log}) > 5
     assert not supervisor.paused
     assert all(event.ended_at for event in log)
 

@@ -1,8 +1,6 @@
 """Applies scheduled faults and random pauses to real processes. Faults on one node may overlap."""
 
 import asyncio
-import math
-import random
 import signal
 import time
 from collections import Counter, defaultdict
@@ -16,10 +14,9 @@ from peermoe.testing.cluster.manifest import Manifest
 from peermoe.testing.cluster.node_state import copy_state, replace_state
 from peermoe.testing.cluster.processes import wait_for_pause
 from peermoe.testing.cluster.report import FaultEvent
-from peermoe.testing.cluster.schedule import Fault
+from peermoe.testing.cluster.schedule import Fault, generate_pauses
 from peermoe.testing.cluster.supervisor import Supervisor
 
-PAUSE_RANGE_S: Final = (5.0, 60.0)
 # A restart clears a node's partition, and a paused node cannot accept one, so the request is repeated.
 _PARTITION_REPEAT_S: Final = 0.5
 
@@ -43,33 +40,25 @@ class FaultInjector:
         self._state_locks = defaultdict[str, asyncio.Lock](asyncio.Lock)
 
     async def run_schedule(self, faults: Sequence[Fault], first_round_at: float, copy_parent: Path) -> None:
-        """Each fault's target must be a node's name."""
+        """Each fault's target must be a node's name. Faults of other machines' nodes are left to them."""
         async with asyncio.TaskGroup() as tasks:
             for index, fault in enumerate(faults):
-                tasks.create_task(self._apply_fault(fault, first_round_at, copy_parent / str(index)))
+                if self._supervisor.has_node(fault.target):
+                    tasks.create_task(self._apply_fault(fault, first_round_at, copy_parent / str(index)))
 
-    async def keep_paused(self, fraction: float, seed: int) -> None:
-        """Keep `fraction` of the clinics paused until cancelled."""
-        paused_count = round(fraction * len(self._clinic_names), 9)
-        paused_names: set[str] = set()
+    async def keep_paused(self, fraction: float, seed: int, origin_at: float) -> None:
+        """Keep `fraction` of the clinics paused until cancelled, by a schedule that began at `origin_at`."""
         async with asyncio.TaskGroup() as tasks:
-            for slot in range(math.ceil(paused_count)):
-                generator = random.Random(f"pauses/{seed}/{slot}")
-                tasks.create_task(self._fill_pause_slot(min(1, paused_count - slot), generator, paused_names))
+            for fault in generate_pauses(self._clinic_names, fraction, seed):
+                # Another machine's pauses are also waited for, so that this loop never runs far ahead.
+                await _sleep_until(origin_at + fault.at_s)
+                ends_at = origin_at + fault.at_s + (fault.duration_s or 0)
+                if ends_at > time.time() and self._supervisor.has_node(fault.target):
+                    tasks.create_task(self._pause_until(fault.target, ends_at))
 
-    async def _fill_pause_slot(
-        self, duty_cycle: float, generator: random.Random, paused_names: set[str]
-    ) -> None:
-        while True:
-            while (name := generator.choice(self._clinic_names)) in paused_names:
-                pass
-            duration_s = generator.uniform(*PAUSE_RANGE_S)
-            paused_names.add(name)
-            with self._pause_node(name, "pause"):
-                await asyncio.sleep(duration_s)
-            paused_names.remove(name)
-            if duty_cycle < 1:
-                await asyncio.sleep(duration_s * (1 / duty_cycle - 1))
+    async def _pause_until(self, name: str, unix_time: float) -> None:
+        with self._pause_node(name, "pause"):
+            await _sleep_until(unix_time)
 
     async def _apply_fault(self, fault: Fault, first_round_at: float, copy_directory: Path) -> None:
         name, duration_s = fault.target, fault.duration_s or 0

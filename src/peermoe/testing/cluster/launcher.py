@@ -1,42 +1,34 @@
 """Runs a local cluster: starts its nodes, follows its rounds, injects faults and writes the report."""
 
 import asyncio
-import shutil
 import signal
 import statistics
 import time
-from contextlib import ExitStack, aclosing, closing, suppress
+from contextlib import aclosing, suppress
 from pathlib import Path
 from typing import Final, Protocol
 
 import msgspec
 
-from peermoe.blobs.codec import get_encoding
-from peermoe.clinic.main import run_clinic
-from peermoe.coordinator.main import run_coordinator
 from peermoe.data.links import FAULT_TOLERANT_INBOUND_COUNT
 from peermoe.errors import InputError
-from peermoe.model.layout import ModelLayout
 from peermoe.protocol.reports import RoundResult, Status
 from peermoe.storage.files import replace_file
 from peermoe.testing.cluster import processes
 from peermoe.testing.cluster.api import NodeClient
+from peermoe.testing.cluster.assembly import create_report, create_workload, get_copy_parent, open_cluster
 from peermoe.testing.cluster.injector import FaultInjector
 from peermoe.testing.cluster.manifest import MANIFEST_NAME, Manifest, Node
 from peermoe.testing.cluster.options import ClusterOptions
-from peermoe.testing.cluster.provision import ProvisionedCluster, lock_state_directory, provision_cluster
-from peermoe.testing.cluster.report import Report, RoundReport, Workload, compute_round_report
-from peermoe.testing.cluster.supervisor import Program, Supervisor
-from peermoe.testing.emulator.process import LinkEmulator
+from peermoe.testing.cluster.provision import ProvisionedCluster
+from peermoe.testing.cluster.report import Report, RoundReport, compute_round_report
+from peermoe.testing.cluster.supervisor import Supervisor
 
 _POLL_INTERVAL_S: Final = 0.1
 # A status costs the coordinator one system call per clinic.
 _POLL_S_PER_CLINIC: Final = 0.0005
 _START_TIMEOUT_S: Final = 600.0
 _READINESS_PROBE_COUNT: Final = 8
-_CLINICS_PER_NICENESS: Final = 100
-# Leaves room below 19 for the trainer's thread.
-_MAX_CLINIC_NICENESS: Final = 9
 
 
 class Observer(Protocol):
@@ -77,20 +69,8 @@ class _Run:
         self._first_round_at: float | None = None
         self._has_first_round = asyncio.Event()
         self._is_report_written = False
-        spec, layout = cluster.genesis.model, ModelLayout(cluster.genesis.model)
-        self._workload = Workload(
-            links={clinic.name: options.scale_link(clinic.link) for clinic in options.clinics},
-            server_mbps=options.server_mbps * options.link_scale if options.link_mode != "unshaped" else None,
-            contribution_bytes=get_encoding(cluster.genesis.encoding).get_size(layout.expert.element_count),
-            default_contribution_count=spec.experts_per_round if options.train else 0,
-        )
-        self.report = Report(
-            full_model_exchange_bytes=2 * len(options.clinics) * layout.model_bytes,
-            clinic_count=len(options.clinics),
-            encoding=cluster.genesis.encoding,
-            links=options.link_mode,
-            round_results=[] if options.report_details else msgspec.UNSET,
-        )
+        self._workload = create_workload(options, cluster.genesis)
+        self.report = create_report(options, cluster.genesis)
 
     async def run_until_stopped(self) -> None:
         task = asyncio.create_task(self._run_rounds())
@@ -168,13 +148,13 @@ class _Run:
 
     async def _inject_pauses(self, injector: FaultInjector) -> None:
         await self._has_first_round.wait()
-        await injector.keep_paused(self._options.paused_fraction, self._cluster.seed)
+        await injector.keep_paused(self._options.paused_fraction, self._cluster.seed, time.time())
 
     async def _inject_schedule(self, injector: FaultInjector) -> None:
         await self._has_first_round.wait()
         assert self._first_round_at is not None
         await injector.run_schedule(
-            self._cluster.faults, self._first_round_at, _get_copy_parent(self._options)
+            self._cluster.faults, self._first_round_at, get_copy_parent(self._options)
         )
 
     async def _poll_coordinator(self, client: NodeClient) -> bool:
@@ -219,48 +199,16 @@ class _Run:
         self._is_report_written = True
 
 
-def _get_copy_parent(options: ClusterOptions) -> Path:
-    return options.state_directory / "rollback-copies"
-
-
-def _kill_orphaned_nodes(state_directory: Path) -> None:
-    """An outside tool may have restarted a node of this cluster after the previous launcher ended."""
-    pids = (
-        processes.find_restarted_pid(pid_file, state_directory / "config" / f"{pid_file.stem}.toml")
-        for pid_file in (state_directory / "run").glob("*.pid")
-    )
-    processes.kill_processes(filter(None, pids))
-
-
 def run_cluster(options: ClusterOptions, observer: Observer) -> Report:
     """Return after the last round, or after SIGINT or SIGTERM. No node outlives this call."""
     started_at = time.time()
-    with ExitStack() as resources:
-        lock_state_directory(options.state_directory, resources)
-        _kill_orphaned_nodes(options.state_directory)
-        cluster = provision_cluster(options, resources)
-        resources.callback(shutil.rmtree, _get_copy_parent(options), ignore_errors=True)
-        inbound_count = sum(node.inbound for node in cluster.manifest.clinics)
+    with open_cluster(options) as running:
+        inbound_count = sum(node.inbound for node in running.cluster.manifest.clinics)
         if inbound_count < FAULT_TOLERANT_INBOUND_COUNT:
             observer.show_warning(
                 f"only {inbound_count} clinics are inbound; progress through a failure needs "
                 f"{FAULT_TOLERANT_INBOUND_COUNT}"
             )
-        # A deployed coordinator has its own cores. Here it would get one share among hundreds of processes.
-        niceness = min(len(options.clinics) // _CLINICS_PER_NICENESS, _MAX_CLINIC_NICENESS)
-        namespaces = (
-            resources.enter_context(closing(LinkEmulator(cluster.sites))).namespaces if cluster.sites else {}
-        )
-        for node in cluster.manifest.nodes:
-            if node.name in namespaces:
-                node.command[:] = namespaces[node.name].wrap_command(node.command)
-        programs = [
-            Program(node, run_coordinator, 0, namespaces.get(node.name))
-            if node is cluster.manifest.coordinator
-            else Program(node, run_clinic, niceness, namespaces.get(node.name))
-            for node in cluster.manifest.nodes
-        ]
-        supervisor = resources.enter_context(closing(Supervisor(programs)))
-        run = _Run(options, cluster, supervisor, observer, started_at)
+        run = _Run(options, running.cluster, running.supervisor, observer, started_at)
         asyncio.run(run.run_until_stopped())
     return run.report

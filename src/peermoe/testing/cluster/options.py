@@ -26,6 +26,21 @@ class ClinicInput:
 
 
 @dataclass(frozen=True, kw_only=True)
+class Machines:
+    """Spreads a cluster on emulated links over several machines, each of which runs its own launcher."""
+
+    # Runs the coordinator and its standbys.
+    server_host: str
+    clinic_hosts: Mapping[str, str]
+    local_host: str | None
+    # The emulators' UDP port, and the first of the nodes' API ports.
+    first_port: int
+
+    def get_host(self, name: str) -> str:
+        return self.clinic_hosts.get(name, self.server_host)
+
+
+@dataclass(frozen=True, kw_only=True)
 class ClusterOptions:
     state_directory: Path
     clinics: Sequence[ClinicInput]
@@ -49,6 +64,11 @@ class ClusterOptions:
     fail_on_node_exit: bool = False
     report_file: Path | None = None
     report_details: bool = False
+    machines: Machines | None = None
+    # Each node runs its `command`, as deployed. A fork instead shares memory and starts sooner.
+    execute_commands: bool = False
+    # Restricts each clinic to one core, if its machine has as many.
+    pin_clinics: bool = False
 
     def __post_init__(self) -> None:
         if self.shape_links and self.emulate_links:
@@ -57,6 +77,9 @@ class ClusterOptions:
     @property
     def link_mode(self) -> LinkMode:
         return "emulated" if self.emulate_links else "self-paced" if self.shape_links else "unshaped"
+
+    def is_local(self, name: str) -> bool:
+        return not self.machines or self.machines.get_host(name) == self.machines.local_host
 
     def scale_link(self, link: Link) -> Link:
         return Link(link.uplink_mbps * self.link_scale, link.downlink_mbps * self.link_scale, link.inbound)

@@ -60,7 +60,8 @@ class _NodeWriter:
         self._addresses = dict(zip(names, addresses.list_addresses(stored.address_blocks), strict=False))
         if options.emulate_links:
             for index, name in enumerate(names):
-                self._addresses[name] = self._addresses[name]._replace(host=get_site_address(index))
+                port = options.machines.first_port + index if options.machines else self._addresses[name].port
+                self._addresses[name] = addresses.NodeAddress(get_site_address(index), port)
         self.sites: dict[str, Site] = {}
 
     def write_coordinator(self, rounds: RoundConfig) -> Node:
@@ -86,6 +87,9 @@ class _NodeWriter:
         )
         return self._write_node(clinic.name, CLINIC_ROLE, config)
 
+    def _get_api_host(self, name: str) -> str:
+        return self._options.machines.get_host(name) if self._options.machines else "127.0.0.1"
+
     def _format_peer_address(self, name: str) -> str:
         return f"{self._addresses[name].host}:{self._addresses[name].port}"
 
@@ -102,7 +106,10 @@ class _NodeWriter:
                 uplink_mbps=scaled.uplink_mbps,
                 downlink_mbps=scaled.downlink_mbps,
                 delay_ms=delay_ms,
-                api_address=("127.0.0.1", api_port),
+                api_address=(self._get_api_host(name), api_port),
+                tunnel_address=(self._get_api_host(name), options.machines.first_port)
+                if options.machines
+                else None,
             )
         return {
             "state_directory": options.state_directory / "nodes" / name,
@@ -121,14 +128,15 @@ class _NodeWriter:
         }
 
     def _write_node(self, name: str, role: str, config: CoordinatorConfig | ClinicConfig) -> Node:
-        if not config.credentials.certificate_file.exists():
-            self._authority.issue_credentials(name, role, config.credentials, AUTHORITY_LIFETIME_DAYS)
         config_file = self._options.state_directory / "config" / f"{name}.toml"
-        write_config(config_file, config)
-        config.state_directory.mkdir(exist_ok=True)
+        if self._options.is_local(name):
+            if not config.credentials.certificate_file.exists():
+                self._authority.issue_credentials(name, role, config.credentials, AUTHORITY_LIFETIME_DAYS)
+            write_config(config_file, config)
+            config.state_directory.mkdir(exist_ok=True)
         return Node(
             name=name,
-            api_url=f"http://127.0.0.1:{config.api.port}",
+            api_url=f"http://{self._get_api_host(name)}:{config.api.port}",
             address=self._addresses[name].host,
             pid_file=str(config.pid_file),
             state_directory=str(config.state_directory),

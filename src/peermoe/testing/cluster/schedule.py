@@ -1,7 +1,9 @@
 """The `--faults` file, and the choice of each fault's nodes."""
 
+import heapq
+import math
 import random
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import Annotated, Final, Literal
 
@@ -9,8 +11,9 @@ import msgspec
 
 from peermoe.enrolment.authority import COORDINATOR_NAME
 from peermoe.errors import InputError
-from peermoe.storage.files import read_file
+from peermoe.text_files import read_text
 
+PAUSE_RANGE_S: Final = (5.0, 60.0)
 _RANDOM_PREFIX: Final = "random:"
 
 Seconds = Annotated[float, msgspec.Meta(ge=0)]
@@ -32,8 +35,8 @@ class Fault(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tru
 
 def load_faults(path: Path) -> list[Fault]:
     try:
-        return msgspec.json.decode(read_file(path).decode("utf-8-sig"), type=list[Fault])
-    except (msgspec.MsgspecError, UnicodeDecodeError) as error:
+        return msgspec.json.decode(read_text(path), type=list[Fault])
+    except msgspec.MsgspecError as error:
         raise InputError(
             f"invalid fault file {path}: {error}; expected a JSON list of objects with at_s, target, "
             "duration_s and an action of pause, kill, wipe, rollback or partition"
@@ -64,3 +67,20 @@ def resolve_targets(faults: Sequence[Fault], clinic_names: Sequence[str], seed: 
         for fault in faults
         for name in _select_nodes(fault.target, clinic_names, generator)
     ]
+
+
+def generate_pauses(clinic_names: Sequence[str], fraction: float, seed: int) -> Iterator[Fault]:
+    """Yield, in order of time and without end, pauses that keep `fraction` of the clinics paused."""
+    generator = random.Random(f"pauses/{seed}")
+    paused_count = round(fraction * len(clinic_names), 9)
+    # Each slot holds one pause at a time. The last is partly idle if the count is fractional.
+    slots = [(0.0, min(1, paused_count - index)) for index in reversed(range(math.ceil(paused_count)))]
+    paused_until_s = dict.fromkeys(clinic_names, 0.0)
+    while slots:
+        at_s, duty_cycle = slots[0]
+        while paused_until_s[name := generator.choice(clinic_names)] > at_s:
+            pass
+        duration_s = generator.uniform(*PAUSE_RANGE_S)
+        paused_until_s[name] = at_s + duration_s
+        heapq.heapreplace(slots, (at_s + duration_s / duty_cycle, duty_cycle))
+        yield Fault(at_s=at_s, action="pause", target=name, duration_s=duration_s)

@@ -41,6 +41,7 @@ class Program:
     run: Callable[[Path], None]
     niceness: int = 0
     namespace: Namespace | None = None
+    core: int | None = None
 
 
 class _SupervisorProcess:
@@ -129,6 +130,8 @@ class _SupervisorProcess:
             return  # The supervisor died before the line above took effect.
         self._prctl(_PR_SET_NAME, program.node.name.encode())
         os.nice(program.niceness)
+        if program.core is not None:
+            os.sched_setaffinity(0, [program.core])
         signal.signal(signal.SIGTERM, signal.SIG_DFL)
         os.dup2(os.open(os.devnull, os.O_RDONLY), 0)
         log_descriptor = os.open(program.node.log_file, os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o600)
@@ -143,6 +146,7 @@ class Supervisor:
     """The launcher's handle. Create it while the calling process has one thread and no event loop."""
 
     def __init__(self, programs: Sequence[Program]) -> None:
+        self._names = {program.node.name for program in programs}
         self._connection, child_connection = socket.socketpair()
         sys.stdout.flush()
         sys.stderr.flush()
@@ -153,6 +157,9 @@ class Supervisor:
         child_connection.close()
         self._pid = pid
         self._reader = self._connection.makefile("rb")
+
+    def has_node(self, name: str) -> bool:
+        return name in self._names
 
     def start_node(self, name: str) -> None:
         self._call_method("start_node", name)
