@@ -13,11 +13,14 @@ import msgspec
 from peermoe.blobs.messages import Fetch
 from peermoe.blobs.plan import MergePlan, compute_plan_hash
 from peermoe.blobs.store import Pin, compute_digest
-from peermoe.clinic.coordinator_link import CoordinatorDialer, CoordinatorLink
+from peermoe.clinic.coordinator_dialer import CoordinatorDialer
+from peermoe.clinic.coordinator_link import CoordinatorLink
+from peermoe.clinic.dial_debt import DialDebt
 from peermoe.clinic.rounds import REFRESH_PERIOD
 from peermoe.clinic.witness_link import WitnessLink
 from peermoe.config import LinkConfig
 from peermoe.data.links import Link
+from peermoe.environment import HOST_ENVIRONMENT
 from peermoe.ledger.records import NetworkCreated
 from peermoe.ledger.witness import WitnessRequest
 from peermoe.matching.protocol import MatchReport
@@ -29,7 +32,6 @@ from peermoe.transport.connection import BulkData, Connection, Response
 from peermoe.transport.endpoint import Endpoint, Peer
 from peermoe.transport.tls import COORDINATOR_ROLE
 
-_MESSAGES_DECODER = msgspec.msgpack.Decoder(list[control.CoordinatorMessage])
 _REQUEST_DECODER = msgspec.msgpack.Decoder(WitnessRequest)
 _STORE_DECODER = msgspec.json.Decoder(tuple[str, Pin])
 _RECEIPT_TIMEOUT_S = 1.0 + control.MAX_RECEIPT_DELAY_S
@@ -80,7 +82,10 @@ class SimulatedClinic:
         self._has_sent_usage = False
         endpoint = Endpoint(setup.genesis.network, setup.files.get_credentials(name), LinkConfig(), tasks)
         endpoint.handlers = {COORDINATOR_ROLE: self}
-        self._link = CoordinatorLink(CoordinatorDialer(endpoint), [setup.coordinator_address])
+        directory = setup.files.directory / "clinics" / name
+        directory.mkdir(parents=True)
+        dialer = CoordinatorDialer(endpoint, DialDebt(directory, tasks, HOST_ENVIRONMENT))
+        self._link = CoordinatorLink(dialer, [setup.coordinator_address])
         tasks.start_service(self._link.maintain_session(self._create_hello))
 
     def hold_pin(self, pin: Pin) -> None:
@@ -94,7 +99,7 @@ class SimulatedClinic:
         return BulkData(chunk, request.priority)
 
     def handle_notification(self, connection: Connection, body: bytes) -> None:
-        for message in _MESSAGES_DECODER.decode(body):
+        for message in self._link.receive_frame(connection, body):
             match message:
                 case control.Receipt():
                     self._unsaved.pop(message.pin, None)
@@ -255,7 +260,9 @@ async def run_witnesses(setup: Setup) -> None:
         credentials, directory = setup.files.get_credentials(name), setup.files.directory / name
         directory.mkdir()
         endpoint = Endpoint(setup.genesis.network, credentials, LinkConfig(), tasks)
-        dialer = CoordinatorDialer(endpoint)
-        witness = WitnessLink(directory, credentials, [setup.coordinator_address], dialer, tasks)
+        dialer = CoordinatorDialer(endpoint, DialDebt(directory, tasks, HOST_ENVIRONMENT))
+        witness = WitnessLink(
+            directory, credentials, [setup.coordinator_address], dialer, tasks, HOST_ENVIRONMENT
+        )
         endpoint.handlers = {COORDINATOR_ROLE: _WitnessHandler(witness)}
     await tasks.stopped

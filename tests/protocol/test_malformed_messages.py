@@ -1,5 +1,6 @@
 """One clinic of a simulated network corrupts the frames that it sends. No other node may raise or stop."""
 
+import asyncio
 import math
 import random
 import struct
@@ -8,7 +9,9 @@ from unittest import mock
 
 import msgspec
 import pytest
+import zstandard
 
+from peermoe.clinic.coordinator_dialer import CoordinatorDialer
 from tests.deterministic.runtime import Stream
 from tests.deterministic.system_schedule import open_schedule
 
@@ -33,6 +36,9 @@ def list_slots(container):
 
 def corrupt_value(generator, body):
     root = [msgspec.msgpack.decode(body)]
+    if isinstance(root[0], dict) and "frame" in root[0] and generator.random() < 0.9:
+        frame = corrupt_value(generator, zstandard.decompress(root[0]["frame"]))
+        return msgspec.msgpack.encode(root[0] | {"frame": zstandard.compress(frame)})
     container, key = generator.choice(list_slots(root))
     value = container[key]
     if generator.random() < 0.1:
@@ -83,7 +89,7 @@ def run_with_faulty_clinic(seed, change_frame):
         # A refusal would otherwise keep the clinic away for most of the run.
         with (
             mock.patch.object(Stream, "write_data", write_changed_data),
-            mock.patch("peermoe.clinic.coordinator_link._REFUSED_REDIAL_S", 0.1),
+            mock.patch.object(CoordinatorDialer, "_wait_to_redial", lambda *_: asyncio.sleep(0.1)),
         ):
             world.run_until(12)
         faulty.stop_process()

@@ -5,7 +5,6 @@ import socket
 import ssl
 from unittest import mock
 
-from peermoe.clinic.coordinator_link import CoordinatorDialer
 from peermoe.config import split_address
 from peermoe.enrolment.client import create_node_context
 from peermoe.transport.meter import ByteMeter
@@ -38,12 +37,3 @@ async def test_listener_starts_no_handshake_with_dialers_that_left_its_queue(tmp
         assert (await dialer.dial_node(address)).identity.name == "listener"
         # The queue is FIFO, and the meter tracks each socket from the start of its handshake.
         assert meter.track_socket.call_count == 1
-
-
-def test_dialers_back_off_and_spread_out_after_a_timeout():
-    def sample_delays(error):
-        return [CoordinatorDialer(None).record_error("127.0.0.1:1", error) for _ in range(200)]
-
-    timeout_delays = sample_delays(TimeoutError())
-    assert min(timeout_delays) > 2 * max(sample_delays(ConnectionRefusedError()))
-    assert max(timeout_delays) > 1.5 * min(timeout_delays)

@@ -12,7 +12,9 @@ from peermoe.blobs.reducer import Reducer
 from peermoe.blobs.store import BlobStore, compute_digest
 from peermoe.clinic.author import Author
 from peermoe.clinic.context import ClinicContext
-from peermoe.clinic.coordinator_link import CoordinatorDialer, CoordinatorLink
+from peermoe.clinic.coordinator_dialer import CoordinatorDialer
+from peermoe.clinic.coordinator_link import CoordinatorLink
+from peermoe.clinic.dial_debt import DialDebt
 from peermoe.clinic.holder import Holder
 from peermoe.clinic.merge_root import execute_plan
 from peermoe.clinic.renewal import renew_certificates
@@ -40,7 +42,6 @@ _PEER_REQUEST_DECODER = msgspec.msgpack.Decoder(Fetch | Store | Reduce)
 _COORDINATOR_REQUEST_DECODER = msgspec.msgpack.Decoder(
     Fetch | Store | control.ConfirmSession | WitnessRequest
 )
-_MESSAGES_DECODER = msgspec.msgpack.Decoder(list[control.CoordinatorMessage])
 
 _WORKER_NICENESS = 2
 _CACHED_EXPERT_COUNT = 3
@@ -85,7 +86,8 @@ class ClinicNode:
             else 0,
             slot_count=config.upload_slots,
         )
-        link = CoordinatorLink(CoordinatorDialer(self.endpoint), config.coordinator_addresses)
+        dialer = CoordinatorDialer(self.endpoint, DialDebt(config.state_directory, tasks, environment))
+        link = CoordinatorLink(dialer, config.coordinator_addresses)
         encoding = get_encoding(genesis.encoding)
         self.context = context = ClinicContext(
             name, genesis, layout, encoding, tasks, worker, store, exchange, link, environment
@@ -142,10 +144,6 @@ class ClinicNode:
                 context.tasks.start_task(self.holder.replicate_blobs(message))
             case control.KeysRevoked():
                 self.endpoint.revoke_keys(set(message.keys))
-            case control.Throttle():
-                context.link.is_throttled = message.is_active
-            case control.LedgerUnavailable():
-                context.link.try_standby()
             case control.Welcome():
                 self.endpoint.revoke_keys(set(message.revoked_keys))
                 context.link.handle_welcome(message)
@@ -246,6 +244,5 @@ class _CoordinatorHandler:
         )
 
     def handle_notification(self, connection: Connection, body: bytes) -> None:
-        if connection is self._node.context.link.connection:
-            for message in _MESSAGES_DECODER.decode(body):
-                self._node.handle_message(message)
+        for message in self._node.context.link.receive_frame(connection, body):
+            self._node.handle_message(message)

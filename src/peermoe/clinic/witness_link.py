@@ -1,15 +1,15 @@
 """Runs a ledger witness inside a clinic process, with one connection to every configured coordinator."""
 
-import asyncio
 import sqlite3
+from functools import partial
 from pathlib import Path
 
-from peermoe.clinic.coordinator_link import CoordinatorDialer
+from peermoe.clinic.coordinator_dialer import CoordinatorDialer
 from peermoe.config import Credentials
 from peermoe.environment import Environment
 from peermoe.errors import RefusalError
 from peermoe.ledger.log import LOG_SCHEMA, check_log_tail
-from peermoe.ledger.witness import DATABASE_NAME, Append, Witness, WitnessReply, WitnessRequest
+from peermoe.ledger.witness import DATABASE_NAME, Append, ReadBatches, Witness, WitnessReply, WitnessRequest
 from peermoe.runtime.tasks import TaskOwner
 from peermoe.transport.connection import Connection
 
@@ -31,16 +31,16 @@ class WitnessLink:
         self._witness = Witness(
             environment.open_database(path, LOG_SCHEMA, is_durable=True, check=check_log_tail)
         )
-        self._credentials = credentials
         self._dialer = dialer
         self._worker = environment.create_worker("witness")
-        self._connections: set[Connection] = set()
+        self._addresses: dict[Connection, str] = {}
         self._leader: tuple[Connection, int] | None = None
         for address in addresses:
-            tasks.start_service(self._maintain_connection(address))
+            serve = partial(self._serve_coordinator, address)
+            tasks.start_service(dialer.maintain_connection(address, serve, credentials))
 
     async def serve_request(self, connection: Connection, request: WitnessRequest) -> WitnessReply:
-        if connection not in self._connections:
+        if (address := self._addresses.get(connection)) is None:
             raise RefusalError("forbidden", "this connection does not belong to the witness")
         try:
             reply = await self._worker.run_function(self._witness.handle_request, request)
@@ -52,18 +52,14 @@ class WitnessLink:
             self._leader = None
         if isinstance(request, Append) and reply.is_accepted:
             self._leader = connection, request.epoch
+        if reply.batches and isinstance(request, ReadBatches) and not request.is_backward:
+            # A recovery's reads precede the first commit, which records the allowance's use.
+            byte_count = sum(len(batch.payload) for batch in reply.batches)
+            self._dialer.debt.add_debt(address, byte_count)
         return reply
 
-    async def _maintain_connection(self, address: str) -> None:
-        while True:
-            result = await self._dialer.dial_coordinator(address, self._credentials)
-            error = result if isinstance(result, Exception) else await self._serve_coordinator(result)
-            await asyncio.sleep(self._dialer.record_error(address, error))
-
-    async def _serve_coordinator(self, connection: Connection) -> Exception:
-        """Return the reason why the connection closed."""
-        self._connections.add(connection)
+    async def _serve_coordinator(self, address: str, connection: Connection) -> None:
+        self._addresses[connection] = address
         connection.send_notification(None)
         await self._dialer.wait_for_disconnect(connection, _SILENCE_TIMEOUT_S)
-        self._connections.remove(connection)
-        return connection.close_reason
+        del self._addresses[connection]

@@ -1,36 +1,53 @@
 """Tracks a period's metered bytes against what the budget leaves for optional traffic. No I/O."""
 
+from collections import Counter
 from collections.abc import Callable
 
 from peermoe.coordinator.budget import Budget
 
-# Covers the bytes that pass between two readings of the meter.
-_MARGIN_SHARE = 0.1
-_MAX_API_SHARE = 0.7
-
 
 class Allowance:
-    """Shared updates and API requests are optional. A whole round's commits and probes must still fit
-    after them, whenever in the period they come."""
+    """Shared updates, history copies, clients' requests and reconnections are optional. A whole round's
+    commits and probes must still fit after them, whenever in the period they come."""
 
-    def __init__(self, get_budget: Callable[[], Budget], total_bytes: int, now: float) -> None:
+    def __init__(
+        self, get_budget: Callable[[], Budget], total_bytes: int, now: float, used_bytes: int = 0
+    ) -> None:
+        """`total_bytes` is the meter's reading, and `used_bytes` what earlier epochs used of this period."""
+        self.get_budget = get_budget
         self.period_started_at = now
-        self.total_bytes = total_bytes
-        self._get_budget = get_budget
-        self._period_start_bytes = total_bytes
+        self._total_bytes = total_bytes
+        self._period_start_bytes = total_bytes - used_bytes
+        self._unmetered_bytes = 0
+        self._granted_bytes: Counter[str] = Counter()
+
+    @property
+    def used_bytes(self) -> int:
+        return self._total_bytes - self._period_start_bytes
+
+    def record_reading(self, total_bytes: int) -> None:
+        self._total_bytes, self._unmetered_bytes = total_bytes, 0
 
     def start_period(self, total_bytes: int, now: float) -> None:
-        self.period_started_at = now
-        self.total_bytes = self._period_start_bytes = total_bytes
+        self.record_reading(total_bytes)
+        self.period_started_at, self._period_start_bytes = now, total_bytes
+        self._granted_bytes.clear()
 
     def count_optional_bytes(self) -> float:
         """Return how many more bytes optional traffic may use."""
-        budget = self._get_budget()
-        limit = (1 - _MARGIN_SHARE) * budget.spare_bytes - budget.probe_bytes
-        return limit - (self.total_bytes - self._period_start_bytes)
+        return self.get_budget().optional_bytes - self.used_bytes - self._unmetered_bytes
 
-    def is_api_throttled(self, expected_bytes: int) -> bool:
-        """`expected_bytes` are accepted, but not metered yet."""
-        used_bytes = self.total_bytes - self._period_start_bytes + expected_bytes
-        is_mostly_used = used_bytes > _MAX_API_SHARE * self._get_budget().allowance_bytes
-        return is_mostly_used or expected_bytes > self.count_optional_bytes()
+    def can_settle_reconnections(self) -> bool:
+        return self.count_optional_bytes() + self.get_budget().settlement_bytes > 0
+
+    def grant_credit(self, clinic: str, expected_bytes: int) -> int:
+        """Return the bytes that `clinic` may spend on requests. `expected_bytes` are not metered yet.
+
+        A period's first grant is reserved. After it, a clinic gets no more in all than remains for others.
+        """
+        byte_count, granted_bytes = self.get_budget().credit_bytes, self._granted_bytes[clinic]
+        if granted_bytes and granted_bytes + byte_count > self.count_optional_bytes() - expected_bytes:
+            return 0
+        self._unmetered_bytes += byte_count if granted_bytes else 0
+        self._granted_bytes[clinic] += byte_count
+        return byte_count

@@ -20,10 +20,22 @@ _PROBE_BYTES = 330
 _MAX_UPLOAD_S = 1800.0
 _MIN_URGENT_PROBE_S = 0.4
 _MIN_IDLE_PROBE_S = 8.0
-_MAX_IDLE_PROBE_S = 600.0
-_MAX_PROBE_SHARE = 0.45
-_BACKFILL_SHARE = 0.1
+_MAX_IDLE_PROBE_S = 900.0
 _MIN_SHARED_SAMPLE = 1
+_MIN_SHARED_TRANSFER_COUNT = 7.25
+
+# Shares of the spare bytes.
+_MIN_PROBE_SHARE, _MAX_PROBE_SHARE = 0.1, 0.3
+_BACKFILL_SHARE = 0.1
+# Each clinic's first credit of a period; as much again may be left over from the previous period.
+_CREDIT_SHARE = 0.025
+# The bytes that pass between two readings of the meter.
+_MARGIN_SHARE = 0.03
+# Reconnections that still fit once other optional traffic has stopped.
+_SETTLEMENT_SHARE = 0.06
+# Reconnections that no coordinator has metered: the limit, and as much again that expires in a period.
+_DEBT_SHARE = 0.04
+_MIN_DEBT_BYTES = 16 << 10
 
 
 class Budget(NamedTuple):
@@ -36,6 +48,14 @@ class Budget(NamedTuple):
     max_shared_sample: int
     backfill_bytes: int
     probe_bytes: int
+    # Optional traffic stops once the period's metered bytes reach this.
+    optional_bytes: int
+    settlement_bytes: int
+    # These two are for each clinic.
+    credit_bytes: int
+    max_debt_bytes: int
+    # An allowance lasts until a round closes, or else this long.
+    period_s: float
 
 
 def compute_deadline(genesis: NetworkCreated, rounds: RoundConfig, slowest_uplink_mbps: float) -> float:
@@ -59,26 +79,39 @@ def compute_budget(
         clinic_count * _CLINIC_BYTES
         + contribution_count * _CONTRIBUTION_BYTES
         + min(contribution_count, genesis.model.expert_count) * _MERGE_BYTES
-        # The shared parts go to one holder, which streams them on, and come back after a restart.
-        + 2 * layout.shared.file_size
+        # The shared parts go to one holder, which streams them on.
+        + layout.shared.file_size
     )
     spare = allowance - reserved
     period_s = max(interval_s, deadline_s)
     full_rate_bytes = (
         clinic_count * _PROBE_BYTES * (deadline_s / _MIN_URGENT_PROBE_S + period_s / _MIN_IDLE_PROBE_S)
     )
-    probe_bytes = min(full_rate_bytes, _MAX_PROBE_SHARE * max(spare, 1))
+    usable_bytes = (1 - 2 * _CREDIT_SHARE - _MARGIN_SHARE - _SETTLEMENT_SHARE - 2 * _DEBT_SHARE) * spare
+    # In the smallest networks, probes slow down to make room for one masked aggregation.
+    left_bytes = max(
+        usable_bytes - _MIN_SHARED_TRANSFER_COUNT * layout.shared.file_size,
+        _MIN_PROBE_SHARE * spare,
+        2 * full_rate_bytes * _MIN_IDLE_PROBE_S / _MAX_IDLE_PROBE_S,
+    )
+    probe_bytes = min(full_rate_bytes, _MAX_PROBE_SHARE * max(spare, 1), left_bytes)
     slowdown = full_rate_bytes / probe_bytes
-    backfill_bytes = int(_BACKFILL_SHARE * spare)
+    optional_bytes = int(usable_bytes - probe_bytes)
     return Budget(
         full_exchange_bytes,
         allowance,
         spare,
         urgent_probe_s=_MIN_URGENT_PROBE_S * slowdown,
         idle_probe_s=_MIN_IDLE_PROBE_S * slowdown,
-        max_shared_sample=int((spare - probe_bytes - backfill_bytes) / get_max_shared_update_bytes(layout)),
-        backfill_bytes=backfill_bytes,
+        # Most updates have half of the maximum size, and each is accepted against the meter.
+        max_shared_sample=round(optional_bytes / get_max_shared_update_bytes(layout)),
+        backfill_bytes=int(_BACKFILL_SHARE * spare),
         probe_bytes=int(probe_bytes),
+        optional_bytes=optional_bytes,
+        settlement_bytes=int(_SETTLEMENT_SHARE * spare),
+        credit_bytes=max(int(_CREDIT_SHARE * spare / clinic_count), 1),
+        max_debt_bytes=max(int(_DEBT_SHARE * spare / clinic_count), _MIN_DEBT_BYTES),
+        period_s=interval_s + 2 * deadline_s,
     )
 
 
@@ -92,7 +125,7 @@ def check_budget(genesis: NetworkCreated, clinic_count: int, rounds: RoundConfig
     if budget.max_shared_sample < _MIN_SHARED_SAMPLE:
         cause = "the protocol's messages and the shared parts"
         remedy = "a larger expert size or more clinics"
-    elif budget.idle_probe_s > _MAX_IDLE_PROBE_S or budget.urgent_probe_s > deadline_s / 4:
+    elif budget.idle_probe_s > _MAX_IDLE_PROBE_S or budget.urgent_probe_s > 0.375 * deadline_s:
         cause = f"the heartbeats of a round interval of {rounds.interval_s:g} s"
         remedy = "a larger expert size or a shorter interval"
     else:

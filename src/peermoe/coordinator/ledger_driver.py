@@ -6,6 +6,7 @@ import logging
 import secrets
 import time
 from collections.abc import Callable
+from functools import partial
 
 from peermoe.coordinator.archive import Archive
 from peermoe.errors import FencedError, RefusalError
@@ -46,6 +47,8 @@ class LedgerDriver:
         tasks: TaskOwner,
         get_time: Callable[[], float] = time.monotonic,
     ) -> None:
+        # Stored with each batch. After `start_epoch` it is the value that the previous epoch stored last.
+        self.used_allowance_bytes = 0
         self._get_time = get_time
         self.connections: dict[str, Connection] = {}
         self._witnesses = list(genesis.witnesses)
@@ -111,6 +114,7 @@ class LedgerDriver:
             if self._recovery_keys.isdisjoint(state.revoked_keys):
                 break
         self._set_machine(Replication(self._witnesses, recovery.epoch, recovery.nonce, recovery.adopted))
+        self.used_allowance_bytes = recovery.adopted[-1].used_allowance_bytes
         self._snapshot_bytes = len(recovery.adopted[0].payload)
         self._tail_bytes = sum(len(batch.payload) + _BATCH_OVERHEAD_BYTES for batch in recovery.adopted[1:])
         record = EpochStarted(epoch=recovery.epoch)
@@ -125,11 +129,16 @@ class LedgerDriver:
         replication = self._machine
         assert isinstance(replication, Replication)
         numbered = list(enumerate(records, state.sequence - len(records) + 1))
-        batches = [replication.append_batch(encode_payload(records), state.sequence)]
+        append_batch = partial(
+            replication.append_batch,
+            last_sequence=state.sequence,
+            used_allowance_bytes=self.used_allowance_bytes,
+        )
+        batches = [append_batch(encode_payload(records))]
         self._tail_bytes += len(batches[0].payload) + _BATCH_OVERHEAD_BYTES
         is_tail_long = self._tail_bytes > max(_MIN_TAIL_BYTES, _SNAPSHOT_RATIO * self._snapshot_bytes)
         if is_tail_long and any(isinstance(record, RoundClosed) for record in records):
-            batches.append(replication.append_batch(encode_payload(state), state.sequence, is_snapshot=True))
+            batches.append(append_batch(encode_payload(state), is_snapshot=True))
             self._tail_bytes, self._snapshot_bytes = 0, len(batches[1].payload)
         self._changed.notify_waiters()
         await self._changed.wait_until(lambda: replication.committed_index >= batches[-1].index)

@@ -4,12 +4,12 @@ import asyncio
 import logging
 import time
 from collections import deque
-from collections.abc import Coroutine
-from typing import Any, NamedTuple
+from typing import NamedTuple
 
 from peermoe.config import CoordinatorConfig
 from peermoe.coordinator.allowance import Allowance
 from peermoe.coordinator.archive import Archive
+from peermoe.coordinator.clinic_links import ClinicLinks
 from peermoe.coordinator.core.cohorts import describe_cohorts
 from peermoe.coordinator.core.machine import CoordinatorMachine
 from peermoe.coordinator.core.outbox import Output
@@ -27,12 +27,14 @@ from peermoe.ledger.records import (
     VersionCommitted,
 )
 from peermoe.matching.protocol import Matcher
-from peermoe.protocol.control import LedgerUnavailable, Merge, Throttle
+from peermoe.model.layout import ModelLayout
+from peermoe.protocol.control import Merge
+from peermoe.protocol.link import Settlement
 from peermoe.protocol.reports import RoundResult
 from peermoe.runtime.crash_points import CrashPoint, armed_points, reach_crash_point
 from peermoe.runtime.tasks import Signal, TaskOwner
 from peermoe.transport import tls
-from peermoe.transport.connection import Connection, Response
+from peermoe.transport.connection import Connection
 from peermoe.transport.endpoint import Endpoint
 from peermoe.transport.meter import ByteMeter
 
@@ -43,10 +45,11 @@ _FLUSH_PAUSE_S_PER_CLINIC = 0.00002
 # A long round can also spare this share of its elapsed time.
 _FLUSH_PAUSE_SHARE = 0.004
 _MIN_FLUSH_PAUSE_S, _MAX_FLUSH_PAUSE_S = 0.003, 0.1
-_OUTAGE_NOTICE_S = 10.0
 _COMMIT_TIMEOUT_S = 10.0
 _SUPERSEDED_RESTART_S = 15.0
 _RESULT_COUNT = 64
+# The allowance's use is committed, even without records, once it has risen by this much.
+_USE_COMMIT_SHARE, _MIN_USE_COMMIT_BYTES = 0.02, 32 << 10
 _MIN_METER_PERIOD_S, _METER_PERIOD_S_PER_CLINIC = 0.1, 0.001
 
 
@@ -60,10 +63,6 @@ class Progress(NamedTuple):
 
 
 class CoordinatorService:
-    """Also the connection handler for the clinic role, which it passes on to the current epoch."""
-
-    max_frame_bytes = 8 << 20
-
     def __init__(
         self,
         config: CoordinatorConfig,
@@ -93,12 +92,14 @@ class CoordinatorService:
         self._loop = asyncio.get_running_loop()
         self._worker = environment.create_worker("coordinator", 2)
         self._epoch: tuple[CoordinatorMachine, Sessions] | None = None
-        self._early_frames: dict[Connection, bytes] = {}
+        self._clinic_links = ClinicLinks(self.ledger.describe_wait)
+        self._settlements: list[tuple[Connection, Settlement]] = []
+        self._shared_bytes = ModelLayout(genesis.model).shared.file_size
         self._closed_result: RoundResult | None = None
         self._reported_bytes, self._reported_cpu_s = 0, 0.0
         self._taken_count = self._committed_count = 0
         self._committed = Signal()
-        self.endpoint.handlers = {tls.CLINIC_ROLE: self, tls.WITNESS_ROLE: self.ledger}
+        self.endpoint.handlers = {tls.CLINIC_ROLE: self._clinic_links, tls.WITNESS_ROLE: self.ledger}
         self.endpoint.start_listening(config.listen_address, self.meter)
         tasks.start_service(self._run_epochs())
 
@@ -128,19 +129,6 @@ class CoordinatorService:
         if not is_committed or epoch is None or epoch is not self._epoch:
             raise RefusalError("ledger_unavailable", self.ledger.describe_wait())
 
-    def handle_request(self, connection: Connection, body: bytes) -> Response | Coroutine[Any, Any, Response]:
-        if self._epoch is None:
-            raise RefusalError("catching_up", self.ledger.describe_wait())
-        return self._epoch[1].handle_request(connection, body)
-
-    def handle_notification(self, connection: Connection, body: bytes) -> None:
-        if self._epoch:
-            self._epoch[1].handle_notification(connection, body)
-        elif connection not in self._early_frames:
-            # A clinic sends nothing after its Hello until it is welcomed.
-            self._early_frames[connection] = body
-            connection.closed.add_done_callback(lambda _: self._early_frames.pop(connection, None))
-
     async def _run_epochs(self) -> None:
         while True:
             state = await self.ledger.start_epoch()
@@ -155,24 +143,23 @@ class CoordinatorService:
                 self._environment.get_wall_time() - now,
             )
             epoch_tasks = TaskOwner()
-            allowance = Allowance(machine.get_budget, self._reported_bytes, now)
+            allowance = Allowance(
+                machine.get_budget, self._reported_bytes, now, self.ledger.used_allowance_bytes
+            )
             sessions = Sessions(machine, allowance, self.endpoint, epoch_tasks, self._worker)
             self._epoch, self._closed_result = (machine, sessions), None
             self.progress = _describe_progress(machine)
-            for connection, body in list(self._early_frames.items()):
-                connection.redeliver_notification(body)
-            self._early_frames.clear()
+            self._clinic_links.start_epoch(state.epoch, sessions)
             epoch_tasks.start_service(self._flush_outputs(machine, sessions, epoch_tasks))
             epoch_tasks.start_service(self._close_rounds(machine, sessions))
-            epoch_tasks.start_service(self._announce_outages(sessions))
-            epoch_tasks.start_service(self._enforce_allowance(machine, sessions))
+            epoch_tasks.start_service(self._meter_allowance(machine, sessions))
             epoch_tasks.start_service(self.ledger.copy_history(self._get_history_quota))
             try:
                 await epoch_tasks.stopped
             finally:
                 self._epoch = None
                 await epoch_tasks.cancel_tasks()
-                sessions.close_sessions()
+                self._clinic_links.end_epoch()
 
     async def _flush_outputs(
         self, machine: CoordinatorMachine, sessions: Sessions, epoch_tasks: TaskOwner
@@ -185,12 +172,22 @@ class CoordinatorService:
             self._taken_count += 1
             deliveries, progress = sessions.address_messages(output.messages), _describe_progress(machine)
             result, self._closed_result = self._closed_result, None
-            if output.needs_commit:
+            settlements, self._settlements = self._settlements, []
+            used_bytes = 0 if result else self._count_allowance_use(machine, sessions.allowance)
+            step_bytes = max(_USE_COMMIT_SHARE * machine.get_budget().allowance_bytes, _MIN_USE_COMMIT_BYTES)
+            if (
+                output.needs_commit
+                or settlements
+                or abs(used_bytes - self.ledger.used_allowance_bytes) > step_bytes
+            ):
+                self.ledger.used_allowance_bytes = used_bytes
                 await self._commit_output(machine, output)
                 # A majority still answers, so the higher epoch is not that of a coordinator taking over.
                 superseded_at = (
                     (superseded_at or started_at) if self.ledger.is_superseded_by_minority else None
                 )
+            for connection, settlement in settlements:
+                connection.send_notification(settlement)
             for connection, messages in deliveries:
                 sessions.deliver_messages(connection, messages)
             if armed_points and any(isinstance(m, Merge) for _, messages in deliveries for m in messages):
@@ -249,39 +246,28 @@ class CoordinatorService:
             result.server_bytes,
         )
 
-    async def _announce_outages(self, sessions: Sessions) -> None:
-        notified_for = None
-        while True:
-            await asyncio.sleep(1.0)
-            started_at = self.commit_started_at
-            if (
-                started_at
-                and started_at != notified_for
-                and self._loop.time() - started_at > _OUTAGE_NOTICE_S
-            ):
-                notified_for = started_at
-                logger.warning("the ledger cannot commit: %s", self.ledger.describe_wait())
-                for connection in sessions.connections.values():
-                    connection.send_notification([LedgerUnavailable()])
-
-    async def _enforce_allowance(self, machine: CoordinatorMachine, sessions: Sessions) -> None:
-        """The budget plans the protocol's own bytes, but not what the clinics' API clients cause."""
+    async def _meter_allowance(self, machine: CoordinatorMachine, sessions: Sessions) -> None:
         allowance = sessions.allowance
-        throttled: set[Connection] = set()
         while True:
             # Reading the meter takes a system call per connection.
             await asyncio.sleep(
                 max(_MIN_METER_PERIOD_S, _METER_PERIOD_S_PER_CLINIC * len(sessions.connections))
             )
-            now, allowance.total_bytes = self._loop.time(), self.meter.count_bytes()
-            longest_period_s = self.config.rounds.interval_s + 2 * machine.scheduler.deadline_s
-            if now - allowance.period_started_at > longest_period_s:
+            now, total_bytes = self._loop.time(), self.meter.count_bytes()
+            allowance.record_reading(total_bytes)
+            if now - allowance.period_started_at > machine.get_budget().period_s:
                 # No round closes during a ledger outage or after the last round.
-                allowance.start_period(allowance.total_bytes, now)
-            is_active = allowance.is_api_throttled(sessions.shared.count_expected_bytes())
-            previous, throttled = throttled, set(sessions.connections.values()) if is_active else set()
-            for connection in filter((previous ^ throttled).__contains__, sessions.connections.values()):
-                connection.send_notification([Throttle(connection in throttled)])
+                allowance.start_period(total_bytes, now)
+            self._clinic_links.retry_denied_credit()
+            if settlements := self._clinic_links.take_settlements():
+                self._settlements += settlements
+                sessions.has_input.set()
+
+    def _count_allowance_use(self, machine: CoordinatorMachine, allowance: Allowance) -> int:
+        """Includes the transfers of the shared parts that may come before the next commit."""
+        transfer_count = 1 + 2 * len(machine.scheduler.shared_sample)
+        planned_bytes = min(transfer_count * self._shared_bytes, max(allowance.count_optional_bytes(), 0))
+        return allowance.used_bytes + int(planned_bytes)
 
     def _get_history_quota(self) -> tuple[object, int]:
         machine = self.get_machine()
@@ -290,7 +276,9 @@ class CoordinatorService:
             machine.state.round_number,
             self._loop.time() // max(machine.scheduler.deadline_s, self.config.rounds.interval_s),
         )
-        return period, machine.get_budget().backfill_bytes
+        assert self._epoch
+        has_room = self._epoch[1].allowance.count_optional_bytes() > 0
+        return period, machine.get_budget().backfill_bytes if has_room else 0
 
 
 def _compute_flush_pause(machine: CoordinatorMachine) -> float:

@@ -111,10 +111,6 @@ class Sessions:
             _, earlier = self._held_back.pop(connection, (0.0, []))
             connection.send_notification(earlier + messages)
 
-    def close_sessions(self) -> None:
-        for connection in list(self.connections.values()):
-            connection.abort()
-
     async def _list_committed_heads(self, name: str) -> control.SharedHeads:
         heads = list_shared_heads(self._machine, name)
         # The first flush may have begun before the heads were read.

@@ -200,16 +200,6 @@ class KeysRevoked(_Message, frozen=True):
     keys: tuple[str, ...]
 
 
-class LedgerUnavailable(_Message, frozen=True):
-    """This coordinator cannot commit; a clinic that knows a standby tries that."""
-
-
-class Throttle(_Message, frozen=True):
-    """While active, the clinic refuses API requests that would cost the coordinator bytes."""
-
-    is_active: bool
-
-
 class Head(_Message, frozen=True, gc=False):
     expert: int
     lineage: int
@@ -298,8 +288,6 @@ class RoundClosing(_Message, frozen=True):
 CoordinatorMessage = (
     Welcome
     | KeysRevoked
-    | LedgerUnavailable
-    | Throttle
     | Head
     | HeadsSent
     | RoundOpen

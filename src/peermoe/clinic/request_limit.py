@@ -1,0 +1,96 @@
+"""The one limit on what a clinic's clients and retries can cost the coordinator. No I/O.
+
+A round's own messages are reserved in the budget and always pass. Every other message spends credit, which
+the coordinator grants while its meter leaves room.
+"""
+
+from collections.abc import Hashable
+
+from peermoe.protocol import control
+
+# Upper estimates of IP-level bytes, with the answer. The coordinator's meter corrects their error.
+MESSAGE_BYTES = 400
+HEAD_BYTES = 400
+_DECLARATION_BYTES = 2000
+_MAX_REMEMBERED_COUNT = 4096
+
+
+class RequestLimit:
+    def __init__(self) -> None:
+        self._balance = 0
+        self._grant_bytes = 0
+        self._is_asking = self._is_denied = False
+        self._waiting: dict[Hashable, control.ClinicMessage] = {}
+        self._sent: set[control.Held | control.Withdraw] = set()
+
+    @property
+    def is_exhausted(self) -> bool:
+        return self._is_denied and self._balance <= 0
+
+    def start_session(self) -> None:
+        """Senders repeat their unanswered messages in a new session."""
+        self._is_asking = self._is_denied = False
+        self._waiting.clear()
+        self._sent.clear()
+
+    def spend_bytes(self, byte_count: int) -> None:
+        self._balance -= byte_count
+
+    def admit_message(self, message: control.ClinicMessage) -> bool:
+        """Return whether to send `message` now. Otherwise `add_credit` may return it later."""
+        key, byte_count = _get_key(message), self._estimate_bytes(message)
+        if key not in self._waiting and (byte_count == 0 or self._balance > 0):
+            self._balance -= byte_count
+            return True
+        # A late repeat of Held could overtake the report of the blob's loss, and a query would be outdated.
+        is_dropped = isinstance(message, control.Held) or (
+            self._is_denied and isinstance(message, control.RequestHeads)
+        )
+        if not is_dropped:
+            self._waiting[key] = message
+        return False
+
+    def should_request_credit(self) -> bool:
+        """True once for each request. It comes early, so that a steady client never waits for credit."""
+        if self._is_asking or self._balance > self._grant_bytes // 2:
+            return False
+        self._is_asking = True
+        return True
+
+    def add_credit(self, byte_count: int) -> list[control.ClinicMessage]:
+        """Return the messages that waited, to be admitted again."""
+        self._is_asking = self._is_denied = byte_count == 0
+        self._balance += byte_count
+        self._grant_bytes = byte_count or self._grant_bytes
+        waiting, self._waiting = self._waiting, {}
+        return list(waiting.values())
+
+    def _estimate_bytes(self, message: control.ClinicMessage) -> int:
+        match message:
+            case control.RequestHeads():
+                return MESSAGE_BYTES + HEAD_BYTES * len(message.known_versions)
+            case control.Problem():
+                return MESSAGE_BYTES + len(message.message)
+            case control.Declare() if message.needs_holders:
+                return _DECLARATION_BYTES
+            case control.Held() | control.Withdraw():
+                if message in self._sent:
+                    return MESSAGE_BYTES
+                if len(self._sent) == _MAX_REMEMBERED_COUNT:
+                    self._sent.clear()
+                self._sent.add(message)
+        return 0
+
+
+def _get_key(message: control.ClinicMessage) -> Hashable:
+    """A newer message replaces a waiting one with its key, which bounds the queue and keeps the order."""
+    match message:
+        case control.Declare():
+            return message.declaration
+        case control.Problem():
+            return message.code
+        case control.RequestHeads():
+            return message.request_id
+        case control.Withdraw():
+            return message
+    return None
