@@ -10,7 +10,6 @@ from pathlib import Path
 import pytest
 
 from benchmarks import star
-from benchmarks.link_shaping import compute_peak_mbps
 from benchmarks.paced_relay import open_relay
 from peermoe.data.links import Link
 
@@ -33,12 +32,6 @@ def test_stripes_cover_every_expert_once_and_fit_the_priority_byte():
     for expert in workload.cohorts:
         stripes = [stripe for stripe in workload.stripes.values() if stripe.expert == expert]
         assert [0, *(stripe.stop for stripe in stripes)] == [*(stripe.start for stripe in stripes), 250_000]
-
-
-def test_peak_rate_is_that_of_the_busiest_window():
-    intervals = [(second, second) for second in range(5)]
-    byte_counts = [0, 125_000, 500_000, 625_000, 625_000]
-    assert [compute_peak_mbps(intervals, byte_counts, window_s) for window_s in (1, 2, 4)] == [3, 2, 1.25]
 
 
 @pytest.mark.parametrize("slow_stage", range(4))

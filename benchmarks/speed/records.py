@@ -1,0 +1,72 @@
+"""What each machine observes of a run, from outside its nodes. Times are Unix times."""
+
+import zlib
+from pathlib import Path
+from typing import Any, NamedTuple
+
+import msgspec
+
+from peermoe.protocol.reports import RoundResult
+from peermoe.storage.files import replace_file
+from peermoe.testing.cluster.report import FaultEvent
+from peermoe.testing.emulator.forwarder import Statistics
+
+
+class UsageSample(NamedTuple):
+    time: float
+    cpu_ms: int
+    # On the node's link, if it is emulated.
+    sent_bytes: int
+    received_bytes: int
+
+
+class VersionSample(NamedTuple):
+    """The versions that a clinic was first seen to serve at `time`, as (expert, lineage, version)."""
+
+    time: float
+    versions: list[tuple[int, int, int]]
+
+
+class NodeRecord(msgspec.Struct):
+    peak_anonymous_bytes: int = 0
+    usage: list[UsageSample] = []
+    served: list[VersionSample] = []
+    exit_code: int | None = None
+
+
+class Merge(msgspec.Struct, array_like=True):
+    round: int
+    expert: int
+    lineage: int
+    version: int
+    # The authors of the contributions with a positive coefficient.
+    clinics: list[str]
+
+
+class HostRecord(msgspec.Struct, kw_only=True):
+    host: str
+    processor: str
+    core_count: int
+    congestion_control: str
+    started_at: float
+    updated_at: float = 0.0
+    faults: list[FaultEvent] = []
+    nodes: dict[str, NodeRecord] = {}
+    # (time, the busy percentage of all cores since the previous sample, the emulator's CPU time in ms)
+    load: list[tuple[float, float, int]] = []
+    emulator: Statistics | None = None
+    # These come from the coordinator's machine.
+    round_results: list[RoundResult] = []
+    round_openings: dict[int, float] = {}
+    merges: list[Merge] = []
+    checker_report: dict[str, Any] | None = None
+
+
+def write_record(record: HostRecord, output_directory: Path) -> None:
+    content = zlib.compress(msgspec.msgpack.encode(record), 1)
+    replace_file(output_directory / f"{record.host}.record", content, 0o644)
+
+
+def read_records(output_directory: Path) -> list[HostRecord]:
+    paths = sorted(output_directory.rglob("*.record"))
+    return [msgspec.msgpack.decode(zlib.decompress(path.read_bytes()), type=HostRecord) for path in paths]

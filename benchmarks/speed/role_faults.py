@@ -1,0 +1,37 @@
+"""The faults of `failure-at-peak`. Every machine derives the same ones from the coordinator's API."""
+
+import statistics
+from typing import Any, Final
+
+from benchmarks.speed.presets import RoleFault
+from peermoe.protocol.reports import RoundResult
+from peermoe.testing.cluster.schedule import Fault
+
+# Leaves a round for recovery, and an undisturbed one to compare with.
+FAULT_ROUND_INTERVAL: Final = 3
+
+
+def select_faults(
+    kind: RoleFault, fleet: dict[str, Any], previous: RoundResult, active_server: str
+) -> list[Fault]:
+    """Each fault starts when half of the clinics had saved in `previous`, and outlasts its round."""
+    at_s = statistics.median(clinic.saved_s for clinic in previous.clinics.values() if clinic.saved_s)
+    busiest = max(
+        (item for item in previous.lineages if item.expert != "shared"), key=lambda item: item.merged_count
+    )
+    # A merge's roots are the holders of its lineage's head.
+    holders = next(item["holders"] for item in fleet["lineages"] if item["lineage"] == busiest.lineage)
+    # A clinic that holds others' contributions, so that more than its own are affected.
+    relay = max(
+        previous.clinics.keys() - holders, key=lambda name: (previous.clinics[name].upload_bytes, name)
+    )
+    action, targets = {
+        "kill root": ("kill", holders[:1]),
+        "pause holders": ("pause", holders[:2]),
+        "cut off clinic": ("partition", [relay]),
+        "kill coordinator": ("kill", [active_server]),
+        "pause coordinator": ("pause", [active_server]),
+    }[kind]
+    return [
+        Fault(at_s=at_s, action=action, target=name, duration_s=previous.duration_s + 5) for name in targets
+    ]
