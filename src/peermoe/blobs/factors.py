@@ -6,7 +6,7 @@ bits. Matrices are passed with their shorter side first, as transposed views whe
 """
 
 import math
-from collections.abc import Iterator, Sequence
+from collections.abc import Sequence
 from typing import Final, NamedTuple, TypeVar
 
 import numpy as np
@@ -29,7 +29,7 @@ _MAX_SHORT_CODE, _MAX_LONG_CODE = 127, 7
 _MAX_NIBBLE_VALUE: Final = 8
 # Elements of a product's tile, which stays in the L2 cache.
 _TILE_LENGTH: Final = 1 << 17
-_MAX_BATCH_RANK: Final = 2048
+_MAX_BATCH_RANK: Final = 512
 _MIN_EXPONENT: Final = -100
 _POWER_ITERATION_COUNT: Final = 2
 _OVERSAMPLING: Final = 8
@@ -61,9 +61,8 @@ class QuantisedFactors(NamedTuple):
 
     def measure_square_sum(self, long_length: int) -> float:
         short = self.short_codes * self.scales[:, None].astype(np.float64)
-        low, high = _unpack_codes(self.packed_long_codes, 0), _unpack_codes(self.packed_long_codes, 1)
-        high = high[:, : long_length - low.shape[1]]
-        return float(((short @ short.T) * (low @ low.T + high @ high.T)).sum())
+        long = _unpack_codes(self.packed_long_codes, long_length)
+        return float(((short @ short.T) * (long @ long.T)).sum())
 
 
 def count_bytes_per_rank(shape: tuple[int, int]) -> int:
@@ -78,13 +77,13 @@ def accumulate_factors(total: Vector, terms: Sequence[tuple[QuantisedFactors, fl
         batch.append(term)
         rank += term[0].rank
         if rank >= _MAX_BATCH_RANK or index == len(terms) - 1:
-            _add_products(total, [_stack_terms(batch)])
+            _add_products(total, [_expand_terms(batch, total.shape[1])])
             batch, rank = [], 0
 
 
 def apply_factors(total: Vector, steps: Sequence[QuantisedFactors]) -> None:
     """Add each step in turn, in one pass over `total`."""
-    _add_products(total, [_stack_terms([(step, 1.0)]) for step in steps])
+    _add_products(total, [_expand_terms([(step, 1.0)], total.shape[1]) for step in steps])
 
 
 def approximate_delta(delta: Vector | Factors, max_rank: int) -> QuantisedFactors | None:
@@ -126,7 +125,7 @@ def approximate_sum(total: Vector, rank: int, seed: bytes) -> QuantisedFactors:
         long = np.rint(long / _find_units(long, _MAX_LONG_CODE))
         basis = np.zeros((rank, short_length))
         for start in range(0, long_length, width):
-            basis += long[:, start : start + width] @ codes[:, start : start + width].T
+            basis += (codes[:, start : start + width] @ long[:, start : start + width].T).T
         _orthonormalise_rows(basis)
     return _quantise_factors(basis, _round_for_product(basis, max_code) @ codes, float(unit))
 
@@ -192,38 +191,33 @@ def _round_for_product(left: Doubles, max_right_code: int) -> Vector:
     return rounded
 
 
-def _stack_terms(terms: Sequence[tuple[QuantisedFactors, float]]) -> tuple[Vector, NDArray[np.uint8]]:
-    scales = np.concatenate(
-        [factors.scales.astype(np.float64) * coefficient for factors, coefficient in terms]
-    )
+def _expand_terms(terms: Sequence[tuple[QuantisedFactors, float]], long_length: int) -> tuple[Vector, Vector]:
+    """Return two matrices whose product is exact in float32, and the weighted sum to about 12 bits."""
+    scales = np.concatenate([factors.scales.astype(np.float64) * weight for factors, weight in terms])
     short = np.concatenate([factors.short_codes for factors, _ in terms]) * scales[:, None]
     packed = np.concatenate([factors.packed_long_codes for factors, _ in terms])
-    return _round_for_product(short.T, _MAX_NIBBLE_VALUE), packed
+    return _round_for_product(short.T, _MAX_NIBBLE_VALUE), _unpack_codes(packed, long_length)
 
 
-def _add_products(total: Vector, products: Sequence[tuple[Vector, NDArray[np.uint8]]]) -> None:
-    max_rank = max((len(packed) for _, packed in products), default=0)
-    for half, columns, tile in _iterate_tiles(total, max_rank):
-        product = np.empty_like(tile)
-        for short, packed in products:
-            np.matmul(short, _unpack_codes(packed[:, columns], half), out=product)
+def _add_products(total: Vector, products: Sequence[tuple[Vector, Vector]]) -> None:
+    if not total.flags.c_contiguous:
+        total, products = total.T, [(right.T, left.T) for left, right in products]
+    # BLAS repacks the right factor for each tile, which only tall tiles amortise.
+    height = max(_TILE_LENGTH // total.shape[1], *(2 * len(right) for _, right in products))
+    buffer = np.empty_like(total[:height])
+    for start in range(0, len(total), height):
+        tile = total[start : start + height]
+        product = buffer[: len(tile)]
+        for left, right in products:
+            np.matmul(left[start : start + height], right, out=product)
             # The sign of a zero product depends on the kernel.
             product += np.float32(0)
             tile += product
 
 
-def _iterate_tiles(total: Vector, rank: int) -> Iterator[tuple[int, slice, Vector]]:
-    """Yield column ranges of `total`, each with its nibble and its range of packed bytes."""
-    short_length, long_length = total.shape
-    half_length = (long_length + 1) // 2
-    # BLAS repacks the short factor for each tile, which only wide tiles amortise at a high rank.
-    width = max(_TILE_LENGTH // short_length, min(rank, 512), 16)
-    for half, part in enumerate((total[:, :half_length], total[:, half_length:])):
-        for start in range(0, part.shape[1], width):
-            columns = slice(start, min(start + width, part.shape[1]))
-            yield half, columns, part[:, columns]
-
-
-def _unpack_codes(packed: NDArray[np.uint8], half: int) -> Vector:
-    nibbles = packed >> np.uint8(4) if half else packed & np.uint8(15)
-    return (nibbles.view(np.int8) - np.int8(_MAX_LONG_CODE)).astype(np.float32)
+def _unpack_codes(packed: NDArray[np.uint8], length: int) -> Vector:
+    nibbles = np.empty((len(packed), 2, packed.shape[1]), np.uint8)
+    np.bitwise_and(packed, np.uint8(15), out=nibbles[:, 0])
+    np.floor_divide(packed, np.uint8(16), out=nibbles[:, 1])
+    nibbles -= np.uint8(_MAX_LONG_CODE)
+    return nibbles.view(np.int8).reshape(len(packed), -1)[:, :length].astype(np.float32)
