@@ -1,4 +1,5 @@
 import math
+from dataclasses import replace
 
 import numpy as np
 import pytest
@@ -6,10 +7,10 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from peermoe.blobs.codec import ENCODINGS, get_encoding
-from peermoe.blobs.step import apply_step, encode_step
+from peermoe.blobs.step import apply_steps, encode_step
 from peermoe.blobs.store import compute_digest
 from peermoe.errors import InputError
-from peermoe.model.layout import Layout
+from tests.blobs.deltas import create_codec
 
 SETTINGS = settings(derandomize=True, deadline=None, max_examples=40, database=None)
 # Around the block length and around the length of one pass.
@@ -122,13 +123,14 @@ def test_corrupt_blob_is_refused_or_finite(encoding, edits):
 @SETTINGS
 @given(length=st.integers(1, 300), seed=st.integers(0, 999), merge_count=st.integers(1, 12))
 def test_weights_and_remainder_add_up_to_all_merged_sums(encoding, length, seed, merge_count):
-    layout = Layout({"weight": (length,)})
+    codec = create_codec({"weight": (length,)}, encoding.name)
+    layout = codec.layout
     weights, remainder = layout.build_file({"weight": np.zeros(length, np.float32)}), None
     expected = np.zeros(length)
     for index in range(merge_count):
         expected += (total := create_vector(length, seed + index))
-        step, remainder = encode_step(encoding, total, remainder)
-        weights = apply_step(encoding, layout, weights, step)
+        step, remainder = encode_step(codec, replace(codec.create_sum(), dense=total), remainder, 0)
+        weights = apply_steps(codec, weights, [step])
     assert (remainder is None) == encoding.is_lossless
     held_back = 0 if remainder is None else encoding.precise.decode_blob(remainder, length)
     np.testing.assert_allclose(
@@ -137,11 +139,14 @@ def test_weights_and_remainder_add_up_to_all_merged_sums(encoding, length, seed,
 
 
 def test_contribution_far_below_one_quantisation_step_reaches_the_weights():
-    encoding, layout = get_encoding("int4"), Layout({"weight": (2,)})
+    codec = create_codec({"weight": (2,)}, "int4")
+    layout = codec.layout
     weights, remainder = layout.build_file({"weight": np.zeros(2, np.float32)}), None
     for _ in range(300):
-        step, remainder = encode_step(encoding, np.array([7, 0.01], np.float32), remainder)
-        weights = apply_step(encoding, layout, weights, step)
+        step, remainder = encode_step(
+            codec, replace(codec.create_sum(), dense=np.array([7, 0.01], np.float32)), remainder, 0
+        )
+        weights = apply_steps(codec, weights, [step])
     assert layout.view_vector(weights).tolist() == pytest.approx([2100, 3], abs=0.51)
 
 

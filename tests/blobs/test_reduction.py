@@ -1,6 +1,5 @@
 import asyncio
 from collections import Counter
-from unittest import mock
 
 import msgspec
 import numpy as np
@@ -8,7 +7,6 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from peermoe.blobs.codec import Encoding, get_encoding
 from peermoe.blobs.exchange import BlobExchange
 from peermoe.blobs.messages import Fetch, Reduce
 from peermoe.blobs.plan import SumNode, Term, build_reduction
@@ -17,9 +15,10 @@ from peermoe.blobs.store import compute_digest
 from peermoe.errors import RefusalError
 from peermoe.runtime.tasks import Worker
 from peermoe.transport.endpoint import Peer
+from tests.blobs.deltas import create_codec, create_delta
 from tests.transport.nodes import open_network
 
-ELEMENT_COUNT = 1000
+SHAPES = {"bias": (100,), "weight": (128, 512)}
 
 
 def list_nodes(node):
@@ -36,37 +35,37 @@ def compute_depth(node):
     st.integers(2, 120),
     st.integers(3, 32),
     st.integers(2, 5),
-    st.sampled_from(["auto", "tree", "striped"]),
     st.integers(0, 999),
 )
 def test_plan_covers_each_term_once_on_one_of_its_holders(
-    term_count, peer_count, fan_in, min_leaf_size, shape, seed
+    term_count, peer_count, fan_in, min_leaf_size, seed
 ):
     generator = np.random.default_rng(seed)
     peers = [Peer(f"peer-{index}", "") for index in range(peer_count)]
     pairs = generator.integers(peer_count, size=(term_count, 2)).tolist()
     terms = [
-        Term(str(index), "", 0.5, tuple(peers[i] for i in sorted(set(pair))))
+        Term(str(index), "", 1, 0.5, tuple(peers[i] for i in sorted(set(pair))))
         for index, pair in enumerate(pairs)
     ]
-    root = build_reduction(terms, fan_in, min_leaf_size, shape)
+    root = build_reduction(terms, [], fan_in, min_leaf_size)
     assert Counter(root.list_terms()) == Counter(terms)
     for node in list_nodes(root)[1:]:
         assert all(node.reducers[0] in term.holders for term in node.terms)
         assert node.children or len(node.terms) >= min_leaf_size
-    assert root.stripes or max(len(node.children) for node in list_nodes(root)) <= fan_in
+    assert max(len(node.children) for node in list_nodes(root)) <= fan_in
     assert fan_in ** (compute_depth(root) - 2) <= peer_count
 
 
-@pytest.mark.parametrize(("holder_count", "is_striped"), [(5, False), (12, False), (29, True)])
-def test_automatic_shape_stripes_only_the_largest_cohorts(holder_count, is_striped):
-    terms = [Term(str(index), "", 0.5, (Peer(f"peer-{index % holder_count}", ""),)) for index in range(700)]
-    assert bool(build_reduction(terms, 6, 4, "auto").stripes) == is_striped
+def test_contributions_that_the_roots_hold_are_not_summed_by_a_peer():
+    terms = [Term(str(index), "", 200, 0.5, (Peer(f"peer-{index // 128}", ""),)) for index in range(300)]
+    root = build_reduction(terms, ["peer-0"], 6, 10_000)
+    assert root.terms == (*terms[:128], *terms[256:])
+    assert [child.terms for child in root.children] == [tuple(terms[128:256])]
 
 
 @pytest.mark.parametrize("contribution_ids", [["a"], ["a", "a"], ["a", "b", "b"], ["a", "c"]])
 def test_missing_repeated_or_foreign_input_is_refused(contribution_ids):
-    node = SumNode((Term("a", "", 1.0, ()),), (SumNode((Term("b", "", 1.0, ()),)),))
+    node = SumNode((Term("a", "", 1, 1.0, ()),), (SumNode((Term("b", "", 1, 1.0, ()),)),))
     check_coverage(node, ["b", "a"])
     with pytest.raises(RefusalError, match="do not cover 2 terms"):
         check_coverage(node, contribution_ids)
@@ -75,7 +74,7 @@ def test_missing_repeated_or_foreign_input_is_refused(contribution_ids):
 class ReducerNode:
     max_frame_bytes = 1 << 20
 
-    def __init__(self, network, name, encoding):
+    def __init__(self, network, name, codec):
         self.blobs = {}
         self.is_reducing = True
         self.reduce_count = 0
@@ -90,7 +89,7 @@ class ReducerNode:
             cache_bytes=0,
             slot_count=256,
         )
-        self.reducer = Reducer(self._exchange, encoding, ELEMENT_COUNT, network.tasks, worker)
+        self.reducer = Reducer(self._exchange, codec, network.tasks, worker)
 
     async def _read_blob(self, digest):
         return self.blobs.get(digest)
@@ -105,60 +104,49 @@ class ReducerNode:
         return self.reducer.serve_reduce(request)
 
 
-def distribute_terms(network, encoding):
+def distribute_terms(network, codec):
     """Return nine holders, 34 terms on pairs of them, and the terms' direct sum."""
-    nodes = [ReducerNode(network, f"holder-{index}", encoding) for index in range(9)]
-    generator, terms, expected = np.random.default_rng(0), [], np.zeros(ELEMENT_COUNT)
+    nodes = [ReducerNode(network, f"holder-{index}", codec) for index in range(9)]
+    terms, expected = [], np.zeros(codec.layout.element_count)
     for index in range(34):
-        blob = bytes(encoding.encode_vector(generator.uniform(-1, 1, ELEMENT_COUNT).astype(np.float32)))
+        blob = bytes(codec.encode_delta(create_delta(SHAPES, index)))
         holders = [nodes[index % 9], nodes[(index + 1) % 9]] if index else nodes[:1]
         for holder in holders:
             holder.blobs[compute_digest(blob)] = blob
         coefficient = (index + 1) / 64
         terms.append(
-            Term(str(index), compute_digest(blob), coefficient, tuple(node.peer for node in holders))
+            Term(
+                str(index), compute_digest(blob), len(blob), coefficient, tuple(node.peer for node in holders)
+            )
         )
-        expected += coefficient * encoding.decode_blob(blob, ELEMENT_COUNT)
+        expected += coefficient * codec.decode_update(blob)
     return nodes, terms, expected
 
 
-@pytest.mark.parametrize("shape", ["tree", "striped"])
-@pytest.mark.parametrize(("encoding_name", "tolerance"), [("float32", 2e-6), ("int4", 5e-4)])
-async def test_reduction_equals_the_direct_sum_whoever_computes_it(tmp_path, shape, encoding_name, tolerance):
-    encoding = get_encoding(encoding_name)
+@pytest.mark.parametrize(
+    ("encoding_name", "tolerance"), [("float32", 2e-6), ("int4", 5e-4), ("lowrank", 5e-4)]
+)
+async def test_reduction_equals_the_direct_sum_whoever_computes_it(tmp_path, encoding_name, tolerance):
+    codec = create_codec(SHAPES, encoding_name)
     async with open_network(tmp_path) as network:
-        nodes, terms, expected = distribute_terms(network, encoding)
-        plan = build_reduction(terms, 3, 2, shape)
-        assert bool(plan.stripes) == (shape == "striped")
-        first, second = (ReducerNode(network, name, encoding).reducer for name in ("first", "second"))
-        distributed = await first.sum_node(plan, 0, ELEMENT_COUNT)
+        nodes, terms, expected = distribute_terms(network, codec)
+        plan = build_reduction(terms, [], 3, 1)
+        first, second = (ReducerNode(network, name, codec).reducer for name in ("first", "second"))
+        distributed = await first.sum_node(plan)
         assert sum(node.reduce_count for node in nodes) >= 6
         for node in nodes:
             node.is_reducing = False
-        local = await second.sum_node(plan, 0, ELEMENT_COUNT)
+        local = await second.sum_node(plan)
     assert sorted(distributed.contribution_ids) == sorted(term.contribution_id for term in terms)
-    np.testing.assert_allclose(distributed.vector, expected, atol=tolerance, rtol=0)
-    assert local.vector.tobytes() == distributed.vector.tobytes()
-
-
-async def test_stripes_share_one_sum_of_a_leaf_that_waits_for_a_slot(tmp_path, monkeypatch):
-    monkeypatch.setattr("peermoe.blobs.reducer._MAX_LEAF_BYTES", 0)
-    monkeypatch.setattr("peermoe.blobs.reducer._RESULT_RETENTION_S", 0)
-    async with open_network(tmp_path) as network:
-        (node, *_), terms, _ = distribute_terms(network, get_encoding("int4"))
-        leaves = [SumNode((term,)) for term in terms if node.peer in term.holders]
-        requests = [Reduce(leaf, start, start + 64) for start in range(0, 384, 64) for leaf in leaves]
-        with mock.patch.object(Encoding, "accumulate_blob") as accumulate_blob:
-            await asyncio.gather(*map(node.reducer.serve_reduce, requests))
-    assert accumulate_blob.call_count == len(leaves) > 2
+    blob = codec.encode_sum(distributed.total)
+    np.testing.assert_allclose(codec.decode_sum(blob), expected, atol=tolerance, rtol=0)
+    assert codec.encode_sum(local.total) == blob
 
 
 async def test_contribution_that_no_holder_delivers_is_named(tmp_path):
     async with open_network(tmp_path) as network:
-        nodes, terms, _ = distribute_terms(network, get_encoding("int4"))
+        nodes, terms, _ = distribute_terms(network, create_codec(SHAPES, "int4"))
         nodes[5].blobs[terms[5].digest] = bytes(len(nodes[6].blobs.pop(terms[5].digest)) + 1)
         with pytest.raises(RefusalError) as refusal:
-            await asyncio.wait_for(
-                nodes[0].reducer.sum_node(build_reduction(terms, 3, 2), 0, ELEMENT_COUNT), 60
-            )
+            await asyncio.wait_for(nodes[0].reducer.sum_node(build_reduction(terms, [], 3, 1)), 60)
     assert (refusal.value.code, str(refusal.value)) == (UNAVAILABLE_CODE, "5")

@@ -49,11 +49,11 @@ class Driver:
             self.send_messages(holder, control.Held(PIN, 1.0))
 
     def seal_lineage(self):
-        """Return the plan's two roots and the plan."""
+        """Return the plan's two roots, its spare root and the plan."""
         for clinic in CLINICS:
             self.send_messages(clinic, control.Intent(1, {}, [], {}, None))
-        (first, merge), (second, _) = self.list_messages(control.Merge)
-        return first, second, merge.plan
+        (first, merge), (second, _), (spare, _) = self.list_messages(control.Merge)
+        return first, second, spare, merge.plan
 
     def report_merge(self, root, plan, label):
         result = control.MergeResult(*(create_digest((label, part)) for part in range(3)))
@@ -104,12 +104,11 @@ def test_retry_gets_the_same_receipt_and_another_digest_is_refused(driver):
 
 def test_merge_commits_only_on_two_equal_results_and_then_releases_the_contribution(driver):
     driver.save_contribution()
-    first, second, plan = driver.seal_lineage()
+    first, second, third, plan = driver.seal_lineage()
     driver.report_merge(first, plan, "correct")
     driver.report_merge(second, plan, "wrong")
     assert not driver.list_records(VersionCommitted)
     assert not driver.list_messages(control.Release)
-    third = driver.list_messages(control.Merge)[2][0]
     driver.report_merge(third, plan, "correct")
     (version,) = driver.list_records(VersionCommitted)
     assert (version.digest, version.holders) == (create_digest(("correct", 0)), (first, third))
@@ -129,7 +128,7 @@ def test_no_lineage_seals_while_a_dropped_fleet_is_still_reconnecting(driver):
         driver.machine.set_time(0.8 * index)
         driver.connect_clinic(clinic, [control.Held(PIN, 1.0)] if clinic in "bc" else [])
         driver.send_messages(clinic, control.Intent(1, {}, [], {}, None))
-    assert len(driver.list_messages(control.Merge)) == 2
+    assert len(driver.list_messages(control.Merge)) == 3
 
 
 def test_revoked_clinic_is_refused_and_its_contribution_is_retired(driver):

@@ -2,24 +2,35 @@ import math
 from collections import Counter
 
 import pytest
+from msgspec.structs import replace
 
 from peermoe.blobs.download import list_sources
+from peermoe.blobs.update_codec import UpdateCodec
 from peermoe.coordinator.core.fleet import Fleet
 from peermoe.coordinator.core.placement import Placement
 from peermoe.data.links import assign_links
+from peermoe.ledger.state import create_state
 from peermoe.protocol.control import Hello
 from tests.ledger.builders import create_genesis
 
 
-def create_placement(clinic_count, profile="reference"):
+def create_empty_placement(fleet, encoding="int4"):
+    """For 64 experts of 20 MB."""
+    genesis = create_genesis(expert_count=64)
+    spec = replace(genesis.model, expert_shapes={"input": (385, 10816), "output": (10816, 77)})
+    return Placement(fleet, create_state(replace(genesis, model=spec)), UpdateCodec(spec, encoding))
+
+
+def create_placement(clinic_count, profile="reference", encoding="int4"):
     fleet, spec = Fleet(0.0), create_genesis().model
-    placement = Placement(fleet)
+    placement = create_empty_placement(fleet, encoding)
     for index, link in enumerate(assign_links(profile, clinic_count, seed=1)):
         hello = Hello(
             None, "host:1" if link.inbound else None, link.uplink_mbps, link.downlink_mbps, spec, True, []
         )
         fleet.connect_member(name := f"clinic-{index}", hello).is_live = True
         placement.add_peer(name)
+    placement.start_round()
     return fleet, placement
 
 
@@ -72,6 +83,21 @@ def test_load_follows_bandwidth():
     assert loads[20] == 0
     assert loads[100] <= 1
     assert 4 <= loads[1000] <= 10
+
+
+def test_low_rank_cohorts_upload_to_their_roots_and_spares_are_idle_peers():
+    fleet, placement = create_placement(1000, encoding="lowrank")
+    holders = {lineage: set() for lineage in range(64)}
+    for index, name in enumerate(fleet.members):
+        for lineage in ((index + offset) % 64 for offset in range(8)):
+            holders[lineage].add(placement.rank_holders(name, lineage)[0].name)
+    roots = {lineage: placement.choose_roots(lineage, []) for lineage in holders}
+    assert all(len(roots[lineage]) == 3 and holders[lineage] == set(roots[lineage][:2]) for lineage in roots)
+    assert {fleet.members[name].uplink_mbps for names in holders.values() for name in names} == {1000}
+    assert max(placement.loads.values()) == 2
+    assert {placement.loads[names[2]] for names in roots.values()} == {1}
+    placement.start_round()
+    assert {lineage: placement.choose_roots(lineage, []) for lineage in holders} == roots
 
 
 def test_too_few_reachable_peers_give_fewer_holders():

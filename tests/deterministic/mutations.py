@@ -52,7 +52,7 @@ def _skip_parent_check(original, tracker, clinic, message):
     if head and head.number != attempt.plan.parent_version:
         attempt.plan, attempt.terms = replace(attempt.plan, parent_version=head.number), []
         head.digest = message.result.digest
-        tracker._commit_merge(message.plan_hash, message.result, attempt.roots[:2])
+        tracker._commit_merge(message.plan_hash, message.result, list(attempt.roots)[:2])
     original(tracker, clinic, message)
 
 
@@ -156,7 +156,7 @@ MUTATIONS = {
     "no-step-remainder": Mutation(
         "system",
         "peermoe.clinic.merge_root.encode_step",
-        lambda original, encoding, total, _: original(encoding, total, None),
+        lambda original, codec, total, _, version: original(codec, total, None, version),
     ),
 }
 

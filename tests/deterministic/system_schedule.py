@@ -272,7 +272,9 @@ class SystemSchedule:
             delta = (
                 np.random.default_rng(generator.getrandbits(32)).uniform(-1e-3, 1e-3, 70).astype(np.float32)
             )
-            data = node.service.context.encoding.encode_vector(delta)
+            data = node.service.context.codec.encode_delta(
+                node.service.context.layout.expert.split_vector(delta)
+            )
             declaration = Declaration(expert, version, digest, compute_digest(data), 50, is_external=True)
             self._submissions.append((node, declaration, data))
         if not node.is_running or node.service.model.floors is None:

@@ -7,8 +7,8 @@ from typing import Any
 
 import msgspec
 
-from peermoe.blobs.reducer import Reducer
 from peermoe.blobs.store import compute_digest
+from peermoe.blobs.update_codec import UpdateCodec
 from peermoe.clinic.author import Author
 from peermoe.clinic.holder import Holder
 from peermoe.clinic.served_model import ServedModel, ServedVersion
@@ -38,11 +38,10 @@ def inject_one_holder() -> None:
 def inject_double_merge() -> None:
     """Both roots add one contribution in 16 twice, so their digests agree and the ledger looks correct."""
 
-    async def accumulate_twice(self: Any, original: Any, encoding: Any, blob: Any, *arguments: Any) -> None:
-        for _ in range(2 if compute_digest(blob).startswith("0") else 1):
-            await original(self, encoding, blob, *arguments)
+    def add_twice(self: Any, original: Any, total: Any, terms: Any) -> None:
+        original(self, total, [*terms, *(term for term in terms if compute_digest(term[0]).startswith("0"))])
 
-    wrap_method(Reducer, "_accumulate_blob", accumulate_twice)
+    wrap_method(UpdateCodec, "add_contributions", add_twice)
 
 
 def inject_old_disk() -> None:

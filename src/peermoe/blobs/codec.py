@@ -27,7 +27,7 @@ MAX_MAGNITUDE: Final = 1e12
 MAX_SUM_MAGNITUDE: Final = 1e20
 # Large matrices travel as factors, and everything else as `int4`.
 LOW_RANK: Final = "lowrank"
-DEFAULT_ENCODING: Final = "int4"
+DEFAULT_ENCODING: Final = LOW_RANK
 
 _HEADER: Final = struct.Struct("<4sHHQ")  # magic, format version, bits, element count
 _MAGIC: Final = b"PMOE"

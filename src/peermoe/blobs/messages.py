@@ -71,13 +71,12 @@ class Stored(msgspec.Struct, frozen=True, array_like=True):
 
 
 class Reduce(_Request, frozen=True):
-    """Compute and offer the elements `start` to `stop` of the node's sum."""
+    """Compute and offer the node's sum."""
 
     node: SumNode
-    start: Count
-    stop: Count
 
 
 class PartialSum(msgspec.Struct, frozen=True, array_like=True):
     digest: Digest
+    size: Count
     contribution_ids: list[str]

@@ -1,32 +1,17 @@
-"""Turns a merge's weighted sum into a step, and applies a step to its parent."""
+"""Turns a merge's weighted sum into a step, and applies steps to their parent."""
 
 from collections.abc import Sequence
 
-from peermoe.blobs.codec import MAX_SUM_MAGNITUDE, Buffer, Encoding
-from peermoe.blobs.update_codec import UpdateCodec
-from peermoe.model.layout import Layout
-from peermoe.model.protocol import Vector
+from peermoe.blobs.codec import Buffer
+from peermoe.blobs.update_codec import UpdateCodec, UpdateSum
 
 
 def encode_step(
-    encoding: Encoding, total: Vector, remainder: Buffer | None
+    codec: UpdateCodec, total: UpdateSum, remainder: Buffer | None, parent_version: int
 ) -> tuple[memoryview, memoryview | None]:
-    """Return the step and its rounding error, given the parent's `remainder`. Overwrites `total`."""
-    if remainder is not None:
-        encoding.precise.accumulate_blob(remainder, total)
-    step = encoding.encode_vector(total, MAX_SUM_MAGNITUDE)
-    if encoding.is_lossless:
-        return step, None
-    encoding.accumulate_blob(step, total, -1.0)
-    return step, encoding.precise.encode_vector(total, MAX_SUM_MAGNITUDE)
-
-
-def apply_step(encoding: Encoding, layout: Layout, parent: Buffer, step: Buffer) -> memoryview:
-    """Return the weights file of the version that `step` derives from the weights file `parent`."""
-    file, vector = layout.allocate_file()
-    vector[:] = layout.view_vector(parent)
-    encoding.accumulate_blob(step, vector)
-    return file.toreadonly()
+    """Return the step and what it leaves out, given the parent's `remainder`. Overwrites `total`."""
+    step = codec.extract_step(total, remainder, str(parent_version).encode())
+    return step, codec.encode_remainder(total)
 
 
 def apply_steps(codec: UpdateCodec, parent: Buffer, steps: Sequence[Buffer]) -> memoryview:

@@ -171,7 +171,7 @@ class ClinicApi:
                 if tensor["dtype"] != "F32":
                     raise ValueError(f"tensor {name!r} has dtype {tensor['dtype']}, expected F32")
                 tensors[name] = np.frombuffer(tensor["data"], np.float32).reshape(tensor["shape"])
-            return self._context.encoding.encode_vector(self._context.layout.expert.flatten_tensors(tensors))
+            return self._context.codec.encode_delta(tensors, is_dense=True)
         except safetensors.SafetensorError as error:
             raise RefusalError("invalid_delta", f"the body is not a safetensors file: {error}") from error
         except ValueError as error:

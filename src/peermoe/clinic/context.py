@@ -1,9 +1,7 @@
 """What the parts of a clinic share."""
 
-import functools
 from dataclasses import dataclass
 
-from peermoe.blobs.codec import Encoding
 from peermoe.blobs.exchange import BlobExchange
 from peermoe.blobs.store import BlobStore
 from peermoe.blobs.update_codec import UpdateCodec
@@ -19,7 +17,7 @@ class ClinicContext:
     name: str
     genesis: NetworkCreated
     layout: ModelLayout
-    encoding: Encoding
+    codec: UpdateCodec
     tasks: TaskOwner
     # For passes over blobs: hashing, summing, applying steps.
     worker: Worker
@@ -27,12 +25,3 @@ class ClinicContext:
     exchange: BlobExchange
     link: CoordinatorLink
     environment: Environment
-
-    @functools.cached_property
-    def codec(self) -> UpdateCodec:
-        return UpdateCodec(self.genesis.model, self.genesis.encoding)
-
-    @property
-    def step_size(self) -> int:
-        """The bytes of a contribution or a step."""
-        return self.encoding.get_size(self.layout.expert.element_count)

@@ -47,6 +47,7 @@ class Holder:
                 pin,
                 msgspec.msgpack.decode(metadata) if pin.clinic not in ("", self._context.name) else 0.0,
                 self._access_keys.get(pin, PUBLIC),
+                self._context.store.sizes[pin.digest],
             )
             for pin, metadata in self._context.store.pins.items()
         ]
@@ -102,6 +103,7 @@ class Holder:
                         pin,
                         await self._measure_contribution(data) if pin.clinic else 0.0,
                         offer.transfer.access_key,
+                        len(data),
                     )
                 )
                 entries.append(Entry(pin, data, msgspec.msgpack.encode(reports[-1].norm)))
@@ -140,10 +142,8 @@ class Holder:
             or bool(pin.clinic) != bool(blob.access_key)
         ):
             raise RefusalError("bad_request", f"{context.name} cannot hold {pin}")
-        if pin.clinic and blob.size != context.step_size:
-            raise RefusalError(
-                "invalid_delta", f"a contribution has {context.step_size} bytes, not {blob.size}"
-            )
+        if pin.clinic and blob.size > context.codec.max_size:
+            raise RefusalError("invalid_delta", f"{blob.size} bytes are too many for a contribution")
         if blob.content is None:
             sources = [Source(connection, None)]
             return context.exchange.start_transfer(
@@ -158,11 +158,9 @@ class Holder:
         return transfer
 
     async def _measure_contribution(self, data: memoryview) -> float:
-        context, element_count = self._context, self._context.layout.expert.element_count
+        context = self._context
         try:
-            return await context.worker.run_sized(
-                4 * element_count, context.encoding.measure_norm, data, element_count
-            )
+            return await context.worker.run_sized(8 * len(data), context.codec.measure_norm, data)
         except ValueError as error:
             context.link.report_problem("invalid_delta", str(error))
             raise RefusalError("invalid_delta", str(error)) from error

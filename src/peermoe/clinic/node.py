@@ -5,18 +5,18 @@ from typing import Any
 
 import msgspec
 
-from peermoe.blobs.codec import get_encoding
 from peermoe.blobs.exchange import BlobExchange
 from peermoe.blobs.messages import Fetch, Reduce, Store
 from peermoe.blobs.reducer import Reducer
 from peermoe.blobs.store import BlobStore, compute_digest
+from peermoe.blobs.update_codec import UpdateCodec
 from peermoe.clinic.author import Author
 from peermoe.clinic.context import ClinicContext
 from peermoe.clinic.coordinator_dialer import CoordinatorDialer
 from peermoe.clinic.coordinator_link import CoordinatorLink
 from peermoe.clinic.dial_debt import DialDebt
 from peermoe.clinic.holder import Holder
-from peermoe.clinic.merge_root import execute_plan
+from peermoe.clinic.merge_root import MergeRoot
 from peermoe.clinic.renewal import renew_certificates
 from peermoe.clinic.rounds import RoundRunner
 from peermoe.clinic.served_model import ServedModel
@@ -71,6 +71,7 @@ class ClinicNode:
         self._definition = load_model(genesis.model, config.model_factory, config.vocabulary)
         self.spec = self._definition.spec
         self._initial_experts = {digest: expert for expert, digest in genesis.initial_digests.items()}
+        codec = UpdateCodec(genesis.model, genesis.encoding)
         worker = environment.create_worker("blobs", 2, _WORKER_NICENESS)
         store = BlobStore(
             config.state_directory, config.disk_limit_mb and config.disk_limit_mb * 1e6, tasks, environment
@@ -80,7 +81,7 @@ class ClinicNode:
             tasks,
             worker,
             self._read_local_blob,
-            max_blob_bytes=layout.max_file_size + 4096,
+            max_blob_bytes=max(layout.max_file_size + 4096, codec.max_size),
             cache_bytes=max(_CACHED_EXPERT_COUNT * layout.expert.file_size, _MIN_CACHE_BYTES)
             if config.listen_address
             else 0,
@@ -88,15 +89,15 @@ class ClinicNode:
         )
         dialer = CoordinatorDialer(self.endpoint, DialDebt(config.state_directory, tasks, environment))
         link = CoordinatorLink(dialer, config.coordinator_addresses)
-        encoding = get_encoding(genesis.encoding)
         self.context = context = ClinicContext(
-            name, genesis, layout, encoding, tasks, worker, store, exchange, link, environment
+            name, genesis, layout, codec, tasks, worker, store, exchange, link, environment
         )
         fetcher = VersionFetcher(context, config.state_directory)
         self.model = ServedModel(context, fetcher)
         self.holder = Holder(context)
         self.author = Author(context, self.holder)
-        self.reducer = Reducer(exchange, encoding, layout.expert.element_count, tasks, worker)
+        self.reducer = Reducer(exchange, codec, tasks, worker)
+        self._merge_root = MergeRoot(context, self.reducer, self.holder)
         exports = (
             None
             if config.data_directory is None
@@ -137,7 +138,7 @@ class ClinicNode:
             case control.RoundOpen() | control.Assignment() | control.RoundClosing():
                 self.rounds.handle_message(message)
             case control.Merge():
-                context.tasks.start_task(execute_plan(context, self.reducer, self.holder, message.plan))
+                context.tasks.start_task(self._merge_root.run_merge(message))
             case control.HeadsSent():
                 self.model.handle_heads_sent(message.request_id)
             case control.Replicate():

@@ -147,9 +147,7 @@ class Training:
 
         def encode_update(update: ExpertUpdate) -> tuple[Declaration, memoryview]:
             try:
-                data = self._context.encoding.encode_vector(
-                    self._context.layout.expert.flatten_tensors(update.delta)
-                )
+                data = self._context.codec.encode_delta(update.delta)
             except ValueError as error:
                 raise RefusalError("invalid_delta", f"expert {update.expert}: {error}") from error
             base, count = bases[update.expert], min(max(int(update.example_count), 1), MAX_EXAMPLE_COUNT)
@@ -162,7 +160,7 @@ class Training:
             started_at = time.thread_time()
             for update in updates:
                 encoded.append(encode_update(update))
-                is_large = len(encoded) * self._context.step_size >= _BATCH_BYTES
+                is_large = sum(len(data) for _, data in encoded) >= _BATCH_BYTES
                 if is_large or time.thread_time() - started_at > _BATCH_CPU_S:
                     break
             return encoded

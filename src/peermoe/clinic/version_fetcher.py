@@ -7,7 +7,7 @@ from pathlib import Path
 
 from peermoe.blobs.download import MAX_CHUNK_BYTES
 from peermoe.blobs.messages import Priority
-from peermoe.blobs.step import apply_step
+from peermoe.blobs.step import apply_steps
 from peermoe.blobs.store import compute_digest
 from peermoe.clinic.context import ClinicContext
 from peermoe.errors import RefusalError
@@ -27,23 +27,23 @@ class VersionFetcher:
         file_size = context.layout.expert.file_size
         # Weights that fit in one chunk take one request, which beats several smaller ones.
         self.max_step_count = min(
-            MAX_STEP_COUNT if file_size > MAX_CHUNK_BYTES else 1, file_size // context.step_size
+            MAX_STEP_COUNT if file_size > MAX_CHUNK_BYTES else 1, file_size // context.codec.typical_size
         )
         self._context = context
         self._directory = directory / "checkpoints"
         self._checkpoint_digests: dict[int, str] = {}
-        # expert -> digest of a recent head -> (its parent's digest, its step's digest)
-        self._steps: dict[int, dict[str, tuple[str, str]]] = defaultdict(dict)
+        # expert -> digest of a recent head -> (its parent's digest, its step's digest and size)
+        self._steps: dict[int, dict[str, tuple[str, tuple[str, int]]]] = defaultdict(dict)
         self._downloads: dict[int, tuple[str, int]] = {}
 
     def remember_steps(self, head: Head) -> None:
         steps = self._steps[head.expert]
-        for digest, parent_digest, step_digest in (
+        for digest, parent_digest, step_digest, step_size in (
             *head.missed_steps,
-            (head.digest, head.parent_digest, head.step_digest),
+            (head.digest, head.parent_digest, head.step_digest, head.step_size),
         ):
             if parent_digest and step_digest and parent_digest != digest:
-                steps[digest] = parent_digest, step_digest
+                steps[digest] = parent_digest, (step_digest, step_size or self._context.codec.typical_size)
         while len(steps) > MAX_STEP_COUNT:
             del steps[next(iter(steps))]
 
@@ -83,16 +83,16 @@ class VersionFetcher:
             self._checkpoint_digests[expert] = digest
 
     async def _apply_steps(
-        self, head: Head, weights: Weights, steps: list[str], get_priority: Callable[[], int]
+        self, head: Head, weights: Weights, steps: list[tuple[str, int]], get_priority: Callable[[], int]
     ) -> Weights:
         context, layout = self._context, self._context.layout.expert
-        for step_digest in steps:
-            step = await self._download_blob(head, step_digest, context.step_size, get_priority())
+        for step_digest, step_size in steps:
+            step = await self._download_blob(head, step_digest, step_size, get_priority())
             reach_crash_point("receiver.before_apply")
             # A malformed step fails the digest check below.
             with contextlib.suppress(ValueError):
                 weights = await context.worker.run_sized(
-                    layout.file_size, apply_step, context.encoding, layout, weights, step
+                    layout.file_size, apply_steps, context.codec, weights, [step]
                 )
         digest = await context.worker.run_sized(layout.file_size // 4, compute_digest, weights)
         if digest != head.digest:
@@ -114,13 +114,13 @@ class VersionFetcher:
             return None
         return compute_digest(weights), weights
 
-    def _list_steps(self, head: Head, from_digest: str) -> list[str] | None:
+    def _list_steps(self, head: Head, from_digest: str) -> list[tuple[str, int]] | None:
         """Return the steps from `from_digest` to the head, unless the full weights are cheaper to get."""
-        steps: list[str] = []
+        steps: list[tuple[str, int]] = []
         digest = head.digest
         while len(steps) < self.max_step_count and digest in self._steps[head.expert]:
-            digest, step_digest = self._steps[head.expert][digest]
-            steps.append(step_digest)
+            digest, step = self._steps[head.expert][digest]
+            steps.append(step)
             if digest == from_digest:
                 return steps[::-1]
         return None

@@ -63,7 +63,7 @@ def create_genesis(network: str, settings: ModelSettings, witnesses: Mapping[str
     return NetworkCreated(
         network=network,
         model=spec,
-        encoding=get_encoding(settings.encoding).name,
+        encoding=settings.encoding,
         witnesses=dict(witnesses),
         initial_digests=compute_initial_digests(spec, settings.factory),
     )

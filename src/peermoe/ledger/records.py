@@ -85,8 +85,6 @@ class ContributionSaved(_Record, frozen=True, kw_only=True, tag="contribution_sa
     norm: float
     # Submitted through the API, which makes the clinic a lasting member of the expert's cohort.
     is_external: bool = False
-    # In bytes; 0 if the network's encoding implies it.
-    size: int = 0
 
     def list_lookup_keys(self) -> list[str]:
         """A retry finds the record by its identity, or from another clinic by its delta."""

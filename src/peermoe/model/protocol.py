@@ -8,6 +8,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from peermoe.model.factors import Factors
 from peermoe.text import Vocabulary
 
 Vector = NDArray[np.float32]
@@ -63,7 +64,7 @@ class HeldOutScore(msgspec.Struct, frozen=True, array_like=True):
 @dataclass(frozen=True)
 class ExpertUpdate:
     expert: int
-    delta: Tensors
+    delta: Mapping[str, Vector | Factors]
     example_count: int
 
 

@@ -40,6 +40,8 @@ class Held(_Message, frozen=True, gc=False):
     pin: Pin
     norm: Annotated[float, Meta(ge=0, le=1e30)] = 0.0
     access_key: AccessKey = PUBLIC
+    # Of a contribution, in bytes.
+    size: Count = 0
 
 
 class Hello(_Message, frozen=True):
@@ -120,6 +122,8 @@ class MergeResult(msgspec.Struct, frozen=True, array_like=True):
     digest: Digest
     step_digest: Digest
     remainder_digest: Digest | None
+    step_size: Count = 0
+    remainder_size: Count = 0
 
 
 class Merged(_Message, frozen=True):
@@ -208,8 +212,10 @@ class Head(_Message, frozen=True, gc=False):
     parent_digest: Digest | None
     step_digest: Digest | None
     sources: Sources
-    # (digest, parent digest, step digest) of earlier merges that the clinic has missed, oldest first
-    missed_steps: tuple[tuple[Digest, Digest, Digest], ...] = ()
+    # (digest, parent digest, step digest, step size) of earlier merges that the clinic missed, oldest first
+    missed_steps: tuple[tuple[Digest, Digest, Digest, Count], ...] = ()
+    # Here and in `missed_steps`, 0 stands for the encoding's typical size.
+    step_size: Count = 0
 
 
 class HeadsSent(_Message, frozen=True):
@@ -268,6 +274,8 @@ class Release(_Message, frozen=True):
 
 class Merge(_Message, frozen=True):
     plan: MergePlan
+    # Two other roots are expected to finish first.
+    is_spare: bool = False
 
 
 class Replicate(_Message, frozen=True):

@@ -7,9 +7,19 @@ from typing import Final
 
 import numpy as np
 
-from peermoe.blobs.codec import DEFAULT_ENCODING, ENCODINGS, Buffer, get_encoding
-from peermoe.blobs.merge_rule import Coefficient, MergeInput, compute_coefficients
-from peermoe.blobs.step import apply_step, encode_step
+from peermoe.blobs.codec import DEFAULT_ENCODING, ENCODINGS, Buffer
+from peermoe.blobs.merge_rule import (
+    NO_HISTORY,
+    Coefficient,
+    MergeInput,
+    NormContext,
+    NormHistory,
+    advance_history,
+    compute_coefficients,
+    summarise_histories,
+)
+from peermoe.blobs.step import apply_steps, encode_step
+from peermoe.blobs.update_codec import UpdateCodec
 from peermoe.matching.protocol import (
     Cohorts,
     Matcher,
@@ -42,13 +52,14 @@ _HOLDER_COUNT: Final = 2
 class Settings:
     encoding: str = DEFAULT_ENCODING
     seed: int = 0
-    # Not a mode of the product, because it applies a contribution again. The FedAvg baseline uses it.
+    # Not a mode of the product, because it applies a contribution again. The FedAvg baseline uses it,
+    # with a dense encoding.
     expert_momentum: float = 0.0
     # Each round, this fraction of the clinics is paused. Half miss the round, and half deliver late.
     paused_fraction: float = 0.0
     # clinic -> factor on its deltas, to test the merge rule
     delta_scales: Mapping[str, float] = field(default_factory=dict)
-    merge_rule: Callable[[Sequence[MergeInput]], list[Coefficient]] = compute_coefficients
+    merge_rule: Callable[[Sequence[MergeInput], NormContext], list[Coefficient]] = compute_coefficients
 
 
 @dataclass(frozen=True)
@@ -57,6 +68,7 @@ class _Version:
     tensors: Tensors
     remainder: Buffer | None = None
     merge_count: int = 0
+    norm_history: NormHistory = NO_HISTORY
 
 
 @dataclass(frozen=True)
@@ -83,8 +95,7 @@ class SimulatedNetwork:
         self.peer_bytes = 0
         self.server_bytes = 0
         self._layout = ModelLayout(model.spec)
-        self._encoding = get_encoding(self.settings.encoding)
-        self._blob_size = self._encoding.get_size(self._layout.expert.element_count)
+        self._codec = UpdateCodec(model.spec, self.settings.encoding)
         self._generator = np.random.default_rng(self.settings.seed)
         self.shared = self._create_version(SHARED).tensors
         experts = range(model.spec.expert_count)
@@ -172,7 +183,7 @@ class SimulatedNetwork:
         head = self._heads[self.assignments[clinic].get(expert, expert)]
         served = self._served[clinic].get(expert)
         step_count = head.merge_count - (served.merge_count if served else 0)
-        self.peer_bytes += min(step_count * self._blob_size, self._layout.expert.file_size)
+        self.peer_bytes += min(step_count * self._codec.typical_size, self._layout.expert.file_size)
         self._served[clinic][expert] = head
 
     def _train_experts(
@@ -186,14 +197,15 @@ class SimulatedNetwork:
                 self._refresh_expert(clinic, expert)
             loader = self._create_loader(clinic)
             for update in trainer.train_experts(self.round_number, self.shared, experts, loader):
-                vector = self._layout.expert.flatten_tensors(update.delta)
-                vector *= self.settings.delta_scales.get(clinic, 1.0)
-                blob = self._encoding.encode_vector(vector)
+                blob = self._codec.encode_delta(update.delta)
+                if scale := self.settings.delta_scales.get(clinic):
+                    vector = self._codec.decode_update(blob) * np.float32(scale)
+                    blob = self._codec.encode_delta(self._layout.expert.split_vector(vector))
                 lineage = self.assignments[clinic].get(update.expert, update.expert)
                 contributions[lineage].append(
                     _Contribution(clinic, blob, update.example_count, self.round_number)
                 )
-                self.peer_bytes += _HOLDER_COUNT * self._blob_size
+                self.peer_bytes += _HOLDER_COUNT * len(blob)
         return contributions
 
     def _update_shared(self, live: Sequence[str]) -> None:
@@ -217,24 +229,34 @@ class SimulatedNetwork:
             self.peer_bytes += len(self.trainers) * layout.file_size
 
     def _merge_contributions(self, lineage: int, entries: Sequence[_Contribution]) -> None:
-        layout, parent = self._layout.expert, self._heads[lineage]
-        deltas = [self._encoding.decode_blob(entry.blob, layout.element_count) for entry in entries]
+        codec, parent = self._codec, self._heads[lineage]
         inputs = [
             MergeInput(
-                entry.example_count, float(np.linalg.norm(delta)), self.round_number - entry.round_number
+                entry.example_count, codec.measure_norm(entry.blob), self.round_number - entry.round_number
             )
-            for entry, delta in zip(entries, deltas, strict=True)
+            for entry in entries
         ]
-        total = np.zeros(layout.element_count, np.float32)
-        for entry, delta, coefficient in zip(entries, deltas, self.settings.merge_rule(inputs), strict=True):
-            total += np.float32(coefficient.value) * delta
+        network_history = summarise_histories(head.norm_history for head in self._heads.values())
+        context = NormContext(parent.norm_history, network_history, codec.layout.element_count)
+        terms = []
+        for entry, coefficient in zip(entries, self.settings.merge_rule(inputs, context), strict=True):
+            terms.append((entry.blob, coefficient.value))
             self.clip_counts[entry.clinic] += coefficient.clip_factor < 1
+        codec.add_contributions(total := codec.create_sum(), terms)
         if momentum := self.settings.expert_momentum:
-            self._velocities[lineage] = momentum * self._velocities.get(lineage, 0 * total) + total
-            total += momentum * self._velocities[lineage]
-        step, remainder = encode_step(self._encoding, total, parent.remainder)
-        file = apply_step(self._encoding, layout, parent.file, step)
-        self._heads[lineage] = _Version(file, layout.view_tensors(file), remainder, parent.merge_count + 1)
+            self._velocities[lineage] = (
+                momentum * self._velocities.get(lineage, 0 * total.dense) + total.dense
+            )
+            total.dense += momentum * self._velocities[lineage]
+        step, remainder = encode_step(codec, total, parent.remainder, parent.merge_count)
+        file = apply_steps(codec, parent.file, [step])
+        self._heads[lineage] = _Version(
+            file,
+            codec.layout.view_tensors(file),
+            remainder,
+            parent.merge_count + 1,
+            advance_history(inputs, context),
+        )
 
     def _create_report(self, clinic: str, request: MatchRequest) -> MatchReport:
         trainer = self.trainers[clinic]
@@ -262,7 +284,9 @@ class SimulatedNetwork:
             destination = len(self._heads)
             lineages[destination] = self.round_number
             parent = self._heads[change.source]
-            self._heads[destination] = _Version(parent.file, parent.tensors, None, parent.merge_count)
+            self._heads[destination] = _Version(
+                parent.file, parent.tensors, None, parent.merge_count, parent.norm_history
+            )
         elif (destination := change.destination) not in lineages or not sources or destination in sources:
             raise ValueError(f"{change} names a closed lineage, no clinic, or a clinic that is already on it")
         self.change_counts[type(change).__name__.lower()] += 1

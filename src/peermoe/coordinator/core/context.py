@@ -1,5 +1,6 @@
 """The state that the coordinator's rules share."""
 
+from peermoe.blobs.update_codec import UpdateCodec
 from peermoe.coordinator.core.fleet import Fleet
 from peermoe.coordinator.core.heads import HeadPublisher
 from peermoe.coordinator.core.holdings import Holdings
@@ -11,8 +12,9 @@ from peermoe.ledger.state import LedgerState
 class Context:
     def __init__(self, state: LedgerState, now: float) -> None:
         self.state = state
+        self.codec = UpdateCodec(state.genesis.model, state.genesis.encoding)
         self.outbox = Outbox(state)
         self.fleet = Fleet(now)
         self.holdings = Holdings(self.outbox, self.fleet)
-        self.placement = Placement(self.fleet)
+        self.placement = Placement(self.fleet, state, self.codec)
         self.heads = HeadPublisher(self.outbox, self.fleet, self.holdings, self.placement)

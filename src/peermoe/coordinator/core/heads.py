@@ -43,7 +43,16 @@ class HeadPublisher:
             live = [name for name in names if name in confirmed and self._fleet.is_live(name)]
             self._routers[key] = self._placement.create_router(lineage, (live or names)[:3])
         sources = self._routers[key].get_sources(clinic)
-        return Head(expert, lineage, head.number, head.digest, head.parent_digest, head.step_digest, sources)
+        return Head(
+            expert,
+            lineage,
+            head.number,
+            head.digest,
+            head.parent_digest,
+            head.step_digest,
+            sources,
+            step_size=head.step_size,
+        )
 
     def send_head(self, clinic: str, expert: int, known_version: int = -1) -> None:
         """Send the head if it is newer than `known_version`, with the steps between them if they are few."""
@@ -54,8 +63,11 @@ class HeadPublisher:
         head = self.describe_head(clinic, lineage)
         missed = [versions[number] for number in ancestry[:-1] if number > max(known_version, 0)]
         if 0 < len(missed) < MAX_STEP_COUNT:
-            steps = [(version.digest, version.parent_digest, version.step_digest) for version in missed]
-            missed_steps = tuple((digest, parent, step) for digest, parent, step in steps if parent and step)
+            missed_steps = tuple(
+                (version.digest, version.parent_digest, version.step_digest, version.step_size)
+                for version in missed
+                if version.parent_digest and version.step_digest
+            )
             head = msgspec.structs.replace(head, missed_steps=missed_steps)
         self._outbox.send_message(clinic, head)
 

@@ -25,17 +25,22 @@ class Holdings:
         self._versions: dict[int, dict[Pin, dict[str, float]]] = defaultdict(dict)
         # Of every reported contribution. They go into merge plans, and never into the ledger.
         self.access_keys: dict[Pin, bytes] = {}
+        self.sizes: dict[Pin, int] = {}
+        # plan hash -> the expert and the digests that a spare root is still reading after the commit
+        self.spare_inputs: dict[bytes, tuple[int, set[str | None]]] = {}
         # Clinics that may have lost a pin since repair last checked them.
         self.unchecked_clinics: set[str] = set()
         self.pins_by_clinic: dict[str, set[Pin]] = defaultdict(set)
 
-    def add_report(self, clinic: str, pin: Pin, norm: float, access_key: bytes = b"") -> None:
+    def add_report(self, clinic: str, pin: Pin, norm: float, access_key: bytes = b"", size: int = 0) -> None:
         if self._is_obsolete(pin):
             self._outbox.send_message(clinic, Release([pin]))
             return
         self._get_table(pin).setdefault(pin, {})[clinic] = norm
         if access_key:
             self.access_keys[pin] = access_key
+        if size:
+            self.sizes[pin] = size
         self.pins_by_clinic[clinic].add(pin)
 
     def remove_reports(self, clinic: str, pins: Iterable[Pin]) -> None:
@@ -47,6 +52,7 @@ class Holdings:
             if not table[pin]:
                 del table[pin]
                 self.access_keys.pop(pin, None)
+                self.sizes.pop(pin, None)
 
     def forget_clinic(self, clinic: str) -> None:
         self.remove_reports(clinic, self.pins_by_clinic[clinic])
@@ -85,9 +91,11 @@ class Holdings:
 
     def release_obsolete_pins(self, expert: int) -> None:
         released: dict[str, list[Pin]] = defaultdict(list)
+        in_use = set().union(*(digests for other, digests in self.spare_inputs.values() if other == expert))
         for table in (self._contributions[expert], self._versions[expert]):
-            for pin in [pin for pin in table if self._is_obsolete(pin)]:
+            for pin in [pin for pin in table if pin.digest not in in_use and self._is_obsolete(pin)]:
                 self.access_keys.pop(pin, None)
+                self.sizes.pop(pin, None)
                 for clinic in table.pop(pin):
                     self.pins_by_clinic[clinic].remove(pin)
                     released[clinic].append(pin)

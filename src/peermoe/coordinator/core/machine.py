@@ -210,7 +210,7 @@ class CoordinatorMachine:
                 raise RefusalError("unknown_expert", f"expert {expert} does not exist")
 
     def _handle_held(self, name: str, held: control.Held) -> None:
-        self.context.holdings.add_report(name, held.pin, held.norm, held.access_key)
+        self.context.holdings.add_report(name, held.pin, held.norm, held.access_key, held.size)
         self._saves.try_save(held.pin)
 
     def _handle_intent(self, member: Member, intent: control.Intent) -> None:

@@ -1,31 +1,29 @@
 """Seals merge plans, keeps at least two roots working on each, and commits the result on which two agree."""
 
-import math
-from collections import Counter, defaultdict
+import statistics
+from collections import Counter, defaultdict, deque
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
 import numpy as np
 
-from peermoe.blobs.codec import get_encoding
-from peermoe.blobs.merge_rule import compute_coefficients
-from peermoe.blobs.plan import MergePlan, ReductionShape, Term, build_reduction, compute_plan_hash
+from peermoe.blobs.merge_rule import NormHistory, advance_history, compute_coefficients
+from peermoe.blobs.plan import MergePlan, Term, build_reduction, compute_plan_hash
 from peermoe.coordinator.core.context import Context
+from peermoe.coordinator.core.placement import BYTES_PER_MEGABIT
 from peermoe.coordinator.core.saves import get_pending_pin
 from peermoe.ledger.records import MergedContribution, VersionCommitted
 from peermoe.ledger.state import Pending
-from peermoe.model.layout import ModelLayout
 from peermoe.protocol.control import Merge, Merged, MergeFailed, MergeResult
 
-# A tree node receives its children's partial sums within this time.
-_GATHER_S = 0.5
+# A tree node has at most this many bits of partial sums to receive per bit/s of its downlink.
+_GATHER_RATIO = 0.5
 _MIN_FAN_IN, _MAX_FAN_IN = 3, 32
-# Stripes of larger sums have shown no gain; see journal/reduction.md.
-_MAX_AUTO_STRIPED_BYTES = 2 << 20
 _MAX_ROOTS = 6
-_MIN_CLINICS_FOR_SPARE_ROOT = 100
 _MAX_PLANS = 4
 _MIN_COEFFICIENT = 1e-30
+# A live root is joined by another once it has reported nothing for this many times the usual duration.
+_SILENCE_RATIO, _MIN_SILENCE_S = 3, 2.0
 
 
 @dataclass(eq=False)
@@ -33,10 +31,15 @@ class _Attempt:
     plan: MergePlan
     terms: list[Term]
     clipped: dict[str, float]
+    norm_history: NormHistory
+    saved_share: float
     # Contributions that an earlier plan of this merge could not read.
     excluded: set[str]
     plan_count: int
-    roots: list[str] = field(default_factory=list)
+    # What a root that holds nothing would download.
+    input_bytes: int
+    # root -> when it was given the plan
+    roots: dict[str, float] = field(default_factory=dict)
     failed_roots: dict[str, str] = field(default_factory=dict)
     results: dict[str, MergeResult] = field(default_factory=dict)
     unavailable_counts: Counter[str] = field(default_factory=Counter)
@@ -53,20 +56,16 @@ class MergeOutcome:
 
 
 class MergeTracker:
-    def __init__(
-        self, context: Context, shape: ReductionShape, on_outcome: Callable[[MergeOutcome], None]
-    ) -> None:
+    def __init__(self, context: Context, on_outcome: Callable[[MergeOutcome], None]) -> None:
         self._context = context
         self._state = context.state
         self._on_outcome = on_outcome
         self._attempts: dict[bytes, _Attempt] = {}
-        self._lineages_awaiting_history: set[int] = set()
-        encoding = get_encoding(self._state.genesis.encoding)
-        element_count = ModelLayout(self._state.genesis.model).expert.element_count
-        self._partial_bytes = encoding.precise.get_size(element_count)
-        is_large = self._partial_bytes > _MAX_AUTO_STRIPED_BYTES
-        self._shape: ReductionShape = "tree" if shape == "auto" and is_large else shape
-        self._min_leaf_size = max(2, math.ceil(self._partial_bytes / encoding.get_size(element_count)))
+        # Merges that have committed while a further root is still working.
+        self._committed: dict[bytes, _Attempt] = {}
+        self._reported_at: dict[str, float] = defaultdict(float)
+        # Of recent merges: the measured duration over the estimated one.
+        self._slowdowns: deque[float] = deque([1.0], maxlen=15)
 
     def list_roots(self) -> set[str]:
         return {root for attempt in self._attempts.values() for root in attempt.roots}
@@ -82,53 +81,85 @@ class MergeTracker:
         )
         return [pair for pair in pairs if pair[1]]
 
-    def start_merge(self, lineage: int, excluded: frozenset[str] = frozenset(), plan_count: int = 1) -> None:
+    def lacks_norm_history(self, lineage: int) -> bool:
+        """Whether the lineage has only API contributions, and no merge by trainers yet bounds their norm."""
+        pending = self._state.lineages[lineage].pending.values()
+        return (
+            bool(pending)
+            and all(entry.record.is_external for entry in pending)
+            and not self._state.get_norm_context(lineage).network.is_from_trainers
+        )
+
+    def start_merge(
+        self,
+        lineage: int,
+        saved_share: float = 1.0,
+        excluded: frozenset[str] = frozenset(),
+        plan_count: int = 1,
+    ) -> None:
+        """`saved_share` is the share of the expected examples that is saved. It scales every coefficient."""
         context, chain, head = self._context, self._state.lineages[lineage], self._state.get_head(lineage)
         mergeable = [
             pair for pair in self.list_mergeable(lineage) if pair[0].record.contribution_id not in excluded
         ]
         parent_holders = context.holdings.list_head_holders(chain.expert, head)
-        roots = self._choose_roots(lineage, parent_holders)
+        roots = context.placement.choose_roots(lineage, parent_holders)
         if not mergeable:
             failure = "no holder of a saved contribution is reachable"
         elif not parent_holders and not (head.number == 0 and self._state.genesis.model.seeded):
             failure = f"no holder of the head is reachable ({', '.join(head.holders)})"
-        elif self._awaits_norm_history(lineage):
-            failure = "API contributions wait for the trainers' first merge, which bounds their norm"
         elif len(roots) < 2:
             failure = "fewer than two peers can hold the result"
         else:
-            terms, clipped = self._weigh_contributions(lineage, mergeable)
-            downlink = min(context.fleet.members[root].downlink_mbps for root in roots) * 125_000
-            fan_in = int(min(max(_GATHER_S * downlink / self._partial_bytes, _MIN_FAN_IN), _MAX_FAN_IN))
+            terms, clipped, norm_history = self._weigh_contributions(lineage, mergeable, saved_share)
+            sum_size = context.codec.typical_sum_size
+            downlink = (
+                min(context.fleet.members[root].downlink_mbps for root in roots[:2]) * BYTES_PER_MEGABIT
+            )
+            fan_in = int(min(max(_GATHER_RATIO * downlink / sum_size, _MIN_FAN_IN), _MAX_FAN_IN))
             plan = MergePlan(
                 chain.expert,
                 lineage,
                 head.number,
                 head.digest,
                 head.remainder_digest,
+                head.remainder_size or sum_size,
                 tuple(context.fleet.list_peers(parent_holders)),
-                build_reduction(terms, fan_in, self._min_leaf_size, self._shape),
+                build_reduction(terms, roots[:2], fan_in, sum_size),
             )
-            attempt = _Attempt(plan, terms, clipped, set(excluded), plan_count)
+            input_bytes = (
+                sum(term.size for term in plan.root.terms) + (len(plan.root.children) + 3) * sum_size
+            )
+            attempt = _Attempt(
+                plan, terms, clipped, norm_history, saved_share, set(excluded), plan_count, input_bytes
+            )
             self._attempts[compute_plan_hash(plan)] = attempt
-            self._add_roots(attempt, roots)
+            self._add_roots(attempt, roots[:2])
+            self._add_roots(attempt, roots[2:], is_spare=True)
             return
         self._on_outcome(MergeOutcome(lineage, failure=failure))
 
     def handle_merged(self, clinic: str, message: Merged) -> None:
-        attempt = self._attempts.get(message.plan_hash)
-        if attempt and clinic in attempt.roots:
+        attempt = self._find_attempt(clinic, message.plan_hash)
+        if attempt:
             attempt.results[clinic] = message.result
+            if message.plan_hash in self._attempts:
+                self._slowdowns.append(
+                    self._get_silence_s(attempt, clinic) / self._estimate_duration_s(attempt, clinic)
+                )
+        self._reported_at[clinic] = self._context.fleet.now
+        if attempt and message.plan_hash in self._attempts:
             self._advance_attempt(message.plan_hash, attempt)
 
     def handle_failure(self, clinic: str, message: MergeFailed) -> None:
-        attempt = self._attempts.get(message.plan_hash)
-        if attempt is None or clinic not in attempt.roots:
+        attempt = self._find_attempt(clinic, message.plan_hash)
+        if attempt is None:
+            return
+        attempt.failed_roots[clinic] = message.reason
+        if message.plan_hash not in self._attempts:
             return
         fleet = self._context.fleet
         fleet.record_problem(fleet.members[clinic], self._state.round_number, "merge_failed", message.reason)
-        attempt.failed_roots[clinic] = message.reason
         if unavailable := message.unavailable_contribution:
             attempt.unavailable_counts[unavailable] += 1
             # One root alone may be the one that is cut off.
@@ -138,7 +169,7 @@ class MergeTracker:
 
     def forget_clinic(self, clinic: str) -> None:
         """The clinic's connection ended, and with it its work and its reports."""
-        for attempt in self._attempts.values():
+        for attempt in (*self._attempts.values(), *self._committed.values()):
             if clinic in attempt.roots:
                 attempt.results.pop(clinic, None)
                 attempt.failed_roots[clinic] = "it disconnected"
@@ -147,68 +178,72 @@ class MergeTracker:
         for plan_hash, attempt in list(self._attempts.items()):
             self._advance_attempt(plan_hash, attempt)
 
+    def release_spare_inputs(self) -> None:
+        """Release the inputs of each committed merge that no root is working on any longer."""
+        for plan_hash, attempt in list(self._committed.items()):
+            if all(self._is_silent(attempt, root) for root in self._list_working_roots(attempt)):
+                del self._committed[plan_hash], self._context.holdings.spare_inputs[plan_hash]
+                self._context.holdings.release_obsolete_pins(attempt.plan.expert)
+
     def abandon_merges(self, reason: str) -> None:
         attempts, self._attempts = self._attempts, {}
         for attempt in attempts.values():
             self._on_outcome(MergeOutcome(attempt.plan.lineage, failure=reason))
 
-    def _awaits_norm_history(self, lineage: int) -> bool:
-        """A lineage waits once, so that trainers that never save cannot block it."""
-        state = self._state
-        if (
-            lineage in self._lineages_awaiting_history
-            or not all(pending.record.is_external for pending in state.lineages[lineage].pending.values())
-            or state.get_norm_context(lineage).network.is_from_trainers
-            or not any(member.example_counts for member in self._context.fleet.members.values())
-        ):
-            return False
-        self._lineages_awaiting_history.add(lineage)
-        return True
+    def _find_attempt(self, root: str, plan_hash: bytes) -> _Attempt | None:
+        attempt = self._attempts.get(plan_hash) or self._committed.get(plan_hash)
+        return attempt if attempt and root in attempt.roots else None
 
     def _weigh_contributions(
-        self, lineage: int, mergeable: list[tuple[Pending, list[str]]]
-    ) -> tuple[list[Term], dict[str, float]]:
-        merge_count = self._state.get_head(lineage).merge_count
-        coefficients = compute_coefficients(
-            [pending.build_merge_input(merge_count) for pending, _ in mergeable],
-            self._state.get_norm_context(lineage),
-        )
+        self, lineage: int, mergeable: list[tuple[Pending, list[str]]], saved_share: float
+    ) -> tuple[list[Term], dict[str, float], NormHistory]:
+        holdings, merge_count = self._context.holdings, self._state.get_head(lineage).merge_count
+        inputs = [pending.build_merge_input(merge_count) for pending, _ in mergeable]
+        norm_context = self._state.get_norm_context(lineage)
+        coefficients = compute_coefficients(inputs, norm_context)
         # The ledger records exactly the float32 value that the reducers multiply by.
         values = (
-            np.clip([entry.value for entry in coefficients], _MIN_COEFFICIENT, 1).astype(np.float32).tolist()
+            np.clip([saved_share * entry.value for entry in coefficients], _MIN_COEFFICIENT, 1)
+            .astype(np.float32)
+            .tolist()
         )
         terms, clipped = [], {}
         for (pending, holders), coefficient, value in zip(mergeable, coefficients, values, strict=True):
-            record = pending.record
+            record, pin = pending.record, get_pending_pin(pending)
             peers = tuple(self._context.fleet.list_peers(holders[:2]))
-            access_key = self._context.holdings.access_keys.get(get_pending_pin(pending), b"")
-            terms.append(Term(record.contribution_id, record.digest, value, peers, access_key))
+            size, access_key = holdings.sizes.get(pin, 0), holdings.access_keys.get(pin, b"")
+            terms.append(Term(record.contribution_id, record.digest, size, value, peers, access_key))
             if coefficient.clip_factor < 1:
                 clipped[record.contribution_id] = coefficient.clip_factor
-        return terms, clipped
+        return terms, clipped, advance_history(inputs, norm_context)
 
-    def _choose_roots(self, lineage: int, parent_holders: list[str]) -> list[str]:
-        """Prefer the parent's holders, which need no download, unless a faster peer holds contributions."""
-        fleet, placement = self._context.fleet, self._context.placement
-        names = filter(
-            fleet.can_hold, dict.fromkeys([*parent_holders, *placement.list_first_holders(lineage)])
-        )
-        roots = sorted(names, key=lambda name: -fleet.members[name].bandwidth_mbps)[:3]
-        roots += placement.choose_peers(2 - len(roots), roots)
-        # A root is not counted as load, so the least loaded peer would be the spare of every lineage.
-        roots += placement.choose_peers(3 - len(roots), self.list_roots().union(roots))
-        # A third root covers the pause of one without a timeout, and leaves a spare copy of the head.
-        # It is worth its traffic only where it is as fast as the others and peers are plentiful.
-        is_spare_fast = (
-            len(roots) == 3
-            and 2 * fleet.members[roots[2]].bandwidth_mbps >= fleet.members[roots[1]].bandwidth_mbps
-        )
-        return roots if is_spare_fast and len(fleet.members) >= _MIN_CLINICS_FOR_SPARE_ROOT else roots[:2]
-
-    def _add_roots(self, attempt: _Attempt, roots: list[str]) -> None:
-        attempt.roots += roots
+    def _add_roots(self, attempt: _Attempt, roots: list[str], is_spare: bool = False) -> None:
         for root in roots:
-            self._context.outbox.send_message(root, Merge(attempt.plan))
+            attempt.roots[root] = self._context.fleet.now
+            self._context.outbox.send_message(root, Merge(attempt.plan, is_spare))
+
+    def _list_working_roots(self, attempt: _Attempt) -> list[str]:
+        return [
+            root
+            for root in attempt.roots
+            if root not in attempt.results
+            and root not in attempt.failed_roots
+            and self._context.fleet.is_live(root)
+        ]
+
+    def _get_silence_s(self, attempt: _Attempt, root: str) -> float:
+        """A root works through its plans in turn, so a report on any of them shows progress."""
+        return self._context.fleet.now - max(attempt.roots[root], self._reported_at[root])
+
+    def _estimate_duration_s(self, attempt: _Attempt, root: str) -> float:
+        return attempt.input_bytes / BYTES_PER_MEGABIT / self._context.fleet.members[root].downlink_mbps
+
+    def _is_silent(self, attempt: _Attempt, root: str) -> bool:
+        silence_s = self._get_silence_s(attempt, root)
+        if silence_s < _MIN_SILENCE_S:
+            return False
+        slowdown = max(statistics.median_high(self._slowdowns), 1.0)
+        return silence_s > _SILENCE_RATIO * slowdown * self._estimate_duration_s(attempt, root)
 
     def _advance_attempt(self, plan_hash: bytes, attempt: _Attempt) -> None:
         plan, fleet = attempt.plan, self._context.fleet
@@ -222,17 +257,14 @@ class MergeTracker:
                 if len(agreeing[result]) == 2:
                     self._commit_merge(plan_hash, result, agreeing[result])
                     return
-        working_count = sum(
-            fleet.is_live(root) and root not in attempt.results and root not in attempt.failed_roots
-            for root in attempt.roots
-        )
-        missing_count = 2 - bool(agreeing) - working_count
+        working = self._list_working_roots(attempt)
+        missing_count = 2 - bool(agreeing) - sum(not self._is_silent(attempt, root) for root in working)
         if missing_count <= 0:
             return
         replacements = self._context.placement.choose_peers(missing_count, attempt.roots)
         if replacements and len(attempt.roots) < _MAX_ROOTS:
             self._add_roots(attempt, replacements)
-        elif working_count == 0:
+        elif not working:
             reasons = [f"{root}: {reason}" for root, reason in attempt.failed_roots.items()]
             attempt.excluded.update(attempt.unavailable_counts)
             self._replan_merge(plan_hash, f"no two peers completed the merge ({'; '.join(reasons[:2])})")
@@ -240,7 +272,9 @@ class MergeTracker:
     def _replan_merge(self, plan_hash: bytes, reason: str) -> None:
         attempt = self._attempts.pop(plan_hash)
         if attempt.plan_count < _MAX_PLANS:
-            self.start_merge(attempt.plan.lineage, frozenset(attempt.excluded), attempt.plan_count + 1)
+            self.start_merge(
+                attempt.plan.lineage, attempt.saved_share, frozenset(attempt.excluded), attempt.plan_count + 1
+            )
         else:
             self._on_outcome(MergeOutcome(attempt.plan.lineage, failure=reason))
 
@@ -252,6 +286,11 @@ class MergeTracker:
             self._replan_merge(plan_hash, "a rollback or a revocation overtook the plan")
             return
         del self._attempts[plan_hash]
+        if self._list_working_roots(attempt):
+            self._committed[plan_hash] = attempt
+            digests = {plan.parent_digest, plan.remainder_digest, *(term.digest for term in attempt.terms)}
+            self._context.holdings.spare_inputs[plan_hash] = plan.expert, digests
+        has_sizes = self._context.codec.has_sections
         record = VersionCommitted(
             expert=plan.expert,
             lineage=plan.lineage,
@@ -265,6 +304,9 @@ class MergeTracker:
             ),
             step_digest=result.step_digest,
             remainder_digest=result.remainder_digest,
+            step_size=result.step_size if has_sizes else 0,
+            remainder_size=result.remainder_size if has_sizes else 0,
+            norm_history=attempt.norm_history,
         )
         self._context.outbox.append_record(record)
         self._context.heads.publish_head(plan.lineage)

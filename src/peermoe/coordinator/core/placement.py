@@ -1,31 +1,43 @@
-"""Chooses holders by bandwidth, and routes downloads back along the upload paths.
+"""Chooses holders and roots by bandwidth and CPU load, and routes downloads back along the upload paths.
 
 The members of a lineage form groups. A group uploads to one pair of holders, which sums it and later relays
-the step to it, so a round needs no connection that the previous round did not have.
+the step to it, so a round needs no connection that the previous round did not have. The first group's
+holders are the lineage's roots, so they have the parent and its remainder. See journal/placement.md.
 """
 
 import heapq
 import zlib
-from collections import Counter, defaultdict
-from collections.abc import Collection
+from collections import defaultdict
+from collections.abc import Collection, Sequence
 from dataclasses import dataclass, field
 from hashlib import blake2s
 
 from peermoe.blobs.messages import Sources
+from peermoe.blobs.update_codec import UpdateCodec
 from peermoe.coordinator.core.fleet import Fleet
+from peermoe.ledger.state import LedgerState
 from peermoe.model.protocol import SHARED
 from peermoe.transport.endpoint import Peer
 
-GROUP_SIZE = 24
+BYTES_PER_MEGABIT = 125_000
 
+_MIN_GROUP_SIZE, _MAX_GROUP_SIZE = 24, 128
+# A group's contributions are at most this many bits per bit/s of the fastest holder's link.
+_GROUP_LINK_RATIO = 0.2
 # Two holders and two spares: three remain when one of them is the author.
 _CANDIDATE_COUNT = 4
 _RELAY_FAN_OUT = 12
-# A new holder costs its group new connections, so only a much lower load for its bandwidth justifies one.
-_REPLACEMENT_LOAD_RATIO = 4
+# A new holder costs its group new connections, so only a much lower cost justifies one.
+_REPLACEMENT_COST_RATIO = 4
 # A group's uploads spread over the round, but its partial sum and step are on the critical path. That
 # transfer counts as several groups, so that a slow peer is chosen only when the fast ones are busy.
-_BASE_LOAD = 4
+_CRITICAL_PATH_LOAD = 3
+# Relaying the shared parts takes no sum.
+_SHARED_LOAD = 0.25
+# A holder's CPU time, as passes over an expert: one for each contribution, and more for the merge.
+_PASS_BYTES_PER_S, _MERGE_PASS_COUNT = 5e9, 40
+# Receiving and storing a contribution takes as long as a pass over this many bytes.
+_CONTRIBUTION_OVERHEAD_BYTES = 5e6
 
 
 def _hash_name(name: str) -> int:
@@ -35,28 +47,48 @@ def _hash_name(name: str) -> int:
 @dataclass(slots=True, eq=False)
 class _Group:
     index: int
+    load: float
     candidates: list[str] = field(default_factory=list)
+    # The candidates as peers, with each of the first two in front. Empty if outdated.
+    rankings: tuple[list[Peer], ...] = ()
+    # The third root, in a lineage's first group.
+    spare: str | None = None
     member_count: int = 0
     # The members that contribute in this round, and the number expected to.
     active: set[str] = field(default_factory=set)
     size: int = 0
 
+    def get_loaded_peers(self) -> set[str]:
+        return {*self.candidates[:2], *filter(None, [self.spare])}
+
 
 class Placement:
-    def __init__(self, fleet: Fleet) -> None:
+    def __init__(self, fleet: Fleet, state: LedgerState, codec: UpdateCodec) -> None:
         self._fleet = fleet
-        # holder -> the number of groups in which it is one of the first two candidates
-        self.loads: Counter[str] = Counter()
+        self._state = state
+        self._codec = codec
+        # peer -> the number of groups in which it is a holder or the spare root
+        self.loads: dict[str, float] = defaultdict(float)
         self._groups: dict[int, list[_Group]] = defaultdict(list)
         self._memberships: dict[tuple[str, int], _Group] = {}
         self._heap: list[tuple[float, bytes, str]] = []
+        self._peers: dict[str, Peer] = {}
+        self._estimate_group_cost()
 
     def add_peer(self, name: str) -> None:
-        """Rank a clinic that has become live, possibly with a new link."""
-        if self._fleet.members[name].peer:
+        """Rank a clinic that has become live, possibly with a new link or address."""
+        if peer := self._fleet.members[name].peer:
             heapq.heappush(self._heap, self._rank_peer(name))
+            if self._peers.setdefault(name, peer) != peer:
+                self._peers[name] = peer
+                for group in (group for groups in self._groups.values() for group in groups):
+                    group.rankings = ()
+
+    def list_loaded_peers(self) -> list[str]:
+        return [name for name, load in self.loads.items() if load]
 
     def start_round(self) -> None:
+        self._estimate_group_cost()
         for lineage, groups in self._groups.items():
             for group in groups:
                 self._replace_slow_holders(group)
@@ -65,10 +97,10 @@ class Placement:
                     group.size, group.active = len(group.active), set()
 
     def choose_peers(self, count: int, excluded: Collection[str]) -> list[str]:
-        """Return up to `count` peers that can hold, least loaded for their bandwidth first."""
+        """Return up to `count` peers that can hold, by the time that one more group would take them."""
         members = self._fleet.members
         if len(self._heap) > 4 * len(members):
-            self._heap = sorted(self._rank_peer(name) for name in members if members[name].peer)
+            self._rebuild_heap()
         chosen: list[str] = []
         popped = set()
         while self._heap and len(chosen) < count:
@@ -84,20 +116,25 @@ class Placement:
         return chosen
 
     def rank_holders(self, clinic: str, lineage: int) -> list[Peer]:
-        """Add the clinic to a group of the lineage, and return the holders for its contribution."""
-        candidates = self._refresh_candidates(self.join_group(clinic, lineage))
-        return self._fleet.list_peers(name for name in candidates if name != clinic)
+        """Add the clinic to a group of the lineage, and return the holders for its contribution.
+
+        Half of a group uploads to each of its two holders. The list is shared, and must not be changed.
+        """
+        group = self.join_group(clinic, lineage)
+        candidates = self._refresh_candidates(group)
+        if not group.rankings:
+            peers = self._fleet.list_peers(candidates)
+            group.rankings = peers, [*peers[1::-1], *peers[2:]]
+        peers = group.rankings[_hash_name(clinic) % 2]
+        return [peer for peer in peers if peer.name != clinic] if clinic in candidates else peers
 
     def join_group(self, clinic: str, lineage: int) -> _Group:
         """A clinic keeps its group through the rounds in which it trains other experts."""
         group = self._memberships.get((clinic, lineage))
         if group is None:
             groups = self._groups[lineage]
-            # The clinic has been refreshing through this group's relay, so it has that connection.
-            preferred = groups[_hash_name(clinic) % len(groups) :][:1] if groups else []
-            group = next((group for group in (*preferred, *groups[::-1]) if group.size < GROUP_SIZE), None)
-            if group is None:
-                groups.append(group := _Group(len(groups)))
+            limit = _MIN_GROUP_SIZE if lineage == SHARED else self._group_size_limit
+            group = next((group for group in groups if group.size < limit), None) or self._add_group(lineage)
             group.size += 1
             group.member_count += 1
             self._memberships[clinic, lineage] = group
@@ -109,50 +146,120 @@ class Placement:
             group.member_count -= 1
             groups = self._groups[lineage]
             while groups and not groups[-1].member_count:
-                self._set_candidates(groups.pop(), [])
+                removed = groups.pop()
+                self._change_loads(removed.get_loaded_peers(), set(), removed.load)
 
     def list_first_holders(self, lineage: int) -> list[str]:
         groups = self._groups[lineage]
         return self._refresh_candidates(groups[0])[:2] if groups else []
 
+    def choose_roots(self, lineage: int, parent_holders: Sequence[str]) -> list[str]:
+        """Return two roots, and a spare if one is fast enough.
+
+        The spare covers the failure of a root without a timeout, and leaves a third copy of the head.
+        """
+        group = self._groups[lineage][0] if self._groups[lineage] else self._add_group(lineage)
+        roots = self._refresh_candidates(group)[:2]
+        if len(roots) < 2:
+            return roots
+        limit_s = _REPLACEMENT_COST_RATIO * max(map(self._estimate_spare_cost_s, roots))
+
+        def is_suitable(name: str) -> bool:
+            return (
+                name not in roots
+                and self._fleet.can_hold(name)
+                and self._estimate_spare_cost_s(name) <= limit_s
+            )
+
+        # Any other peer has to download the parent's remainder.
+        spare = next(filter(is_suitable, filter(None, (group.spare, *parent_holders))), None)
+        spare = spare or min(filter(is_suitable, self._peers), key=self._estimate_spare_cost_s, default=None)
+        if spare != group.spare:
+            self._set_candidates(group, roots, spare)
+        return [*roots, spare] if spare else roots
+
     def create_router(self, lineage: int, holders: list[str]) -> "Router":
-        relays = [self._refresh_candidates(group)[:1] for group in self._groups[lineage]]
+        pairs = [self._refresh_candidates(group) for group in self._groups[lineage]]
+        relays = [pair[side : side + 1] or pair[:1] for pair in pairs for side in range(2)]
         return Router(self._fleet, self._memberships, lineage, relays, holders)
 
+    def _estimate_group_cost(self) -> None:
+        spec, members = self._state.genesis.model, self._fleet.members
+        contribution_megabits = self._codec.typical_size / BYTES_PER_MEGABIT
+        best_mbps = max((members[name].bandwidth_mbps for name in self._peers), default=0)
+        limit = int(_GROUP_LINK_RATIO * best_mbps / contribution_megabits)
+        self._group_size_limit = min(max(limit, _MIN_GROUP_SIZE), _MAX_GROUP_SIZE)
+        cohort_size = len(members) * spec.experts_per_round / spec.expert_count
+        group_size = min(max(cohort_size, 1), self._group_size_limit)
+        file_size = self._codec.layout.file_size
+        pass_bytes = (group_size + _MERGE_PASS_COUNT) * file_size + group_size * _CONTRIBUTION_OVERHEAD_BYTES
+        self._group_cpu_s = pass_bytes / _PASS_BYTES_PER_S
+        self._group_megabits = group_size * contribution_megabits
+        self._rebuild_heap()
+
+    def _rebuild_heap(self) -> None:
+        members = self._fleet.members
+        self._heap = sorted(self._rank_peer(name) for name in self._peers if members[name].peer)
+
     def _rank_peer(self, name: str) -> tuple[float, bytes, str]:
+        link_s = self._group_megabits / self._fleet.members[name].bandwidth_mbps
+        cost_s = (self.loads[name] + 1) * (self._group_cpu_s + link_s) + _CRITICAL_PATH_LOAD * link_s
         # The hash breaks ties, so that the first names do not collect every role. Its order changes
         # with the load, or two peers would share all their groups, and forward them over one connection.
-        load = (self.loads[name] + _BASE_LOAD) / self._fleet.members[name].bandwidth_mbps
-        return load, blake2s(f"{name}/{self.loads[name]}".encode()).digest(), name
+        return cost_s, blake2s(f"{name}/{self.loads[name]:g}".encode()).digest(), name
+
+    def _estimate_spare_cost_s(self, name: str) -> float:
+        """A spare root only downloads, so its uplink does not matter."""
+        link_s = self._group_megabits / self._fleet.members[name].downlink_mbps
+        return (self.loads[name] + 1) * (self._group_cpu_s + link_s)
+
+    def _add_group(self, lineage: int) -> _Group:
+        groups = self._groups[lineage]
+        groups.append(group := _Group(len(groups), _SHARED_LOAD if lineage == SHARED else 1))
+        if len(groups) == 1 and lineage != SHARED and (best := self.choose_peers(1, ())):
+            # After a restart or a takeover, the previous roots have the remainder and the connections.
+            limit_s = _REPLACEMENT_COST_RATIO / 2 * self._rank_peer(best[0])[0]
+            holders = filter(self._fleet.can_hold, self._state.get_head(lineage).holders)
+            self._set_candidates(
+                group, [name for name in holders if self._rank_peer(name)[0] <= limit_s][:2], None
+            )
+        return group
 
     def _replace_slow_holders(self, group: _Group) -> None:
         """A group that formed before the fast peers connected would otherwise keep its slow holders."""
         holders = group.candidates[:2]
         if best := self.choose_peers(1, holders):
-            load_limit = _REPLACEMENT_LOAD_RATIO * self._rank_peer(best[0])[0]
-            kept = [name for name in holders if self._rank_peer(name)[0] <= load_limit]
+            limit_s = _REPLACEMENT_COST_RATIO * self._rank_peer(best[0])[0]
+            kept = [name for name in holders if self._rank_peer(name)[0] <= limit_s]
             if kept != holders:
-                self._set_candidates(group, kept + self.choose_peers(_CANDIDATE_COUNT - len(kept), kept))
+                self._set_candidates(group, kept, group.spare)
 
     def _refresh_candidates(self, group: _Group) -> list[str]:
-        usable = [name for name in group.candidates if self._fleet.can_hold(name)]
-        if len(usable) < _CANDIDATE_COUNT:
+        can_hold = self._fleet.can_hold
+        if len(group.candidates) < _CANDIDATE_COUNT or not all(map(can_hold, group.candidates)):
             # A lost holder is replaced by the least loaded peer, which is rarely the old spare.
-            kept = [name for name in group.candidates[:2] if name in usable]
-            self._set_candidates(group, kept + self.choose_peers(_CANDIDATE_COUNT - len(kept), kept))
+            kept = list(filter(can_hold, group.candidates[:2]))
+            self._set_candidates(group, kept, group.spare if group.spare and can_hold(group.spare) else None)
         return group.candidates
 
-    def _set_candidates(self, group: _Group, candidates: list[str]) -> None:
-        changed = set(group.candidates[:2]) ^ set(candidates[:2])
-        self.loads.subtract(group.candidates[:2])
-        self.loads.update(candidates[:2])
-        group.candidates = candidates
-        for name in changed:
+    def _set_candidates(self, group: _Group, holders: list[str], spare: str | None) -> None:
+        """Complete `holders` to a pair and its substitutes."""
+        previous = group.get_loaded_peers()
+        holders = holders + self.choose_peers(2 - len(holders), holders)
+        group.spare = None if spare in holders else spare
+        candidates = [*holders, *filter(None, [group.spare])]
+        self._change_loads(previous, set(candidates), group.load)
+        group.candidates = candidates + self.choose_peers(_CANDIDATE_COUNT - len(candidates), candidates)
+        group.rankings = ()
+
+    def _change_loads(self, previous: set[str], current: set[str], load: float) -> None:
+        for name in sorted(previous ^ current):
+            self.loads[name] += load if name in current else -load
             heapq.heappush(self._heap, self._rank_peer(name))
 
 
 class Router:
-    """The download paths to one version: a tree over the groups' first holders, rooted at its holders."""
+    """The download paths to one version: a tree over the groups' holders, rooted at the version's own."""
 
     def __init__(
         self,
@@ -175,8 +282,9 @@ class Router:
         index = self._positions.get(clinic)
         if index is None:
             group = self._memberships.get((clinic, self._lineage))
-            is_known = group is not None and group.index < len(self._relays)
-            index = group.index if group and is_known else _hash_name(clinic) % (len(self._relays) or 2)
+            index = _hash_name(clinic) % (len(self._relays) or 2)
+            if group and 2 * group.index < len(self._relays):
+                index = 2 * group.index + index % 2
         if index not in self._sources:
             self._sources[index] = self._build_sources(index)
         return self._sources[index]

@@ -5,12 +5,10 @@ from collections import Counter
 from dataclasses import dataclass, field
 from itertools import islice
 
-from peermoe.blobs.codec import get_encoding
 from peermoe.coordinator.core.context import Context
 from peermoe.coordinator.core.fleet import Member
 from peermoe.coordinator.core.merges import MergeOutcome, MergeTracker
 from peermoe.ledger.records import RoundOpened, format_expert
-from peermoe.model.layout import ModelLayout
 from peermoe.protocol.control import Assignment, Intent, Withdraw
 from peermoe.protocol.reports import ClinicResult, LineageResult, RoundResult
 
@@ -80,9 +78,7 @@ class Round:
         self._late: set[str] = set()
         self._interval_s = interval_s
         self._straggler_deadline: float | None = None
-        genesis = self._state.genesis
-        element_count = ModelLayout(genesis.model).expert.element_count
-        self._contribution_megabits = get_encoding(genesis.encoding).get_size(element_count) / 125_000
+        self._contribution_megabits = context.codec.typical_size / 125_000
         self._undone: set[str] = set()
         self._lineages: dict[int, _LineageRound] = {}
         for lineage, chain in self._state.lineages.items():
@@ -195,7 +191,8 @@ class Round:
         self._dismiss_stragglers()
         for lineage, entry in self._lineages.items():
             if entry.stage == _Stage.COLLECTING and (
-                is_overdue or not any(map(self.is_awaited, entry.unsaved))
+                is_overdue
+                or not (any(map(self.is_awaited, entry.unsaved)) or self._awaits_norm_history(lineage))
             ):
                 self._seal_lineage(lineage, entry)
         if self._fleet.now >= self.merge_deadline:
@@ -227,6 +224,12 @@ class Round:
                 for entry in self._lineages.values()
                 if entry.weights or entry.result.sealed_s is not None
             ],
+        )
+
+    def _awaits_norm_history(self, lineage: int) -> bool:
+        return self._merges.lacks_norm_history(lineage) and any(
+            entry.stage != _Stage.SETTLED and entry.weights and not self._merges.lacks_norm_history(other)
+            for other, entry in self._lineages.items()
         )
 
     def _dismiss_stragglers(self) -> None:

@@ -44,7 +44,7 @@ class Scheduler:
     def __init__(
         self, context: Context, config: RoundConfig, matcher: Matcher, wall_clock_offset: float
     ) -> None:
-        self.merges = MergeTracker(context, config.reduction, self._handle_outcome)
+        self.merges = MergeTracker(context, self._handle_outcome)
         self.round: Round | None = None
         self.detail = ""
         self.deadline_s = compute_deadline(context.state.genesis, config, slowest_uplink_mbps=100.0)
@@ -92,7 +92,7 @@ class Scheduler:
         blocking = self.round.list_blocking_clinics()
         if self.round.get_phase() == "serving":
             blocking |= self.shared_sample
-        return blocking.union(holders, +self._context.placement.loads, self.merges.list_roots())
+        return blocking.union(holders, self._context.placement.list_loaded_peers(), self.merges.list_roots())
 
     def greet_member(self, member: Member) -> None:
         if self.round and not self._closing:
@@ -115,6 +115,7 @@ class Scheduler:
             result.peak_upload_slots = message.peak_upload_slots
 
     def advance_round(self) -> None:
+        self.merges.release_spare_inputs()
         if self.round is None:
             self.detail = self._explain_wait()
             if not self.detail:

@@ -11,7 +11,7 @@ from typing import Final
 
 import msgspec
 
-from peermoe.blobs.codec import get_encoding
+from peermoe.blobs.update_codec import UpdateCodec
 from peermoe.clinic.main import run_clinic
 from peermoe.coordinator.main import run_coordinator
 from peermoe.ledger.records import NetworkCreated
@@ -41,11 +41,11 @@ def get_copy_parent(options: ClusterOptions) -> Path:
 
 
 def create_workload(options: ClusterOptions, genesis: NetworkCreated) -> Workload:
-    spec, layout = genesis.model, ModelLayout(genesis.model)
+    spec = genesis.model
     return Workload(
         links={clinic.name: options.scale_link(clinic.link) for clinic in options.clinics},
         server_mbps=options.server_mbps * options.link_scale if options.link_mode != "unshaped" else None,
-        contribution_bytes=get_encoding(genesis.encoding).get_size(layout.expert.element_count),
+        contribution_bytes=UpdateCodec(spec, genesis.encoding).typical_size,
         default_contribution_count=spec.experts_per_round if options.train else 0,
     )
 
