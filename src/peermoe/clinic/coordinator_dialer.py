@@ -52,11 +52,13 @@ class CoordinatorDialer:
         """Dial `address` for as long as the process runs. `serve` returns once its connection has closed."""
         closed_at, rejection_count, logged_message = self._loop.time(), 0, ""
         while True:
-            while (delay_s := self.debt.compute_delay(address)) > 0:
+            if (delay_s := self.debt.compute_delay(address)) > self.probe_interval_s:
                 self.last_error = (
                     f"{address}: repeated reconnections have used up the coordinator's byte allowance; "
                     f"the next attempt follows in {delay_s:.0f} s"
                 )
+                logger.warning("no coordinator at %s", self.last_error)
+            while (delay_s := self.debt.compute_delay(address)) > 0:
                 await self.changed.wait_for_change(max(delay_s, _MIN_REDIAL_S))
             dialled_at = self._loop.time()
             result = await self.dial_coordinator(address, credentials)
