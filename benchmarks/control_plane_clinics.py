@@ -16,7 +16,6 @@ from peermoe.blobs.store import Pin, compute_digest
 from peermoe.clinic.coordinator_dialer import CoordinatorDialer
 from peermoe.clinic.coordinator_link import CoordinatorLink
 from peermoe.clinic.dial_debt import DialDebt
-from peermoe.clinic.rounds import REFRESH_PERIOD
 from peermoe.clinic.witness_link import WitnessLink
 from peermoe.config import LinkConfig
 from peermoe.data.links import Link
@@ -77,6 +76,7 @@ class SimulatedClinic:
         self._pins: set[Pin] = set()
         self._heads: dict[int, control.Head] = {}
         self._served: dict[int, int] = {}
+        self._unreported: dict[int, int] = {}
         self._unsaved: dict[Pin, control.Declaration] = {}
         self._upload_order: list[int] = []
         self._has_sent_usage = False
@@ -105,8 +105,8 @@ class SimulatedClinic:
                     self._unsaved.pop(message.pin, None)
                 case control.Release():
                     self._pins.difference_update(message.pins)
-                case control.Head():
-                    self._download_head(message)
+                case control.Heads():
+                    self._download_heads(message.heads)
                 case control.RoundOpen():
                     self._send_intent(message)
                 case control.Assignment():
@@ -143,8 +143,7 @@ class SimulatedClinic:
     def _resume_session(self, welcome: control.Welcome) -> None:
         self._link.handle_welcome(welcome)
         self._has_sent_usage = False
-        for expert, version in self._served.items():
-            self._link.send_message(control.Served(expert, version))
+        self._link.send_message(control.Served(dict(self._served)))
         for pin, declaration in self._unsaved.items():
             if pin in self._pins:
                 self._link.send_message(control.Declare(declaration, True, False))
@@ -152,14 +151,9 @@ class SimulatedClinic:
     def _send_intent(self, opening: control.RoundOpen) -> None:
         contributed = self._experts.contributed if opening.is_training else {}
         self._upload_order = [expert for expert in opening.upload_order if expert in contributed]
-        due = (expert for expert in self._experts.used if (expert + opening.round) % REFRESH_PERIOD == 0)
-        known = {
-            expert: self._heads[expert].version if expert in self._heads else -1
-            for expert in (*contributed, *due)
-        }
         usage = None if self._has_sent_usage else self._experts.used
         self._has_sent_usage = True
-        self._link.send_message(control.Intent(opening.round, contributed, [], known, usage), 0.0)
+        self._link.send_message(control.Intent(opening.round, contributed, [], usage), 0.0)
 
     def _schedule_contributions(self, assignment: control.Assignment) -> None:
         started_s = self._random.uniform(0, self._setup.spread_s / 18)
@@ -200,18 +194,19 @@ class SimulatedClinic:
             self.hold_pin(Pin(plan.expert, plan.parent_version, digest, lineage=plan.lineage))
         self._link.send_message(control.Merged(plan_hash, control.MergeResult(*digests)), 0.0)
 
-    def _download_head(self, head: control.Head) -> None:
-        self._heads[head.expert] = head
-        self._loop.call_later(_DOWNLOAD_S, self._serve_head, head)
+    def _download_heads(self, heads: list[control.Head]) -> None:
+        self._heads.update({head.expert: head for head in heads})
+        self._loop.call_later(_DOWNLOAD_S, self._serve_heads, {head.expert: head.version for head in heads})
 
-    def _serve_head(self, head: control.Head) -> None:
-        self._served[head.expert] = head.version
-        contributed = self._experts.contributed
-        is_urgent = head.expert in contributed and all(
-            self._served.get(expert) == self._heads[expert].version
-            for expert in contributed.keys() & self._heads.keys()
-        )
-        self._link.send_message(control.Served(head.expert, head.version), 0.0 if is_urgent else 1.0)
+    def _serve_heads(self, versions: dict[int, int]) -> None:
+        self._served |= versions
+        self._unreported |= versions
+        stale = {expert for expert, head in self._heads.items() if self._served.get(expert) != head.version}
+        contributed = self._experts.contributed.keys()
+        is_urgent = not contributed.isdisjoint(self._unreported) and contributed.isdisjoint(stale)
+        if is_urgent or not stale:
+            self._link.send_message(control.Served(self._unreported), 0.0 if is_urgent else 1.0)
+            self._unreported = {}
 
 
 async def run_clinics(setup: Setup, driver_index: int, wait_for_drivers: Callable[[], object]) -> None:

@@ -16,6 +16,7 @@ RULE_PATTERNS = [
     "matching/*.py",
     *(f"ledger/{name}.py" for name in ("batch", "recovery", "replication", "state")),
     *(f"blobs/{name}.py" for name in ("codec", "merge_rule", "plan", "step")),
+    "serving/refresh.py",
     "transport/liveness.py",
 ]
 # Files, sockets, threads and clocks.

@@ -113,6 +113,8 @@ class ClinicConfig(NodeConfig, frozen=True, kw_only=True):
     # A file of words that this clinic keeps besides the network's, or "none" to turn its filter off.
     vocabulary: Path | None = None
     upload_slots: Annotated[int, Meta(ge=2)] = 64
+    # For expert weights. Experts that do not fit are served from files.
+    expert_memory_mb: Positive = 170.0
     disk_limit_mb: Positive | None = None
     # Present if this node is also a ledger witness.
     witness: Credentials | None = None

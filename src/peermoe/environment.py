@@ -5,6 +5,7 @@ import time
 from pathlib import Path
 
 from peermoe.runtime.tasks import Worker
+from peermoe.storage.cache import CacheDirectory
 from peermoe.storage.database import ContentCheck, Schema, open_database
 from peermoe.transport.network import TLS_NETWORK, Network
 
@@ -19,6 +20,9 @@ class Environment:
         self, path: Path, schema: Schema, *, is_durable: bool, check: ContentCheck | None = None
     ) -> sqlite3.Connection:
         return open_database(path, schema, is_durable=is_durable, check=check)
+
+    def open_cache(self, path: Path) -> CacheDirectory:
+        return CacheDirectory(path)
 
     def get_precise_time(self) -> float:
         """The loop caches its time for one iteration, which a pause of the process can prolong."""

@@ -98,17 +98,15 @@ def test_debt_survives_a_restart_and_expires():
 def test_all_kinds_of_request_share_one_credit_and_a_round_needs_none():
     limit, declaration = RequestLimit(), control.Declaration(0, 0, "base", "0" * 64, 1)
     limit.add_credit(1000)
-    assert limit.admit_message(control.RequestHeads(0, {0: -1, 1: -1}))
+    assert limit.admit_message(control.RequestHeads([0, 1]))
     assert limit.should_request_credit()
     assert not limit.should_request_credit()
     assert limit.add_credit(0) == []
     assert limit.is_exhausted
 
     first_reports = [control.Held(Pin(0, 0, "0" * 64, "a")), control.Withdraw(1, 0, True)]
-    assert all(map(limit.admit_message, [*first_reports, control.Served(0, 1)]))
+    assert all(map(limit.admit_message, [*first_reports, control.Served({0: 1})]))
     waiting = [control.Problem("download_failed", "last"), control.Declare(declaration, True, True)]
     replaced = [control.Problem("download_failed", "first"), control.Declare(declaration, False, True)]
-    assert not any(
-        map(limit.admit_message, [*replaced, *waiting, *first_reports, control.RequestHeads(1, {})])
-    )
+    assert not any(map(limit.admit_message, [*replaced, *waiting, *first_reports, control.RequestHeads([])]))
     assert limit.add_credit(10_000) == [*waiting, first_reports[1]]

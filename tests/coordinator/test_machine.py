@@ -51,7 +51,7 @@ class Driver:
     def seal_lineage(self):
         """Return the plan's two roots, its spare root and the plan."""
         for clinic in CLINICS:
-            self.send_messages(clinic, control.Intent(1, {}, [], {}, None))
+            self.send_messages(clinic, control.Intent(1, {}, [], None))
         (first, merge), (second, _), (spare, _) = self.list_messages(control.Merge)
         return first, second, spare, merge.plan
 
@@ -127,7 +127,7 @@ def test_no_lineage_seals_while_a_dropped_fleet_is_still_reconnecting(driver):
     for index, clinic in enumerate(sorted(CLINICS, key="bc".__contains__), 1):
         driver.machine.set_time(0.8 * index)
         driver.connect_clinic(clinic, [control.Held(PIN, 1.0)] if clinic in "bc" else [])
-        driver.send_messages(clinic, control.Intent(1, {}, [], {}, None))
+        driver.send_messages(clinic, control.Intent(1, {}, [], None))
     assert len(driver.list_messages(control.Merge)) == 3
 
 
@@ -142,8 +142,8 @@ def test_revoked_clinic_is_refused_and_its_contribution_is_retired(driver):
 def test_unknown_expert_is_refused(driver, expert):
     for message in (
         control.Held(Pin(expert, 0, PIN.digest)),
-        control.Served(expert, 1),
-        control.RequestHeads(1, {expert: 0}),
+        control.Served({expert: 1}),
+        control.RequestHeads([expert]),
     ):
         with pytest.raises(RefusalError, match=f"expert {expert} does not exist"):
             driver.send_messages("a", message)

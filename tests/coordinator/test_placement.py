@@ -1,10 +1,7 @@
-import math
 from collections import Counter
 
-import pytest
 from msgspec.structs import replace
 
-from peermoe.blobs.download import list_sources
 from peermoe.blobs.update_codec import UpdateCodec
 from peermoe.coordinator.core.fleet import Fleet
 from peermoe.coordinator.core.placement import Placement
@@ -32,30 +29,6 @@ def create_placement(clinic_count, profile="reference", encoding="int4"):
         placement.add_peer(name)
     placement.start_round()
     return fleet, placement
-
-
-@pytest.mark.parametrize("profile", ["reference", "firewalled"])
-@pytest.mark.parametrize("clinic_count", [5, 30, 700, 7000])
-def test_download_paths_are_short_and_acyclic_with_bounded_fan_out(clinic_count, profile):
-    fleet, placement = create_placement(clinic_count, profile)
-    for name in fleet.members:
-        placement.rank_holders(name, 0)
-    holders = placement.list_first_holders(0)
-    router = placement.create_router(0, holders)
-    upstream = {
-        name: list_sources(router.get_sources(name), name)[0].node.name
-        for name in fleet.members
-        if name not in holders
-    }
-    for name in upstream:
-        path = [name]
-        while path[-1] in upstream:
-            assert upstream[path[-1]] not in path
-            path.append(upstream[path[-1]])
-        assert path[-1] in holders
-        assert len(path) - 1 <= 1 + math.ceil(math.log(clinic_count, 12))
-        assert {peer.name for peer in router.get_sources(name).holders} == set(holders)
-    assert max(Counter(upstream.values()).values()) <= 64
 
 
 def test_holders_are_live_inbound_peers_other_than_the_author_and_stay_the_same():

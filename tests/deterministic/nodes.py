@@ -97,6 +97,8 @@ class Clinic(Node):
             coordinator_addresses=[f"{coordinator}:1" for coordinator in COORDINATOR_NAMES],
             listen_address=f"{name}:1" if is_inbound else None,
             link=LinkConfig(uplink_mbps=world.random.choice((10, 100, 1000))),
+            # Every expert in memory, one of them, or none.
+            expert_memory_mb=world.random.choice((1.0, 0.0005, 0.0001)),
             witness=witness and _create_credentials("witness", witness),
         )
         super().__init__(world, name, config, genesis)

@@ -113,9 +113,10 @@ class Oracle:
                 )
                 self.counts["duplicate_receipts"] += bool(message.original_id)
                 assert is_saved, f"P1: {message} is not in the ledger"
-            case control.Head():
-                digest = self._digests.get((message.expert, message.version))
-                assert digest == message.digest, f"P4: {message} is not in the ledger"
+            case control.Heads():
+                for head in message.heads:
+                    digest = self._digests.get((head.expert, head.version))
+                    assert digest == head.digest, f"P4: {head} is not in the ledger"
             case control.Refusal() if message.code != "catching_up" and not message.sequence:
                 self.counts[message.code] += 1
                 key = (message.declaration.get_pin(clinic), message.declaration.base_digest)

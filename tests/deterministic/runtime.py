@@ -130,6 +130,8 @@ class Process(asyncio.AbstractEventLoop):
         self.ready.append(handle := asyncio.Handle(callback, arguments, self, context))
         return handle
 
+    call_soon_threadsafe = call_soon
+
     def call_later(self, delay_s, callback, *arguments, context=None):
         return self.call_at(self.world.now + max(delay_s, 0), callback, *arguments, context=context)
 

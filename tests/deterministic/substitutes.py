@@ -7,7 +7,6 @@ import random
 import sqlite3
 from unittest import mock
 
-from peermoe.clinic.training import Training
 from peermoe.config import split_address
 from peermoe.environment import Environment
 from peermoe.matching.protocol import Move, Split
@@ -16,7 +15,24 @@ from peermoe.storage.database import prepare_database
 from peermoe.transport.tls import Identity
 from tests.deterministic.runtime import Stream
 
-_encode_next_updates = Training.encode_next_updates
+
+class _Cache:
+    def __init__(self, files):
+        self.files = dict(files)
+
+    def list_names(self):
+        return list(self.files)
+
+    def map_file(self, name):
+        if name not in self.files:
+            raise FileNotFoundError(name)
+        return memoryview(self.files[name])
+
+    def write_file(self, name, content):
+        self.files[name] = bytes(content)
+
+    def delete_file(self, name):
+        self.files.pop(name, None)
 
 
 class Disk:
@@ -25,6 +41,7 @@ class Disk:
     def __init__(self, images=None):
         self._images = images or {}
         self._databases = {}
+        self.cache = _Cache(self._images.get("cache", {}))
 
     def open_database(self, name):
         if name not in self._databases:
@@ -34,7 +51,8 @@ class Disk:
         return self._databases[name]
 
     def copy_images(self):
-        return self._images | {name: database.serialize() for name, database in self._databases.items()}
+        databases = {name: database.serialize() for name, database in self._databases.items()}
+        return self._images | databases | {"cache": dict(self.cache.files)}
 
     def close(self):
         for database in self._databases.values():
@@ -115,6 +133,9 @@ class SimulatedEnvironment(Environment):
         prepare_database(database, path, schema, is_durable, check)
         return database
 
+    def open_cache(self, path):
+        return self._process.disk.cache
+
     def get_precise_time(self):
         return self._process.time()
 
@@ -122,19 +143,9 @@ class SimulatedEnvironment(Environment):
         return self._process.time()
 
 
-async def _load_bases_and_encode(training, updates, bases):
-    """The trainer has no thread that could block on a download, so its bases are loaded first."""
-    for expert in list(training._model.priorities):
-        await training._model.load_head(expert)
-    return await _encode_next_updates(training, updates, bases)
-
-
 @contextlib.contextmanager
 def substitute_environment(world, max_staleness):
     replacements = {
-        "time.thread_time": lambda: 0.0,
-        "peermoe.clinic.training.Training.encode_next_updates": _load_bases_and_encode,
-        "peermoe.clinic.training.Training._wait_for_head": lambda self, expert: self._model.versions[expert],
         # The next three let a tiny model and a short run reach fast probes, snapshots and pruned versions.
         "peermoe.coordinator.budget.ALLOWANCE_SHARE": 10_000,
         "peermoe.coordinator.ledger_driver._MIN_TAIL_BYTES": 0,

@@ -13,7 +13,6 @@ import numpy as np
 from peermoe.blobs.messages import Priority
 from peermoe.blobs.store import BlobStore, compute_digest
 from peermoe.clinic.node import ClinicNode
-from peermoe.clinic.served_model import ServedModel
 from peermoe.config import RoundConfig
 from peermoe.coordinator.core.operations import roll_back_model
 from peermoe.enrolment.genesis import ModelSettings, create_genesis
@@ -21,6 +20,7 @@ from peermoe.errors import RefusalError
 from peermoe.model.layout import ModelLayout
 from peermoe.model.registry import load_model
 from peermoe.protocol.control import Declaration, Release
+from peermoe.serving.local_model import LocalModel
 from tests.deterministic import durability
 from tests.deterministic.nodes import COORDINATOR_NAMES, Clinic, Coordinator
 from tests.deterministic.oracle import Oracle
@@ -42,7 +42,7 @@ FAULT_NAMES = (
     "read_replica_count",
 )
 # A message that a clinic receives, or the start of a write to its blob store.
-STEP_NAMES = (None, None, "put_blobs", "put_blobs", "Merge", "Merge", "Assignment", "Head", "RoundClosing")
+STEP_NAMES = (None, None, "put_blobs", "put_blobs", "Merge", "Merge", "Assignment", "Heads", "RoundClosing")
 # Virtual seconds in which the network must settle after the last fault. A refused node redials within 45 s.
 SETTLE_TIMEOUT_S = 120.0
 
@@ -101,10 +101,10 @@ class SystemSchedule:
     @contextlib.contextmanager
     def observe_nodes(self):
         oracle, blobs = self.oracle, self.blobs
-        put_blobs, handle_message, swap_version = (
+        put_blobs, handle_message, finish_update = (
             BlobStore.put_blobs,
             ClinicNode.handle_message,
-            ServedModel._swap_version,
+            LocalModel._finish_update,
         )
 
         def record_blobs(store, entries):
@@ -119,16 +119,26 @@ class SystemSchedule:
             if isinstance(message, Release):
                 oracle.check_holdings()
 
-        def check_swap(model, head, *arguments):
-            swap_version(model, head, *arguments)
-            oracle.check_served(model._context.name, head.expert, model.versions[head.expert])
+        def check_update(model, update, error):
+            finish_update(model, update, error)
+            assert error is None or error.code != "step_rejected", error
+            # A read applies the pending steps, so some updates must go unread.
+            if self.random.random() < 0.6:
+                self.read_expert(asyncio.get_running_loop().node, model, update.head.expert)
 
         with (
             mock.patch.object(BlobStore, "put_blobs", record_blobs),
             mock.patch.object(ClinicNode, "handle_message", check_message),
-            mock.patch.object(ServedModel, "_swap_version", check_swap),
+            mock.patch.object(LocalModel, "_finish_update", check_update),
         ):
             yield
+
+    def read_expert(self, name, model, expert):
+        """Return the served version's number, or None."""
+        if model.get_version(expert) < 0:
+            return None
+        self.oracle.check_served(name, expert, served := model.load_version(expert))
+        return served.version
 
     def list_nodes(self):
         return [node for node in (*self.clinics.values(), *self.coordinators) if node.process]
@@ -277,7 +287,7 @@ class SystemSchedule:
             )
             declaration = Declaration(expert, version, digest, compute_digest(data), 50, is_external=True)
             self._submissions.append((node, declaration, data))
-        if not node.is_running or node.service.model.floors is None:
+        if not node.is_running or not node.service.model.has_joined:
             return None
         self.oracle.record_submission(node.name, declaration)
         node.process.run_function(node.service.rounds.follow_expert, declaration.expert)
@@ -334,7 +344,7 @@ class SystemSchedule:
                 return f"{node.service.author.submissions[0].declaration} of {node.name} has no answer"
             for expert in self.genesis.initial_digests:
                 head = self.oracle.get_head(self.oracle.assignments.get((node.name, expert), expert))
-                if (served := node.service.model.versions.get(expert)) is None or served.version != head[0]:
+                if self.read_expert(node.name, node.service.model, expert) != head[0]:
                     return f"{node.name} does not serve version {head[0]} of expert {expert}"
         return None
 

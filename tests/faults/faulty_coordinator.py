@@ -12,15 +12,15 @@ import msgspec
 from peermoe.coordinator.core.heads import HeadPublisher
 from peermoe.coordinator.main import run_coordinator
 
-describe_true_head = HeadPublisher.describe_head
+send_true_heads = HeadPublisher._send_heads
 
 
-def describe_faulty_head(publisher, clinic, *arguments, **keywords):
-    head = describe_true_head(publisher, clinic, *arguments, **keywords)
+def send_faulty_heads(publisher, clinic, heads):
     overrides = json.loads(Path(sys.argv[2]).read_text())
-    return msgspec.structs.replace(head, **overrides.get(f"{clinic}:{head.expert}", {}))
+    heads = [msgspec.structs.replace(head, **overrides.get(f"{clinic}:{head.expert}", {})) for head in heads]
+    send_true_heads(publisher, clinic, heads)
 
 
 if __name__ == "__main__":
-    HeadPublisher.describe_head = describe_faulty_head
+    HeadPublisher._send_heads = send_faulty_heads
     run_coordinator(Path(sys.argv[1]))

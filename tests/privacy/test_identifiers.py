@@ -12,8 +12,8 @@ from unittest.mock import AsyncMock, Mock
 from urllib.parse import urlsplit
 
 import pytest
-
 from peermoe.clinic.prediction import Predictor
+
 from peermoe.data.generate import generate_clinics, write_data_directory
 from peermoe.errors import RefusalError
 from tests.support.cluster import LocalCluster

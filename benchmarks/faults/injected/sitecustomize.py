@@ -11,9 +11,10 @@ from peermoe.blobs.store import compute_digest
 from peermoe.blobs.update_codec import UpdateCodec
 from peermoe.clinic.author import Author
 from peermoe.clinic.holder import Holder
-from peermoe.clinic.served_model import ServedModel, ServedVersion
 from peermoe.coordinator.sessions import Sessions
 from peermoe.ledger.state import LedgerState
+from peermoe.serving.local_model import LocalModel
+from peermoe.serving.versions import ServedVersion
 
 CHUNK_BYTES = 32 << 10
 
@@ -47,25 +48,17 @@ def inject_double_merge() -> None:
 def inject_old_disk() -> None:
     """A restarted clinic serves the version on its disk, whatever its floor."""
 
-    def get_path(model: Any, expert: int) -> Any:
-        return model._fetcher._directory.with_name(f"served-{expert}")
+    async def read_from_disk(self: Any, original: Any, expert: int, min_version: int = 0) -> Any:
+        cache, name = self._store._files[expert]._directory, f"served-{expert}"
+        if self.get_version(expert) < 0 and not min_version and name in cache.list_names():
+            lineage, version, digest, weights = msgspec.msgpack.decode(cache.map_file(name))
+            return ServedVersion(lineage, version, digest, weights, {})
+        served = await original(self, expert, min_version)
+        if name not in cache.list_names():
+            cache.write_file(name, msgspec.msgpack.encode(served[:4]))
+        return served
 
-    def swap_and_persist(self: Any, original: Any, head: Any, weights: Any) -> None:
-        original(self, head, weights)
-        path = get_path(self, head.expert)
-        content = msgspec.msgpack.encode((head.lineage, head.version, head.digest, weights))
-        path.with_suffix(".new").write_bytes(content)
-        path.with_suffix(".new").replace(path)
-
-    async def load_from_disk(self: Any, original: Any, expert: int, min_version: int = 0) -> Any:
-        if expert not in self.versions and not min_version and (path := get_path(self, expert)).exists():
-            lineage, version, digest, weights = msgspec.msgpack.decode(path.read_bytes())
-            tensors = self._context.layout.get_layout(expert).view_tensors(weights)
-            return ServedVersion(lineage, version, digest, weights, tensors)
-        return await original(self, expert, min_version)
-
-    wrap_method(ServedModel, "_swap_version", swap_and_persist)
-    wrap_method(ServedModel, "load_version", load_from_disk)
+    wrap_method(LocalModel, "read_version", read_from_disk)
 
 
 def inject_accepted_fork() -> None:

@@ -1,6 +1,5 @@
 """The clinic's HTTP API."""
 
-import asyncio
 from typing import Annotated, Literal
 
 import msgspec
@@ -11,24 +10,20 @@ from aiohttp import web
 from peermoe.blobs.messages import Priority
 from peermoe.blobs.store import compute_digest
 from peermoe.clinic.author import Submission
+from peermoe.clinic.export import export_model
 from peermoe.clinic.node import ClinicNode
-from peermoe.clinic.prediction import Predictor
-from peermoe.clinic.served_model import ServedVersion
 from peermoe.errors import RefusalError
 from peermoe.ledger.records import format_contribution_id, format_expert
-from peermoe.model.export import write_model_file
 from peermoe.model.protocol import SHARED
-from peermoe.protocol.control import Declaration, ExampleCount, Leave, ListSharedHeads, Receipt, SharedHeads
-from peermoe.transport.api_server import ApiServer, create_json_response, decode_body, decode_query, read_body
+from peermoe.protocol.control import Declaration, ExampleCount, Leave, Receipt
+from peermoe.serving.api import PredictionApi, VersionNumber, parse_expert, send_parts
+from peermoe.serving.prediction import Predictor
+from peermoe.serving.versions import Label, ServedVersion
+from peermoe.transport.api_server import ApiServer, create_json_response, decode_query, read_body
 
-_MAX_PREDICT_BYTES = 32 << 20
-_MAX_TEXTS = 100_000
-_MAX_TEXT_LENGTH = 100_000
 # A save is answered with 503 once neither its upload nor its commit has progressed for this long.
 _SAVE_TIMEOUT_S = 8.0
 _LEAVE_TIMEOUT_S = 600.0
-
-VersionNumber = Annotated[int, msgspec.Meta(ge=-(1 << 62), le=1 << 62)]
 
 
 class _ReadQuery(msgspec.Struct):
@@ -45,25 +40,30 @@ class _ExportQuery(msgspec.Struct):
     scope: Literal["shared", "personal"] = "shared"
 
 
-class _PredictBody(msgspec.Struct):
-    texts: Annotated[
-        list[Annotated[str, msgspec.Meta(max_length=_MAX_TEXT_LENGTH)]], msgspec.Meta(max_length=_MAX_TEXTS)
-    ]
-    min_versions: dict[str, VersionNumber] = {}
+def _describe_version(expert: int, served: Label | ServedVersion) -> dict[str, object]:
+    return {
+        "expert": format_expert(expert),
+        "lineage": served.lineage,
+        "version": served.version,
+        "digest": served.digest,
+    }
 
 
 class ClinicApi:
     def __init__(self, node: ClinicNode) -> None:
         self._node = node
         self._context = node.context
-        spec = node.context.genesis.model
-        self._experts = {str(format_expert(expert)): expert for expert in (*range(spec.expert_count), SHARED)}
-        self._predictor = Predictor(node.model, node.training.trainer, spec.labels)
+        spec, model = node.context.genesis.model, node.model
+        self._predictor = Predictor(
+            model.load_version, node.training.trainer, spec.labels, node.context.environment
+        )
+        prediction = PredictionApi(spec, self._predictor, model.wait_until_readable)
         self.server = ApiServer(node.config, node.endpoint, self._get_metrics)
         self.server.application.add_routes(
             [
                 web.get("/v1/status", self._get_status),
-                web.post("/v1/predict", self._predict_texts),
+                web.post("/v1/predict", prediction.answer_request),
+                web.get("/v1/experts", self._list_experts),
                 web.get("/v1/experts/{expert}", self._get_expert),
                 web.get("/v1/experts/{expert}/weights", self._get_weights),
                 web.post("/v1/experts/{expert}/contributions", self._save_contribution),
@@ -78,7 +78,9 @@ class ClinicApi:
         return {
             "round": node.rounds.round_number,
             "connected": int(context.link.is_welcomed),
-            "served_expert_count": sum(expert >= 0 for expert in node.model.versions),
+            "served_expert_count": sum(
+                min(expert, node.model.get_version(expert)) >= 0 for expert in node.model.experts
+            ),
             "unsaved_contribution_count": len(node.author.submissions),
             "held_blob_count": len(context.store.sizes),
             "held_bytes": sum(context.store.sizes.values()),
@@ -88,55 +90,41 @@ class ClinicApi:
             "predicted_notes_total": self._predictor.note_count,
         }
 
-    def _parse_expert(self, text: str) -> int:
-        if text not in self._experts:
-            last = self._context.genesis.model.expert_count - 1
-            raise RefusalError("unknown_expert", f"expert {text[:40]!r} is not 0 to {last} or 'shared'")
-        return self._experts[text]
+    def _parse_expert(self, request: web.Request) -> int:
+        return parse_expert(self._context.genesis.model, request.match_info["expert"])
 
     async def _load_requested(self, request: web.Request) -> tuple[int, ServedVersion]:
-        expert = self._parse_expert(request.match_info["expert"])
-        return expert, await self._node.model.load_version(
-            expert, decode_query(request, _ReadQuery).min_version
-        )
+        expert, query = self._parse_expert(request), decode_query(request, _ReadQuery)
+        return expert, await self._node.model.read_version(expert, query.min_version)
 
     async def _get_status(self, _: web.Request) -> web.Response:
         link = self._context.link
         if link.is_revoked and link.joined_sequence is None:
             raise RefusalError("revoked", f"the key of {self._context.name} is revoked, so it cannot join")
-        self._node.model.check_joined()
+        self._node.model.check_caught_up()
         detail = "" if link.is_welcomed else link.describe_wait()
         return create_json_response(
             {"name": self._context.name, "detail": detail, **await self._get_metrics()}
         )
 
-    async def _predict_texts(self, request: web.Request) -> web.Response:
-        body = await decode_body(request, _PredictBody, _MAX_PREDICT_BYTES)
-        min_versions = {self._parse_expert(expert): version for expert, version in body.min_versions.items()}
-        answer = await self._predictor.predict_texts(body.texts, min_versions)
-        return web.Response(body=answer, content_type="application/json")
+    async def _list_experts(self, _: web.Request) -> web.Response:
+        labels = self._node.model.list_labels()
+        experts = [*range(self._context.genesis.model.expert_count), SHARED]
+        return create_json_response({"experts": [_describe_version(e, labels[e]) for e in experts]})
 
     async def _get_expert(self, request: web.Request) -> web.Response:
-        expert, served = await self._load_requested(request)
-        return create_json_response(
-            {
-                "expert": format_expert(expert),
-                "lineage": served.lineage,
-                "version": served.version,
-                "digest": served.digest,
-            }
-        )
+        return create_json_response(_describe_version(*await self._load_requested(request)))
 
-    async def _get_weights(self, request: web.Request) -> web.Response:
+    async def _get_weights(self, request: web.Request) -> web.StreamResponse:
         _, served = await self._load_requested(request)
         headers = {"X-Version": str(served.version), "X-Digest": served.digest}
-        return web.Response(body=served.weights, headers=headers, content_type="application/octet-stream")
+        return await send_parts(request, [served.weights], "application/octet-stream", headers)
 
     async def _list_blobs(self, _: web.Request) -> web.Response:
         return create_json_response({"blobs": sorted({pin.digest for pin in self._context.store.pins})})
 
     async def _save_contribution(self, request: web.Request) -> web.Response:
-        context, expert = self._context, self._parse_expert(request.match_info["expert"])
+        context, expert = self._context, self._parse_expert(request)
         if expert == SHARED:
             raise RefusalError("unknown_expert", "the shared parts take no contributions")
         query = decode_query(request, _ContributionQuery)
@@ -205,33 +193,10 @@ class ClinicApi:
             "coordinator_unreachable", "the coordinator has not confirmed the contribution; retry later"
         )
 
-    async def _export_model(self, request: web.Request) -> web.Response:
-        node, spec = self._node, self._node.spec
-        if decode_query(request, _ExportQuery).scope == "personal":
-            served = {expert: await node.model.load_head(expert) for expert in self._experts.values()}
-            tensors = {expert: version.tensors for expert, version in served.items()}
-            versions = {expert: version.version for expert, version in served.items()}
-            personal = await node.training.run_trainer(node.training.trainer.export_personal)
-        else:
-            heads = (await self._list_shared_heads()).heads
-            tensors = {head.expert: await node.model.fetch_tensors(head) for head in heads}
-            versions, personal = {head.expert: head.version for head in heads}, None
-        shared = tensors.pop(SHARED)
-        body = await self._context.worker.run_function(
-            write_model_file, spec, shared, tensors, personal, versions
-        )
-        return web.Response(body=body, content_type="application/octet-stream")
-
-    async def _list_shared_heads(self) -> SharedHeads:
-        link = self._context.link
-        link.check_allowance()
-        try:
-            if link.connection is None:
-                raise ConnectionError(link.dialer.last_error)
-            async with asyncio.timeout(_SAVE_TIMEOUT_S):
-                return await link.connection.call_peer(ListSharedHeads(), SharedHeads, is_watched=False)
-        except OSError as error:
-            raise RefusalError("coordinator_unreachable", f"cannot list the shared model: {error}") from error
+    async def _export_model(self, request: web.Request) -> web.StreamResponse:
+        export = await export_model(self._node, decode_query(request, _ExportQuery).scope == "personal")
+        headers = {"X-Own-Cohorts": export.own_cohorts} if export.own_cohorts else None
+        return await send_parts(request, export.parts, "application/octet-stream", headers)
 
     async def _leave_network(self, _: web.Request) -> web.Response:
         """Answered once the replicas have moved, the contributions are merged and the key is revoked."""

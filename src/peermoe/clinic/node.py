@@ -1,6 +1,7 @@
 """Assembles a clinic, and routes each incoming message to the part that handles it."""
 
 from collections.abc import Coroutine
+from functools import partial
 from typing import Any
 
 import msgspec
@@ -8,6 +9,7 @@ import msgspec
 from peermoe.blobs.exchange import BlobExchange
 from peermoe.blobs.messages import Fetch, Reduce, Store
 from peermoe.blobs.reducer import Reducer
+from peermoe.blobs.step import apply_steps
 from peermoe.blobs.store import BlobStore, compute_digest
 from peermoe.blobs.update_codec import UpdateCodec
 from peermoe.clinic.author import Author
@@ -19,9 +21,7 @@ from peermoe.clinic.holder import Holder
 from peermoe.clinic.merge_root import MergeRoot
 from peermoe.clinic.renewal import renew_certificates
 from peermoe.clinic.rounds import RoundRunner
-from peermoe.clinic.served_model import ServedModel
 from peermoe.clinic.training import Training
-from peermoe.clinic.version_fetcher import VersionFetcher
 from peermoe.clinic.witness_link import WitnessLink
 from peermoe.config import ClinicConfig
 from peermoe.data.exports import ExportDirectory
@@ -34,6 +34,8 @@ from peermoe.model.protocol import SHARED
 from peermoe.model.registry import load_model
 from peermoe.protocol import control
 from peermoe.runtime.tasks import TaskOwner
+from peermoe.serving.local_model import LocalModel
+from peermoe.serving.weights import WeightStore
 from peermoe.transport import tls
 from peermoe.transport.connection import Connection, Response
 from peermoe.transport.endpoint import Endpoint
@@ -92,8 +94,15 @@ class ClinicNode:
         self.context = context = ClinicContext(
             name, genesis, layout, codec, tasks, worker, store, exchange, link, environment
         )
-        fetcher = VersionFetcher(context, config.state_directory)
-        self.model = ServedModel(context, fetcher)
+        weights = WeightStore(
+            genesis,
+            environment.open_cache(config.state_directory / "checkpoints"),
+            config.expert_memory_mb * 1e6,
+            bool(config.listen_address),
+            self._create_initial_weights,
+            partial(apply_steps, codec),
+        )
+        self.model = LocalModel(weights, exchange, link, tasks, environment)
         self.holder = Holder(context)
         self.author = Author(context, self.holder)
         self.reducer = Reducer(exchange, codec, tasks, worker)
@@ -106,7 +115,7 @@ class ClinicNode:
         self.training = Training(
             context, self.model, self._definition.create_trainer(name), exports, config.train
         )
-        self.rounds = RoundRunner(context, self.model, fetcher, self.training, self.author)
+        self.rounds = RoundRunner(context, self.model, self.training, self.author)
         self.witness = config.witness and WitnessLink(
             config.state_directory,
             config.witness,
@@ -129,8 +138,8 @@ class ClinicNode:
     def handle_message(self, message: control.CoordinatorMessage) -> None:
         context = self.context
         match message:
-            case control.Head():
-                self.model.handle_head(message)
+            case control.Heads():
+                self.model.handle_heads(message.heads)
             case control.Receipt() | control.Holders() | control.Refusal():
                 self.author.handle_answer(message)
             case control.Release():
@@ -139,8 +148,8 @@ class ClinicNode:
                 self.rounds.handle_message(message)
             case control.Merge():
                 context.tasks.start_task(self._merge_root.run_merge(message))
-            case control.HeadsSent():
-                self.model.handle_heads_sent(message.request_id)
+            case control.Relays():
+                self.model.set_relays(message)
             case control.Replicate():
                 context.tasks.start_task(self.holder.replicate_blobs(message))
             case control.KeysRevoked():
@@ -148,16 +157,15 @@ class ClinicNode:
             case control.Welcome():
                 self.endpoint.revoke_keys(set(message.revoked_keys))
                 context.link.handle_welcome(message)
-                self.model.handle_welcome(message)
+                self.model.handle_welcome(message.floors)
                 self.rounds.handle_welcome(message)
                 self.author.repeat_declarations()
                 if self.is_leaving:
                     context.link.send_message(control.Leave())
 
     def is_shared_blob(self, digest: str) -> bool:
-        served = self.model.versions.get(SHARED)
         return (
-            digest in (self.rounds.shared_update_digest, served and served.digest)
+            digest in (self.rounds.shared_update_digest, self.model.get_shared_digest())
             or self._initial_experts.get(digest) == SHARED
             or any(pin.expert == SHARED and pin.digest == digest for pin in self.context.store.pins)
         )
@@ -182,21 +190,21 @@ class ClinicNode:
                 msgspec.structs.replace(context.genesis.model, vocabulary=msgspec.UNSET),
                 has_initial_weights,
                 self.holder.list_held(),
+                self.model.list_known_versions(),
             )
         )
 
     async def _read_local_blob(self, digest: str) -> bytes | memoryview | None:
-        data = self.model.find_weights(digest) or await self.context.store.read_blob(digest)
-        if data is None and digest in self._initial_experts:
-            size = self.context.layout.get_layout(self._initial_experts[digest]).file_size
-            return await self.context.worker.run_sized(size, self._create_initial_weights, digest)
+        data = await self.context.store.read_blob(digest) or await self.model.read_blob(digest)
+        if data is None and (expert := self._initial_experts.get(digest)) is not None:
+            return await self.context.worker.run_function(self._create_initial_weights, expert)
         return data
 
-    def _create_initial_weights(self, digest: str) -> memoryview | None:
-        expert = self._initial_experts[digest]
+    def _create_initial_weights(self, expert: int) -> memoryview | None:
         tensors = self._definition.create_initial_weights(expert)
         weights = self.context.layout.get_layout(expert).build_file(tensors) if tensors is not None else None
-        return weights if weights and compute_digest(weights) == digest else None
+        is_expected = weights and compute_digest(weights) == self.context.genesis.initial_digests[expert]
+        return weights if is_expected else None
 
 
 class _PeerHandler:

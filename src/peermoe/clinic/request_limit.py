@@ -68,7 +68,7 @@ class RequestLimit:
     def _estimate_bytes(self, message: control.ClinicMessage) -> int:
         match message:
             case control.RequestHeads():
-                return MESSAGE_BYTES + HEAD_BYTES * len(message.known_versions)
+                return MESSAGE_BYTES + HEAD_BYTES * len(message.experts)
             case control.Problem():
                 return MESSAGE_BYTES + len(message.message)
             case control.Declare() if message.needs_holders:
@@ -90,7 +90,7 @@ def _get_key(message: control.ClinicMessage) -> Hashable:
         case control.Problem():
             return message.code
         case control.RequestHeads():
-            return message.request_id
+            return control.RequestHeads
         case control.Withdraw():
             return message
     return None

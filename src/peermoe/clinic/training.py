@@ -1,13 +1,11 @@
 """Runs the trainer on its own thread, against the served model."""
 
 import asyncio
-import concurrent.futures
 import contextlib
 import logging
-import threading
-import time
-import traceback
-from collections.abc import Callable, Iterator, Sequence
+from collections import defaultdict
+from collections.abc import Callable, Collection, Sequence
+from functools import partial
 from typing import NamedTuple, TypeVar
 
 import numpy as np
@@ -15,14 +13,16 @@ import safetensors.numpy
 
 from peermoe.blobs.store import compute_digest
 from peermoe.clinic.context import ClinicContext
-from peermoe.clinic.served_model import ServedModel, ServedVersion
 from peermoe.clinic.watchdog import TrainerWatchdog
 from peermoe.data.exports import ExportDirectory
 from peermoe.data.notes import Notes
 from peermoe.errors import RefusalError
+from peermoe.matching.protocol import MatchReport, restrict_signatures
 from peermoe.model.prediction import compute_predictions
-from peermoe.model.protocol import ExpertLoader, ExpertUpdate, Tensors, Trainer
-from peermoe.protocol.control import MAX_EXAMPLE_COUNT, Declaration
+from peermoe.model.protocol import SHARED, ExpertLoader, ExpertUpdate, HeldOutScore, Tensors, Trainer
+from peermoe.protocol.control import MAX_EXAMPLE_COUNT, Declaration, RoundClosing
+from peermoe.serving.local_model import LocalModel
+from peermoe.serving.prediction import Snapshot, redact_trainer_errors
 
 logger = logging.getLogger(__name__)
 
@@ -30,8 +30,12 @@ T = TypeVar("T")
 
 _TRAINER_NICENESS = 10
 _EVALUATION_BATCH = 1024
-_BATCH_BYTES = 96 << 10
-_BATCH_CPU_S = 0.05
+# Updates below this size wait briefly for the next ones, to share a frame and an fsync.
+_BATCH_BYTES, _BATCH_DELAY_S = 96 << 10, 0.02
+# An expert that is only read may be this many steps old, which spares most rounds a pass over a large one.
+_MAX_READ_LAG = 3
+
+Update = tuple[Declaration, memoryview]
 
 
 class Selection(NamedTuple):
@@ -40,26 +44,11 @@ class Selection(NamedTuple):
     next_experts: set[int]
 
 
-@contextlib.contextmanager
-def redact_trainer_errors() -> Iterator[None]:
-    """Raises RefusalError, whose message never quotes the trainer's: that could hold a note."""
-    try:
-        yield
-    except RefusalError:
-        raise
-    except Exception as error:
-        frames = "".join(traceback.format_tb(error.__traceback__))
-        logger.error("the trainer raised %s\n%s", type(error).__name__, frames)
-        raise RefusalError(
-            "trainer_failed", f"the trainer raised {type(error).__name__}; see the clinic's log"
-        ) from None
-
-
 class Training:
     def __init__(
         self,
         context: ClinicContext,
-        model: ServedModel,
+        model: LocalModel,
         trainer: Trainer,
         exports: ExportDirectory | None,
         is_enabled: bool,
@@ -71,44 +60,27 @@ class Training:
         self._model = model
         self._exports = exports
         self._test_notes: Notes | None = None
-        self._is_job_abandoned = threading.Event()
+        self._used_experts: Collection[int] = model.experts
         self._loop = asyncio.get_running_loop()
         self._worker = context.environment.create_worker("trainer", niceness=_TRAINER_NICENESS)
 
     async def run_trainer(self, function: Callable[[], T]) -> T:
-        is_abandoned = threading.Event()
-
         def run_job() -> T:
-            self._is_job_abandoned = is_abandoned
             with redact_trainer_errors():
                 return function()
 
         if self.watchdog.is_hung:
             raise RefusalError("trainer_overdue", "the trainer does not return; restart the clinic")
-        try:
-            return await self.watchdog.run_job(self._worker.run_function(run_job))
-        finally:
-            # A job that outlives its round must not keep the next round waiting behind its downloads.
-            is_abandoned.set()
+        return await self.watchdog.run_job(self._worker.run_function(run_job))
 
     async def reload_notes(self) -> None:
-        def poll_exports() -> list[str]:
-            snapshot = self._exports.poll_notes() if self._exports else None
-            if snapshot is None:
-                return []
-            self.trainer.set_notes(snapshot.train.texts, snapshot.train.label_indices)
-            self._test_notes = snapshot.test
-            return snapshot.errors
-
-        for error in await self.run_trainer(poll_exports):
-            # The details stay in the clinic's own log.
-            logger.warning("bad_export: %s", error)
-            self._context.link.report_problem(
-                "bad_export", "an export cannot be read; run peermoe doctor at the clinic"
-            )
+        await self.run_trainer(self._poll_exports)
 
     async def select_experts(self, round_number: int, shared: Tensors) -> Selection:
         def select() -> Selection:
+            self._poll_exports()
+            if not self.is_enabled:
+                return Selection({}, {}, set())
             usage = self.trainer.count_usage(shared)
             counts = self.trainer.select_experts(round_number, shared)
             return Selection(
@@ -121,55 +93,48 @@ class Training:
                 set(map(int, self.trainer.select_experts(round_number + 1, shared))),
             )
 
-        return await self.run_trainer(select) if self.is_enabled else Selection({}, {}, set())
+        selection = await self.run_trainer(select)
+        self._used_experts = selection.usage.keys()
+        return selection
 
-    def create_loader(
-        self, bases: dict[int, ServedVersion], required_heads: Sequence[int] = ()
-    ) -> ExpertLoader:
-        """Return a loader for the trainer's thread. It records in `bases` each version that it returns."""
+    async def train_experts(
+        self,
+        round_number: int,
+        shared: Tensors,
+        experts: Sequence[int],
+        on_updates: Callable[[list[Update]], None],
+    ) -> None:
+        """Train on the heads of `experts`. `on_updates` runs on the event loop while the next one trains."""
+        await self._model.wait_until_current(experts)
+        await self._wait_for_used_experts()
+        ready: list[Update] = []
 
-        def load_expert(expert: int) -> Tensors:
-            if expert not in bases:
-                served = self._model.versions.get(expert)
-                if served is None or (
-                    expert in required_heads and served.version < self._model.heads[expert].version
-                ):
-                    served = self._wait_for_head(expert)
-                bases[expert] = served
-            return bases[expert].tensors
+        def flush_updates() -> None:
+            if batch := ready.copy():
+                ready.clear()
+                on_updates(batch)
 
-        return load_expert
+        def add_update(update: Update) -> None:
+            ready.append(update)
+            if sum(len(data) for _, data in ready) >= _BATCH_BYTES:
+                flush_updates()
+            elif len(ready) == 1:
+                self._loop.call_later(_BATCH_DELAY_S, flush_updates)
 
-    async def encode_next_updates(
-        self, updates: Iterator[ExpertUpdate], bases: dict[int, ServedVersion]
-    ) -> list[tuple[Declaration, memoryview]]:
-        """Return at least one update, or none at the end. Small, quick ones share a frame and an fsync."""
+        def train() -> None:
+            bases = self._create_snapshot(experts)
+            for update in self.trainer.train_experts(round_number, shared, experts, _create_loader(bases)):
+                self._loop.call_soon_threadsafe(add_update, self._encode_update(update, bases))
 
-        def encode_update(update: ExpertUpdate) -> tuple[Declaration, memoryview]:
-            try:
-                data = self._context.codec.encode_delta(update.delta)
-            except ValueError as error:
-                raise RefusalError("invalid_delta", f"expert {update.expert}: {error}") from error
-            base, count = bases[update.expert], min(max(int(update.example_count), 1), MAX_EXAMPLE_COUNT)
-            return Declaration(
-                int(update.expert), base.version, base.digest, compute_digest(data), count
-            ), data
-
-        def encode_batch() -> list[tuple[Declaration, memoryview]]:
-            encoded: list[tuple[Declaration, memoryview]] = []
-            started_at = time.thread_time()
-            for update in updates:
-                encoded.append(encode_update(update))
-                is_large = sum(len(data) for _, data in encoded) >= _BATCH_BYTES
-                if is_large or time.thread_time() - started_at > _BATCH_CPU_S:
-                    break
-            return encoded
-
-        return await self.run_trainer(encode_batch)
+        try:
+            with self._model.suspend_compaction():
+                await self.run_trainer(train)
+        finally:
+            flush_updates()
 
     async def train_shared(self, round_number: int, shared: Tensors) -> tuple[bytes, int] | None:
         def train() -> tuple[bytes, int] | None:
-            update = self.trainer.train_shared(round_number, shared, self.create_loader({}))
+            update = self.trainer.train_shared(round_number, shared, _create_loader(self._create_snapshot()))
             if update is None or update.example_count < 1:
                 return None
             tensors = {
@@ -177,35 +142,97 @@ class Training:
             }
             return safetensors.numpy.save(tensors), min(int(update.example_count), MAX_EXAMPLE_COUNT)
 
-        return await self.run_trainer(train) if self.is_enabled else None
+        if not self.is_enabled:
+            return None
+        await self._wait_for_used_experts()
+        return await self.run_trainer(train)
 
-    async def evaluate_accuracy(self, shared: Tensors) -> float | None:
-        def evaluate(notes: Notes) -> float:
-            load_expert, correct_count = self.create_loader({}), 0
-            for start in range(0, len(notes.texts), _EVALUATION_BATCH):
-                rows = slice(start, start + _EVALUATION_BATCH)
-                batch = self.trainer.route_texts(notes.texts[rows], shared)
-                experts = {
-                    expert: load_expert(expert) for expert in {e for route in batch.experts for e in route}
-                }
-                predicted = compute_predictions(
-                    self.trainer, notes.texts[rows], batch, shared, experts, versions
-                ).label_indices
-                correct_count += int((predicted == np.asarray(notes.label_indices[rows])).sum())
-            return correct_count / len(notes.texts)
+    async def finish_round(self, closing: RoundClosing) -> tuple[float | None, MatchReport]:
+        """Personalise on the round's merges. Return the accuracy, and what the matcher has asked for."""
+        model = self._model
+        if closing.refreshes_all:
+            # A failed download is reported by the model, and need not concern this clinic's notes.
+            with contextlib.suppress(RefusalError):
+                await model.wait_until_current(model.experts, is_urgent=False)
+        if not self.is_enabled:
+            return None, MatchReport()
+        await model.wait_until_current(())
+        await self._wait_for_used_experts()
+        is_caught_up = model.is_caught_up
 
-        notes = self._test_notes
-        versions = {expert: served.version for expert, served in self._model.versions.items()}
-        return (
-            await self.run_trainer(lambda: evaluate(notes))
-            if notes and notes.texts and self.is_enabled
-            else None
-        )
+        def finish() -> tuple[Tensors, float | None, MatchReport]:
+            self._poll_exports()
+            snapshot = Snapshot(model.load_version) if closing.refreshes_all else self._create_snapshot()
+            shared, load_expert, signatures = snapshot[SHARED].tensors, _create_loader(snapshot), {}
+            self.trainer.personalise_model(closing.round, shared, load_expert)
+            if closing.signature_field:
+                signatures = self.trainer.compute_signatures(shared, load_expert)
+                signatures = restrict_signatures(signatures, closing.signature_field)
+            return (
+                shared,
+                self._evaluate_accuracy(snapshot) if is_caught_up else None,
+                MatchReport(signatures),
+            )
 
-    def _wait_for_head(self, expert: int) -> ServedVersion:
-        future = asyncio.run_coroutine_threadsafe(self._model.load_head(int(expert)), self._loop)
-        # Polling lets the thread end if the event loop stops before it runs the coroutine.
-        while not concurrent.futures.wait([future], 0.5).done:
-            if self._loop.is_closed() or future.cancelled() or self._is_job_abandoned.is_set():
-                raise RefusalError("catching_up", "the round has ended, or the clinic is stopping")
-        return future.result()
+        shared, accuracy, report = await self.run_trainer(finish)
+        scores: dict[int, dict[int, HeldOutScore]] = defaultdict(dict)
+        for head in closing.candidates:
+            try:
+                weights = await model.fetch_tensors(head)
+                score = partial(self.trainer.score_expert, head.expert, shared, weights)
+                scores[head.expert][head.lineage] = await self.run_trainer(score)
+            except RefusalError as error:
+                self._context.link.report_problem(error.code, str(error))
+        return accuracy, MatchReport(report.signatures, {expert: s for expert, s in scores.items() if s})
+
+    async def _wait_for_used_experts(self) -> None:
+        """After a restart. The trainer's loader never waits for the network."""
+        if not self._model.is_caught_up:
+            await self._model.wait_for_versions(dict.fromkeys(self._used_experts, 0))
+
+    # On the trainer's thread
+
+    def _create_snapshot(self, trained: Collection[int] = ()) -> Snapshot:
+        return Snapshot(lambda e: self._model.load_version(e, 0 if e in trained else _MAX_READ_LAG))
+
+    def _poll_exports(self) -> None:
+        snapshot = self._exports.poll_notes() if self._exports else None
+        if snapshot is None:
+            return
+        self.trainer.set_notes(snapshot.train.texts, snapshot.train.label_indices)
+        self._test_notes = snapshot.test
+        for error in snapshot.errors:
+            # The details stay in the clinic's own log.
+            logger.warning("bad_export: %s", error)
+            self._loop.call_soon_threadsafe(
+                self._context.link.report_problem,
+                "bad_export",
+                "an export cannot be read; run peermoe doctor at the clinic",
+            )
+
+    def _encode_update(self, update: ExpertUpdate, bases: Snapshot) -> Update:
+        try:
+            data = self._context.codec.encode_delta(update.delta)
+        except ValueError as error:
+            raise RefusalError("invalid_delta", f"expert {update.expert}: {error}") from error
+        base, count = bases[update.expert], min(max(int(update.example_count), 1), MAX_EXAMPLE_COUNT)
+        return Declaration(int(update.expert), base.version, base.digest, compute_digest(data), count), data
+
+    def _evaluate_accuracy(self, snapshot: Snapshot) -> float | None:
+        notes, shared, correct_count = self._test_notes, snapshot[SHARED].tensors, 0
+        if not notes or not notes.texts:
+            return None
+        for start in range(0, len(notes.texts), _EVALUATION_BATCH):
+            rows = slice(start, start + _EVALUATION_BATCH)
+            batch = self.trainer.route_texts(notes.texts[rows], shared)
+            experts = {expert: snapshot[expert].tensors for expert in set[int]().union(*batch.experts)}
+            versions = {expert: served.version for expert, served in snapshot.items()}
+            predictions = compute_predictions(
+                self.trainer, notes.texts[rows], batch, shared, experts, versions
+            )
+            correct_count += int((predictions.label_indices == np.asarray(notes.label_indices[rows])).sum())
+        return correct_count / len(notes.texts)
+
+
+def _create_loader(snapshot: Snapshot) -> ExpertLoader:
+    return lambda expert: snapshot[expert].tensors

@@ -14,6 +14,7 @@ ALLOWANCE_SHARE = 0.1
 _CLINIC_BYTES = 10_000
 _CONTRIBUTION_BYTES = 3_000
 _MERGE_BYTES = 7_000
+_HEAD_BYTES = 330
 _PROBE_BYTES = 330
 
 # One clinic's declared uplink must not stretch every deadline, and with it the probes, without limit.
@@ -78,7 +79,7 @@ def compute_budget(
     reserved = (
         clinic_count * _CLINIC_BYTES
         + contribution_count * _CONTRIBUTION_BYTES
-        + min(contribution_count, genesis.model.expert_count) * _MERGE_BYTES
+        + min(contribution_count, genesis.model.expert_count) * (_MERGE_BYTES + clinic_count * _HEAD_BYTES)
         # The shared parts go to one holder, which streams them on.
         + layout.shared.file_size
     )

@@ -75,7 +75,7 @@ class Sessions:
             raise RefusalError("catching_up", "the clinic has no session")
         if isinstance(request, Fetch):
             return self._exchange.serve_fetch(connection, msgspec.structs.replace(request, upstream=None))
-        return self._list_committed_heads(connection.identity.name)
+        return self._list_committed_heads()
 
     def handle_notification(self, connection: Connection, body: bytes) -> None:
         name, machine = connection.identity.name, self._machine
@@ -111,8 +111,8 @@ class Sessions:
             _, earlier = self._held_back.pop(connection, (0.0, []))
             connection.send_notification(earlier + messages)
 
-    async def _list_committed_heads(self, name: str) -> control.SharedHeads:
-        heads = list_shared_heads(self._machine, name)
+    async def _list_committed_heads(self) -> control.SharedHeads:
+        heads = list_shared_heads(self._machine)
         # The first flush may have begun before the heads were read.
         for _ in range(2):
             await self.flushed.wait_for_change()

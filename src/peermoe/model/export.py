@@ -8,10 +8,10 @@ from typing import Any, Final, cast
 import msgspec
 import numpy as np
 import safetensors
-import safetensors.numpy
 
 from peermoe.errors import InputError
 from peermoe.model.frozen import inline_frozen_shapes, select_frozen
+from peermoe.model.layout import Layout
 from peermoe.model.prediction import Predictions, compute_predictions, concatenate_predictions
 from peermoe.model.protocol import FROZEN, SHARED, ModelSpec, Shapes, Tensors, Vector
 from peermoe.model.registry import load_model
@@ -25,14 +25,17 @@ def _get_prefix(expert: int) -> str:
     return "shared." if expert == SHARED else f"experts.{expert}."
 
 
-def write_model_file(
+def list_model_file_parts(
     spec: ModelSpec,
     shared: Tensors,
     experts: Mapping[int, Tensors],
     personal: Tensors | None = None,
     versions: Mapping[int, int] | None = None,
-) -> bytes:
-    """Return the file's content. `versions` maps experts, and `SHARED`, to their version numbers."""
+) -> list[bytes | memoryview]:
+    """Return the file's content as views of the tensors.
+
+    `versions` maps experts, and `SHARED`, to their version numbers.
+    """
     common = {**shared, **experts.get(FROZEN, {})}
     frozen = {name: common.pop(name) for name in spec.frozen_shapes or {}}
     groups: dict[str, Tensors] = {
@@ -42,7 +45,6 @@ def write_model_file(
     }
     versions = {expert: version for expert, version in (versions or {}).items() if expert != FROZEN}
     groups[_PERSONAL_PREFIX] = personal or {}
-    # safetensors ignores strides, so every array must be contiguous.
     tensors = {
         prefix + name: np.asarray(tensor, np.float32, order="C")
         for prefix, group in groups.items()
@@ -53,7 +55,18 @@ def write_model_file(
         "spec": msgspec.json.encode(inline_frozen_shapes(spec)).decode(),
         "versions": msgspec.json.encode(versions).decode(),
     }
-    return safetensors.numpy.save(tensors, metadata)
+    layout = Layout({name: tensor.shape for name, tensor in tensors.items()}, metadata)
+    return [layout.header, *(tensors[name].reshape(-1).view(np.uint8).data for name in layout.shapes)]
+
+
+def write_model_file(
+    spec: ModelSpec,
+    shared: Tensors,
+    experts: Mapping[int, Tensors],
+    personal: Tensors | None = None,
+    versions: Mapping[int, int] | None = None,
+) -> bytes:
+    return b"".join(list_model_file_parts(spec, shared, experts, personal, versions))
 
 
 class OfflineModel:

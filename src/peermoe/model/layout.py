@@ -12,11 +12,11 @@ from peermoe.model.protocol import FROZEN, SHARED, ModelSpec, Shapes, Tensors, V
 class Layout:
     """The header is written here, not by the safetensors library, so that no upgrade changes a digest."""
 
-    def __init__(self, shapes: Shapes) -> None:
+    def __init__(self, shapes: Shapes, metadata: dict[str, str] | None = None) -> None:
         self.shapes = {name: tuple(shapes[name]) for name in sorted(shapes)}
         self.slices: dict[str, slice] = {}
         self.element_count = 0
-        entries = {}
+        entries: dict[str, object] = {"__metadata__": metadata} if metadata else {}
         for name, shape in self.shapes.items():
             start = self.element_count
             self.element_count += math.prod(shape)

@@ -9,7 +9,7 @@ import msgspec
 from msgspec import Meta
 
 from peermoe.blobs.access import PUBLIC, AccessKey
-from peermoe.blobs.messages import Count, Sources
+from peermoe.blobs.messages import Count
 from peermoe.blobs.plan import MergePlan
 from peermoe.blobs.store import Digest, Pin
 from peermoe.config import Address
@@ -20,7 +20,7 @@ from peermoe.transport.endpoint import Peer
 MAX_EXAMPLE_COUNT = 10**9
 MAX_RECEIPT_DELAY_S = 2.5
 # The most steps that a clinic applies in a row, rather than fetch the full weights.
-MAX_STEP_COUNT = 5
+MAX_STEP_COUNT = 16
 
 ExampleCount = Annotated[int, Meta(ge=1, le=MAX_EXAMPLE_COUNT)]
 Rate = Annotated[float, Meta(gt=0, le=1e7)]
@@ -54,6 +54,8 @@ class Hello(_Message, frozen=True):
     model: ModelSpec
     has_initial_weights: bool
     held: list[Held]
+    # expert -> the newest version that the clinic has on disk or has been told of
+    versions: dict[int, int] = {}
 
 
 class Lost(_Message, frozen=True):
@@ -87,8 +89,6 @@ class Intent(_Message, frozen=True):
     example_counts: dict[int, ExampleCount]
     # Experts whose merges the clinic wants at once, besides those in `example_counts`.
     followed: list[int]
-    # expert -> newest known version. The answer includes each head that is newer.
-    known_versions: dict[int, int]
     # None if unchanged since the last Intent on this connection.
     usage: dict[int, Count] | None
 
@@ -107,15 +107,16 @@ class Problem(_Message, frozen=True):
 
 
 class RequestHeads(_Message, frozen=True):
-    """Answered with each head that is newer than the known version, and then `HeadsSent`."""
+    """Sent after failed downloads, and answered with these experts' heads and their current holders."""
 
-    request_id: int
-    known_versions: dict[int, int]
+    experts: list[int]
 
 
-class Served(_Message, frozen=True, gc=False):
-    expert: int
-    version: int
+class Served(_Message, frozen=True):
+    # expert -> version, for those that have changed since the last report on this connection
+    versions: dict[int, int]
+    # Set once the clinic serves every expert as it was when that round closed.
+    current_round: int | None = None
 
 
 class MergeResult(msgspec.Struct, frozen=True, array_like=True):
@@ -204,22 +205,45 @@ class KeysRevoked(_Message, frozen=True):
     keys: tuple[str, ...]
 
 
-class Head(_Message, frozen=True, gc=False):
+class Step(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """The blob `step_digest` turns the weights `parent_digest` into the weights `digest`."""
+
+    digest: Digest
+    parent_digest: Digest
+    step_digest: Digest
+    size: Count
+
+
+class Head(msgspec.Struct, frozen=True, array_like=True, gc=False):
     expert: int
     lineage: int
     version: int
     digest: Digest
+    holders: tuple[Peer, ...]
     parent_digest: Digest | None
     step_digest: Digest | None
-    sources: Sources
-    # (digest, parent digest, step digest, step size) of earlier merges that the clinic missed, oldest first
-    missed_steps: tuple[tuple[Digest, Digest, Digest, Count], ...] = ()
-    # Here and in `missed_steps`, 0 stands for the encoding's typical size.
-    step_size: Count = 0
+    step_size: Count
+    # Earlier merges that the clinic has missed, oldest first.
+    missed_steps: tuple[Step, ...] = ()
+
+    def list_steps(self) -> tuple[Step, ...]:
+        if not self.parent_digest or not self.step_digest:
+            return self.missed_steps
+        return *self.missed_steps, Step(self.digest, self.parent_digest, self.step_digest, self.step_size)
 
 
-class HeadsSent(_Message, frozen=True):
-    request_id: int
+class Heads(_Message, frozen=True):
+    """Every clinic receives every head of its lineages, in order."""
+
+    heads: list[Head]
+
+
+class Relays(_Message, frozen=True):
+    """The clinic downloads versions from the first of `path`, which fetches them through the rest."""
+
+    path: tuple[Peer, ...]
+    # Whether other clinics download through this one.
+    is_relay: bool
 
 
 class SharedHeads(msgspec.Struct, frozen=True, array_like=True):
@@ -288,7 +312,6 @@ class RoundClosing(_Message, frozen=True):
     round: int
     # True if no training round follows at once, so that every served expert can be refreshed.
     refreshes_all: bool
-    idle_s: float
     signature_field: SignatureField | None = None
     candidates: list[Head] = []
 
@@ -296,8 +319,8 @@ class RoundClosing(_Message, frozen=True):
 CoordinatorMessage = (
     Welcome
     | KeysRevoked
-    | Head
-    | HeadsSent
+    | Heads
+    | Relays
     | RoundOpen
     | Assignment
     | Holders

@@ -13,11 +13,14 @@ class ClinicResult(msgspec.Struct, kw_only=True, gc=False):
     done_s: float | None = None
     # Seconds from the round's opening until its last contribution was saved.
     saved_s: float | None = None
+    # If it came to serve every expert as of some round's end during this round: the seconds from that
+    # round's opening. Between back-to-back rounds that can be an earlier one.
+    current_s: float | None = None
     accuracy: float | None = None
     # Bytes sent to peers, and bytes of background refresh received, since its previous report.
     upload_bytes: int = 0
     refresh_bytes: int = 0
-    # The most rounds since any expert that it serves was last brought to its head.
+    # The rounds since the last one as of whose end it serves every expert.
     max_staleness: int = 0
     peak_upload_slots: int = 0
 

@@ -17,4 +17,4 @@ class Context:
         self.fleet = Fleet(now)
         self.holdings = Holdings(self.outbox, self.fleet)
         self.placement = Placement(self.fleet, state, self.codec)
-        self.heads = HeadPublisher(self.outbox, self.fleet, self.holdings, self.placement)
+        self.heads = HeadPublisher(self.outbox, self.fleet, self.holdings, self.codec.typical_size)

@@ -54,7 +54,6 @@ class CoordinatorMachine:
 
     def take_output(self) -> Output:
         """Advance the timers, and return what to commit and then send. Call again only after that commit."""
-        self.context.heads.invalidate_routes()
         self.scheduler.advance_round()
         if self.fleet.now - self._repaired_at >= _REPAIR_PERIOD_S:
             self._repaired_at = self.fleet.now
@@ -64,6 +63,7 @@ class CoordinatorMachine:
                     self.context, self.repairer, member.name
                 ):
                     self.revoke_node(member.name, "left")
+        self.context.heads.flush_heads()
         return self.context.outbox.take_output()
 
     def connect_clinic(self, name: str, key: str, hello: control.Hello) -> None:
@@ -100,7 +100,7 @@ class CoordinatorMachine:
         self.set_liveness(name, True, is_new_process=is_new_process)
         for held in hello.held:
             self._handle_held(name, held)
-        context.heads.send_head(name, SHARED)
+        context.heads.start_session(name, hello.versions, hello.joined_sequence is None)
         self.scheduler.greet_member(member)
 
     def disconnect_clinic(self, name: str) -> None:
@@ -135,10 +135,9 @@ class CoordinatorMachine:
                 self._check_experts([message.pin.expert])
                 self._handle_held(name, message)
             case control.Served():
-                self._check_experts([message.expert])
-                member.served_versions[message.expert] = message.version
-                if current:
-                    current.handle_served(name, message.expert)
+                self._check_experts(message.versions)
+                member.served_versions.update(message.versions)
+                self.scheduler.handle_served(name, message)
             case control.Declare():
                 expert = message.declaration.expert
                 self._check_experts([expert], allows_shared=False)
@@ -152,8 +151,8 @@ class CoordinatorMachine:
             case control.Withdraw() if current and current.number == message.round:
                 current.handle_withdraw(name, message)
             case control.RequestHeads():
-                self._send_newer_heads(name, message.known_versions)
-                self.context.outbox.send_message(name, control.HeadsSent(message.request_id))
+                self._check_experts(message.experts)
+                self.context.heads.repeat_heads(name, set(message.experts))
             case control.Merged():
                 self.scheduler.merges.handle_merged(name, message)
             case control.MergeFailed():
@@ -226,13 +225,8 @@ class CoordinatorMachine:
         self.context.heads.follow_experts(
             member, {*intent.example_counts, *intent.followed, *self.state.followed.get(member.name, ())}
         )
-        self._send_newer_heads(member.name, intent.known_versions)
+        self.context.heads.send_pending(member.name)
         current.handle_intent(member, intent)
-
-    def _send_newer_heads(self, name: str, known_versions: dict[int, int]) -> None:
-        self._check_experts(known_versions)
-        for expert, version in known_versions.items():
-            self.context.heads.send_head(name, expert, version)
 
     def _handle_settled_contribution(self, clinic: str, expert: int, is_saved: bool) -> None:
         if self.scheduler.round:

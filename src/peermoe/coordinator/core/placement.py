@@ -1,7 +1,7 @@
-"""Chooses holders and roots by bandwidth and CPU load, and routes downloads back along the upload paths.
+"""Chooses holders and roots by bandwidth and CPU load.
 
-The members of a lineage form groups. A group uploads to one pair of holders, which sums it and later relays
-the step to it, so a round needs no connection that the previous round did not have. The first group's
+The members of a lineage form groups. A group uploads to one pair of holders, which sums it. The pair is
+stable, so a round needs no connection that the previous round did not have. The first group's
 holders are the lineage's roots, so they have the parent and its remainder. See journal/placement.md.
 """
 
@@ -12,7 +12,6 @@ from collections.abc import Collection, Sequence
 from dataclasses import dataclass, field
 from hashlib import blake2s
 
-from peermoe.blobs.messages import Sources
 from peermoe.blobs.update_codec import UpdateCodec
 from peermoe.coordinator.core.fleet import Fleet
 from peermoe.ledger.state import LedgerState
@@ -26,7 +25,6 @@ _MIN_GROUP_SIZE, _MAX_GROUP_SIZE = 24, 128
 _GROUP_LINK_RATIO = 0.2
 # Two holders and two spares: three remain when one of them is the author.
 _CANDIDATE_COUNT = 4
-_RELAY_FAN_OUT = 12
 # A new holder costs its group new connections, so only a much lower cost justifies one.
 _REPLACEMENT_COST_RATIO = 4
 # A group's uploads spread over the round, but its partial sum and step are on the critical path. That
@@ -178,11 +176,6 @@ class Placement:
             self._set_candidates(group, roots, spare)
         return [*roots, spare] if spare else roots
 
-    def create_router(self, lineage: int, holders: list[str]) -> "Router":
-        pairs = [self._refresh_candidates(group) for group in self._groups[lineage]]
-        relays = [pair[side : side + 1] or pair[:1] for pair in pairs for side in range(2)]
-        return Router(self._fleet, self._memberships, lineage, relays, holders)
-
     def _estimate_group_cost(self) -> None:
         spec, members = self._state.genesis.model, self._fleet.members
         contribution_megabits = self._codec.typical_size / BYTES_PER_MEGABIT
@@ -256,48 +249,3 @@ class Placement:
         for name in sorted(previous ^ current):
             self.loads[name] += load if name in current else -load
             heapq.heappush(self._heap, self._rank_peer(name))
-
-
-class Router:
-    """The download paths to one version: a tree over the groups' holders, rooted at the version's own."""
-
-    def __init__(
-        self,
-        fleet: Fleet,
-        memberships: dict[tuple[str, int], _Group],
-        lineage: int,
-        relays: list[list[str]],
-        holders: list[str],
-    ) -> None:
-        self._fleet = fleet
-        self._memberships = memberships
-        self._lineage = lineage
-        self._relays = relays
-        self._holders = holders
-        # A peer that relays for several groups takes the position of the first, which rules out cycles.
-        self._positions = {name: index for index in reversed(range(len(relays))) for name in relays[index]}
-        self._sources: dict[int, Sources] = {}
-
-    def get_sources(self, clinic: str) -> Sources:
-        index = self._positions.get(clinic)
-        if index is None:
-            group = self._memberships.get((clinic, self._lineage))
-            index = _hash_name(clinic) % (len(self._relays) or 2)
-            if group and 2 * group.index < len(self._relays):
-                index = 2 * group.index + index % 2
-        if index not in self._sources:
-            self._sources[index] = self._build_sources(index)
-        return self._sources[index]
-
-    def _build_sources(self, index: int) -> Sources:
-        offset = index % len(self._holders) if self._holders else 0
-        holders = self._holders[offset:] + self._holders[:offset]
-        path = []
-        while holders and 0 <= index < len(self._relays) and self._relays[index]:
-            (relay,) = self._relays[index]
-            if relay in holders:
-                holders.insert(0, holders.pop(holders.index(relay)))
-                break
-            path.append(relay)
-            index = self._positions[relay] // _RELAY_FAN_OUT - 1
-        return Sources(tuple(self._fleet.list_peers(path)), tuple(self._fleet.list_peers(holders)))

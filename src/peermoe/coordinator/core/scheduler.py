@@ -1,7 +1,7 @@
 """Opens and closes rounds, and collects the clinics' reports in between."""
 
 import random
-from collections import Counter
+from collections import Counter, deque
 from dataclasses import dataclass, field
 
 from peermoe.config import RoundConfig
@@ -14,7 +14,7 @@ from peermoe.coordinator.core.round import Round
 from peermoe.ledger.records import RoundClosed, RoundOpened
 from peermoe.matching.protocol import Matcher, MatchReport, MatchRequest, Move, Split
 from peermoe.model.protocol import SHARED
-from peermoe.protocol.control import Finished, RoundClosing, RoundOpen
+from peermoe.protocol.control import Finished, RoundClosing, RoundOpen, Served
 from peermoe.protocol.reports import RoundResult
 
 MIN_INBOUND_CLINICS = 3
@@ -62,6 +62,8 @@ class Scheduler:
         self._deferral_counts: Counter[int] = Counter()
         self._upload_order = list(range(self._state.genesis.model.expert_count))
         self._next_open_at = self._fleet.now
+        # (number, opening time) of recent rounds
+        self._openings: deque[tuple[int, float]] = deque(maxlen=64)
         if self._is_same_run() and self._state.round:
             # The minimum guards against a wall clock that was set back.
             opened_at = min(self._state.round.opened_at - wall_clock_offset, self._fleet.now)
@@ -92,16 +94,31 @@ class Scheduler:
         blocking = self.round.list_blocking_clinics()
         if self.round.get_phase() == "serving":
             blocking |= self.shared_sample
-        return blocking.union(holders, self._context.placement.list_loaded_peers(), self.merges.list_roots())
+        return blocking.union(
+            holders,
+            self._context.heads.tree.relays,
+            self._context.placement.list_loaded_peers(),
+            self.merges.list_roots(),
+        )
 
     def greet_member(self, member: Member) -> None:
         if self.round and not self._closing:
             self._send_round_open(self.round, member.name)
         elif self._closing or (self._state.round and not self._state.is_round_open):
             # Between rounds, a returning clinic still refreshes its experts and its personal parts.
-            self._context.outbox.send_message(member.name, RoundClosing(self._state.round_number, True, 0.0))
+            self._context.outbox.send_message(member.name, RoundClosing(self._state.round_number, True))
             if self._closing:
                 self._closing.unfinished.discard(member.name)
+
+    def handle_served(self, clinic: str, message: Served) -> None:
+        if self.round is None:
+            return
+        for expert in message.versions:
+            self.round.handle_served(clinic, expert)
+        if message.current_round is not None and (participant := self.round.participants.get(clinic)):
+            for number, opened_at in self._openings:
+                if number == message.current_round:
+                    participant.result.current_s = round(self._fleet.now - opened_at, 3)
 
     def handle_finished(self, clinic: str, message: Finished) -> None:
         if self.round is None or self._closing is None or message.round != self.round.number:
@@ -236,6 +253,8 @@ class Scheduler:
             self._config.interval_s,
             self._deferral_counts,
         )
+        self._openings.append((record.round, opened_at))
+        self._context.heads.tree.rebuild_tree()
         if record.training:
             self._context.placement.start_round()
         self.shared_sample = set()
@@ -248,6 +267,7 @@ class Scheduler:
                 self._send_round_open(self.round, member.name)
 
     def _send_round_open(self, current: Round, clinic: str) -> None:
+        self._context.heads.send_pending(clinic)
         order = list(self._upload_order) if current.record.training else []
         message = RoundOpen(
             current.number, current.record.training, order, clinic in self.shared_sample, self.deadline_s
@@ -267,13 +287,14 @@ class Scheduler:
         refreshes_all = is_last or idle_s > 0 or not self._has_trainers(current)
         connected = {name for name, member in self._fleet.members.items() if member.is_connected}
         for clinic in sorted(connected):
+            self._context.heads.send_pending(clinic)
             request = requests.get(clinic, MatchRequest())
             candidates = [
-                self._context.heads.describe_head(clinic, lineage)
+                self._context.heads.describe_head(lineage)
                 for lineages in (request.candidates or {}).values()
                 for lineage in lineages
             ]
-            message = RoundClosing(current.number, refreshes_all, idle_s, request.signature_field, candidates)
+            message = RoundClosing(current.number, refreshes_all, request.signature_field, candidates)
             self._context.outbox.send_message(clinic, message)
         self._closing = _Closing(self._fleet.now + self.deadline_s / 2, connected)
 

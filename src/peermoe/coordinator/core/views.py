@@ -7,13 +7,13 @@ from peermoe.protocol.control import SharedHeads
 from peermoe.protocol.reports import ClinicView, FleetView, LineageView
 
 
-def list_shared_heads(machine: CoordinatorMachine, clinic: str) -> SharedHeads:
+def list_shared_heads(machine: CoordinatorMachine) -> SharedHeads:
     user_counts = count_users(machine.context)
     largest = (
         max(machine.state.list_lineages(expert), key=user_counts.__getitem__)
         for expert in machine.state.versions
     )
-    return SharedHeads([machine.context.heads.describe_head(clinic, lineage) for lineage in largest])
+    return SharedHeads([machine.context.heads.describe_head(lineage) for lineage in largest])
 
 
 def describe_fleet(machine: CoordinatorMachine) -> FleetView:

@@ -1,0 +1,1 @@
+"""The whole model at one site, and prediction from it."""

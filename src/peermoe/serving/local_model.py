@@ -1,0 +1,477 @@
+"""Keeps every expert at its head: downloads what the planner asks for, and hands it to the weight store."""
+
+import asyncio
+import contextlib
+import math
+from collections import Counter, deque
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
+from typing import Protocol
+
+from peermoe.blobs.codec import Buffer
+from peermoe.blobs.exchange import BlobExchange
+from peermoe.blobs.messages import Priority, Sources
+from peermoe.environment import Environment
+from peermoe.errors import RefusalError
+from peermoe.ledger.records import format_expert
+from peermoe.model.protocol import FROZEN, SHARED, Tensors
+from peermoe.protocol.control import ClinicMessage, Head, Relays, RequestHeads, Served
+from peermoe.runtime.tasks import Signal, TaskOwner
+from peermoe.serving.refresh import RefreshPlanner, Update
+from peermoe.serving.versions import Label, ServedVersion
+from peermoe.serving.weights import WeightStore
+
+# A client that names a version has seen it elsewhere, so its head is about to arrive here too.
+_HEAD_TIMEOUT_S = 1.0
+_MIN_RETRY_S = 0.25
+_MAX_RETRY_DOUBLINGS = 5
+# After this many failures in a row, nothing waits for the download. It is still retried.
+_MAX_FAILURE_COUNT = 4
+# One checkpoint is written in this time, which bounds the disk writes however short the rounds are.
+_CHECKPOINT_PERIOD_S = 2.5
+_WORKER_NICENESS, _COMPACTION_NICENESS = 2, 10
+
+
+class ControlLink(Protocol):
+    def send_message(self, message: ClinicMessage, delay_s: float = ...) -> None: ...
+
+    def report_problem(self, code: str, message: str) -> None: ...
+
+    def describe_wait(self) -> str: ...
+
+
+class LocalModel:
+    """Only `load_version` and `get_version` may be called from other threads."""
+
+    def __init__(
+        self,
+        store: WeightStore,
+        exchange: BlobExchange,
+        link: ControlLink,
+        tasks: TaskOwner,
+        environment: Environment,
+    ) -> None:
+        self.experts = list(store.get_stored_versions())
+        # Whether every expert has reached its floor. Only then may the clinic predict.
+        self.is_caught_up = False
+        # The last round for which `report_when_current` has reported.
+        self.current_round = 0
+        # Bytes of background downloads.
+        self.refresh_bytes = 0
+        self.on_failure: Callable[[int], None] = lambda _: None
+        self._store = store
+        self._exchange = exchange
+        self._link = link
+        self._tasks = tasks
+        self._loop = asyncio.get_running_loop()
+        self._worker = environment.create_worker("model", 2, _WORKER_NICENESS)
+        self._compactor = environment.create_worker("compactor", 1, _COMPACTION_NICENESS)
+        sizes = {expert: store.layout.get_layout(expert).file_size for expert in self.experts}
+        self._planner = RefreshPlanner(sizes, store.get_label)
+        self.heads: Mapping[int, Head] = self._planner.heads
+        self._common = [expert for expert in self.experts if expert < 0]
+        self._priorities: list[int] = []
+        self._waiter_counts: Counter[int] = Counter()
+        self._relays = Relays((), False)
+        # A relay's recent steps of small experts, by digest and in order of arrival.
+        self._cached_steps: dict[str, Buffer] = {}
+        self._cached_bytes = 0
+        self._shared_with_frozen: ServedVersion | None = None
+        self._unreported: dict[int, int] = {}
+        self._has_urgent_report = False
+        # (round, the heads' versions when it closed)
+        self._closed_rounds: deque[tuple[int, dict[int, int]]] = deque(maxlen=len(self.experts))
+        self._doubtful_heads: set[int] = set()
+        # The retries since downloads began to fail, or since the round began.
+        self._attempt_count = 0
+        self._suspension_count = 0
+        self._is_advance_scheduled = False
+        self._has_reported_disk = False
+        self._changed = Signal()
+        self._has_failure = Signal()
+        self._has_compaction = Signal()
+        store.on_problem = lambda *problem: self._loop.call_soon_threadsafe(self._handle_problem, *problem)
+        for service in (self._restore_experts, self._retry_failures, self._compact_experts):
+            tasks.start_service(service())
+
+    # The coordinator's messages
+
+    def list_known_versions(self) -> dict[int, int]:
+        """For Hello."""
+        if self._planner.floors is None:
+            return self._store.get_stored_versions()
+        return {expert: head.version for expert, head in self.heads.items()}
+
+    def handle_welcome(self, floors: dict[int, int]) -> None:
+        if self._planner.floors is None:
+            self._planner.floors = dict(floors)
+        self._unreported = {expert: self.get_version(expert) for expert in self.experts}
+        self._has_urgent_report = True
+        self._schedule_advance()
+
+    def handle_heads(self, heads: Iterable[Head]) -> None:
+        for head in heads:
+            if self._planner.handle_head(head):
+                self._doubtful_heads.discard(head.expert)
+            else:
+                self._doubtful_heads.add(head.expert)
+                self._has_failure.notify_waiters()
+        self._schedule_advance()
+
+    def set_relays(self, relays: Relays) -> None:
+        self._relays = relays
+
+    # Rounds
+
+    def set_priorities(self, experts: Sequence[int], upcoming: Collection[int] = ()) -> None:
+        """Download `experts` first and in this order, verify them at once, and keep them in memory.
+
+        The next round will need `upcoming`, so they go ahead of the other experts.
+        """
+        self._priorities, self._attempt_count = list(experts), 0
+        self._store.hot_experts, self._store.upcoming_experts = frozenset(experts), frozenset(upcoming)
+        self._hasten_downloads(experts)
+        self._has_compaction.notify_waiters()
+
+    def add_priority(self, expert: int) -> None:
+        if expert not in self._priorities:
+            self.set_priorities([*self._priorities, expert], self._store.upcoming_experts)
+
+    def report_when_current(self, round_number: int) -> None:
+        """Tell the coordinator once every head that is known now is served."""
+        if len(self.heads) == len(self.experts):
+            self._closed_rounds.append((round_number, self.list_known_versions()))
+            self._report_versions()
+
+    @contextlib.contextmanager
+    def suspend_compaction(self) -> Iterator[None]:
+        """Leave the CPU to the trainer."""
+        self._suspension_count += 1
+        try:
+            yield
+        finally:
+            self._suspension_count -= 1
+            self._has_compaction.notify_waiters()
+
+    async def wait_until_current(self, experts: Collection[int], *, is_urgent: bool = True) -> None:
+        """Wait for the heads of `experts`, and of the shared parts, that are known now."""
+        versions = {
+            expert: self.heads[expert].version if expert in self.heads else 0
+            for expert in (*self._common, *experts)
+        }
+        await self.wait_for_versions(versions, is_urgent=is_urgent)
+
+    async def wait_for_versions(self, min_versions: Mapping[int, int], *, is_urgent: bool = True) -> None:
+        """Raises RefusalError if there is no such head, or if no peer delivers it."""
+        self.check_joined()
+
+        def list_missing() -> list[int]:
+            return [e for e, version in min_versions.items() if self.get_version(e) < max(version, 0)]
+
+        def find_unknown() -> int | None:
+            heads = self.heads
+            return next((e for e in missing if e not in heads or heads[e].version < min_versions[e]), None)
+
+        def find_failed() -> int | None:
+            counts = self._planner.failure_counts
+            return next((expert for expert in list_missing() if counts[expert] >= _MAX_FAILURE_COUNT), None)
+
+        if not (missing := list_missing()):
+            return
+        waiters = Counter(missing if is_urgent else ())
+        self._waiter_counts += waiters
+        try:
+            self._hasten_downloads(waiters)
+            await self._changed.wait_until(lambda: find_unknown() is None, _HEAD_TIMEOUT_S)
+            if (expert := find_unknown()) is not None:
+                raise self._describe_missing(expert, min_versions[expert])
+            await self._changed.wait_until(lambda: not list_missing() or find_failed() is not None)
+            if (expert := find_failed()) is not None:
+                subject = f"version {self.heads[expert].version} of expert {format_expert(expert)}"
+                raise RefusalError("catching_up", f"no peer delivers {subject}")
+        finally:
+            self._waiter_counts -= waiters
+
+    async def fetch_tensors(self, head: Head) -> Tensors:
+        """Return the weights of any lineage's head, without serving them."""
+        layout = self._store.layout.get_layout(head.expert)
+        sources = Sources(self._relays.path, head.holders)
+        weights = await self._exchange.fetch_blob(head.digest, layout.file_size, sources, Priority.FOREGROUND)
+        return layout.view_tensors(weights)
+
+    # Readers
+
+    @property
+    def has_joined(self) -> bool:
+        return self._planner.floors is not None
+
+    def check_joined(self) -> None:
+        if not self.has_joined:
+            raise RefusalError(
+                "catching_up", f"this clinic has not joined yet ({self._link.describe_wait()})"
+            )
+
+    def check_caught_up(self) -> None:
+        if not self.is_caught_up:
+            self.check_joined()
+            missing = [format_expert(expert) for expert in self.experts if self.get_version(expert) < 0]
+            raise RefusalError("catching_up", f"this clinic is still fetching the experts {missing}")
+
+    async def wait_until_readable(self, min_versions: Mapping[int, int]) -> None:
+        """For a prediction. It waits only briefly, and only for versions that the client has named."""
+        if min_versions or not self.is_caught_up:
+            self.check_joined()
+
+            def find_missing() -> int | None:
+                return next((e for e, version in min_versions.items() if self.get_version(e) < version), None)
+
+            await self._changed.wait_until(
+                lambda: self.is_caught_up and find_missing() is None, _HEAD_TIMEOUT_S
+            )
+            self.check_caught_up()
+            if (expert := find_missing()) is not None:
+                raise self._describe_missing(expert, min_versions[expert])
+
+    def get_version(self, expert: int) -> int:
+        """Return the number of the served version, or -1 if there is none."""
+        return self._planner.get_version(expert)
+
+    def list_labels(self) -> dict[int, Label]:
+        """Return every served version without applying steps. No older one is served afterwards."""
+        self.check_caught_up()
+        floors, labels = self._planner.floors, {}
+        for expert in self.experts:
+            label = self._store.get_label(expert)
+            if floors is None or label is None or label.version < floors[expert]:
+                raise self._describe_missing(expert, 0)
+            labels[expert], floors[expert] = label, label.version
+        return labels
+
+    def load_version(self, expert: int, max_lag: int = 0) -> ServedVersion:
+        """Return the served version, or one at most `max_lag` steps older if that spares applying them.
+
+        It may wait for the disk, but never for the network. The shared parts include the frozen tensors.
+        """
+        floor = self._planner.floors[expert] if self._planner.floors else math.inf
+        served = self._store.get_verified_version(expert, max_lag)
+        if (served is None or served.version < floor) and self.get_version(expert) >= 0:
+            served = self._store.load_version(expert)
+        if served is None or served.version < floor:
+            raise self._describe_missing(expert, 0)
+        return self._add_frozen_tensors(served) if expert == SHARED and FROZEN in self._common else served
+
+    async def read_version(self, expert: int, min_version: int = 0) -> ServedVersion:
+        """Return the served version, once it is at `min_version` or above. Raises RefusalError."""
+        await self.wait_for_versions(dict.fromkeys(self._common * (expert < 0), 0) | {expert: min_version})
+        if self._store.is_in_memory(expert) and FROZEN not in self._common:
+            served = self.load_version(expert)
+        else:
+            served = await self._worker.run_function(self.load_version, expert)
+        if served.version < min_version:
+            raise self._describe_missing(expert, min_version)
+        return served
+
+    def get_shared_digest(self) -> str | None:
+        label = self._store.get_label(SHARED)
+        return label.digest if label else None
+
+    def find_cached_blob(self, digest: str) -> Buffer | None:
+        return self._cached_steps.get(digest)
+
+    async def read_blob(self, digest: str) -> Buffer | None:
+        """Return the version or the recent step with `digest`, for a peer or a merge."""
+        if (step := self._cached_steps.get(digest)) is not None:
+            return step
+        if (expert := self._store.find_expert(digest)) is None:
+            return None
+        served = self._store.get_verified_version(expert)
+        if served and served.digest == digest:
+            return served.weights
+        return await self._worker.run_function(self._store.read_blob, expert, digest)
+
+    def _describe_missing(self, expert: int, min_version: int) -> RefusalError:
+        subject, version = f"expert {format_expert(expert)}", self.get_version(expert)
+        if version < 0:
+            return RefusalError("catching_up", f"this clinic is still fetching {subject}")
+        return RefusalError("catching_up", f"{subject} is at version {version} here, below {min_version}")
+
+    def _add_frozen_tensors(self, shared: ServedVersion) -> ServedVersion:
+        """Trainers use the identity of the tensors as a cache key, so the result is kept."""
+        known = self._shared_with_frozen
+        if known and known.digest == shared.digest:
+            return shared._replace(tensors=known.tensors)
+        tensors = {**self.load_version(FROZEN).tensors, **shared.tensors}
+        self._shared_with_frozen = known = shared._replace(tensors=tensors)
+        return known
+
+    # Downloads
+
+    def _list_urgent(self) -> list[int]:
+        return [*self._common, *self._waiter_counts, *self._priorities]
+
+    def _hasten_downloads(self, experts: Iterable[int]) -> None:
+        for expert in experts:
+            self._planner.failed.discard(expert)
+            del self._planner.failure_counts[expert]
+            if (update := self._planner.active.get(expert)) and not update.is_urgent:
+                for digest, size in _list_blobs(update):
+                    self._exchange.raise_priority(digest, size, Priority.FOREGROUND)
+        self._schedule_advance()
+
+    def _schedule_advance(self) -> None:
+        """One pass serves all the heads and blobs that arrive in one iteration of the loop."""
+        if not self._is_advance_scheduled:
+            self._is_advance_scheduled = True
+            self._loop.call_soon(self._advance_refresh)
+
+    def _advance_refresh(self) -> None:
+        self._is_advance_scheduled = False
+        for update in self._planner.take_updates(self._list_urgent()):
+            self._tasks.start_task(self._run_update(update))
+        self.is_caught_up = self.is_caught_up or min(map(self.get_version, self.experts)) >= 0
+        self._report_versions()
+        self._changed.notify_waiters()
+
+    def _get_priority(self, update: Update) -> int:
+        if update.is_urgent:
+            return Priority.FOREGROUND
+        return Priority.BACKLOG if update.head.expert in self._store.upcoming_experts else Priority.REFRESH
+
+    async def _run_update(self, update: Update) -> None:
+        sources = Sources(self._relays.path, update.head.holders)
+        priority = self._get_priority(update)
+        try:
+            blobs = [
+                await self._exchange.fetch_blob(digest, size, sources, priority)
+                for digest, size in _list_blobs(update)
+            ]
+        except RefusalError as error:
+            self._finish_update(update, error)
+        else:
+            self._install_update(update, blobs)
+
+    def _install_update(self, update: Update, blobs: Sequence[Buffer]) -> None:
+        head, store = update.head, self._store
+        expert, label = head.expert, Label(head.lineage, head.version, head.digest)
+        is_urgent = expert in self._list_urgent()
+        self.refresh_bytes += 0 if update.is_urgent else update.size
+
+        def install() -> RefusalError | None:
+            try:
+                if update.steps is None:
+                    store.install_weights(expert, label, blobs[0])
+                else:
+                    store.install_steps(expert, label, update.steps, blobs, is_urgent)
+            except RefusalError as error:
+                return error
+            return None
+
+        async def install_on_thread() -> None:
+            self._finish_update(update, await self._worker.run_function(install))
+
+        if update.steps and self._relays.is_relay and store.has_small_experts:
+            self._cache_steps(zip((step.step_digest for step in update.steps), blobs, strict=True))
+        if store.is_in_memory(expert):
+            self._finish_update(update, install())
+        else:
+            self._tasks.start_task(install_on_thread())
+
+    def _finish_update(self, update: Update, error: RefusalError | None) -> None:
+        expert, planner = update.head.expert, self._planner
+        planner.finish_update(expert, error.code if error else None)
+        if error is None:
+            self._unreported[expert] = update.head.version
+            self._has_urgent_report |= expert in self._store.hot_experts
+            if not self._store.has_small_experts:
+                self._has_compaction.notify_waiters()
+        elif error.code == "step_rejected":
+            self._link.report_problem(error.code, str(error))
+        elif planner.failure_counts[expert] == _MAX_FAILURE_COUNT:
+            is_first = sum(count >= _MAX_FAILURE_COUNT for count in planner.failure_counts.values()) == 1
+            if is_first:
+                self._link.report_problem("download_failed", f"expert {format_expert(expert)}: {error}")
+            self.on_failure(expert)
+        if planner.failed:
+            self._has_failure.notify_waiters()
+        self._schedule_advance()
+
+    def _cache_steps(self, steps: Iterable[tuple[str, Buffer]]) -> None:
+        """Steps that are larger than the model together would cost a peer more than the model."""
+        for digest, step in steps:
+            self._cached_bytes += len(step) * (digest not in self._cached_steps)
+            self._cached_steps[digest] = step
+        while self._cached_bytes > self._store.layout.model_bytes:
+            self._cached_bytes -= len(self._cached_steps.pop(next(iter(self._cached_steps))))
+
+    def _report_versions(self) -> None:
+        """One report when the round's experts are current, and one when all are."""
+        stale, current_round = self._planner.stale, None
+        while self._closed_rounds and all(
+            self.get_version(expert) >= version for expert, version in self._closed_rounds[0][1].items()
+        ):
+            self.current_round = current_round = self._closed_rounds.popleft()[0]
+        awaited = (expert for expert in self._priorities if expert not in self._planner.failure_counts)
+        is_urgent = self._has_urgent_report and stale.keys().isdisjoint(awaited)
+        if is_urgent or current_round is not None or (self._unreported and not stale):
+            delay_s = 0.0 if is_urgent or current_round is not None else _HEAD_TIMEOUT_S
+            self._link.send_message(Served(self._unreported, current_round), delay_s)
+            self._unreported, self._has_urgent_report = {}, False
+
+    def _handle_problem(self, expert: int, error: RefusalError) -> None:
+        if error.code == "step_rejected":
+            self._planner.reject_steps(expert)
+            self._schedule_advance()
+        elif self._has_reported_disk:
+            return
+        self._has_reported_disk |= error.code == "disk_full"
+        self._link.report_problem(error.code, str(error))
+
+    # Services
+
+    async def _restore_experts(self) -> None:
+        # Few hand-offs for a small model; for a large one, the first experts can proceed meanwhile.
+        experts = sorted(self.experts)
+        groups = [experts] if self._store.has_small_experts else [[expert] for expert in experts]
+        for group in groups:
+            await self._compactor.run_function(list, map(self._store.restore_expert, group))
+            for expert in group:
+                self._planner.mark_restored(expert)
+            self._schedule_advance()
+
+    async def _retry_failures(self) -> None:
+        """The holders may have changed. Asking costs server bytes, so that backs off without limit."""
+        planner = self._planner
+        while await self._has_failure.wait_until(lambda: planner.failed or self._doubtful_heads):
+            count = min(
+                (planner.failure_counts[expert] for expert in planner.failed), default=self._attempt_count
+            )
+            await self._has_failure.wait_until(
+                lambda: any(planner.failure_counts[expert] < count for expert in planner.failed),  # noqa: B023
+                _MIN_RETRY_S * 2 ** min(max(count - 1, 0), _MAX_RETRY_DOUBLINGS),
+            )
+            self._attempt_count += 1
+            experts = sorted(planner.failed | self._doubtful_heads)
+            if experts and self._attempt_count.bit_count() == 1:
+                self._link.send_message(RequestHeads(experts), 0.0)
+            planner.retry_failed()
+            self._schedule_advance()
+            await self._changed.wait_until(lambda: planner.failed or not planner.failure_counts)
+            if not planner.failed and not self._doubtful_heads:
+                self._attempt_count = 0
+
+    async def _compact_experts(self) -> None:
+        store, due_at = self._store, self._loop.time() + _CHECKPOINT_PERIOD_S
+        while True:
+            if is_due := self._loop.time() >= due_at:
+                due_at, self._has_reported_disk = self._loop.time() + _CHECKPOINT_PERIOD_S, False
+            if is_due or store.choose_compaction(False) is not None:
+                await self._has_compaction.wait_until(lambda: not self._suspension_count)
+            if (expert := store.choose_compaction(is_due)) is None:
+                await self._has_compaction.wait_for_change(max(due_at - self._loop.time(), _MIN_RETRY_S))
+            elif not await self._compactor.run_function(store.compact_expert, expert):
+                await asyncio.sleep(_CHECKPOINT_PERIOD_S)
+
+
+def _list_blobs(update: Update) -> list[tuple[str, int]]:
+    if update.steps is None:
+        return [(update.head.digest, update.size)]
+    return [(step.step_digest, step.size) for step in update.steps]

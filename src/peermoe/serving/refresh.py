@@ -1,0 +1,122 @@
+"""Decides what to download so that every expert reaches its head. No I/O."""
+
+from collections import Counter
+from collections.abc import Callable, Iterable, Mapping
+from typing import NamedTuple
+
+from peermoe.protocol.control import MAX_STEP_COUNT, Head, Step
+from peermoe.serving.versions import Label
+
+# Bounds the memory of downloads. Urgent and background updates each have a window of this size.
+_WINDOW_BYTES = 24 << 20
+
+
+class Update(NamedTuple):
+    head: Head
+    # None to download the whole version. Empty if the local weights have its digest already.
+    steps: tuple[Step, ...] | None
+    size: int
+    is_urgent: bool
+
+
+class RefreshPlanner:
+    def __init__(self, file_sizes: Mapping[int, int], get_label: Callable[[int], Label | None]) -> None:
+        self.heads: dict[int, Head] = {}
+        # The heads when this process joined. Its disk may be old, so it serves nothing below them.
+        self.floors: dict[int, int] | None = None
+        # The experts that are not known to be at their head, longest first.
+        self.stale = dict.fromkeys(file_sizes)
+        # The experts whose files have not been verified yet.
+        self.unrestored = set(file_sizes)
+        self.active: dict[int, Update] = {}
+        # The experts that wait for `retry_failed`, and their failures in a row.
+        self.failed: set[int] = set()
+        self.failure_counts: Counter[int] = Counter()
+        self._file_sizes = file_sizes
+        self._get_label = get_label
+        # expert -> digest of a recent version -> the step to it
+        self._steps: dict[int, dict[str, Step]] = {expert: {} for expert in file_sizes}
+
+    def handle_head(self, head: Head) -> bool:
+        """Return False if `head` is ignored, because it is older than one that this process knew."""
+        expert, known = head.expert, self.heads.get(head.expert)
+        if self.floors is None or head.version < (known.version if known else self.floors[expert]):
+            return False
+        self.heads[expert], steps = head, self._steps[expert]
+        for step in head.list_steps():
+            steps[step.digest] = step
+        while len(steps) > MAX_STEP_COUNT:
+            del steps[next(iter(steps))]
+        self.failed.discard(expert)
+        self._check_expert(expert)
+        return True
+
+    def mark_restored(self, expert: int) -> None:
+        self.unrestored.remove(expert)
+        self._check_expert(expert)
+
+    def take_updates(self, urgent: Iterable[int]) -> list[Update]:
+        """Return the updates to start now, those of `urgent` first. Each ends with `finish_update`."""
+        updates = []
+        used_bytes = {False: 0, True: 0}
+        for update in self.active.values():
+            used_bytes[update.is_urgent] += update.size
+        candidates = {expert: True for expert in urgent if expert in self.stale}
+        candidates |= {expert: False for expert in self.stale if expert not in candidates}
+        blocked = self.failed.union(self.active, self.unrestored)
+        for expert, is_urgent in candidates.items():
+            if expert in blocked or expert not in self.heads or used_bytes[is_urgent] >= _WINDOW_BYTES:
+                continue
+            head = self.heads[expert]
+            steps = self._list_steps(head)
+            size = self._file_sizes[expert] if steps is None else sum(step.size for step in steps)
+            self.active[expert] = update = Update(head, steps, size, is_urgent)
+            used_bytes[is_urgent] += size
+            updates.append(update)
+        return updates
+
+    def finish_update(self, expert: int, error_code: str | None) -> None:
+        update = self.active.pop(expert)
+        # An expert that is behind again goes after the others, so that a slow link starves none.
+        self.stale.pop(expert, None)
+        self._check_expert(expert)
+        if error_code is None:
+            del self.failure_counts[expert]
+        elif update.steps and (error_code in ("not_found", "step_rejected") or self.failure_counts[expert]):
+            self.reject_steps(expert)
+        else:
+            self.failure_counts[expert] += 1
+            if self.heads[expert] == update.head:
+                self.failed.add(expert)
+
+    def reject_steps(self, expert: int) -> None:
+        """The steps are gone or wrong, so the next update downloads the whole version."""
+        self._steps[expert].clear()
+        self._check_expert(expert)
+
+    def retry_failed(self) -> None:
+        self.failed.clear()
+
+    def get_version(self, expert: int) -> int:
+        """Return the version that may be served, or -1."""
+        label = self._get_label(expert)
+        return label.version if label and self.floors and label.version >= self.floors[expert] else -1
+
+    def _check_expert(self, expert: int) -> None:
+        head, label = self.heads.get(expert), self._get_label(expert)
+        if head and label and label.version == head.version:
+            self.stale.pop(expert, None)
+        else:
+            self.stale[expert] = None
+
+    def _list_steps(self, head: Head) -> tuple[Step, ...] | None:
+        """Return the steps from the local weights to `head`, unless the whole version is smaller."""
+        if (label := self._get_label(head.expert)) is None:
+            return None
+        known, steps, digest, size = self._steps[head.expert], list[Step](), head.digest, 0
+        while digest != label.digest:
+            if digest not in known or len(steps) == MAX_STEP_COUNT:
+                return None
+            steps.append(known[digest])
+            digest, size = steps[-1].parent_digest, size + steps[-1].size
+        return tuple(reversed(steps)) if size < self._file_sizes[head.expert] else None

@@ -1,0 +1,276 @@
+"""Every expert's weights, in bounded memory.
+
+A small expert is always in memory. A large one is a mapped checkpoint plus step files, which are applied
+when something reads it. Only the large experts that a round waits for are kept in memory.
+"""
+
+import threading
+from collections.abc import Callable, Collection, Sequence
+from typing import NamedTuple
+
+from peermoe.blobs.codec import Buffer
+from peermoe.blobs.store import compute_digest
+from peermoe.errors import RefusalError
+from peermoe.ledger.records import NetworkCreated, format_expert
+from peermoe.model.layout import ModelLayout
+from peermoe.model.protocol import FROZEN, SHARED
+from peermoe.protocol.control import Step
+from peermoe.runtime.crash_points import reach_crash_point
+from peermoe.serving.files import StepFile, list_expert_files
+from peermoe.serving.versions import UNCONFIRMED, Label, ServedVersion
+from peermoe.storage.cache import CacheDirectory
+
+# Experts are small if all of them fit in this share of the memory limit.
+_SMALL_MODEL_SHARE = 0.1
+
+
+class _Replica(NamedTuple):
+    # The newest weights that have been verified. None stands for the seeded initial ones.
+    base: ServedVersion | None
+    pending: tuple[StepFile, ...]
+    # The result of applying `pending` to `base`.
+    label: Label
+
+
+class WeightStore:
+    """Any thread may call it. Unless `is_in_memory`, a call for an expert may wait for the disk."""
+
+    def __init__(
+        self,
+        genesis: NetworkCreated,
+        directory: CacheDirectory,
+        memory_bytes: float,
+        keeps_steps: bool,
+        create_initial_weights: Callable[[int], Buffer | None],
+        apply_steps: Callable[[Buffer, Sequence[Buffer]], memoryview],
+    ) -> None:
+        """With `keeps_steps`, recent steps of large experts stay on disk for peers."""
+        self.layout = ModelLayout(genesis.model)
+        self.has_small_experts = (
+            genesis.model.expert_count * self.layout.expert.file_size <= _SMALL_MODEL_SHARE * memory_bytes
+        )
+        # The large experts that may stay in memory.
+        self.hot_experts: Collection[int] = ()
+        # Their steps are applied ahead of time.
+        self.upcoming_experts: Collection[int] = ()
+        # Called from any thread, with the expert and the error.
+        self.on_problem: Callable[[int, RefusalError], object] = lambda *_: None
+        self._genesis = genesis
+        self._max_resident_count = int(memory_bytes // self.layout.expert.file_size)
+        self._keeps_steps = keeps_steps
+        self._create_initial_weights = create_initial_weights
+        self._apply_steps = apply_steps
+        self._files = list_expert_files(directory, genesis.initial_digests)
+        self._locks = {expert: threading.Lock() for expert in self._files}
+        self._replicas: dict[int, _Replica] = {}
+        # The large experts whose base is in memory.
+        self._resident: set[int] = set()
+        # The experts that are newer than their checkpoint, in the order in which they became so.
+        self._dirty: dict[int, None] = {}
+
+    def get_stored_versions(self) -> dict[int, int]:
+        return {expert: files.get_version() for expert, files in self._files.items()}
+
+    def get_label(self, expert: int) -> Label | None:
+        replica = self._replicas.get(expert)
+        return replica.label if replica else None
+
+    def is_in_memory(self, expert: int) -> bool:
+        replica = self._replicas.get(expert)
+        return bool(replica and replica.base and self._is_small(expert))
+
+    def find_expert(self, digest: str) -> int | None:
+        """Return an expert for which `read_blob` may find the version or step with `digest`."""
+        for expert, (base, _, label) in list(self._replicas.items()):
+            if digest in (label.digest, base and base.digest) or self._files[expert].find_step(digest):
+                return expert
+        return None
+
+    def read_blob(self, expert: int, digest: str) -> Buffer | None:
+        if step_file := self._files[expert].find_step(digest):
+            return self._files[expert].read_step(step_file)
+        served = self.get_verified_version(expert)
+        if served is None or served.digest != digest:
+            served = self.load_version(expert)
+        return served.weights if served and served.digest == digest else None
+
+    def get_verified_version(self, expert: int, max_pending_count: int = 1 << 30) -> ServedVersion | None:
+        """Return the base if at most `max_pending_count` steps follow it. It never waits."""
+        replica = self._replicas.get(expert)
+        return replica.base if replica and len(replica.pending) <= max_pending_count else None
+
+    def load_version(self, expert: int) -> ServedVersion | None:
+        """Return the newest version, or the one before steps that prove wrong."""
+        if served := self.get_verified_version(expert, 0):
+            return served
+        with self._locks[expert]:
+            self._materialise_pending(expert)
+            return self.get_verified_version(expert)
+
+    def restore_expert(self, expert: int) -> None:
+        """Verify and adopt the files of an earlier process."""
+        files, base = self._files[expert], None
+        label = Label(expert, 0, self._genesis.initial_digests[expert])
+        with self._locks[expert]:
+            if checkpoint := files.restore_checkpoint(self.layout.get_layout(expert).file_size):
+                label = Label(expert, UNCONFIRMED, checkpoint[0])
+                base = self._create_version(expert, label, checkpoint[1])
+            elif not self._genesis.model.seeded:
+                files.delete_steps()
+                return
+            if pending := tuple(files.restore_steps(label.digest)):
+                label, self._dirty[expert] = Label(expert, UNCONFIRMED, pending[-1].digest), None
+            self._replicas[expert] = _Replica(base, pending, label)
+            if pending and self._is_small(expert):
+                self._materialise_pending(expert)
+
+    def install_weights(self, expert: int, label: Label, weights: Buffer) -> None:
+        """`weights` have the label's digest."""
+        if self.is_in_memory(expert):
+            self._set_base(expert, label, weights)
+            return
+        with self._locks[expert]:
+            self._files[expert].delete_steps()
+            self._set_base(expert, label, weights)
+
+    def install_steps(
+        self, expert: int, label: Label, steps: Sequence[Step], blobs: Sequence[Buffer], is_urgent: bool
+    ) -> None:
+        """Advance to `label`, by no step if only its number is new. Raises RefusalError.
+
+        Unless `is_urgent`, a large expert's steps are only stored.
+        """
+        if self.is_in_memory(expert):
+            self._advance_replica(expert, label, steps, blobs, True)
+            return
+        with self._locks[expert]:
+            self._advance_replica(expert, label, steps, blobs, is_urgent)
+
+    def choose_compaction(self, is_due: bool) -> int | None:
+        """Return an expert that exceeds a limit, or if `is_due` the one with the oldest checkpoint."""
+        dirty = list(self._dirty)
+        for expert in () if self.has_small_experts else dirty:
+            is_evicted = expert in self._resident and expert not in self.hot_experts
+            is_needed = expert in self.upcoming_experts and not self.get_verified_version(expert, 1)
+            if (
+                is_evicted
+                or is_needed
+                or 2 * self._files[expert].uncompacted_bytes > self.layout.expert.file_size
+            ):
+                return expert
+        return dirty[0] if is_due and dirty else None
+
+    def compact_expert(self, expert: int) -> bool:
+        """Verify the newest version and make it the checkpoint. Return False if it cannot be written."""
+        with self._locks[expert]:
+            self._materialise_pending(expert)
+            if expert not in self._dirty:
+                return True
+            del self._dirty[expert]
+            if (base := self.get_verified_version(expert)) is None:
+                return True
+            label = Label(base.lineage, base.version, base.digest)
+            mapped = self._write_checkpoint(expert, label, base.weights)
+            if mapped and not self._is_small(expert):
+                self._replicas[expert] = _Replica(self._create_version(expert, label, mapped), (), label)
+                self._resident.discard(expert)
+            return mapped is not None
+
+    def _is_small(self, expert: int) -> bool:
+        return expert == SHARED or (self.has_small_experts and expert != FROZEN)
+
+    def _advance_replica(
+        self, expert: int, label: Label, steps: Sequence[Step], blobs: Sequence[Buffer], is_urgent: bool
+    ) -> None:
+        replica = self._replicas.get(expert)
+        if replica is None or replica.label.digest != (steps[0].parent_digest if steps else label.digest):
+            raise RefusalError("catching_up", f"expert {format_expert(expert)} changed during the download")
+        base, pending, _ = replica
+        if not steps:
+            if base and not pending:
+                base = base._replace(lineage=label.lineage, version=label.version)
+            self._replicas[expert] = _Replica(base, pending, label)
+            return
+        if not self._is_small(expert):
+            try:
+                written = self._files[expert].write_steps(label.version, steps, blobs)
+            except OSError as error:
+                self._report_disk_error(expert, error)
+            else:
+                self._dirty[expert] = None
+                if not is_urgent:
+                    self._replicas[expert] = _Replica(base, (*pending, *written), label)
+                    return
+        self._materialise_version(expert, label, blobs)
+
+    def _materialise_pending(self, expert: int) -> None:
+        replica = self._replicas.get(expert)
+        if replica and (replica.pending or replica.base is None):
+            try:
+                self._materialise_version(expert, replica.label, ())
+            except RefusalError as error:
+                self.on_problem(expert, error)
+
+    def _materialise_version(self, expert: int, label: Label, new_blobs: Sequence[Buffer]) -> None:
+        """Apply the pending steps and `new_blobs`. Raises RefusalError, after dropping the pending steps."""
+        (base, pending, _), files = self._replicas[expert], self._files[expert]
+        weights = base.weights if base else self._create_initial_weights(expert)
+        blobs = [*map(files.read_step, pending), *new_blobs]
+        digest = None
+        if weights is not None and None not in blobs:
+            if blobs:
+                reach_crash_point("receiver.before_apply")
+            try:
+                weights = self._apply_steps(weights, list(filter(None, blobs))) if blobs else weights
+                digest = compute_digest(weights)
+            except ValueError:
+                pass
+        if weights is None or digest != label.digest:
+            if not self._is_small(expert):
+                files.delete_steps()
+            if base:
+                self._replicas[expert] = _Replica(base, (), Label(base.lineage, base.version, base.digest))
+            else:
+                del self._replicas[expert]
+            raise RefusalError(
+                "step_rejected",
+                f"the steps to version {label.version} of expert {format_expert(expert)} "
+                f"gave {digest or 'no weights'}, not {label.digest}",
+            )
+        if blobs:
+            reach_crash_point("receiver.after_apply")
+        self._set_base(expert, label, weights)
+
+    def _set_base(self, expert: int, label: Label, weights: Buffer) -> None:
+        is_small = self._is_small(expert)
+        is_kept = is_small or (
+            expert in self.hot_experts
+            and (expert in self._resident or len(self._resident) < self._max_resident_count)
+        )
+        if mapped := None if is_kept else self._write_checkpoint(expert, label, weights):
+            weights = mapped
+            self._resident.discard(expert)
+            self._dirty.pop(expert, None)
+        elif not is_small:
+            self._resident.add(expert)
+        self._replicas[expert] = _Replica(self._create_version(expert, label, weights), (), label)
+        # Small seeded weights are cheaper to create again than to store.
+        if not mapped and not (is_small and label.version == 0 and self._genesis.model.seeded):
+            self._dirty[expert] = None
+
+    def _write_checkpoint(self, expert: int, label: Label, weights: Buffer) -> memoryview | None:
+        files = self._files[expert]
+        version = files.get_version() if label.version == UNCONFIRMED else label.version
+        try:
+            return files.write_checkpoint(version, label.digest, weights, self._keeps_steps)
+        except OSError as error:
+            self._dirty[expert] = None
+            self._report_disk_error(expert, error)
+            return None
+
+    def _report_disk_error(self, expert: int, error: OSError) -> None:
+        message = f"expert {format_expert(expert)} cannot be stored, and stays in memory: {error.strerror}"
+        self.on_problem(expert, RefusalError("disk_full", message))
+
+    def _create_version(self, expert: int, label: Label, weights: Buffer) -> ServedVersion:
+        return ServedVersion(*label, weights, self.layout.get_layout(expert).view_tensors(weights))
