@@ -27,3 +27,17 @@ def test_cluster_keeps_its_promises_and_an_edited_history_does_not(start_cluster
     read["digest"] = "0" * 64
     history.write_text("".join(json.dumps(event) + "\n" for event in events))
     assert "P4 wrong_digest" in run_peermoe("check", "--history", history, expected_code=1).stdout
+
+
+def test_tracers_are_counted_once_among_low_rank_contributions(start_cluster, tmp_path):
+    model_options = ("row_count=128", "expert_count=4", "experts_per_round=2")
+    options = ["--model", "synthetic", "--expert-size", "512KB", "--round-interval", 0.5]
+    cluster = start_cluster(
+        *options, *(f"--model-option={option}" for option in model_options), clinic_count=6
+    )
+    report = tmp_path / "report.json"
+    paths = ["--cluster", cluster.manifest_file, "--report", report]
+    run_peermoe("check", *paths, "--disposable", "--duration", 5, "--readers", 1, "--seed", 1)
+    assert json.loads(report.read_text())["counts"]["tracers confirmed once in served weights"] > 0
+    step_sizes = [record["step_size"] for record in cluster.read_ledger("version_committed")]
+    assert 0 < max(step_sizes) < 512_000 / 32

@@ -8,7 +8,7 @@ import msgspec
 import numpy as np
 import pytest
 
-from peermoe.blobs.codec import MAX_MAGNITUDE
+from peermoe.blobs.update_codec import MAX_ROOT_MEAN_SQUARE
 from peermoe.ledger.batch import Batch
 from peermoe.ledger.records import MAX_STALENESS
 from peermoe.testing.cluster.node_state import replace_state
@@ -159,8 +159,18 @@ def test_largest_accepted_deltas_do_not_block_their_lineage(cluster):
     expert = cluster.allocate_expert()
     for index, name in enumerate(cluster.clinic_names[:4]):
         tracer = cluster.create_tracer(name, expert)
-        tracer.delta = np.full_like(tracer.delta, (0.99 - 0.001 * index) * MAX_MAGNITUDE)
-        assert cluster.submit_tracer(tracer).status in (201, 422)
+        tracer.delta = np.full_like(tracer.delta, (0.99 - 0.001 * index) * MAX_ROOT_MEAN_SQUARE)
+        assert cluster.submit_tracer(tracer).status == 201
     cluster.run_round()
     cluster.run_round()
     assert cluster.list_unmerged() == []
+
+
+@pytest.mark.parametrize("value", [1e12, 1e3])
+def test_absurd_delta_is_refused_and_never_saved(cluster, value):
+    tracer = cluster.create_tracer(cluster.outbound_names[0], cluster.allocate_expert())
+    tracer.delta = np.full_like(tracer.delta, value)
+    response = cluster.submit_tracer(tracer)
+    assert (response.status, response.parse_json()["error"]) == (422, "invalid_delta")
+    assert "root mean square of at most 256" in response.parse_json()["message"]
+    assert tracer.expert not in {record["expert"] for record in cluster.list_records("contribution_saved")}

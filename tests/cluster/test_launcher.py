@@ -39,7 +39,7 @@ def test_a_run_reports_its_rounds_and_resumes_under_the_same_identity(start_clus
 
     paths = ("--data", cluster.data_directory, "--state", cluster.state_directory)
     for option, expected in [
-        (("--encoding", "float32"), "the encoding is 'float32', expected 'int4'"),
+        (("--encoding", "float32"), "the encoding is 'float32', expected 'lowrank'"),
         (("--expert-size", "1MB"), "expert_shapes['weight'] is [250000], expected [4096]"),
         (("--labels", "1,2,3,4,5,6"), "labels"),
     ]:

@@ -401,16 +401,17 @@ class UpdateCodec:
 
 
 def _choose_matrix(shape: tuple[int, ...]) -> _Matrix | None:
-    """A tensor of more than two dimensions is reshaped to the squarest matrix."""
+    """A tensor of more than two dimensions is split at the first axis that suits factors."""
     length = math.prod(shape)
-    if len(shape) < 2 or length < _MIN_MATRIX_LENGTH:
+    if length < _MIN_MATRIX_LENGTH:
         return None
-    shapes = ((math.prod(shape[:axis]), math.prod(shape[axis:])) for axis in range(1, len(shape)))
-    matrix_shape = max(shapes, key=min)
-    rank_bytes = factors.count_bytes_per_rank(matrix_shape)
-    max_rank = min(get_encoding(LOW_RANK).get_size(length) // (_MIN_GAIN * rank_bytes), _MAX_RANK)
-    is_suitable = max_rank >= BASE_RANK and min(matrix_shape) <= factors.MAX_SHORT_LENGTH
-    return _Matrix(matrix_shape, max_rank) if is_suitable else None
+    max_bytes = get_encoding(LOW_RANK).get_size(length) // _MIN_GAIN
+    for axis in range(1, len(shape)):
+        matrix_shape = math.prod(shape[:axis]), math.prod(shape[axis:])
+        max_rank = min(max_bytes // factors.count_bytes_per_rank(matrix_shape), _MAX_RANK)
+        if max_rank >= BASE_RANK and min(matrix_shape) <= factors.MAX_SHORT_LENGTH:
+            return _Matrix(matrix_shape, max_rank)
+    return None
 
 
 def _measure_square_sum(tensor: Vector | Factors) -> float:

@@ -1,5 +1,6 @@
 """The speed benchmarks' workload: dense pseudo-random deltas at almost no CPU cost. It learns nothing."""
 
+import math
 import random
 import zlib
 from collections.abc import Iterator, Mapping, Sequence
@@ -12,6 +13,7 @@ from blake3 import blake3
 from numpy.lib.stride_tricks import sliding_window_view
 
 from peermoe.errors import InputError
+from peermoe.model.factors import Factors
 from peermoe.model.mean_aggregator import DEFAULT_SAMPLE_SIZE
 from peermoe.model.protocol import (
     SHARED,
@@ -37,6 +39,7 @@ _MIN_SHARED_LENGTH: Final = 256
 _ZIPF_EXPONENT: Final = 0.75
 _BACKGROUND_NOTE_COUNT: Final = 10
 _ROW_LENGTH: Final = 4096
+_DELTA_RANK: Final = 16
 # Powers of two, so that scaling is exact.
 _INITIAL_SCALE: Final = 2.0**-4
 _DELTA_SCALE: Final = 2.0**-10
@@ -51,6 +54,8 @@ class Options(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=T
     # The probability that a clinic uses expert 0 and no other. The hot-expert benchmark sets it to 1.
     hot_clinic_fraction: Annotated[float, msgspec.Meta(ge=0, le=1)] = 0.0
     shared_sample_size: Annotated[int, msgspec.Meta(ge=0)] = DEFAULT_SAMPLE_SIZE
+    # If positive, an expert is a matrix with this many rows, and its deltas have rank 16.
+    row_count: Annotated[int, msgspec.Meta(ge=0)] = 0
 
 
 @dataclass(frozen=True)
@@ -81,15 +86,23 @@ def create_spec(
             f"the expert size is {expert_bytes} bytes; expected a multiple of 4 "
             f"from {4 * len(labels)} to {_MAX_EXPERT_BYTES}"
         )
+    length, stored_options = expert_bytes // 4, msgspec.structs.asdict(parsed)
+    if parsed.row_count > length:
+        raise InputError(f"row_count is {parsed.row_count}, but an expert has only {length} weights")
+    if not parsed.row_count:
+        # Networks that were created without this option compare their spec with this one.
+        del stored_options["row_count"]
     return ModelSpec(
         name=MODEL_NAME,
         labels=tuple(labels),
         expert_count=parsed.expert_count,
-        expert_shapes={TENSOR_NAME: (expert_bytes // 4,)},
-        shared_shapes={TENSOR_NAME: (max(_MIN_SHARED_LENGTH, expert_bytes // 4 // 64),)},
+        expert_shapes={
+            TENSOR_NAME: (parsed.row_count, length // parsed.row_count) if parsed.row_count else (length,)
+        },
+        shared_shapes={TENSOR_NAME: (max(_MIN_SHARED_LENGTH, length // 64),)},
         seed=seed,
         experts_per_round=parsed.experts_per_round,
-        options=msgspec.structs.asdict(parsed),
+        options=stored_options,
     )
 
 
@@ -124,8 +137,17 @@ def create_noise(length: int, scale: float, *key: object) -> Vector:
 
 
 def _create_tensors(spec: ModelSpec, expert: int, scale: float, *key: object) -> Tensors:
-    (length,) = (spec.shared_shapes if expert == SHARED else spec.expert_shapes)[TENSOR_NAME]
-    return {TENSOR_NAME: create_noise(length, scale, spec.seed, expert, *key)}
+    shape = (spec.shared_shapes if expert == SHARED else spec.expert_shapes)[TENSOR_NAME]
+    return {TENSOR_NAME: create_noise(math.prod(shape), scale, spec.seed, expert, *key).reshape(shape)}
+
+
+def _create_delta(spec: ModelSpec, expert: int, *key: object) -> Mapping[str, Vector | Factors]:
+    shape = spec.expert_shapes[TENSOR_NAME]
+    if len(shape) == 1:
+        return _create_tensors(spec, expert, _DELTA_SCALE, *key)
+    left = create_noise(shape[0] * _DELTA_RANK, 0.5, "left", spec.seed, expert, *key)
+    right = create_noise(_DELTA_RANK * shape[1], _DELTA_SCALE, "right", spec.seed, expert, *key)
+    return {TENSOR_NAME: Factors(left.reshape(-1, _DELTA_RANK), right.reshape(_DELTA_RANK, -1))}
 
 
 @dataclass(frozen=True)
@@ -153,7 +175,7 @@ class SyntheticTrainer:
     ) -> Iterator[ExpertUpdate]:
         for expert in experts:
             load_expert(expert)  # A real trainer waits for its base weights too.
-            delta = _create_tensors(self._spec, expert, _DELTA_SCALE, self._clinic, round_number)
+            delta = _create_delta(self._spec, expert, self._clinic, round_number)
             yield ExpertUpdate(expert, delta, self._experts.used[expert])
 
     def train_shared(self, round_number: int, shared: Tensors, load_expert: ExpertLoader) -> SharedUpdate:
@@ -176,7 +198,7 @@ class SyntheticTrainer:
     def predict_batch(self, batch: RoutedBatch, shared: Tensors, experts: Mapping[int, Tensors]) -> Vector:
         """Return the softmax of the routed expert's first weights, so that an answer shows its version."""
         label_count = len(self._spec.labels)
-        rows = [experts[expert][TENSOR_NAME][:label_count] for (expert,) in batch.experts]
+        rows = [experts[expert][TENSOR_NAME].flat[:label_count] for (expert,) in batch.experts]
         logits = np.array(rows, np.float32).reshape(-1, label_count)
         odds = np.exp(logits - logits.max(axis=1, keepdims=True))
         probabilities: Vector = odds / odds.sum(axis=1, keepdims=True)

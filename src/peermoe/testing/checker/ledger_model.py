@@ -1,6 +1,6 @@
 """An independent model of the ledger, which reports each record that breaks a documented rule."""
 
-from collections import defaultdict
+from collections import defaultdict, deque
 from dataclasses import dataclass, field
 
 from peermoe.testing.checker.history import Record
@@ -64,6 +64,8 @@ class LedgerModel:
         # By clinic: the sequence of each `clinic_joined`, and the heads of its lineages at that point.
         self.joins: dict[str, list[tuple[int, dict[int, int]]]] = defaultdict(list)
         self.open_round: Record | None = None
+        # By expert: the norms of the latest contributions of trainers.
+        self.trainer_norms: dict[int, deque[float]] = defaultdict(lambda: deque(maxlen=15))
         self._round = 0
         self._assignments: dict[tuple[str, int], int] = {}  # the lineage by clinic and expert, once moved
         self._split_sources: dict[tuple[int, int], int] = {}
@@ -167,6 +169,8 @@ class LedgerModel:
         contribution = Contribution(record)
         self.contributions[contribution_id] = self.unmerged[contribution_id] = contribution
         self.identities[identity] = contribution
+        if "norm" in record and not record.get("is_external"):
+            self.trainer_norms[get_expert(record)].append(record["norm"])
         self._open_claim(contribution_id, record, record["clinic"])
 
     def _check_base(self, expert: int, lineage: int, base_version: int) -> None:

@@ -3,6 +3,7 @@
 A slot is two whole quantisation blocks, so the rounding error of other slots does not reach it.
 """
 
+import math
 import re
 
 import numpy as np
@@ -22,15 +23,19 @@ def get_level_count(encoding: str) -> int | None:
     """Return the largest integer of a quantised encoding, or None if it is lossless."""
     if encoding == "float32":
         return None
-    if not (match := re.fullmatch(r"int([2-8])", encoding)):
+    # Under lowrank, API contributions and their part of a step are int4.
+    if not (match := re.fullmatch(r"int([2-8])", "int4" if encoding == "lowrank" else encoding)):
         raise InputError(f"The checker has no error bound for the encoding {encoding!r}")
     return (1 << (int(match[1]) - 1)) - 1
 
 
-def get_amplitude(encoding: str) -> float:
-    """Return about 0.1, chosen so that the block scale is a power of two and the tracer encodes exactly."""
+def get_amplitude(encoding: str, max_norm: float = math.inf) -> float:
+    """Return about 0.1 or less, so that the block scale is a power of two and the tracer encodes exactly."""
     level_count = get_level_count(encoding) or 7
-    return level_count / (level_count + 1) / 8
+    amplitude = level_count / (level_count + 1) / 8
+    while amplitude * math.sqrt(SLOT_SIZE) > max_norm > 0:
+        amplitude /= 2
+    return amplitude
 
 
 def get_slot_indices(element_count: int) -> NDArray[np.int64]:

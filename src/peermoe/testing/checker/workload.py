@@ -1,7 +1,9 @@
 """The concurrent clients. Each `step_*` method is one iteration of one client."""
 
 import asyncio
+import math
 import random
+import statistics
 from collections import Counter, deque
 
 from msgspec.structs import replace
@@ -126,9 +128,15 @@ class Workload:
             example_count=self.random.randint(50, 200),
             seed=self.random.getrandbits(62),
             slot=self._tracer_counts[expert] % slot_count,
-            amplitude=tracers.get_amplitude(self.ledger.encoding),
+            amplitude=tracers.get_amplitude(self.ledger.encoding, self._get_max_tracer_norm(expert)),
             is_malformed=kind == "nan",
         )
+
+    def _get_max_tracer_norm(self, expert: int) -> float:
+        """A tracer that is much larger than the trainers' deltas would be clipped beyond detection."""
+        by_expert = self.ledger.trainer_norms
+        norms = by_expert.get(expert) or [norm for norms in by_expert.values() for norm in norms]
+        return statistics.median_low(norms) if norms else math.inf
 
     async def resolve_tracer(self, tracer: Tracer) -> None:
         """Submit once. Queue a retry if the outcome is unknown; probe the holders of a new save."""

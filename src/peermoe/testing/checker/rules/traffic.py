@@ -54,7 +54,11 @@ def estimate_traffic(
     """Return the encoded size of the saved contributions, and a bound on all legitimate server bytes."""
     records = ledger.records[first.record_count : last.record_count]
     bits = (get_level_count(ledger.encoding) or 2**31 - 1).bit_length() + 1
-    payload = sum(record["type"] == "contribution_saved" for record in records) * element_count * bits / 8
+    # Where sizes vary, a step is about as large as a contribution.
+    sizes = [record["step_size"] for record in records if record.get("step_size")] or [
+        element_count * bits / 8
+    ]
+    payload = sum(record["type"] == "contribution_saved" for record in records) * min(sizes)
     expert_count = len(ledger.versions) - 1
     shared_exchange = max(0, last.full_model_exchange_bytes - 8 * clinic_count * expert_count * element_count)
     round_count = last.round - first.round + 1
