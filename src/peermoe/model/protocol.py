@@ -39,6 +39,8 @@ class ModelSpec(msgspec.Struct, frozen=True, kw_only=True):
     exact_tensors: tuple[str, ...] | msgspec.UnsetType = msgspec.UNSET
     # Unset means the shipped vocabulary.
     vocabulary: Vocabulary | msgspec.UnsetType = msgspec.UNSET
+    # The free text's column, then the structured ones; see `peermoe.model.columns`. Unset means free text.
+    columns: tuple[str, ...] | msgspec.UnsetType = msgspec.UNSET
     # True if every clinic can compute the initial weights; otherwise they spread through peers.
     seeded: bool = True
     seed: int = 0
