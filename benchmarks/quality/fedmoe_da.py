@@ -15,9 +15,10 @@ from scipy import sparse
 from benchmarks.quality.datasets import Dataset
 from benchmarks.quality.federated import FULL_PARTICIPATION, ROUND_COUNT, is_curve_round, predict_labels
 from benchmarks.quality.metrics import score_clinics
+from peermoe.model.aggregation import aggregate_updates
 from peermoe.model.builtin import create_aggregator, create_model, create_spec, gate
 from peermoe.model.builtin.features import extract_features, normalise_rows
-from peermoe.model.builtin.spec import parse_options
+from peermoe.model.builtin.spec import read_options
 from peermoe.model.layout import ModelLayout
 from peermoe.model.protocol import SHARED
 
@@ -50,7 +51,7 @@ def run_fedmoe_da(
     **options: object,
 ) -> dict:
     # FedMoE-DA has no expert that every note reads, so the general expert is switched off.
-    tuned_options = {"general_precision": 1e9, "routed_precision": 100.0, "proximal_strength": 0.04}
+    tuned_options = {"general_precision": 1e9, "routed_precision": 100.0}
     spec = create_spec(dataset.labels, options=FULL_PARTICIPATION | tuned_options | options)
     spec = msgspec.structs.replace(spec, experts_per_round=spec.expert_count)
     model, aggregator, layout = create_model(spec), create_aggregator(spec), ModelLayout(spec)
@@ -59,7 +60,7 @@ def run_fedmoe_da(
     trainers = [model.create_trainer(clinic.name) for clinic in clinics]
     for trainer, clinic in zip(trainers, clinics, strict=True):
         trainer.set_notes(clinic.train_texts, clinic.train_labels.tolist())
-    words = [extract_features(clinic.train_texts, parse_options(spec.options)).words for clinic in clinics]
+    words = [extract_features(clinic.train_texts, read_options(spec)).words for clinic in clinics]
     weights = np.zeros((len(clinics), spec.expert_count, *spec.expert_shapes["linear"]), np.float32)
     gates = np.zeros((len(clinics), *spec.shared_shapes["prototypes"]), np.float32)
     is_used = np.zeros(gates.shape[:2], bool)
@@ -78,7 +79,7 @@ def run_fedmoe_da(
             updates.append(trainer.train_shared(round_number, private, experts.__getitem__))
             for update in deltas:
                 weights[index, update.expert] += update.delta["linear"]
-        shared = aggregator.aggregate_updates(round_number, shared, [u for u in updates if u is not None])
+        shared = aggregate_updates(aggregator, round_number, shared, [u for u in updates if u is not None])
         server_bytes += 2 * len(clinics) * layout.shared.file_size
         if round_number <= _GATE_ROUND:
             gates[:] = shared["prototypes"]

@@ -12,6 +12,35 @@ from peermoe.matching import create_matcher
 from peermoe.model.builtin import create_aggregator, create_spec, score_local_only
 from peermoe.simulation.network import Settings
 
+BODY_PARTS = [
+    "ankle",
+    "knee",
+    "wrist",
+    "elbow",
+    "shoulder",
+    "neck",
+    "chest",
+    "ear",
+    "tooth",
+    "throat",
+    "groin",
+    "thumb",
+]
+FINDINGS = [
+    "bruise",
+    "effusion",
+    "deformity",
+    "cyst",
+    "spasm",
+    "stiffness",
+    "wheeze",
+    "discharge",
+    "abscess",
+    "redness",
+    "lump",
+    "blister",
+]
+
 
 @pytest.fixture(scope="module")
 def dataset():
@@ -60,7 +89,7 @@ def test_a_clinic_with_random_labels_reports_a_small_weight(dataset):
 
 @pytest.mark.parametrize(
     "arguments",
-    [{"routed_expert_count": 2}, {"gate_learning_rate": 1.0}, {"encoding": "int2"}, {"paused_fraction": 0.2}],
+    [{"encoding": "int2"}, {"paused_fraction": 0.2}],
 )
 def test_alternatives_learn_too(dataset, result, arguments):
     accuracy = run_product(dataset, round_count=6, **arguments)["accuracy"]
@@ -72,8 +101,10 @@ def create_practice_clinic(index):
     """Every third clinic rates the first six of twelve complaints two levels higher."""
     generator = np.random.default_rng(index)
     complaints = generator.integers(12, size=200)
-    names = [chr(ord("a") + complaint) * 4 for complaint in complaints]
-    texts = [f"{name} ache. {name}x sign{'abc'[generator.integers(3)]}" for name in names]
+    texts = [
+        f"{BODY_PARTS[c]} ache. {FINDINGS[c]} {generator.choice(['mild', 'new', 'worse'])}"
+        for c in complaints
+    ]
     labels = complaints % 3 + 2 * (index % 3 == 0) * (complaints < 6)
     return Clinic(f"clinic-{index:02d}", texts[:150], labels[:150], texts[150:], labels[150:])
 

@@ -36,6 +36,6 @@ def split_columns(columns: Sequence[str], note: str) -> tuple[str, list[str | No
         else:
             text += f" {field}"
     for name in () if fields else reversed(values):
-        if match := re.search(rf"(?i)\s{re.escape(name)} (-?\d+(?:\.\d+)?)(?!\S)(?!.*\s{re.escape(name)} \d)", text):
+        for match in list(re.finditer(rf"(?i)\s{re.escape(name)} (-?\d+(?:\.\d+)?)(?!\S)", text))[-1:]:
             text, values[name] = text[: match.start()] + text[match.end() :], match[1]
     return text, list(values.values())

@@ -4,6 +4,7 @@ from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from typing import Any, cast
 
+from peermoe.model.columns import join_columns, split_columns
 from peermoe.model.protocol import Model, ModelSpec, RoutedBatch, Tensors, Trainer, Vector
 from peermoe.text import TextFilter, Vocabulary
 
@@ -19,12 +20,20 @@ class FilteredBatch:
 
 
 class FilteredTrainer:
-    def __init__(self, trainer: Trainer, text_filter: TextFilter) -> None:
+    def __init__(self, trainer: Trainer, text_filter: TextFilter, columns: Sequence[str] = ()) -> None:
         self._trainer = trainer
+        self._columns = columns
         self._text_filter = text_filter
 
     def filter_texts(self, texts: Sequence[str]) -> list[str]:
-        return list(map(self._text_filter.filter_text, texts))
+        filter_text = self._text_filter.filter_text
+        if not self._columns[1:]:
+            return list(map(filter_text, texts))
+        # The names of the columns belong to the network and pass. Their values are filtered like text.
+        return [
+            join_columns(self._columns, [filter_text(text), *(cell and filter_text(cell) for cell in cells)])
+            for text, cells in (split_columns(self._columns, note) for note in texts)
+        ]
 
     def set_notes(self, texts: Sequence[str], label_indices: Sequence[int]) -> None:
         self._trainer.set_notes(self.filter_texts(texts), label_indices)
@@ -51,7 +60,10 @@ class FilteredModel:
         return self._model.create_initial_weights(expert)
 
     def create_trainer(self, clinic: str) -> Trainer:
-        return cast(Trainer, FilteredTrainer(self._model.create_trainer(clinic), self._text_filter))
+        return cast(
+            Trainer,
+            FilteredTrainer(self._model.create_trainer(clinic), self._text_filter, self.spec.columns or ()),
+        )
 
 
 def filter_model(model: Model) -> Model:

@@ -4,6 +4,7 @@ from blake3 import blake3
 
 from peermoe.data.generate import LABELS, generate_clinics
 from peermoe.errors import InputError
+from peermoe.model.aggregation import aggregate_updates
 from peermoe.model.builtin import create_aggregator, create_model, create_spec, score_local_only
 from peermoe.model.layout import ModelLayout
 from peermoe.model.protocol import SHARED, SharedUpdate
@@ -31,6 +32,12 @@ def initial(model):
     return model.create_initial_weights(SHARED)
 
 
+@pytest.fixture(scope="module")
+def fitted(model, initial):
+    """The shared parts after the update that fits the gate."""
+    return aggregate_updates(create_aggregator(model.spec), 1, initial, collect_updates(model, initial))
+
+
 @pytest.mark.parametrize("expert_bytes", [4096, 65536, 1_000_000, 20_000_000])
 @pytest.mark.parametrize("label_count", [2, 5, 77])
 def test_an_expert_has_the_requested_size(expert_bytes, label_count):
@@ -44,7 +51,7 @@ def test_an_expert_has_the_requested_size(expert_bytes, label_count):
         ({"labels": ["a"]}, "at least two distinct"),
         ({"labels": LABELS, "expert_bytes": 8}, "got 8"),
         ({"labels": LABELS, "options": {"bigram": False}}, "unknown field `bigram`"),
-        ({"labels": LABELS, "options": {"shared_momentum": 1.0}}, "shared_momentum"),
+        ({"labels": LABELS, "options": {"held_out_fraction": 1.0}}, "held_out_fraction"),
     ],
 )
 def test_an_invalid_spec_is_refused(arguments, message):
@@ -60,12 +67,12 @@ def test_initial_weights_are_fixed_and_distinct(model):
     assert len(set(digests)) == 64
 
 
-def test_a_large_expert_is_dense_and_its_interaction_weights_lower_the_loss():
-    model = create_model(create_spec(LABELS, 400_000))
+def test_a_large_expert_trains_and_leaves_the_shared_parts_small():
+    model = create_model(create_spec(LABELS, 4_000_000))
+    assert ModelLayout(model.spec).shared.file_size < 300_000
     shared, weights = model.create_initial_weights(SHARED), model.create_initial_weights(0)
     trainer = create_trainer(model, CLINICS[0])
     (update,) = trainer.train_experts(1, shared, list(trainer.select_experts(1, shared)), lambda _: weights)
-    assert np.mean(update.delta["interaction"] != 0) > 0.99
 
     def compute_training_loss(expert):
         probabilities = trainer.predict_batch(
@@ -74,12 +81,12 @@ def test_a_large_expert_is_dense_and_its_interaction_weights_lower_the_loss():
         labels = [LABELS.index(label) for label in CLINICS[0].train_labels]
         return -np.log(probabilities[np.arange(len(labels)), labels]).mean()
 
-    trained = {**weights, "interaction": weights["interaction"] + update.delta["interaction"]}
-    assert compute_training_loss(trained) < compute_training_loss(weights) - 1e-3
+    trained = {"linear": weights["linear"] + update.delta["linear"]}
+    assert compute_training_loss(trained) < compute_training_loss(weights) - 0.1
 
 
 def test_selection_respects_the_limits_and_starves_no_expert(model, initial):
-    shared = create_aggregator(model.spec).aggregate_updates(1, initial, collect_updates(model, initial))
+    shared = aggregate_updates(create_aggregator(model.spec), 1, initial, collect_updates(model, initial))
     trainer = create_trainer(model, max(CLINICS, key=lambda clinic: len(clinic.train_texts)))
     selections = [trainer.select_experts(round_number, shared) for round_number in range(1, 41)]
     assert selections[0] == trainer.select_experts(1, shared)
@@ -94,7 +101,7 @@ def test_degenerate_notes_give_finite_results(model, initial, texts):
     updates = list(trainer.train_experts(1, initial, list(trainer.select_experts(1, initial)), load_expert))
     assert len(updates) == (len(texts) == 30)
     update = trainer.train_shared(1, initial, load_expert)
-    shared = create_aggregator(model.spec).aggregate_updates(1, initial, [update] * 3 if update else [])
+    shared = aggregate_updates(create_aggregator(model.spec), 1, initial, [update] * 3 if update else [])
     assert all(np.isfinite(tensor).all() for tensor in shared.values())
     trainer.personalise_model(1, shared, load_expert)
     trainer.compute_signatures(shared, load_expert)
@@ -104,51 +111,53 @@ def test_degenerate_notes_give_finite_results(model, initial, texts):
     assert not updates or probabilities.argmax(axis=1).tolist() == [2, 2]
 
 
-def test_a_shared_update_fits_the_protocol_limit(model, initial):
-    update_bytes = sum(tensor.nbytes for tensor in collect_updates(model, initial)[0].tensors.values())
-    assert update_bytes <= 2 * ModelLayout(model.spec).shared.file_size
+@pytest.mark.parametrize("update_count", [0, 1, 10])
+def test_a_shared_update_fits_the_byte_allowance_of_three_clinics(model, initial, update_count):
+    shared = {**initial, "update_count": np.array([update_count], np.float32)}
+    update_bytes = sum(tensor.nbytes for tensor in collect_updates(model, shared)[0].tensors.values())
+    assert update_bytes <= 0.72 * ModelLayout(model.spec).shared.file_size
 
 
-def test_malformed_shared_updates_are_ignored(model, initial):
-    updates = collect_updates(model, initial)
+def test_malformed_shared_updates_are_ignored(model, fitted):
+    updates = collect_updates(model, fitted)
     tensors = updates[0].tensors
     malformed = [
         SharedUpdate({}, 10),
         SharedUpdate({**tensors, "linear": tensors["linear"][:2]}, 10),
         SharedUpdate(tensors, 0),
     ]
-    expected = create_aggregator(model.spec).aggregate_updates(1, initial, updates)
-    result = create_aggregator(model.spec).aggregate_updates(1, initial, updates + malformed)
+    expected = aggregate_updates(create_aggregator(model.spec), 1, fitted, updates)
+    result = aggregate_updates(create_aggregator(model.spec), 1, fitted, updates + malformed)
     assert all(np.array_equal(result[name], expected[name]) for name in expected)
 
 
-def test_a_scaled_shared_update_is_clipped(model, initial):
-    updates = collect_updates(model, initial)
+def test_a_scaled_shared_update_is_clipped(model, fitted):
+    updates = collect_updates(model, fitted)
     scaled = SharedUpdate(
         {name: 1000 * t for name, t in updates[0].tensors.items()}, updates[0].example_count
     )
-    expected = create_aggregator(model.spec).aggregate_updates(1, initial, updates)
-    result = create_aggregator(model.spec).aggregate_updates(1, initial, [scaled, *updates[1:]])
+    expected = aggregate_updates(create_aggregator(model.spec), 1, fitted, updates)
+    result = aggregate_updates(create_aggregator(model.spec), 1, fitted, [scaled, *updates[1:]])
     assert np.linalg.norm(result["linear"]) < 2 * np.linalg.norm(expected["linear"])
     assert result["linear_frequencies"][0] < 3
 
 
-def test_shared_deltas_are_weighted_by_the_square_root_of_the_example_count(model, initial):
-    tensors = collect_updates(model, initial)[0].tensors
+def test_shared_deltas_are_weighted_by_the_square_root_of_the_example_count(model, fitted):
+    tensors = collect_updates(model, fitted)[0].tensors
     opposite = {**tensors, "linear": -tensors["linear"] / 2}
     updates = [SharedUpdate(tensors, 100), SharedUpdate(opposite, 400)] * 2
-    result = create_aggregator(model.spec).aggregate_updates(1, initial, updates)
-    assert result["update_count"][0] == 1
+    result = aggregate_updates(create_aggregator(model.spec), 1, fitted, updates)
+    assert result["update_count"][0] == 2
     assert np.linalg.norm(result["linear"]) < 1e-3 * np.linalg.norm(tensors["linear"])
 
 
 def test_a_network_that_grows_refits_its_gate(model, initial):
     aggregator = create_aggregator(model.spec)
     smallest = [min(CLINICS, key=lambda clinic: len(clinic.train_texts))] * 3
-    shared = aggregator.aggregate_updates(1, initial, collect_updates(model, initial, smallest))
+    shared = aggregate_updates(aggregator, 1, initial, collect_updates(model, initial, smallest))
     first_vectors, update_counts = shared["word_vectors"], []
     for round_number in (2, 3, 4):
-        shared = aggregator.aggregate_updates(round_number, shared, collect_updates(model, shared))
+        shared = aggregate_updates(aggregator, round_number, shared, collect_updates(model, shared))
         update_counts.append(shared["update_count"][0])
     assert 0 in update_counts[:-1]
     assert np.count_nonzero(shared["word_vectors"]) > np.count_nonzero(first_vectors)

@@ -1,10 +1,10 @@
 import numpy as np
 import pytest
 
-from peermoe.model.builtin.layers import InteractionDesign, get_label_basis
+from peermoe.model.builtin.label_order import get_label_basis
 from peermoe.model.builtin.personal import apply_offsets, fit_offsets
 from peermoe.model.builtin.solver import (
-    RotatedDesign,
+    BlockDesign,
     SparseDesign,
     compute_probabilities,
     compute_residuals,
@@ -19,8 +19,7 @@ SPARSE_DESIGN = SparseDesign(GENERATOR.integers(12, size=200), np.arange(0, 201,
     ("design", "shape"),
     [
         (SPARSE_DESIGN, (3, 12)),
-        (RotatedDesign(SPARSE_DESIGN, get_label_basis(3)), (3, 12)),
-        (InteractionDesign(*GENERATOR.standard_normal((2, 40, 4), np.float32)), (3, 4, 4)),
+        (BlockDesign([(SPARSE_DESIGN, basis) for basis in np.hsplit(get_label_basis(3), 2)]), (24,)),
     ],
 )
 def test_the_solution_has_a_zero_gradient(design, shape):

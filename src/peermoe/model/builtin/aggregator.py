@@ -8,10 +8,10 @@ import numpy as np
 from numpy.typing import NDArray
 
 from peermoe.model.aggregation import aggregate_updates
-from peermoe.model.builtin import gate
-from peermoe.model.builtin.layers import get_label_basis
+from peermoe.model.builtin import gate, measurements
+from peermoe.model.builtin.label_order import measure_label_order
 from peermoe.model.builtin.randomness import create_generator
-from peermoe.model.builtin.spec import parse_options
+from peermoe.model.builtin.spec import MAX_RARE_TERM_SCALE, Options, read_options
 from peermoe.model.builtin.statistics import get_update_shapes
 from peermoe.model.protocol import ModelSpec, Shapes, SharedUpdate, Tensors, UpdateSummary, Vector
 
@@ -34,7 +34,8 @@ _TARGET_OVERCONFIDENCE: Final = 0.25
 # Added to the validation loss's curvature, so that a few notes move the priors little.
 _CALIBRATION_DAMPING: Final = 20.0
 _MAX_EXCESS_OVERCONFIDENCE: Final = 1.0
-_MAX_LABEL_ORDER: Final = 0.995
+_MOMENTUM: Final = 0.7
+_PRIOR_RATE: Final = 1.0
 
 
 class _Sample:
@@ -63,9 +64,9 @@ def _compute_clip_factors(norms: NDArray[np.float64], max_ratio: float) -> NDArr
 
 
 class BuiltinAggregator:
-    def __init__(self, spec: ModelSpec) -> None:
+    def __init__(self, spec: ModelSpec, options: Options | None = None) -> None:
         self._spec = spec
-        self._options = parse_options(spec.options)
+        self._options = options or read_options(spec)
         self._velocity = np.zeros(spec.shared_shapes["linear"], np.float32)
 
     def get_sample_size(self, round_number: int, shared: Tensors) -> int:
@@ -73,7 +74,7 @@ class BuiltinAggregator:
         return self._options.sample_size if is_due else 0
 
     def get_update_shapes(self, shared: Tensors) -> Shapes:
-        return get_update_shapes(shared, self._options)
+        return get_update_shapes(shared)
 
     def weigh_updates(
         self, round_number: int, shared: Tensors, summaries: Sequence[UpdateSummary]
@@ -95,7 +96,10 @@ class BuiltinAggregator:
         sample = _Sample(summaries)
         update_count = float(shared["update_count"][0])
         result: dict[str, np.ndarray] = {**shared, **self._update_gate(round_number, shared, sums)}
-        result["linear"] = shared["linear"] + self._compute_step(sample, sums)
+        if "column_counts" in sums:
+            result |= measurements.fit_quantiles(shared, sums)
+        if "linear" in sums:
+            result["linear"] = shared["linear"] + self._compute_step(sample, sums)
         for name in ("linear_frequencies", "expert_frequencies", "note_counts"):
             estimate = np.maximum(sums[name], 0) / np.float32(
                 1 if name == "note_counts" else sample.note_count
@@ -107,7 +111,7 @@ class BuiltinAggregator:
             "update_count": 0 if sample.note_count > _RESTART_GROWTH * start_note_count else update_count + 1,
             "start_note_count": start_note_count,
             "log_prior_scale": self._adapt_prior_scale(shared, sample),
-            "label_order": _measure_label_order(result) if self._options.detect_label_order else 0,
+            "label_order": measure_label_order(sums) if "label_counts" in sums else shared["label_order"][0],
         }
         return result | {name: np.array([value], np.float32) for name, value in scalars.items()}
 
@@ -118,10 +122,10 @@ class BuiltinAggregator:
 
     def _compute_step(self, sample: _Sample, sums: Tensors) -> Vector:
         # A term is averaged over the clinics that have it. A plain mean would dilute rare terms.
-        max_scale = min(self._options.max_rare_term_scale, 1 / float(np.linalg.norm(sample.shares)))
+        max_scale = min(MAX_RARE_TERM_SCALE, 1 / float(np.linalg.norm(sample.shares)))
         mean = sums["linear"] / np.maximum(sums["presence"], 1 / max_scale)
-        self._velocity = self._options.shared_momentum * self._velocity + mean
-        return mean + np.float32(self._options.shared_momentum) * self._velocity
+        self._velocity = _MOMENTUM * self._velocity + mean
+        return mean + np.float32(_MOMENTUM) * self._velocity
 
     def _adapt_prior_scale(self, shared: Tensors, sample: _Sample) -> float:
         """Strengthen the priors while the model is overconfident on validation notes, else weaken them."""
@@ -134,9 +138,7 @@ class BuiltinAggregator:
         slope, curvature = float(slopes[is_typical].sum()), float(curvatures[is_typical].sum())
         overconfidence = (slope - _TARGET_OVERCONFIDENCE * curvature) / (curvature + _CALIBRATION_DAMPING)
         # The weights follow the priors with a lag of several rounds, so large steps would oscillate.
-        step = np.clip(
-            self._options.prior_adaptation_rate * overconfidence, -_MAX_LOG_PRIOR_STEP, _MAX_LOG_PRIOR_STEP
-        )
+        step = np.clip(_PRIOR_RATE * overconfidence, -_MAX_LOG_PRIOR_STEP, _MAX_LOG_PRIOR_STEP)
         return float(np.clip(shared["log_prior_scale"][0] + step, *_LOG_PRIOR_SCALE_RANGE))
 
     def _update_gate(self, round_number: int, shared: Tensors, sums: Tensors) -> dict[str, Vector]:
@@ -151,15 +153,6 @@ class BuiltinAggregator:
         if "cell_sums" in sums:
             return {"prototypes": gate.fit_prototypes(shared["prototypes"], sums["cell_sums"], generator)}
         return {}
-
-
-def _measure_label_order(shared: Tensors) -> float:
-    """Return how strongly to suppress effects that are not monotonic in the label index, from 0 to 1."""
-    components = get_label_basis(len(shared["linear"])).T @ shared["linear"][:, 1:]
-    _, line, *waves = (np.square(components) @ np.minimum(shared["linear_frequencies"][1:], 0.01)).tolist()
-    if not waves or max(waves) >= 0.85 * line:
-        return 0.0
-    return min(_MAX_LABEL_ORDER, 1 - float(np.mean(waves) / line) ** 2)
 
 
 def create_aggregator(spec: ModelSpec) -> BuiltinAggregator:

@@ -61,15 +61,6 @@ class HashRows:
     def get_buckets(self, bucket_count: int, shift: int = 0) -> Indices:
         return compute_buckets(self.hashes, bucket_count, shift)
 
-    def compute_sketch(self, dimension: int) -> NDArray[np.float32]:
-        """Return each row's signed count sketch, with unit length unless it is zero."""
-        columns = np.repeat(np.arange(self.row_count) * dimension, self.lengths)
-        columns += (self.hashes >> np.uint32(17)) % np.uint32(dimension)
-        signs = ((self.hashes >> np.uint32(15)) & np.uint32(2)).astype(np.float32) - 1
-        sketch = np.zeros((self.row_count, dimension), np.float32)
-        np.add.at(sketch.reshape(-1), columns, signs)
-        return normalise_rows(sketch)
-
 
 @dataclass(frozen=True)
 class Features:
@@ -83,7 +74,12 @@ class Features:
 
 
 def compute_buckets(hashes: Hashes, bucket_count: int, shift: int = 0) -> Indices:
-    """Map 16 bits of each hash, from bit `shift`, to a bucket. Only the bias maps to bucket 0."""
+    """Map 16 bits of each hash, from bit `shift`, to a bucket. Only the bias maps to bucket 0.
+
+    More buckets than 16 bits can address use the whole hash.
+    """
+    if bucket_count > 1 << 16:
+        return np.asarray((hashes.astype(np.int64) * (bucket_count - 1) >> 32) + (hashes != 0), np.intp)
     bits = (hashes >> np.uint32(shift)) & np.uint32(0xFFFF)
     return np.asarray((bits * np.uint32(bucket_count - 1) >> np.uint32(16)) + (hashes != 0), np.intp)
 
@@ -120,7 +116,7 @@ def _concatenate_rows(parts: Sequence[HashRows]) -> HashRows:
     )
 
 
-def _combine_hashes(first: Hashes, second: Hashes | np.uint32) -> Hashes:
+def combine_hashes(first: Hashes, second: Hashes | np.uint32) -> Hashes:
     mixed = (first * _MULTIPLIER + second) * _MULTIPLIER
     mixed ^= mixed >> np.uint32(15)
     mixed *= _MULTIPLIER
@@ -144,17 +140,17 @@ def _extract_chunk(texts: Sequence[str], options: Options) -> Features:
 
     # One row per token, with zero in the columns that do not apply to it.
     terms = np.zeros((len(tokens), len(_BIN_WIDTHS) + 1), np.uint32)
-    words = _combine_hashes(hashes, is_negated.astype(np.uint32))
+    words = combine_hashes(hashes, is_negated.astype(np.uint32))
     terms[:, 0] = words * is_word
     stems = words
     if options.stems:
         prefixes = np.fromiter(
             map(zlib.crc32, [token[:_STEM_LENGTH] for token in tokens]), np.uint32, len(tokens)
         )
-        stems = _combine_hashes(prefixes, is_negated + np.uint32(2))
+        stems = combine_hashes(prefixes, is_negated + np.uint32(2))
         terms[:, 2] = stems * is_word
     if options.bigrams:
-        terms[1:, 1] = _combine_hashes(stems[:-1], stems[1:]) * (is_word[:-1] & is_word[1:])
+        terms[1:, 1] = combine_hashes(stems[:-1], stems[1:]) * (is_word[:-1] & is_word[1:])
     if options.numbers:
         rows = np.flatnonzero(kinds == _NUMBER)
         values = np.array([float(tokens[row]) for row in rows.tolist()])
@@ -162,16 +158,16 @@ def _extract_chunk(texts: Sequence[str], options: Options) -> Features:
         bins = bins * np.uint32(len(_BIN_WIDTHS)) + np.arange(len(_BIN_WIDTHS), dtype=np.uint32)
         # The distance to the preceding word separates the two values of "BP 120/80".
         previous = np.maximum.accumulate(positions * (kinds != _NUMBER))[rows]
-        contexts = _combine_hashes(hashes[previous], (rows - previous + 1).astype(np.uint32))
-        terms[rows, :-1] = _combine_hashes(contexts[:, None], bins)
+        contexts = combine_hashes(hashes[previous], (rows - previous + 1).astype(np.uint32))
+        terms[rows, :-1] = combine_hashes(contexts[:, None], bins)
         # The following word is often a unit, as in "3 days".
         following = np.minimum(rows + 1, len(tokens) - 1)
-        terms[rows, -1] = _combine_hashes(~hashes[following], bins[:, -1]) * is_word[following]
+        terms[rows, -1] = combine_hashes(~hashes[following], bins[:, -1]) * is_word[following]
 
     is_term = terms != 0
     is_term[:, 0] |= is_start
     gate_rows = np.flatnonzero(is_word | is_start)
-    gate_words = (_combine_hashes(hashes[gate_rows], np.uint32(0)) | np.uint32(1)) * is_word[gate_rows]
+    gate_words = (combine_hashes(hashes[gate_rows], np.uint32(0)) | np.uint32(1)) * is_word[gate_rows]
     is_phrase_start = np.diff(np.cumsum(kinds >= _PUNCTUATION)[gate_rows], prepend=0) > 0
     word_terms = np.stack([words[gate_rows], stems[gate_rows]], axis=1)
     return Features(_split_rows(terms[is_term]), _split_rows(gate_words), is_phrase_start, word_terms)

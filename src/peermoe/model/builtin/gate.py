@@ -11,13 +11,16 @@ import numpy as np
 from peermoe.model.builtin.features import Features, HashRows, Indices, normalise_rows
 from peermoe.model.builtin.randomness import create_uniform_array
 from peermoe.model.builtin.solver import SparseDesign
-from peermoe.model.builtin.spec import EXPERT_COUNT, Options
+from peermoe.model.builtin.spec import EXPERT_COUNT
 from peermoe.model.protocol import Tensors, Vector
 
 # A word with this many occurrences has its vector halved, since the mean of a few contexts is noise.
 _SHRINKAGE_COUNT: Final = 10.0
 # A direction this close to a prototype does not seed another one.
 _MAX_SEED_COSINE: Final = 0.95
+# The weights of a word's own phrase and of the label in its context. The other phrases have weight 1.
+_OWN_PHRASE_WEIGHT: Final = 0.1
+_LABEL_WEIGHT: Final = 0.15
 _CELL_BIT_COUNT: Final = 3
 CELL_COUNT: Final = EXPERT_COUNT << _CELL_BIT_COUNT
 
@@ -32,16 +35,9 @@ def compute_gate_inputs(words: HashRows, shared: Tensors) -> Vector:
     return normalise_rows(_create_word_design(words, vectors.shape[1]).multiply_weights(vectors).T)
 
 
-def route_notes(words: HashRows, shared: Tensors, rank_count: int) -> Indices:
-    """Return the experts of shape (rank_count, notes), nearest first.
-
-    Prototype 0 is zero, so a note that resembles no prototype reads only the general expert.
-    """
-    scores = compute_gate_inputs(words, shared) @ shared["prototypes"].T
-    routes = np.empty((rank_count, len(scores)), np.intp)
-    for rank_routes in routes:
-        rank_routes[:] = scores.argmax(axis=1)
-        scores[np.arange(len(scores)), rank_routes] = 0
+def route_notes(words: HashRows, shared: Tensors) -> Indices:
+    """Prototype 0 is zero, so a note that resembles no prototype reads only the general expert."""
+    routes: Indices = (compute_gate_inputs(words, shared) @ shared["prototypes"].T).argmax(axis=1)
     return routes
 
 
@@ -51,22 +47,23 @@ def sum_by_route(values: Vector, routes: Indices) -> Vector:
     return sums
 
 
-def sum_word_contexts(features: Features, labels: Indices, label_count: int, options: Options) -> Tensors:
+def sum_word_contexts(features: Features, labels: Indices, shared: Tensors) -> Tensors:
     """Return one clinic's `word_counts`, and in `word_vectors` the sum of each word's contexts."""
-    notes = _create_word_design(features.words, options.word_bucket_count)
+    dimension, bucket_count = shared["word_vectors"].shape
+    notes = _create_word_design(features.words, bucket_count)
     phrase_starts = np.flatnonzero(features.is_phrase_start)
     phrases = SparseDesign(notes.columns, np.append(phrase_starts, len(notes.columns)), notes.column_count)
     note_indices = np.searchsorted(notes.offsets, phrase_starts, side="right") - 1
     counts = notes.count_columns()
-    sketches = create_uniform_array((options.gate_dimension, notes.column_count), "words")
+    sketches = create_uniform_array((dimension, notes.column_count), "words")
     sketches *= np.log((len(labels) + 1) / (np.minimum(counts, len(labels)) + 1))
     own = phrases.multiply_weights(sketches)
     others = notes.multiply_weights(sketches)[:, note_indices] - own
-    label_sketches = normalise_rows(create_uniform_array((label_count, options.gate_dimension), "labels"))
+    label_sketches = normalise_rows(create_uniform_array((len(shared["linear"]), dimension), "labels"))
     # The word's own phrase and the label keep the vectors useful when notes have a single phrase.
-    contexts = options.other_phrase_weight * normalise_rows(others.T)
-    contexts += options.own_phrase_weight * normalise_rows(own.T)
-    contexts += options.label_context_weight * label_sketches[labels[note_indices]]
+    contexts = normalise_rows(others.T)
+    contexts += _OWN_PHRASE_WEIGHT * normalise_rows(own.T)
+    contexts += _LABEL_WEIGHT * label_sketches[labels[note_indices]]
     # Centring within the clinic removes its writing style.
     contexts -= np.average(contexts, axis=0, weights=np.diff(phrases.offsets))
     return {"word_counts": counts, "word_vectors": phrases.multiply_residuals(contexts.T)}

@@ -8,8 +8,9 @@ import numpy as np
 from peermoe.model.builtin.features import Indices, extract_features
 from peermoe.model.builtin.layers import create_shared_design
 from peermoe.model.builtin.solver import compact_design, solve_logistic
-from peermoe.model.builtin.spec import parse_options
+from peermoe.model.builtin.spec import read_options
 from peermoe.model.protocol import ModelSpec
+from peermoe.text import TextFilter, Vocabulary
 
 _BUCKET_COUNT: Final = 1 << 16
 _ITERATION_COUNT: Final = 25
@@ -23,7 +24,9 @@ def predict_local_only(
     precision: float = 2.0,
 ) -> Indices:
     """Return the label indices predicted by a logistic regression on `train_texts` alone."""
-    options = parse_options(spec.options)
+    options = read_options(spec)
+    filter_text = TextFilter(spec.vocabulary or Vocabulary()).filter_text
+    train_texts, test_texts = list(map(filter_text, train_texts)), list(map(filter_text, test_texts))
     weights = np.zeros((len(spec.labels), _BUCKET_COUNT), np.float32)
     if train_texts:
         terms = extract_features(train_texts, options).terms

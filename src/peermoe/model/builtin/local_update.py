@@ -13,40 +13,49 @@ import numpy as np
 from numpy.typing import NDArray
 
 from peermoe.model.builtin.features import HashRows, Indices, compute_offsets
-from peermoe.model.builtin.layers import (
-    create_expert_design,
-    create_interaction_design,
-    create_shared_design,
-    get_label_basis,
-    get_label_variances,
-)
+from peermoe.model.builtin.label_order import get_label_basis, get_label_variances
+from peermoe.model.builtin.layers import create_expert_design, create_shared_design
 from peermoe.model.builtin.solver import (
-    RotatedDesign,
+    BlockDesign,
     SparseDesign,
     compact_design,
     compute_probabilities,
     solve_logistic,
 )
-from peermoe.model.builtin.spec import EXPERT_COUNT, GENERAL_EXPERT, Options
+from peermoe.model.builtin.spec import EXPERT_COUNT, GENERAL_EXPERT, MAX_RARE_TERM_SCALE, Options
 from peermoe.model.protocol import SHARED, Tensors, Vector
 
+_ITERATION_COUNT: Final = 3
 # The network's note counts are unknown in the first round.
 _MIN_NETWORK_NOTE_COUNT: Final = 1000
 _MIN_EXPERT_NOTE_COUNT: Final = 30
+_PROXIMAL_STRENGTH: Final = 0.04
+_PROXIMAL_GROWTH: Final = 0.02
 # The proximal term stops growing here, so that the model keeps following new notes.
 _MAX_GROWTH_UPDATE_COUNT: Final = 60
 # The proximal term treats rarer terms as this frequent, and the bias as this frequent.
 _MIN_FREQUENCY: Final = 0.003
+_BIAS_FREQUENCY: Final = 0.05
 # A routed expert sees few of a clinic's notes, and would otherwise fit them exactly.
 _ROUTED_PROXIMAL_FACTOR: Final = 5.0
-_BIAS_FREQUENCY: Final = 0.05
-_MAX_INTERACTION_NOTE_COUNT: Final = 256
-_INTERACTION_PRECISION: Final = 1.0
-_INTERACTION_PROXIMAL_STRENGTH: Final = 0.05
+# The bias's prior precision relative to its layer's.
+_BIAS_PRECISION: Final = 0.5
+# Merges double a step and momentum adds to it. A full step on a common term would then oscillate.
+_DAMPING: Final = 0.7
+# The share of a term's prior variance that follows its squared weight: in its own layer, and for a routed
+# expert also in the general expert. Most terms are irrelevant, and this stops them from fitting noise.
+_OWN_RELEVANCE: Final = 0.7
+_ROUTED_RELEVANCE: Final = 0.5
+_INHERITED_RELEVANCE: Final = 0.7
+_MAX_RELEVANCE: Final = 6.0
+_MAX_RELEVANCE_FREQUENCY: Final = 0.05
+_MIN_MEAN_SQUARE: Final = 1e-3
 
 
 @dataclass(frozen=True)
 class TrainingBatch:
+    # Indices into the clinic's notes.
+    rows: Indices
     terms: HashRows
     labels: Indices
     routes: Indices
@@ -59,64 +68,133 @@ class TrainingBatch:
         """Return which notes train `expert`. Held-out notes train the shared layer only."""
         if expert == SHARED:
             return np.ones(len(self.labels), bool)
-        is_routed = (self.routes == expert).sum(axis=0) > 0
-        return np.asarray(~self.is_held_out & (is_routed | (expert == GENERAL_EXPERT)), bool)
+        return np.asarray(~self.is_held_out & ((self.routes == expert) | (expert == GENERAL_EXPERT)), bool)
 
 
 def compute_linear_deltas(
-    batch: TrainingBatch, shared: Tensors, experts: Mapping[int, Vector], options: Options
+    batch: TrainingBatch, shared: Tensors, experts: Mapping[int, Vector], general: Vector, options: Options
 ) -> dict[int, Vector]:
-    """Return the delta of each expert's linear layer and of `SHARED`'s. Updates `batch.logits`."""
+    """Return the delta of each expert's linear layer and of `SHARED`'s. Updates `batch.logits`.
+
+    `general` is the general expert's linear layer, whether or not it is trained.
+    """
     layers = {SHARED: shared["linear"], **experts}
-    starts = dict(zip(layers, np.cumsum([0, *(layer.shape[1] for layer in layers.values())]), strict=False))
-    design, used = compact_design(_create_joint_design(batch, shared, starts))
-    basis = get_label_basis(len(batch.logits))
-    deltas, precisions, slices, initial = {}, [], {}, []
-    for expert, weights in layers.items():
-        prior, proximal = _compute_precisions(expert, shared, options)
+    starts = np.cumsum([0, *(layer.shape[1] for layer in layers.values())])
+    design, used = compact_design(_create_joint_design(batch, list(layers), starts, general.shape[1]))
+    bounds = np.searchsorted(used, starts)
+    expert_frequencies = _expand_frequencies(shared["expert_frequencies"], general.shape[1])
+    inherited = _compute_relevance(general, expert_frequencies, _INHERITED_RELEVANCE)
+    deltas, layer_columns, precisions, decays = {}, [], [], []
+    for index, (expert, weights) in enumerate(layers.items()):
+        frequencies = shared["linear_frequencies"] if expert == SHARED else expert_frequencies
+        prior, proximal = _compute_precisions(expert, frequencies, shared, options)
         # Prior and proximal term combine into one quadratic, centred on the decayed weights.
-        deltas[expert] = basis.T @ weights * (-prior / (prior + proximal))
-        slices[expert] = slice(*np.searchsorted(used, [starts[expert], starts[expert] + weights.shape[1]]))
-        columns = used[slices[expert]] - starts[expert]
+        deltas[expert] = weights * (-prior / (prior + proximal))
+        if expert in (SHARED, GENERAL_EXPERT):
+            relevance = _compute_relevance(weights, frequencies, _OWN_RELEVANCE)
+        else:
+            relevance = inherited * _compute_relevance(weights, frequencies, _ROUTED_RELEVANCE)
+        layer_columns.append(columns := used[bounds[index] : bounds[index + 1]] - starts[index])
         note_count = max(1, int(batch.get_expert_mask(expert).sum()))
-        precisions.append((prior + proximal).take(columns, axis=1) * np.float32(note_count))
-        initial.append(deltas[expert].take(columns, axis=1))
-    rotated = RotatedDesign(design, basis)
-    batch.logits[...] += rotated.multiply_weights(np.concatenate(initial, axis=1))
+        precisions.append(((prior + proximal) / relevance)[columns] * np.float32(note_count))
+        decays.append(deltas[expert].take(columns, axis=1))
+    is_bias = np.concatenate(layer_columns) == 0
+    solution = _solve_step(batch, design, is_bias, np.concatenate(precisions), np.hstack(decays), shared)
+    for index, (delta, columns) in enumerate(zip(deltas.values(), layer_columns, strict=True)):
+        delta[:, columns] += solution[:, bounds[index] : bounds[index + 1]]
+        delta *= np.float32(_DAMPING)
+    return deltas
+
+
+def _solve_step(
+    batch: TrainingBatch,
+    design: SparseDesign,
+    is_bias: NDArray[np.bool_],
+    precisions: Vector,
+    decay: Vector,
+    shared: Tensors,
+) -> Vector:
+    """Return the step from the decayed weights, of shape (labels, columns).
+
+    With ordered labels, terms move along one label direction and only the biases along the others.
+    """
+    basis, variances = get_label_basis(len(batch.logits)), get_label_variances(shared)
+    term_basis, bias_basis = basis[:, : len(variances)], basis[:, len(variances) :]
+    is_bias_entry = is_bias[design.columns]
+    bias_offsets = np.append(0, np.cumsum(is_bias_entry))[design.offsets]
+    bias_columns = (np.cumsum(is_bias) - 1)[design.columns[is_bias_entry]]
+    bias_design = SparseDesign(bias_columns, bias_offsets, int(is_bias.sum()))
+    joint = BlockDesign(((design, term_basis), (bias_design, bias_basis)))
+    batch.logits[...] += joint.multiply_weights(
+        joint.join_blocks([term_basis.T @ decay, bias_basis.T @ decay[:, is_bias]])
+    )
     probabilities = compute_probabilities(batch.logits)
-    variances = np.maximum(np.square(basis.T) @ probabilities - np.square(basis.T @ probabilities), 0)
-    curvatures = variances.mean(axis=1, keepdims=True) * design.count_columns()
+    label_variances = np.square(basis.T) @ probabilities - np.square(basis.T @ probabilities)
+    curvatures = np.maximum(label_variances, 0).mean(axis=1, keepdims=True)
+    counts = design.count_columns()
     solution = solve_logistic(
-        rotated,
+        joint,
         batch.logits,
         batch.labels,
-        np.concatenate(precisions, axis=1),
-        curvatures,
-        options.iteration_count,
+        joint.join_blocks(
+            [
+                np.where(is_bias, precisions, precisions / variances[:, None]),
+                np.tile(precisions[is_bias], (bias_basis.shape[1], 1)),
+            ]
+        ),
+        joint.join_blocks(
+            [curvatures[: len(variances)] * counts, curvatures[len(variances) :] * counts[is_bias]]
+        ),
+        _ITERATION_COUNT,
     )
-    for (expert, delta), values in zip(deltas.items(), initial, strict=True):
-        delta[:, used[slices[expert]] - starts[expert]] = values + solution[:, slices[expert]]
-    return {expert: basis @ delta for expert, delta in deltas.items()}
+    term_step, bias_step = joint.split_blocks(solution)
+    step: Vector = term_basis @ term_step
+    step[:, is_bias] += bias_basis @ bias_step
+    return step
 
 
-def _create_joint_design(batch: TrainingBatch, shared: Tensors, starts: Mapping[int, int]) -> SparseDesign:
-    """`starts` has the first column of each trained layer."""
-    shared_count, expert_count = len(shared["linear_frequencies"]), len(shared["expert_frequencies"])
-    expert_starts = np.array([starts.get(expert, -1) for expert in range(EXPERT_COUNT)])
-    note_starts = np.zeros((len(batch.labels), 2 + len(batch.routes)), np.intp)
+def _create_joint_design(
+    batch: TrainingBatch, experts: list[int], starts: Indices, expert_bucket_count: int
+) -> SparseDesign:
+    """`starts` has the first column of each of `experts`, of which the first is `SHARED`, and the total."""
+    expert_starts = np.full(EXPERT_COUNT, -1)
+    expert_starts[experts[1:]] = starts[1:-1]
+    note_starts = np.zeros((len(batch.labels), 3), np.intp)
     note_starts[:, 1] = expert_starts[GENERAL_EXPERT]
-    note_starts[:, 2:] = np.where(batch.routes == GENERAL_EXPERT, -1, expert_starts[batch.routes]).T
+    note_starts[:, 2] = np.where(batch.routes == GENERAL_EXPERT, -1, expert_starts[batch.routes])
     note_starts[batch.is_held_out, 1:] = -1
     lengths = batch.terms.lengths
     columns = np.repeat(note_starts, lengths, axis=0)
     is_trained = columns >= 0
-    columns[:, 0] = create_shared_design(batch.terms, shared_count).columns
-    columns[:, 1:] += create_expert_design(batch.terms, expert_count).columns[:, None]
+    expert_columns = create_expert_design(batch.terms, expert_bucket_count).columns
+    columns[:, 0] = create_shared_design(batch.terms, int(starts[1])).columns
+    columns[:, 1] += expert_columns
+    columns[:, 2] += expert_columns
     offsets = compute_offsets(lengths * (note_starts >= 0).sum(axis=1))
-    return SparseDesign(columns[is_trained], offsets, shared_count + (len(starts) - 1) * expert_count)
+    return SparseDesign(columns[is_trained], offsets, int(starts[-1]))
 
 
-def _compute_prior_scale(expert: int, shared: Tensors) -> float:
+def _expand_frequencies(frequencies: Vector, bucket_count: int) -> Vector:
+    """A large expert has more buckets than the table. Both follow the hash's leading bits, so they nest."""
+    if bucket_count == len(frequencies):
+        return frequencies
+    indices = np.arange(bucket_count - 1) * (len(frequencies) - 1) // (bucket_count - 1)
+    return frequencies.take(np.append(0, indices + 1))
+
+
+def _compute_relevance(weights: Vector, frequencies: Vector, share: float) -> Vector:
+    """Return each column's factor on its prior variance, which is about 1 on average."""
+    squares = np.einsum("ij,ij->j", weights, weights)
+    column_weights = np.minimum(frequencies[1:], _MAX_RELEVANCE_FREQUENCY)
+    mean_square = float(squares[1:] @ column_weights) / (float(column_weights.sum()) + 1e-9)
+    relevance: Vector = np.minimum(
+        1 - share + share / (mean_square + _MIN_MEAN_SQUARE) * squares, _MAX_RELEVANCE
+    )
+    relevance[0] = 1
+    return relevance
+
+
+def compute_prior_scale(expert: int, shared: Tensors) -> float:
     """Return the factor from a prior's precision to its share for one of the layer's notes."""
     if expert in (SHARED, GENERAL_EXPERT):
         note_count = max(float(shared["note_counts"][GENERAL_EXPERT]), _MIN_NETWORK_NOTE_COUNT)
@@ -125,35 +203,20 @@ def _compute_prior_scale(expert: int, shared: Tensors) -> float:
     return math.exp(shared["log_prior_scale"][0]) / note_count
 
 
-def _compute_precisions(expert: int, shared: Tensors, options: Options) -> tuple[Vector, Vector]:
+def _compute_precisions(
+    expert: int, frequencies: Vector, shared: Tensors, options: Options
+) -> tuple[Vector, Vector]:
     """Return the prior's and the proximal term's precision, per note, for each column of a layer."""
-    frequencies = shared["linear_frequencies" if expert == SHARED else "expert_frequencies"]
     precision = {SHARED: options.shared_precision, GENERAL_EXPERT: options.general_precision}.get(
         expert, options.routed_precision
     )
-    variances = get_label_variances(shared)[:, None]
-    prior = np.full_like(frequencies, precision) / variances
-    prior[:, 0] = precision * options.bias_precision
-    prior *= _compute_prior_scale(expert, shared)
-    proximal = (frequencies + _MIN_FREQUENCY) / variances
-    proximal[:, 0] = _BIAS_FREQUENCY
+    prior = np.full_like(frequencies, precision * compute_prior_scale(expert, shared))
+    prior[0] *= _BIAS_PRECISION
+    proximal = frequencies + np.float32(_MIN_FREQUENCY)
+    proximal[0] = _BIAS_FREQUENCY
     if expert not in (SHARED, GENERAL_EXPERT):
         proximal *= _ROUTED_PROXIMAL_FACTOR
     update_count = min(float(shared["update_count"][0]), _MAX_GROWTH_UPDATE_COUNT)
-    proximal *= options.proximal_strength * (1 + options.proximal_growth * update_count)
+    proximal *= _PROXIMAL_STRENGTH * (1 + _PROXIMAL_GROWTH * update_count)
     # Adding the prior bounds the decay, so that it cannot overshoot when the merge scales the delta up.
-    return prior, proximal + prior * (1.5 * options.max_rare_term_scale if expert == SHARED else 2.0)
-
-
-def compute_interaction_delta(batch: TrainingBatch, expert: int, shared: Tensors, weights: Vector) -> Vector:
-    """Fit the expert's bilinear form to the residual that the linear layers leave."""
-    rows = np.flatnonzero(batch.get_expert_mask(expert))[:_MAX_INTERACTION_NOTE_COUNT]
-    prior = _INTERACTION_PRECISION * _compute_prior_scale(expert, shared)
-    delta = weights * np.float32(-prior / (3 * prior + _INTERACTION_PROXIMAL_STRENGTH))
-    if len(rows):
-        design = create_interaction_design(batch.terms.select_rows(rows), weights.shape[1])
-        precision = np.float32(len(rows) * (3 * prior + _INTERACTION_PROXIMAL_STRENGTH))
-        delta += solve_logistic(
-            design, batch.logits[:, rows], batch.labels[rows], precision, np.float32(0), 1
-        )
-    return delta
+    return prior, proximal + prior * (1.5 * MAX_RARE_TERM_SCALE if expert == SHARED else 2.0)

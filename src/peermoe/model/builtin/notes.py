@@ -1,43 +1,102 @@
-"""A clinic's featurised notes, their split and their cached routes."""
+"""Featurised notes: a batch to predict, and a clinic's training notes with their split."""
 
 import zlib
 from collections.abc import Sequence
+from dataclasses import dataclass
+from functools import cached_property
+from typing import Final
 
 import numpy as np
+from numpy.typing import NDArray
 
 from peermoe.model.builtin import gate
-from peermoe.model.builtin.features import Indices, extract_features
+from peermoe.model.builtin.features import Features, HashRows, Indices, extract_features
+from peermoe.model.builtin.measurements import add_measurement_terms, split_measurements
 from peermoe.model.builtin.spec import EXPERT_COUNT, GENERAL_EXPERT, Options
-from peermoe.model.protocol import Tensors
+from peermoe.model.protocol import Tensors, Vector
+
+# Validation notes train nothing, and tune the priors. A small network needs a large share of its notes for
+# that, so it sets them aside only while the priors settle.
+_VALIDATION_FRACTION_RANGE: Final = (0.02, 0.2)
+_TARGET_VALIDATION_NOTE_COUNT: Final = 300
+TUNING_UPDATE_COUNT: Final = 16
+_GATE_TENSORS: Final = ("prototypes", "word_vectors", "column_quantiles")
 
 
-class Notes:
-    def __init__(self, texts: Sequence[str], label_indices: Sequence[int], options: Options) -> None:
+@dataclass(frozen=True)
+class RoutedNotes:
+    """Notes under one version of the gate and of the columns' quantiles."""
+
+    features: Features
+    measurements: Vector
+    # The terms of the text and of the measurements.
+    terms: HashRows
+    routes: Indices
+
+    @cached_property
+    def experts(self) -> list[list[int]]:
+        return [[GENERAL_EXPERT, route] if route else [GENERAL_EXPERT] for route in self.routes.tolist()]
+
+
+class Texts:
+    def __init__(self, texts: Sequence[str], columns: Sequence[str], options: Options) -> None:
         self.count = len(texts)
-        self.features = extract_features(texts, options)
+        free_texts, self.measurements = split_measurements(texts, columns)
+        self.features = extract_features(free_texts, options)
+
+    def route_notes(self, shared: Tensors) -> RoutedNotes:
+        terms = add_measurement_terms(self.features.terms, self.measurements, shared)
+        return RoutedNotes(
+            self.features, self.measurements, terms, gate.route_notes(self.features.words, shared)
+        )
+
+
+class Notes(Texts):
+    def __init__(
+        self, texts: Sequence[str], label_indices: Sequence[int], columns: Sequence[str], options: Options
+    ) -> None:
+        super().__init__(texts, columns, options)
         self.labels = np.array(label_indices, np.intp)
         # A checksum keeps a note on its side of the split when other notes are appended. The index
         # spreads repeated texts over both sides.
         checksums = [
             zlib.crc32(text.encode(errors="replace") or b" ", index) for index, text in enumerate(texts)
         ]
-        draws = np.array(checksums) / 2**32
-        self.is_validation = draws < options.validation_fraction
-        self.is_held_out = self.is_validation | (draws < options.held_out_fraction)
-        self._routes = np.zeros((options.routed_expert_count, self.count), np.intp)
-        self._gate_checksum: int | None = None
+        self._draws = np.array(checksums) / 2**32
+        # Held-out notes train no expert, and confirm splits.
+        self.is_held_out = self._draws < options.held_out_fraction
+        self._cached: tuple[Tensors, int, RoutedNotes] | None = None
 
-    def get_routes(self, shared: Tensors) -> Indices:
-        # The shared version changes far more often than the gate in it.
-        checksum = zlib.crc32(shared["prototypes"].tobytes(), zlib.crc32(shared["word_vectors"].tobytes()))
-        if checksum != self._gate_checksum:
-            self._routes = gate.route_notes(self.features.words, shared, len(self._routes))
-            self._gate_checksum = checksum
-        return self._routes
+    def get_routed(self, shared: Tensors) -> RoutedNotes:
+        if self._cached is None or self._cached[0] is not shared:
+            # The shared version changes far more often than the gate in it.
+            checksum = 0
+            for name in _GATE_TENSORS:
+                checksum = zlib.crc32(shared[name].tobytes(), checksum) if name in shared else checksum
+            is_current = self._cached is not None and self._cached[1] == checksum
+            routed = self._cached[2] if self._cached and is_current else self.route_notes(shared)
+            self._cached = shared, checksum, routed
+        return self._cached[2]
+
+    def select_sample(self, max_count: int) -> Indices:
+        """Return the same rows in every round."""
+        return np.argsort(-self._draws)[:max_count]
+
+    def get_validation_mask(self, shared: Tensors) -> NDArray[np.bool_]:
+        fraction, max_fraction = _VALIDATION_FRACTION_RANGE
+        if shared["update_count"][0] < TUNING_UPDATE_COUNT:
+            note_count = max(float(shared["note_counts"][GENERAL_EXPERT]), 1)
+            fraction = min(max(fraction, _TARGET_VALIDATION_NOTE_COUNT / note_count), max_fraction)
+        return np.asarray(self._draws < fraction, bool)
+
+    def count_training_notes(self, shared: Tensors) -> Indices:
+        """Return how many notes train each expert."""
+        is_excluded = self.is_held_out | self.get_validation_mask(shared)
+        return count_routes(self.get_routed(shared).routes[~is_excluded])
 
 
 def count_routes(routes: Indices) -> Indices:
     """Return how many notes read each expert."""
-    counts = np.bincount(routes.reshape(-1), minlength=EXPERT_COUNT)
-    counts[GENERAL_EXPERT] = routes.shape[-1]
+    counts = np.bincount(routes, minlength=EXPERT_COUNT)
+    counts[GENERAL_EXPERT] = len(routes)
     return counts

@@ -3,6 +3,7 @@
 Logits have shape (labels, notes) and weights (labels, columns), so that the long axis is contiguous.
 """
 
+from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import Final, Protocol
 
@@ -51,17 +52,32 @@ class SparseDesign:
 
 
 @dataclass(frozen=True)
-class RotatedDesign:
-    """`design` with its weights expressed in the orthonormal label `basis`."""
+class BlockDesign:
+    """A sum of designs, each with its weights along some orthonormal label directions, in one flat vector."""
 
-    design: Design
-    basis: Vector
+    # Each design, and its directions of shape (labels, directions).
+    blocks: Sequence[tuple[SparseDesign, Vector]]
+
+    def join_blocks(self, parts: Sequence[Vector]) -> Vector:
+        return np.concatenate([part.reshape(-1) for part in parts])
+
+    def split_blocks(self, weights: Vector) -> list[Vector]:
+        """Return each block's weights, of shape (directions, columns)."""
+        parts, start = [], 0
+        for design, basis in self.blocks:
+            stop = start + basis.shape[1] * design.column_count
+            parts.append(weights[start:stop].reshape(basis.shape[1], design.column_count))
+            start = stop
+        return parts
 
     def multiply_weights(self, weights: Vector) -> Vector:
-        return self.basis @ self.design.multiply_weights(weights)
+        parts = zip(self.blocks, self.split_blocks(weights), strict=True)
+        return np.asarray(sum(basis @ design.multiply_weights(part) for (design, basis), part in parts))
 
     def multiply_residuals(self, residuals: Vector) -> Vector:
-        return self.design.multiply_residuals(self.basis.T @ residuals)
+        return self.join_blocks(
+            [design.multiply_residuals(basis.T @ residuals) for design, basis in self.blocks]
+        )
 
 
 def compact_design(design: SparseDesign) -> tuple[SparseDesign, Indices]:

@@ -4,14 +4,15 @@ from typing import Final
 
 import numpy as np
 
-from peermoe.model.builtin import gate, layers
+from peermoe.model.builtin import gate, layers, measurements
 from peermoe.model.builtin.features import Indices
+from peermoe.model.builtin.label_order import sum_label_associations
 from peermoe.model.builtin.notes import Notes, count_routes
 from peermoe.model.builtin.solver import compute_losses, compute_probabilities, compute_residuals
-from peermoe.model.builtin.spec import Options
-from peermoe.model.protocol import ExpertLoader, Shapes, Tensors, Vector
+from peermoe.model.protocol import Shapes, Tensors, Vector
 
-_MAX_VALIDATION_NOTE_COUNT: Final = 200
+# Shared updates that fit the gate: one for the word vectors, then k-means steps.
+_GATE_UPDATE_COUNT: Final = 4
 # A clinic counts as half present for a term that it has this many times. A larger value scales up
 # common terms too, and the shared layer oscillates when all clinics are small. See journal/quality-tuning.md.
 _PRESENCE_COUNT: Final = 2.0
@@ -20,38 +21,50 @@ _MIN_Z_SCORE: Final = 1.5
 _MIN_MEAN_SLOPE: Final = 0.05
 
 
-def get_update_shapes(shared: Tensors, options: Options) -> Shapes:
+def get_update_shapes(shared: Tensors) -> Shapes:
     """Return the tensors that a shared update has, given the version that it is based on."""
-    names = ["linear", "linear_frequencies", "expert_frequencies", "note_counts"]
-    shapes: Shapes = {"presence": shared["linear_frequencies"].shape}
-    if shared["update_count"][0] == 0:
-        names.append("word_vectors")
-        shapes["word_counts"] = shared["word_vectors"].shape[1:]
-    elif shared["update_count"][0] < options.gate_update_count:
-        shapes["cell_sums"] = (gate.CELL_COUNT, len(shared["word_vectors"]))
+    names = ["linear_frequencies", "expert_frequencies", "note_counts"]
+    shapes: Shapes = {}
+    # Word vectors and a delta together would exceed the byte allowance of a network of three clinics.
+    if shared["update_count"][0]:
+        shapes |= {"linear": shared["linear"].shape, "presence": shared["linear_frequencies"].shape}
+    if shared["update_count"][0] < _GATE_UPDATE_COUNT:
+        label_count = len(shared["linear"])
+        shapes |= {"label_counts": (label_count,), "label_associations": (label_count, label_count)}
+        if shared["update_count"][0]:
+            shapes["cell_sums"] = (gate.CELL_COUNT, len(shared["word_vectors"]))
+        else:
+            names.append("word_vectors")
+            shapes["word_counts"] = shared["word_vectors"].shape[1:]
+    if "column_counts" in shared and not shared["column_counts"].all():
+        names += ["column_counts", "column_quantiles"]
     return shapes | {name: shared[name].shape for name in names}
 
 
-def compute_statistics(notes: Notes, shared: Tensors, options: Options) -> dict[str, Vector]:
-    shapes = get_update_shapes(shared, options)
-    terms = notes.features.terms
-    statistics = {
-        "linear_frequencies": layers.create_shared_design(
-            terms, *shapes["linear_frequencies"]
-        ).count_columns(),
+def build_update(notes: Notes, shared: Tensors, delta: Vector, weight: float) -> dict[str, Vector]:
+    """Return the tensors of a shared update. Sums over notes are scaled by `weight`."""
+    shapes, routed = get_update_shapes(shared), notes.get_routed(shared)
+    design = layers.create_shared_design(routed.terms, *shapes["linear_frequencies"])
+    counts = design.count_columns()
+    sums = {
+        "linear_frequencies": counts,
         "expert_frequencies": layers.create_expert_design(
-            terms, *shapes["expert_frequencies"]
+            routed.terms, *shapes["expert_frequencies"]
         ).count_columns(),
-        "note_counts": count_routes(notes.get_routes(shared)).astype(np.float32),
+        "note_counts": count_routes(routed.routes).astype(np.float32),
     }
-    statistics["presence"] = statistics["linear_frequencies"] / (
-        statistics["linear_frequencies"] + _PRESENCE_COUNT
-    )
+    if "label_counts" in shapes:
+        sums |= sum_label_associations(design, notes.labels, len(shared["linear"]))
     if "word_vectors" in shapes:
-        statistics |= gate.sum_word_contexts(notes.features, notes.labels, len(shared["linear"]), options)
+        sums |= gate.sum_word_contexts(notes.features, notes.labels, shared)
     if "cell_sums" in shapes:
-        statistics["cell_sums"] = gate.sum_by_cell(notes.features.words, shared)
-    return statistics
+        sums["cell_sums"] = gate.sum_by_cell(notes.features.words, shared)
+    if "column_counts" in shapes:
+        sums |= measurements.sum_quantiles(notes.measurements)
+    tensors = {name: np.float32(weight) * values for name, values in sums.items()}
+    if "linear" in shapes:
+        tensors |= {"linear": delta, "presence": counts / (counts + np.float32(_PRESENCE_COUNT))}
+    return tensors
 
 
 def detect_random_labels(logits: Vector, labels: Indices) -> bool:
@@ -62,14 +75,11 @@ def detect_random_labels(logits: Vector, labels: Indices) -> bool:
     return bool(slopes.sum() > max(_MIN_Z_SCORE * np.linalg.norm(slopes), _MIN_MEAN_SLOPE * len(labels)))
 
 
-def measure_calibration(notes: Notes, shared: Tensors, load_expert: ExpertLoader) -> dict[str, float]:
-    """Return the validation loss's first and second derivative by a factor on the logits."""
-    rows = np.flatnonzero(notes.is_validation)[-_MAX_VALIDATION_NOTE_COUNT:]
-    if not len(rows):
-        return {}
-    terms, routes = notes.features.terms.select_rows(rows), notes.get_routes(shared)[:, rows]
-    logits = layers.compute_logits(terms, routes, shared, load_expert)
+def measure_calibration(logits: Vector, labels: Indices) -> dict[str, float]:
+    """Return the loss's first and second derivative by a factor on `logits`."""
     probabilities = compute_probabilities(logits)
-    logits -= (probabilities * logits).sum(axis=0)
-    slope = (compute_residuals(probabilities, notes.labels[rows]) * logits).sum()
-    return {"slope": float(slope), "curvature": float((probabilities * np.square(logits)).sum())}
+    centred = logits - (probabilities * logits).sum(axis=0)
+    return {
+        "slope": float((compute_residuals(probabilities, labels) * centred).sum()),
+        "curvature": float((probabilities * np.square(centred)).sum()),
+    }
