@@ -1,21 +1,21 @@
-"""Keeps every expert at its head: downloads what the planner asks for, and hands it to the weight store."""
+"""Keeps every expert at its head: drives the planner, and gives readers the served versions."""
 
 import asyncio
-import contextlib
 import math
 from collections import Counter, deque
-from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
 from typing import Protocol
 
 from peermoe.blobs.codec import Buffer
 from peermoe.blobs.exchange import BlobExchange
-from peermoe.blobs.messages import Priority, Sources
 from peermoe.environment import Environment
 from peermoe.errors import RefusalError
 from peermoe.ledger.records import format_expert
 from peermoe.model.protocol import FROZEN, SHARED, Tensors
 from peermoe.protocol.control import ClinicMessage, Head, Relays, RequestHeads, Served
 from peermoe.runtime.tasks import Signal, TaskOwner
+from peermoe.serving.compaction import CHECKPOINT_PERIOD_S, Compactor
+from peermoe.serving.downloader import Downloader
 from peermoe.serving.refresh import RefreshPlanner, Update
 from peermoe.serving.versions import Label, ServedVersion
 from peermoe.serving.weights import WeightStore
@@ -26,8 +26,6 @@ _MIN_RETRY_S = 0.25
 _MAX_RETRY_DOUBLINGS = 5
 # After this many failures in a row, nothing waits for the download. It is still retried.
 _MAX_FAILURE_COUNT = 4
-# One checkpoint is written in this time, which bounds the disk writes however short the rounds are.
-_CHECKPOINT_PERIOD_S = 2.5
 _WORKER_NICENESS, _COMPACTION_NICENESS = 2, 10
 
 
@@ -59,22 +57,22 @@ class LocalModel:
         self.refresh_bytes = 0
         self.on_failure: Callable[[int], None] = lambda _: None
         self._store = store
-        self._exchange = exchange
         self._link = link
-        self._tasks = tasks
         self._loop = asyncio.get_running_loop()
         self._worker = environment.create_worker("model", 2, _WORKER_NICENESS)
-        self._compactor = environment.create_worker("compactor", 1, _COMPACTION_NICENESS)
+        self._background = environment.create_worker("compactor", 1, _COMPACTION_NICENESS)
+        self._compactor = Compactor(store, self._background)
+        self.suspend_compaction = self._compactor.suspend_compaction
+        self._downloader = Downloader(
+            store, exchange, self._worker, tasks, self._is_urgent, self._finish_update
+        )
+        self.find_cached_blob = self._downloader.cached_steps.get
         sizes = {expert: store.layout.get_layout(expert).file_size for expert in self.experts}
         self._planner = RefreshPlanner(sizes, store.get_label)
         self.heads: Mapping[int, Head] = self._planner.heads
         self._common = [expert for expert in self.experts if expert < 0]
         self._priorities: list[int] = []
         self._waiter_counts: Counter[int] = Counter()
-        self._relays = Relays((), False)
-        # A relay's recent steps of small experts, by digest and in order of arrival.
-        self._cached_steps: dict[str, Buffer] = {}
-        self._cached_bytes = 0
         self._shared_with_frozen: ServedVersion | None = None
         self._unreported: dict[int, int] = {}
         self._has_urgent_report = False
@@ -83,14 +81,12 @@ class LocalModel:
         self._doubtful_heads: set[int] = set()
         # The retries since downloads began to fail, or since the round began.
         self._attempt_count = 0
-        self._suspension_count = 0
         self._is_advance_scheduled = False
-        self._has_reported_disk = False
+        self._disk_reported_at = -math.inf
         self._changed = Signal()
         self._has_failure = Signal()
-        self._has_compaction = Signal()
         store.on_problem = lambda *problem: self._loop.call_soon_threadsafe(self._handle_problem, *problem)
-        for service in (self._restore_experts, self._retry_failures, self._compact_experts):
+        for service in (self._restore_experts, self._retry_failures, self._compactor.compact_experts):
             tasks.start_service(service())
 
     # The coordinator's messages
@@ -104,7 +100,7 @@ class LocalModel:
     def handle_welcome(self, floors: dict[int, int]) -> None:
         if self._planner.floors is None:
             self._planner.floors = dict(floors)
-        self._unreported = {expert: self.get_version(expert) for expert in self.experts}
+        self._unreported = {e: version for e in self.experts if (version := self.get_version(e)) >= 0}
         self._has_urgent_report = True
         self._schedule_advance()
 
@@ -118,7 +114,7 @@ class LocalModel:
         self._schedule_advance()
 
     def set_relays(self, relays: Relays) -> None:
-        self._relays = relays
+        self._downloader.relays = relays
 
     # Rounds
 
@@ -130,7 +126,7 @@ class LocalModel:
         self._priorities, self._attempt_count = list(experts), 0
         self._store.hot_experts, self._store.upcoming_experts = frozenset(experts), frozenset(upcoming)
         self._hasten_downloads(experts)
-        self._has_compaction.notify_waiters()
+        self._compactor.changed.notify_waiters()
 
     def add_priority(self, expert: int) -> None:
         if expert not in self._priorities:
@@ -141,16 +137,6 @@ class LocalModel:
         if len(self.heads) == len(self.experts):
             self._closed_rounds.append((round_number, self.list_known_versions()))
             self._report_versions()
-
-    @contextlib.contextmanager
-    def suspend_compaction(self) -> Iterator[None]:
-        """Leave the CPU to the trainer."""
-        self._suspension_count += 1
-        try:
-            yield
-        finally:
-            self._suspension_count -= 1
-            self._has_compaction.notify_waiters()
 
     async def wait_until_current(self, experts: Collection[int], *, is_urgent: bool = True) -> None:
         """Wait for the heads of `experts`, and of the shared parts, that are known now."""
@@ -193,10 +179,9 @@ class LocalModel:
 
     async def fetch_tensors(self, head: Head) -> Tensors:
         """Return the weights of any lineage's head, without serving them."""
-        layout = self._store.layout.get_layout(head.expert)
-        sources = Sources(self._relays.path, head.holders)
-        weights = await self._exchange.fetch_blob(head.digest, layout.file_size, sources, Priority.FOREGROUND)
-        return layout.view_tensors(weights)
+        return self._store.layout.get_layout(head.expert).view_tensors(
+            await self._downloader.fetch_weights(head)
+        )
 
     # Readers
 
@@ -274,12 +259,9 @@ class LocalModel:
         label = self._store.get_label(SHARED)
         return label.digest if label else None
 
-    def find_cached_blob(self, digest: str) -> Buffer | None:
-        return self._cached_steps.get(digest)
-
     async def read_blob(self, digest: str) -> Buffer | None:
         """Return the version or the recent step with `digest`, for a peer or a merge."""
-        if (step := self._cached_steps.get(digest)) is not None:
+        if (step := self.find_cached_blob(digest)) is not None:
             return step
         if (expert := self._store.find_expert(digest)) is None:
             return None
@@ -305,16 +287,15 @@ class LocalModel:
 
     # Downloads
 
-    def _list_urgent(self) -> list[int]:
-        return [*self._common, *self._waiter_counts, *self._priorities]
+    def _is_urgent(self, expert: int) -> bool:
+        return expert < 0 or expert in self._waiter_counts or expert in self._store.hot_experts
 
     def _hasten_downloads(self, experts: Iterable[int]) -> None:
         for expert in experts:
             self._planner.failed.discard(expert)
             del self._planner.failure_counts[expert]
             if (update := self._planner.active.get(expert)) and not update.is_urgent:
-                for digest, size in _list_blobs(update):
-                    self._exchange.raise_priority(digest, size, Priority.FOREGROUND)
+                self._downloader.raise_priority(update)
         self._schedule_advance()
 
     def _schedule_advance(self) -> None:
@@ -325,64 +306,21 @@ class LocalModel:
 
     def _advance_refresh(self) -> None:
         self._is_advance_scheduled = False
-        for update in self._planner.take_updates(self._list_urgent()):
-            self._tasks.start_task(self._run_update(update))
+        for update in self._planner.take_updates([*self._common, *self._waiter_counts, *self._priorities]):
+            self._downloader.start_update(update)
         self.is_caught_up = self.is_caught_up or min(map(self.get_version, self.experts)) >= 0
         self._report_versions()
         self._changed.notify_waiters()
-
-    def _get_priority(self, update: Update) -> int:
-        if update.is_urgent:
-            return Priority.FOREGROUND
-        return Priority.BACKLOG if update.head.expert in self._store.upcoming_experts else Priority.REFRESH
-
-    async def _run_update(self, update: Update) -> None:
-        sources = Sources(self._relays.path, update.head.holders)
-        priority = self._get_priority(update)
-        try:
-            blobs = [
-                await self._exchange.fetch_blob(digest, size, sources, priority)
-                for digest, size in _list_blobs(update)
-            ]
-        except RefusalError as error:
-            self._finish_update(update, error)
-        else:
-            self._install_update(update, blobs)
-
-    def _install_update(self, update: Update, blobs: Sequence[Buffer]) -> None:
-        head, store = update.head, self._store
-        expert, label = head.expert, Label(head.lineage, head.version, head.digest)
-        is_urgent = expert in self._list_urgent()
-        self.refresh_bytes += 0 if update.is_urgent else update.size
-
-        def install() -> RefusalError | None:
-            try:
-                if update.steps is None:
-                    store.install_weights(expert, label, blobs[0])
-                else:
-                    store.install_steps(expert, label, update.steps, blobs, is_urgent)
-            except RefusalError as error:
-                return error
-            return None
-
-        async def install_on_thread() -> None:
-            self._finish_update(update, await self._worker.run_function(install))
-
-        if update.steps and self._relays.is_relay and store.has_small_experts:
-            self._cache_steps(zip((step.step_digest for step in update.steps), blobs, strict=True))
-        if store.is_in_memory(expert):
-            self._finish_update(update, install())
-        else:
-            self._tasks.start_task(install_on_thread())
 
     def _finish_update(self, update: Update, error: RefusalError | None) -> None:
         expert, planner = update.head.expert, self._planner
         planner.finish_update(expert, error.code if error else None)
         if error is None:
             self._unreported[expert] = update.head.version
+            self.refresh_bytes += 0 if update.is_urgent else update.size
             self._has_urgent_report |= expert in self._store.hot_experts
             if not self._store.has_small_experts:
-                self._has_compaction.notify_waiters()
+                self._compactor.changed.notify_waiters()
         elif error.code == "step_rejected":
             self._link.report_problem(error.code, str(error))
         elif planner.failure_counts[expert] == _MAX_FAILURE_COUNT:
@@ -393,14 +331,6 @@ class LocalModel:
         if planner.failed:
             self._has_failure.notify_waiters()
         self._schedule_advance()
-
-    def _cache_steps(self, steps: Iterable[tuple[str, Buffer]]) -> None:
-        """Steps that are larger than the model together would cost a peer more than the model."""
-        for digest, step in steps:
-            self._cached_bytes += len(step) * (digest not in self._cached_steps)
-            self._cached_steps[digest] = step
-        while self._cached_bytes > self._store.layout.model_bytes:
-            self._cached_bytes -= len(self._cached_steps.pop(next(iter(self._cached_steps))))
 
     def _report_versions(self) -> None:
         """One report when the round's experts are current, and one when all are."""
@@ -420,9 +350,10 @@ class LocalModel:
         if error.code == "step_rejected":
             self._planner.reject_steps(expert)
             self._schedule_advance()
-        elif self._has_reported_disk:
+        elif self._loop.time() - self._disk_reported_at < CHECKPOINT_PERIOD_S:
             return
-        self._has_reported_disk |= error.code == "disk_full"
+        else:
+            self._disk_reported_at = self._loop.time()
         self._link.report_problem(error.code, str(error))
 
     # Services
@@ -432,7 +363,7 @@ class LocalModel:
         experts = sorted(self.experts)
         groups = [experts] if self._store.has_small_experts else [[expert] for expert in experts]
         for group in groups:
-            await self._compactor.run_function(list, map(self._store.restore_expert, group))
+            await self._background.run_function(list, map(self._store.restore_expert, group))
             for expert in group:
                 self._planner.mark_restored(expert)
             self._schedule_advance()
@@ -457,21 +388,3 @@ class LocalModel:
             await self._changed.wait_until(lambda: planner.failed or not planner.failure_counts)
             if not planner.failed and not self._doubtful_heads:
                 self._attempt_count = 0
-
-    async def _compact_experts(self) -> None:
-        store, due_at = self._store, self._loop.time() + _CHECKPOINT_PERIOD_S
-        while True:
-            if is_due := self._loop.time() >= due_at:
-                due_at, self._has_reported_disk = self._loop.time() + _CHECKPOINT_PERIOD_S, False
-            if is_due or store.choose_compaction(False) is not None:
-                await self._has_compaction.wait_until(lambda: not self._suspension_count)
-            if (expert := store.choose_compaction(is_due)) is None:
-                await self._has_compaction.wait_for_change(max(due_at - self._loop.time(), _MIN_RETRY_S))
-            elif not await self._compactor.run_function(store.compact_expert, expert):
-                await asyncio.sleep(_CHECKPOINT_PERIOD_S)
-
-
-def _list_blobs(update: Update) -> list[tuple[str, int]]:
-    if update.steps is None:
-        return [(update.head.digest, update.size)]
-    return [(step.step_digest, step.size) for step in update.steps]
