@@ -1,10 +1,12 @@
 """Runs Flower's FedAvg with one process per client, and prints each round's seconds as a JSON list.
 
-`benchmarks.flower` starts this file with an interpreter that has flwr, so it imports nothing from peermoe.
+`benchmarks.flower` starts this file in the server's network namespace, with an interpreter that has flwr,
+so it imports nothing from peermoe.
 It uses `start_server` and `start_client`, Flower's faster API, without TLS.
 """
 
 import argparse
+import ctypes
 import json
 import logging
 import multiprocessing
@@ -24,6 +26,7 @@ from flwr.server import Server, ServerConfig, SimpleClientManager, start_server
 from flwr.server.strategy import FedAvg
 
 ARRAY_COUNT = 64
+PORT = 7400
 CONNECT_TIMEOUT_S = 600
 PING_OPTIONS = [("grpc.http2.ping_timeout_ms", 3_600_000), ("grpc.keepalive_timeout_ms", 3_600_000)]
 
@@ -50,7 +53,7 @@ class OffsetClient(NumPyClient):
 
 class TimedFedAvg(FedAvg):
     def __init__(self, options: argparse.Namespace, results: Connection) -> None:
-        self._client_count, self._results = len(options.client_ports), results
+        self._client_count, self._results = len(options.client_namespaces), results
         self._expected = np.random.default_rng(0).random((ARRAY_COUNT, options.array_bytes // 4), np.float32)
         self._started_at = 0.0
         super().__init__(
@@ -76,30 +79,33 @@ class TimedFedAvg(FedAvg):
 def run_server(options: argparse.Namespace, results: Connection) -> None:
     server = Server(client_manager=SimpleClientManager(), strategy=TimedFedAvg(options, results))
     # By default at most 32 clients transfer at a time, and slow ones would hold up the others.
-    server.set_max_workers(options.max_workers or len(options.client_ports))
+    server.set_max_workers(options.max_workers or len(options.client_namespaces))
     config = ServerConfig(num_rounds=options.rounds)
-    start_server(server_address=f"127.0.0.1:{options.server_port}", server=server, config=config)
+    start_server(server_address=f"{options.server_address}:{PORT}", server=server, config=config)
 
 
-def run_client(index: int, port: int) -> None:
+def run_client(index: int, namespace_path: str, server_address: str) -> None:
+    if ctypes.CDLL(None).setns(os.open(namespace_path, os.O_RDONLY), 0):
+        raise SystemExit(f"cannot enter the network namespace {namespace_path}")
     client = OffsetClient(index).to_client()
-    start_client(server_address=f"127.0.0.1:{port}", client=client, insecure=True)
+    start_client(server_address=f"{server_address}:{PORT}", client=client, insecure=True)
 
 
-def wait_for_listener(port: int) -> None:
+def wait_for_listener(address: str) -> None:
     """A Flower client exits if its first connection fails."""
     for _ in range(10 * CONNECT_TIMEOUT_S):
         with socket.socket() as probe:
-            if probe.connect_ex(("127.0.0.1", port)) == 0:
+            if probe.connect_ex((address, PORT)) == 0:
                 return
         time.sleep(0.1)
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    for name in ("--server-port", "--array-bytes", "--rounds", "--max-workers"):
+    for name in ("--array-bytes", "--rounds", "--max-workers"):
         parser.add_argument(name, type=int, required=True)
-    parser.add_argument("--client-ports", type=int, nargs="+", required=True)
+    parser.add_argument("--server-address", required=True)
+    parser.add_argument("--client-namespaces", nargs="+", required=True)
     options = parser.parse_args()
     logging.getLogger("flwr").setLevel(logging.ERROR)
     extend_ping_timeouts()
@@ -107,13 +113,16 @@ def main() -> None:
     context = multiprocessing.get_context("fork")
     receiver, sender = context.Pipe(duplex=False)
     processes = [context.Process(target=run_server, args=(options, sender))]
-    processes += [context.Process(target=run_client, args=pair) for pair in enumerate(options.client_ports)]
+    processes += [
+        context.Process(target=run_client, args=(*pair, options.server_address))
+        for pair in enumerate(options.client_namespaces)
+    ]
     durations = []
     try:
         for process in processes:
             process.start()
             if process is processes[0]:
-                wait_for_listener(options.server_port)
+                wait_for_listener(options.server_address)
         while len(durations) < options.rounds:
             if receiver not in wait([receiver, *(process.sentinel for process in processes)]):
                 raise SystemExit(f"a Flower process exited in round {len(durations) + 1}")

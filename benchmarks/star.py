@@ -1,160 +1,234 @@
-"""The best star: peermoe's selection, encoding and merge rule, with every byte through one server.
+"""A star with peermoe's encoding and emulated links: every update and every step passes through one server.
 
     python -m benchmarks.star
 
-The defaults are the workload and links of
-`peermoe benchmark round --clinics 1000 --expert-size 1MB --shape-links --link-scale 0.05`.
-The server merges each expert in stripes, so its uplink and downlink are both busy for almost the whole round.
-Everything else favours the star: deltas are encoded before the clock starts, and there is no fsync, ledger,
-pause, shared part or background refresh.
+Each clinic uploads 8 contributions. The server merges each expert once it is complete, and sends every clinic
+the steps of its own experts, then all the others. Everything else favours the star: there is no training,
+encoding, TLS, fsync, ledger, pause or shared part, and clinics hash the steps instead of applying them.
 """
 
 import asyncio
+import multiprocessing
+import resource
+import socket
 import statistics
+import struct
 import time
 from collections import defaultdict
-from collections.abc import Iterable, Sequence
+from collections.abc import Sequence
+from concurrent.futures import ProcessPoolExecutor
+from contextlib import closing
 from dataclasses import dataclass
-from functools import partial
-from itertools import pairwise
-from typing import NamedTuple
+from typing import Final, NamedTuple
 
 import numpy as np
+import uvloop
+from blake3 import blake3
 
-from benchmarks import shaped_nodes
-from benchmarks.shaped_nodes import Clinic, Download, Piece, Server, Testbed, UploadRequest
-from peermoe.blobs.codec import BLOCK_LENGTH, DEFAULT_ENCODING, Buffer, get_encoding
-from peermoe.blobs.merge_rule import MergeInput, compute_coefficients
-from peermoe.data.links import Link
+from benchmarks.star_sites import create_parser, create_sites
+from peermoe.blobs.codec import DEFAULT_ENCODING
+from peermoe.blobs.update_codec import UpdateCodec
+from peermoe.cli.options import parse_size
 from peermoe.enrolment.genesis import ModelSettings
 from peermoe.model import synthetic
 from peermoe.testing.cluster.report import compute_percentile
+from peermoe.testing.emulator.process import LinkEmulator
+from peermoe.testing.emulator.sites import Site
 
-SERVER = "server"
-ENCODING = get_encoding(DEFAULT_ENCODING)
-# A stripe's index is its priority, which is one byte. Each of 64 experts may add one stripe to this count.
-_TARGET_STRIPE_COUNT = 190
-
-
-class Stripe(NamedTuple):
-    expert: int
-    start: int
-    stop: int
+_PORT: Final = 7400
+_HEADER: Final = struct.Struct("<HI")  # expert, length
+_CLINICS_PER_PROCESS: Final = 125
+# Enough downloads at once to fill the server's link, and few enough for TCP to run without much loss.
+_DOWNLOAD_SLOT_COUNT: Final = 48
+_READ_BUFFER_BYTES: Final = 1 << 20
 
 
 @dataclass(frozen=True)
 class Workload:
-    # expert -> clinic -> coefficient
-    cohorts: dict[int, dict[str, float]]
-    # By index, which starts at 1, in upload order.
-    stripes: dict[int, Stripe]
+    codec: UpdateCodec
+    # One encoded update for each expert, which all its contributors send.
+    contributions: dict[int, bytes]
+    # Each clinic's experts, the least popular first, so that the first merges can start early.
+    clinic_experts: dict[str, list[int]]
 
-    def list_stripes(self, clinic: str) -> list[int]:
-        return [index for index, stripe in self.stripes.items() if clinic in self.cohorts[stripe.expert]]
+    def count_contributors(self, expert: int) -> int:
+        return sum(expert in experts for experts in self.clinic_experts.values())
 
-    def encode_contribution(self, clinic: str, index: int) -> memoryview:
-        stripe = self.stripes[index]
-        return ENCODING.encode_vector(synthetic.create_noise(stripe.stop - stripe.start, 1.0, clinic, index))
-
-    def merge_stripe(self, index: int, contributions: Iterable[Buffer]) -> bytes:
-        """`contributions` are in the cohort's order."""
-        stripe = self.stripes[index]
-        total = np.zeros(stripe.stop - stripe.start, np.float32)
-        for coefficient, blob in zip(self.cohorts[stripe.expert].values(), contributions, strict=True):
-            ENCODING.accumulate_blob(blob, total, coefficient)
-        return bytes(ENCODING.encode_vector(total))
+    def merge_contributions(self, expert: int, blobs: Sequence[bytes]) -> bytes:
+        total = self.codec.create_sum()
+        self.codec.add_contributions(total, [(blob, 1 / len(blobs)) for blob in blobs])
+        return bytes(self.codec.extract_step(total, None, bytes([expert])))
 
 
-def create_workload(clinics: Iterable[str], expert_bytes: int, seed: int) -> Workload:
-    spec = ModelSettings(model=synthetic.MODEL_NAME, expert_bytes=expert_bytes, seed=seed).create_spec()
-    inputs: dict[int, dict[str, MergeInput]] = defaultdict(dict)
-    for clinic in clinics:
-        for expert, example_count in synthetic.compute_clinic_experts(spec, clinic).contributed.items():
-            inputs[expert][clinic] = MergeInput(example_count, norm=1.0, staleness=0)
-    cohorts = {
-        expert: {
-            clinic: coefficient.value
-            for clinic, coefficient in zip(members, compute_coefficients(list(members.values())), strict=True)
-        }
-        for expert, members in inputs.items()
+class Download(NamedTuple):
+    own_s: float
+    all_s: float
+    digest: bytes
+
+
+def create_workload(settings: ModelSettings, clinics: Sequence[str]) -> Workload:
+    spec, generator = settings.create_spec(), np.random.default_rng(settings.seed)
+    codec = UpdateCodec(spec, settings.encoding)
+    popularity = ModelSettings(model=synthetic.MODEL_NAME, seed=settings.seed).create_spec()
+    clinic_experts = {
+        name: sorted(synthetic.compute_clinic_experts(popularity, name).contributed, reverse=True)
+        for name in clinics
     }
-    # Large cohorts have the shortest stripes, which the slowest links carry quickly: one starts the round
-    # and one ends it.
-    first, last, *others = sorted(cohorts, key=lambda expert: -len(cohorts[expert]))
-    contribution_count, element_count = sum(map(len, cohorts.values())), expert_bytes // 4
-    stripes = []
-    for expert in (first, *others, last):
-        stripe_count = 1 + _TARGET_STRIPE_COUNT * len(cohorts[expert]) // contribution_count
-        length = BLOCK_LENGTH * -(-element_count // (BLOCK_LENGTH * stripe_count))
-        bounds = pairwise([*range(0, element_count, length), element_count])
-        stripes += [Stripe(expert, start, stop) for start, stop in bounds]
-    return Workload(cohorts, dict(enumerate(stripes, 1)))
 
+    def create_tensor(shape: tuple[int, ...]) -> np.ndarray:
+        """Like a trained update, a matrix has low rank."""
+        left = generator.standard_normal((shape[0], 8), np.float32)
+        return (left @ generator.standard_normal((8, int(np.prod(shape[1:]))), np.float32)).reshape(
+            shape
+        ) / 1000
 
-def compute_expected_digests(workload: Workload, clinics: Iterable[str]) -> dict[str, str]:
-    """Merge without a network."""
-    steps = {
-        index: workload.merge_stripe(
-            index, (workload.encode_contribution(clinic, index) for clinic in workload.cohorts[stripe.expert])
+    contributions = {
+        expert: bytes(
+            codec.encode_delta({name: create_tensor(shape) for name, shape in spec.expert_shapes.items()})
         )
-        for index, stripe in workload.stripes.items()
+        for expert in set().union(*clinic_experts.values())
     }
-    return {
-        clinic: shaped_nodes.compute_digest([steps[index] for index in workload.list_stripes(clinic)])
-        for clinic in clinics
-    }
+    return Workload(codec, contributions, clinic_experts)
 
 
-async def run_server(testbed: Testbed, workload: Workload) -> float:
-    server = Server()
-
-    async def merge_and_send(index: int) -> None:
-        members = [server.connections[clinic] for clinic in workload.cohorts[workload.stripes[index].expert]]
-        uploads = [member.start_call(UploadRequest(index), is_watched=False) for member in members]
-        step = Piece(index, workload.merge_stripe(index, await asyncio.gather(*uploads)))
-        for member in members:
-            member.send_notification(step)
-
-    async with testbed.open_endpoint(SERVER, server):
-        await server.wait_for_clinics(len(testbed.links) - 1)
-        started_at = time.monotonic()
-        await asyncio.gather(*map(merge_and_send, workload.stripes))
-        await server.wait_for_disconnections()
-    return started_at
+async def read_blob(reader: asyncio.StreamReader) -> tuple[int, bytes]:
+    expert, length = _HEADER.unpack(await reader.readexactly(_HEADER.size))
+    return expert, await reader.readexactly(length)
 
 
-async def run_clinics(testbed: Testbed, workload: Workload, names: Sequence[str]) -> dict[str, Download]:
-    clinics = []
-    for name in names:
-        uploads = {index: workload.encode_contribution(name, index) for index in workload.list_stripes(name)}
-        clinics.append(Clinic(name, SERVER, len(uploads), uploads))
-    return await shaped_nodes.run_clinics(testbed, clinics)
+async def write_blob(writer: asyncio.StreamWriter, expert: int, blob: bytes) -> None:
+    writer.writelines([_HEADER.pack(expert, len(blob)), blob])
+    await writer.drain()
+
+
+def combine_digests(digests: dict[int, bytes]) -> bytes:
+    return blake3(b"".join(digests[expert] for expert in sorted(digests))).digest()
+
+
+async def serve_round(workload: Workload, listener: socket.socket) -> bytes:
+    """Return the digest of all steps."""
+    loop, clinic_count = asyncio.get_running_loop(), len(workload.clinic_experts)
+    uploads, cohort_sizes = (
+        defaultdict(list),
+        {item: workload.count_contributors(item) for item in workload.contributions},
+    )
+    steps = {expert: loop.create_future() for expert in workload.contributions}
+    slots, barrier = asyncio.Semaphore(_DOWNLOAD_SLOT_COUNT), asyncio.Barrier(clinic_count)
+
+    async def merge_expert(expert: int) -> None:
+        steps[expert].set_result(
+            await asyncio.to_thread(workload.merge_contributions, expert, uploads.pop(expert))
+        )
+
+    async def receive_uploads(reader: asyncio.StreamReader, count: int) -> None:
+        for _ in range(count):
+            expert, blob = await read_blob(reader)
+            uploads[expert].append(blob)
+            if len(uploads[expert]) == cohort_sizes[expert]:
+                tasks.create_task(merge_expert(expert))
+
+    async def serve_clinic(connection: socket.socket) -> None:
+        reader, writer = await asyncio.open_connection(sock=connection, limit=_READ_BUFFER_BYTES)
+        experts = workload.clinic_experts[(await reader.readline()).decode().strip()]
+        await barrier.wait()
+        writer.write(struct.pack("d", time.monotonic()))
+        receiver = tasks.create_task(receive_uploads(reader, len(experts)))
+        for expert in experts:
+            await write_blob(writer, expert, await steps[expert])
+        await receiver
+        await asyncio.wait(steps.values())
+        async with slots:
+            for expert in steps.keys() - experts:
+                await write_blob(writer, expert, steps[expert].result())
+            await reader.read()  # The clinic closes its connection when it has everything.
+        writer.close()
+
+    async with asyncio.TaskGroup() as tasks:
+        for _ in range(clinic_count):
+            tasks.create_task(serve_clinic((await loop.sock_accept(listener))[0]))
+    return combine_digests({expert: blake3(step.result()).digest() for expert, step in steps.items()})
+
+
+async def run_clinic(workload: Workload, name: str, connection: socket.socket, server: Site) -> Download:
+    connection.setblocking(False)
+    await asyncio.get_running_loop().sock_connect(connection, (server.address, _PORT))
+    reader, writer = await asyncio.open_connection(sock=connection, limit=_READ_BUFFER_BYTES)
+    writer.write(f"{name}\n".encode())
+    # All processes of a machine share the monotonic clock.
+    (opened_at,) = struct.unpack("d", await reader.readexactly(8))
+    for expert in workload.clinic_experts[name]:
+        writer.writelines([_HEADER.pack(expert, len(blob := workload.contributions[expert])), blob])
+    digests, times = {}, {}
+    for _ in workload.contributions:
+        expert, step = await read_blob(reader)
+        digests[expert], times[expert] = blake3(step).digest(), time.monotonic() - opened_at
+    writer.close()
+    own_s = max(times[expert] for expert in workload.clinic_experts[name])
+    return Download(own_s, max(times.values()), combine_digests(digests))
+
+
+# The worker processes inherit these through the fork, because neither can be pickled.
+_inherited: tuple[Workload, LinkEmulator]
+
+
+def run_clinic_group(server: Site, names: Sequence[str]) -> list[Download]:
+    workload, emulator = _inherited
+    connections = {name: emulator.namespaces[name].create_socket() for name in names}
+
+    async def run_clinics() -> list[Download]:
+        return await asyncio.gather(*(run_clinic(workload, *item, server) for item in connections.items()))
+
+    return uvloop.run(run_clinics())
 
 
 def main() -> None:
-    parser = shaped_nodes.create_parser(__doc__, clinic_count=1000)
-    parser.add_argument("--server-mbps", type=float, default=2000)
+    global _inherited
+    parser = create_parser(__doc__, clinic_count=1000, expert_size="20MB")
+    parser.add_argument("--model", default="neural")
+    parser.add_argument("--encoding", default=DEFAULT_ENCODING)
     options = parser.parse_args()
-    links = shaped_nodes.create_clinic_links(
-        options.link_profile, options.clinics, options.seed, options.link_scale
+    resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
+    server, *clinics = sites = create_sites(options)
+    names = [site.name for site in clinics]
+    settings = ModelSettings(
+        model=options.model,
+        expert_bytes=parse_size(options.expert_size),
+        encoding=options.encoding,
+        seed=options.seed,
     )
-    workload = create_workload(links, options.expert_size, options.seed)
-    expected_digests = compute_expected_digests(workload, links)
-    server_mbps = options.server_mbps * options.link_scale
-    one_way_bytes = sum(map(len, workload.cohorts.values())) * ENCODING.get_size(options.expert_size // 4)
-    bound_s = one_way_bytes / (server_mbps * 125_000)
-    print(f"{one_way_bytes / 1e6:.1f} MB each way; the server's link needs {bound_s:.2f} s without headers")
-    p99_times = []
-    with shaped_nodes.create_testbed({SERVER: Link(server_mbps, server_mbps, True)}, links) as testbed:
+    with (
+        closing(LinkEmulator(sites)) as emulator,
+        emulator.namespaces[server.name].create_socket() as listener,
+    ):
+        workload = create_workload(settings, names)
+        _inherited = workload, emulator
+        model_bytes = sum(map(len, workload.contributions.values()))
+        bound_s = len(names) * model_bytes / (options.server_mbps * 125_000)
+        print(f"{len(workload.contributions)} steps have about {model_bytes / 1e6:.1f} MB")
+        print(f"the server's link needs {bound_s:.2f} s without headers to send them to {len(names)} clinics")
+        listener.bind((server.address, _PORT))
+        listener.listen(len(names))
+        listener.setblocking(False)
+        process_count, results = -(-len(names) // _CLINICS_PER_PROCESS), []
         for run in range(1, options.runs + 1):
-            times = shaped_nodes.measure_downloads(
-                partial(run_server, testbed, workload),
-                partial(run_clinics, testbed, workload),
-                expected_digests,
+            with ProcessPoolExecutor(process_count, multiprocessing.get_context("fork")) as executor:
+                groups = [
+                    executor.submit(run_clinic_group, server, names[index::process_count])
+                    for index in range(process_count)
+                ]
+                expected_digest = uvloop.run(serve_round(workload, listener))
+                downloads = [download for group in groups for download in group.result()]
+            if any(download.digest != expected_digest for download in downloads):
+                raise SystemExit("a clinic received wrong bytes")
+            results.append(
+                [compute_percentile([item[column] for item in downloads], 99) for column in (0, 1)]
             )
-            p99_times.append(compute_percentile(times, 99))
-            print(f"run {run}: p50 {statistics.median(times):.2f} s, p99 {p99_times[-1]:.2f} s", flush=True)
-    print(f"every step is correct; round time p99: median {statistics.median(p99_times):.2f} s")
+            print(
+                "run {}: round time p99 {:.2f} s, all current p99 {:.2f} s".format(run, *results[-1]),
+                flush=True,
+            )
+    own_s, all_s = map(statistics.median, zip(*results, strict=True))
+    print(f"every step is correct; medians: round time p99 {own_s:.2f} s, all current p99 {all_s:.2f} s")
 
 
 if __name__ == "__main__":

@@ -29,6 +29,7 @@ from peermoe.testing.cluster.api import NodeClient
 from peermoe.testing.cluster.assembly import OpenCluster, open_cluster
 from peermoe.testing.cluster.injector import FaultInjector
 from peermoe.testing.cluster.manifest import MANIFEST_NAME, Node
+from peermoe.testing.emulator.forwarder import Statistics
 
 _REQUEST_TIMEOUT_S: Final = 5.0
 _LOCAL_POLL_INTERVAL_S: Final = 0.5
@@ -78,8 +79,11 @@ class _HostRun:
         asyncio.get_running_loop().call_later(timeout_s, task.cancel)
         for signal_number in (signal.SIGINT, signal.SIGTERM):
             asyncio.get_running_loop().add_signal_handler(signal_number, task.cancel)
-        with suppress(asyncio.CancelledError):
-            await task
+        try:
+            with suppress(asyncio.CancelledError):
+                await task
+        finally:
+            self._record.emulator = self._get_emulator_statistics()
 
     async def _run_benchmark(self) -> None:
         for name in self._record.nodes:
@@ -105,6 +109,9 @@ class _HostRun:
                 self._record.updated_at = time.time()
                 for task in self._background_tasks:
                     task.cancel()
+
+    def _get_emulator_statistics(self) -> Statistics | None:
+        return self._running.emulator.get_statistics() if self._running.emulator else None
 
     def _start_task(self, coroutine: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
         self._background_tasks.append(task := self._tasks.create_task(coroutine))
@@ -134,6 +141,8 @@ class _HostRun:
                     if not openings:
                         seed, origin_at = self._plan.seed, self._plan.created_at
                         self._start_task(self._injector.keep_paused(preset.paused_fraction, seed, origin_at))
+                    if number > preset.warm_up_round_count and not self._record.warm_up_emulator:
+                        self._record.warm_up_emulator = self._get_emulator_statistics()
                     openings[number] = status["round_opened_at"]
                     self._start_task(self._inject_role_fault(number))
                 if self._is_server_host:
@@ -249,7 +258,6 @@ def run_host(
             uvloop.run(_HostRun(plan, running, record, state_directory).run_until_stopped(timeout_s))
         finally:
             record.updated_at = record.updated_at or time.time()
-            record.emulator = running.emulator.get_statistics() if running.emulator else None
             record.merges = _read_merges(state_directory / "history.jsonl")
             write_record(record, output_directory)
             with (output_directory / f"{host}.log").open("wb") as log:

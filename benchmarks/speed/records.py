@@ -54,7 +54,9 @@ class HostRecord(msgspec.Struct, kw_only=True):
     nodes: dict[str, NodeRecord] = {}
     # (time, the busy percentage of all cores since the previous sample, the emulator's CPU time in ms)
     load: list[tuple[float, float, int]] = []
+    # At the end of the run, and when its first measured round was seen to open.
     emulator: Statistics | None = None
+    warm_up_emulator: Statistics | None = None
     # These come from the coordinator's machine.
     round_results: list[RoundResult] = []
     round_openings: dict[int, float] = {}

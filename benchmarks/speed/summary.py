@@ -3,12 +3,15 @@
 import statistics
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator
-from itertools import accumulate, pairwise
+from itertools import pairwise
 from typing import Final
+
+import numpy as np
 
 from benchmarks.speed.analysis import Run, compute_p99, compute_rate
 from benchmarks.speed.role_faults import FAULT_ROUND_INTERVAL
 from peermoe.testing.cluster.report import compute_percentile, find_faulted_nodes
+from peermoe.testing.emulator.forwarder import Statistics
 
 _MINIMUM_INCLUSION_RATE: Final = 0.99
 _MINIMUM_ROUND_COUNT: Final = 10
@@ -116,21 +119,20 @@ def describe_machines(run: Run) -> Iterator[str]:
     ]
     mean, peak = (_format_spread(map(function, loads), 0) for function in (statistics.fmean, max))
     yield f"start-up {run.report.startup_s:.0f} s; machines' CPU %: mean {mean}, peak {peak}"
-    if emulators := [host.emulator for host in run.hosts if host.emulator]:
-        counts = list(accumulate(map(sum, zip(*(item.lateness_counts for item in emulators), strict=True))))
-        late_ms = [
-            next(ms for ms, count in enumerate(counts) if count >= rank * counts[-1])
-            for rank in (0.5, 0.99, 1)
-        ]
+    if pairs := [(host.warm_up_emulator, host.emulator) for host in run.hosts if host.warm_up_emulator]:
+        totals = {
+            field: sum(np.subtract(getattr(last, field), getattr(first, field)) for first, last in pairs)
+            for field in Statistics.__struct_fields__
+        }
+        counts = np.cumsum(totals["lateness_counts"])
+        late_ms = np.searchsorted(counts, np.multiply((0.5, 0.99, 1), counts[-1]))
         cores = _format_spread(
             (compute_rate(host.load, 2, started_at, ended_at) / 1000 for host in run.hosts), 2
         )
-        sent_count = sum(item.sent_batch_count for item in emulators)
-        lost_count = sent_count - sum(item.received_batch_count for item in emulators)
         yield (
             f"emulator: {cores} cores a machine; {counts[-1]:,} packets, "
-            f"{'/'.join(map(str, late_ms))} ms late; "
-            f"{lost_count:,} of {sent_count:,} batches not received, start-up and shutdown included"
+            f"{'/'.join(map(str, late_ms))} ms late; {totals['received_batch_count']:,} tunnel batches, "
+            f"{totals['slow_batch_count']:,} slow, {totals['lost_batch_count']:,} lost"
         )
     for name, node in run.nodes.items():
         if node.exit_code is not None:

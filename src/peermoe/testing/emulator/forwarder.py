@@ -4,6 +4,7 @@ Packets for another machine travel in batches, each with the tick at which it is
 the trip between the machines are part of the delay, not added to it.
 """
 
+import math
 import mmap
 import os
 import select
@@ -13,6 +14,7 @@ import time
 from collections import defaultdict
 from collections.abc import Mapping
 from contextlib import suppress
+from dataclasses import dataclass
 from typing import Final, NoReturn
 
 import msgspec
@@ -28,16 +30,17 @@ _BATCH_TICKS: Final = 5
 _MAX_READ_COUNT: Final = 256
 # Lets the estimate of another machine's clock follow a drift of 200 ppm.
 _CLOCK_DRIFT: Final = 2e-4
-_SEND_TIME: Final = struct.Struct("d")
+_BATCH_HEADER: Final = struct.Struct("=dqi")  # send time, sequence number, process id
 _PACKET_HEADER: Final = struct.Struct("=qH")
 _LATENESS_BUCKET_COUNT: Final = 256
-_SENT, _RECEIVED, _FIRST_BUCKET = range(3)
+_RECEIVED, _LOST, _SLOW, _FIRST_BUCKET = range(4)
 
 
 class Statistics(msgspec.Struct):
-    # Summed over all machines, the difference is the loss between them.
-    sent_batch_count: int
+    # Batches from other machines. A slow one took over `_BATCH_TICKS` ms longer than the fastest.
     received_batch_count: int
+    lost_batch_count: int
+    slow_batch_count: int
     # The number of packets that were delivered 0, 1, 2, ... ms late. The last bucket has all later ones.
     lateness_counts: list[int]
 
@@ -51,11 +54,21 @@ class Counters:
 
 def sum_counters(counters: list[Counters]) -> Statistics:
     totals = list(map(sum, zip(*(item.values for item in counters), strict=True)))
-    return Statistics(totals[_SENT], totals[_RECEIVED], totals[_FIRST_BUCKET:])
+    return Statistics(totals[_RECEIVED], totals[_LOST], totals[_SLOW], totals[_FIRST_BUCKET:])
 
 
 def _get_time_ms() -> float:
     return time.monotonic() * 1000
+
+
+@dataclass
+class _Sender:
+    """What is known of one forwarder on another machine."""
+
+    # The least difference between this machine's time at arrival and the sender's at departure.
+    clock_offset_ms: float = math.inf
+    updated_at_ms: float = 0.0
+    next_sequence: int = 0
 
 
 class Forwarder:
@@ -74,9 +87,10 @@ class Forwarder:
         self._counters = counters.values
         self._due_packets = defaultdict[int, list[tuple[int, bytes]]](list)
         self._next_tick = 0
+        self._pid = os.getpid()
         self._batches: dict[SocketAddress, bytearray] = {}
-        # sender -> (the least local time minus send time, when it was updated)
-        self._clock_offsets: dict[SocketAddress, tuple[float, float]] = {}
+        self._sent_counts = defaultdict[SocketAddress, int](int)
+        self._senders = defaultdict[tuple[SocketAddress, int], _Sender](_Sender)
 
     def forward_packets(self) -> NoReturn:
         poller = select.epoll()
@@ -117,15 +131,15 @@ class Forwarder:
                 if len(self._batches.get(route, b"")) + len(packet) > _MAX_BATCH_BYTES:
                     self._send_batch(route)
                 if (batch := self._batches.get(route)) is None:
-                    batch = self._batches[route] = bytearray(_SEND_TIME.size)
+                    batch = self._batches[route] = bytearray(_BATCH_HEADER.size)
                 batch += _PACKET_HEADER.pack(due_tick, len(packet))
                 batch += packet
 
     def _send_batch(self, address: SocketAddress) -> None:
         assert self._tunnel
         batch = self._batches.pop(address)
-        _SEND_TIME.pack_into(batch, 0, _get_time_ms())
-        self._counters[_SENT] += 1
+        _BATCH_HEADER.pack_into(batch, 0, _get_time_ms(), self._sent_counts[address], self._pid)
+        self._sent_counts[address] += 1
         # A machine that is down or a full buffer loses the packets, which the counters show.
         with suppress(OSError):
             self._tunnel.sendto(batch, address)
@@ -133,14 +147,16 @@ class Forwarder:
     def _receive_batches(self) -> None:
         assert self._tunnel
         for _ in range(_MAX_READ_COUNT):
-            batch, sender = self._tunnel.recvfrom(65536)
+            batch, address = self._tunnel.recvfrom(65536)
+            now_ms, (sent_at_ms, sequence, pid) = _get_time_ms(), _BATCH_HEADER.unpack_from(batch)
+            sender = self._senders[address, pid]
+            drift_ms = _CLOCK_DRIFT * (now_ms - sender.updated_at_ms)
+            sender.clock_offset_ms = min(now_ms - sent_at_ms, sender.clock_offset_ms + drift_ms)
             self._counters[_RECEIVED] += 1
-            now_ms = _get_time_ms()
-            offset_ms = now_ms - _SEND_TIME.unpack_from(batch)[0]
-            previous_ms, updated_at_ms = self._clock_offsets.get(sender, (offset_ms, now_ms))
-            offset_ms = min(offset_ms, previous_ms + _CLOCK_DRIFT * (now_ms - updated_at_ms))
-            self._clock_offsets[sender] = offset_ms, now_ms
-            position, offset_ticks = _SEND_TIME.size, int(offset_ms)
+            self._counters[_LOST] += sequence - sender.next_sequence if sender.next_sequence else 0
+            self._counters[_SLOW] += now_ms - sent_at_ms - sender.clock_offset_ms > _BATCH_TICKS
+            sender.updated_at_ms, sender.next_sequence = now_ms, sequence + 1
+            position, offset_ticks = _BATCH_HEADER.size, int(sender.clock_offset_ms)
             while position < len(batch):
                 due_tick, length = _PACKET_HEADER.unpack_from(batch, position)
                 position += _PACKET_HEADER.size + length
