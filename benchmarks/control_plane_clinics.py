@@ -95,7 +95,7 @@ class SimulatedClinic:
     def handle_request(self, connection: Connection, body: bytes) -> Response:
         """With a shared sample of 0, the coordinator asks only for the initial shared parts."""
         request = msgspec.msgpack.decode(body, type=Fetch)
-        chunk = memoryview(self._setup.shared_weights)[request.offset : request.offset + request.length]
+        chunk = memoryview(self._setup.shared_weights)[request.offset :]
         return BulkData(chunk, request.priority)
 
     def handle_notification(self, connection: Connection, body: bytes) -> None:

@@ -8,74 +8,140 @@ import pytest
 
 from peermoe.blobs.download import Source, Transfer
 from peermoe.blobs.exchange import BlobExchange, Offer
-from peermoe.blobs.messages import Fetch, Priority, Store
+from peermoe.blobs.messages import Fetch, Priority, Sources, Store
 from peermoe.blobs.store import Pin, compute_digest
 from peermoe.blobs.upload import request_store
+from peermoe.config import LinkConfig
 from peermoe.errors import RefusalError
 from peermoe.runtime.tasks import Worker
-from tests.transport.nodes import open_network
+from peermoe.transport.endpoint import Peer
+from tests.transport.nodes import find_free_address, open_network
 
 CONTENT = random.Random(0).randbytes(100_000)
 DIGEST = compute_digest(CONTENT)
 
 
 class ExchangeNode:
-    """Serves fetches, and leaves each Store request unanswered."""
+    """Serves fetches, receives offered blobs, and leaves each Store request unanswered."""
 
     max_frame_bytes = 1 << 20
 
-    def __init__(self, network, name):
-        self.endpoint, self.peer = network.start_endpoint(name, {"clinic": self})
+    def __init__(self, network, name, link=None):
+        self.endpoint, self.peer = network.start_endpoint(name, {"clinic": self}, link=link)
         limits = {"max_blob_bytes": 1 << 20, "cache_bytes": 0, "slot_count": 8}
-        self.exchange = BlobExchange(
-            self.endpoint, network.tasks, Worker("test"), self._read_nothing, **limits
-        )
-        self.store_connections = asyncio.Queue()
+        self.exchange = BlobExchange(self.endpoint, network.tasks, Worker("test"), self._read_blob, **limits)
+        self.blobs = {}
+        self.stores = asyncio.Queue()
 
-    async def _read_nothing(self, digest):
-        return None
+    async def _read_blob(self, digest):
+        return self.blobs.get(digest)
 
     def handle_request(self, connection, body):
         request = msgspec.msgpack.decode(body, type=Fetch | Store)
         if isinstance(request, Fetch):
             return self.exchange.serve_fetch(connection, request)
-        self.store_connections.put_nowait(connection)
+        transfer = self.exchange.receive_blob(connection, request.blobs[0], request.priority, 0)
+        self.stores.put_nowait((request, transfer))
         return asyncio.Event().wait()
 
 
-async def pull_prefix(connection):
-    return await connection.start_call(Fetch(DIGEST, len(CONTENT), 0, 10, Priority.UPLOAD, None))
+def start_fetch(node, source, priority=Priority.FOREGROUND, content=CONTENT):
+    return node.exchange.start_transfer(compute_digest(content), len(content), [source], priority)
 
 
-async def test_second_holder_receives_the_part_of_a_chunk_that_the_first_has(tmp_path, monkeypatch):
-    monkeypatch.setattr("peermoe.blobs.exchange._PARTIAL_CHUNK_S", 0)
+async def wait_until(predicate):
+    async with asyncio.timeout(20):
+        while not predicate():
+            await asyncio.sleep(0.001)
+
+
+def create_arriving_transfer():
+    arriving = Transfer(DIGEST, len(CONTENT), Priority.UPLOAD)
+    arriving.data, arriving.received = memoryview(CONTENT[:30_000] + bytes(70_000)), 30_000
+    return arriving
+
+
+async def test_second_holder_receives_the_part_that_the_first_has(tmp_path):
     async with open_network(tmp_path) as network:
         first, second = ExchangeNode(network, "first"), ExchangeNode(network, "second")
-        arriving = Transfer(DIGEST, len(CONTENT), Priority.UPLOAD)
-        arriving.data, arriving.received = memoryview(CONTENT[:30_000] + bytes(70_000)), 30_000
-        with first.exchange.offer_blob(Offer(arriving, Priority.UPLOAD)):
-            sources = [Source(first.peer, None)]
-            forwarded = second.exchange.start_transfer(DIGEST, len(CONTENT), sources, Priority.UPLOAD)
-            await forwarded.changed.wait_until(lambda: forwarded.received or forwarded.error)
-            assert forwarded.received == 30_000
+        with first.exchange.offer_blob(Offer(arriving := create_arriving_transfer(), Priority.UPLOAD)):
+            forwarded = start_fetch(second, Source(first.peer, None))
+            await wait_until(lambda: forwarded.received == 30_000)
             arriving.complete(CONTENT)
             assert await forwarded.wait_for_data() == CONTENT
 
 
-async def test_slow_holder_is_served_only_until_its_hedge_pulls(tmp_path):
+async def test_hedge_pulls_only_the_missing_bytes_and_the_slow_holder_gets_no_more(tmp_path):
     async with open_network(tmp_path) as network:
-        author = ExchangeNode(network, "author")
-        transfer = Transfer(DIGEST, len(CONTENT), Priority.UPLOAD, CONTENT)
-        offers = {Pin(0, 0, DIGEST): Offer(transfer, Priority.UPLOAD)}
+        author, slow, hedge = (ExchangeNode(network, name) for name in ("author", "slow", "hedge"))
+        offer = Offer(arriving := create_arriving_transfer(), Priority.UPLOAD)
 
         async def ask_holder(holder):
             connection = await author.endpoint.connect_peer(holder.peer)
-            network.tasks.start_task(request_store(author.exchange, connection, offers))
-            return await holder.store_connections.get()
+            network.tasks.start_task(request_store(author.exchange, connection, {Pin(0, 0, DIGEST): offer}))
+            return await holder.stores.get()
 
-        slow_holder = ExchangeNode(network, "slow")
-        slow, hedge = await ask_holder(slow_holder), await ask_holder(ExchangeNode(network, "hedge"))
-        assert await pull_prefix(slow) == await pull_prefix(hedge) == CONTENT[:10]
-        with pytest.raises(RefusalError, match="not on offer"):
-            await pull_prefix(slow)
-        assert await pull_prefix(await ask_holder(slow_holder)) == CONTENT[:10]
+        request, pushed = await ask_holder(slow)
+        assert request.blobs[0].push_id
+        await wait_until(lambda: pushed.received == 30_000)
+        with slow.exchange.offer_blob(Offer(pushed, Priority.UPLOAD)):
+            forwarded = start_fetch(hedge, Source(slow.peer, None))
+            await wait_until(lambda: forwarded.received == 30_000)
+            request, resumed = await ask_holder(hedge)
+        assert resumed is forwarded
+        assert not request.blobs[0].push_id
+        slow.endpoint.set_partition("all")
+        await wait_until(lambda: offer.receiver.identity.name == "hedge")
+        arriving.complete(CONTENT)
+        assert await resumed.wait_for_data() == CONTENT
+        assert offer.served_bytes == len(CONTENT)
+        assert not offer.is_open_to(await author.endpoint.connect_peer(slow.peer))
+
+
+async def test_corrupt_source_is_replaced_and_a_missing_blob_is_named(tmp_path):
+    async with open_network(tmp_path) as network:
+        reader, corrupt, holder = (ExchangeNode(network, name) for name in ("reader", "corrupt", "holder"))
+        corrupt.blobs[DIGEST], holder.blobs[DIGEST] = bytes(len(CONTENT)), CONTENT
+        sources = Sources(holders=(corrupt.peer, holder.peer))
+        assert await reader.exchange.fetch_blob(DIGEST, len(CONTENT), sources, Priority.MERGE) == CONTENT
+        absent = Peer("absent", find_free_address())
+        for peer, code in ((holder.peer, "not_found"), (absent, "peers_unreachable")):
+            with pytest.raises(RefusalError) as refusal:
+                await reader.exchange.fetch_blob(
+                    "0" * 64, 1, Sources((corrupt.peer,), (peer,)), Priority.MERGE
+                )
+            assert refusal.value.code == code
+
+
+async def test_raised_download_overtakes_earlier_ones_through_a_relay(tmp_path):
+    async with open_network(tmp_path) as network:
+        holder = ExchangeNode(network, "holder", LinkConfig(uplink_mbps=40, enforce=True))
+        relay, reader = ExchangeNode(network, "relay"), ExchangeNode(network, "reader")
+        contents = [random.Random(index).randbytes(200_000) for index in range(40)]
+        holder.blobs = {compute_digest(content): content for content in contents}
+        source = Source(relay.peer, Sources(holders=(holder.peer,)))
+        transfers = [start_fetch(reader, source, Priority.REFRESH, content) for content in contents]
+        await transfers[0].wait_for_data()
+        reader.exchange.raise_priority(transfers[-1].digest, 200_000, Priority.FOREGROUND)
+        assert await transfers[-1].wait_for_data() == contents[-1]
+        assert not transfers[-2].received
+
+
+async def test_urgent_download_suspends_the_background_flow_of_another_peer(tmp_path):
+    async with open_network(tmp_path) as network:
+        reader, urgent, background = (ExchangeNode(network, name) for name in ("reader", "urgent", "other"))
+        other_content = CONTENT[::-1]
+        other = Transfer(compute_digest(other_content), len(CONTENT), Priority.REFRESH)
+        arriving = create_arriving_transfer()
+        with (
+            background.exchange.offer_blob(Offer(other, Priority.REFRESH)),
+            urgent.exchange.offer_blob(Offer(arriving, Priority.FOREGROUND)),
+        ):
+            later = start_fetch(reader, Source(background.peer, None), Priority.REFRESH, other_content)
+            await wait_until(lambda: other.readers)
+            outflows = next(iter(other.readers)).owner
+            start_fetch(reader, Source(urgent.peer, None))
+            await wait_until(lambda: outflows._priority_limit < Priority.REFRESH)
+            # The urgent source sends nothing more, so the suspension must end by itself.
+            other.complete(other_content)
+            assert await later.wait_for_data() == other_content

@@ -201,6 +201,12 @@ class Stream:
         self._on_data, self._on_lost = on_data, on_lost
         self.process.call_soon(self._read_data)
 
+    def limit_unsent_bytes(self, byte_count):
+        pass
+
+    def read_statistics(self):
+        return None
+
     def write_data(self, data):
         if not self.is_closed:
             self.deliver_event(self.peer.receive_data, bytes(data))

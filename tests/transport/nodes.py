@@ -30,9 +30,9 @@ class Network:
         self._authority.issue_credentials(name, role, credentials, 1)
         return credentials
 
-    def start_endpoint(self, name, handlers, role="clinic", network="test"):
+    def start_endpoint(self, name, handlers, role="clinic", network="test", link=None):
         """Return the listening endpoint, and how to reach it."""
-        endpoint = Endpoint(network, self.issue_credentials(name, role), LinkConfig(), self.tasks)
+        endpoint = Endpoint(network, self.issue_credentials(name, role), link or LinkConfig(), self.tasks)
         endpoint.handlers = handlers
         endpoint.start_listening(address := find_free_address())
         self.endpoints.append(endpoint)

@@ -159,5 +159,5 @@ async def test_failing_handler_closes_the_connection_and_sees_no_frame_twice(net
 
 async def test_greeting_with_an_invalid_rate_is_refused(network):
     client, server, peer = start_pair(network)
-    server.link.greeting = msgspec.structs.replace(server.link.greeting, uplink_bytes_per_s=float("nan"))
+    server.link.greeting = msgspec.structs.replace(server.link.greeting, downlink_bytes_per_s=float("nan"))
     assert (await get_dial_refusal(client, peer))[0] == "malformed_message"

@@ -1,44 +1,43 @@
-"""One blob's download: ranged requests that resume at the next source when one fails."""
+"""One blob's download: a flow from one source at a time, which resumes at the next when one fails."""
 
-import asyncio
 import logging
-from collections import deque
-from collections.abc import Iterable
-from typing import NamedTuple
-
-import numpy as np
+from collections.abc import Callable, Iterable
+from typing import Final, NamedTuple, Protocol
 
 from peermoe.blobs.access import PUBLIC, is_expected_content
 from peermoe.blobs.messages import Fetch, Sources
 from peermoe.errors import RefusalError
-from peermoe.runtime.tasks import Signal, Worker, discard_futures
+from peermoe.runtime.tasks import Signal, Worker
+from peermoe.runtime.timeouts import Countdown
 from peermoe.transport.connection import Connection
 from peermoe.transport.endpoint import Endpoint, Peer
+from peermoe.transport.inflows import Inflow
+from peermoe.transport.liveness import TICK_S
 
 logger = logging.getLogger(__name__)
 
-MAX_CHUNK_BYTES = 256 << 10
+# Up to this size a blob costs about one round trip, and takes no upload slot.
+SMALL_BLOB_BYTES: Final = 256 << 10
 
-_MIN_CHUNK_BYTES = 8 << 10
-# Each chunk wakes both processes several times. A longer one would be silence enough to cause probes.
-_CHUNK_S = 0.25
-# Requests in flight cover this much transfer time, which exceeds the round trip.
-_WINDOW_S = 0.15
-_MAX_BACKLOG_S = 0.3
-_MAX_WINDOW = 24
-# For all transfers on one connection. The source buffers every chunk that is requested of it.
-_SHARED_WINDOW = 64
-_RETRY_INTERVAL_S = 0.25
-# A source that answers with one of these codes is alive, so it is asked again.
-_TEMPORARY_CODES = ("busy", "no_progress")
-_TEMPORARY_TIMEOUT_S = 20.0
-_NO_UPSTREAM = Sources()
+# Arriving bytes are passed on in units of this size, which a pause of this node can withhold at most.
+_FORWARD_BYTES: Final = 32 << 10
+_RETRY_TICKS: Final = 5
+# A source that answers with one of these codes is alive, so it is asked again for this long.
+_TEMPORARY_CODES: Final = ("busy", "no_progress")
+_TEMPORARY_TIMEOUT_S: Final = 20.0
+_NO_UPSTREAM: Final = Sources()
 
 
 class Source(NamedTuple):
     node: Peer | Connection
     # None for a blob that the node has offered.
     upstream: Sources | None
+
+
+class Reader(Protocol):
+    def wake(self) -> None: ...
+
+    def abort(self, error: RefusalError) -> None: ...
 
 
 def list_sources(sources: Sources, own_name: str) -> list[Source]:
@@ -52,7 +51,7 @@ def list_sources(sources: Sources, own_name: str) -> list[Source]:
 
 
 class Transfer:
-    """A blob in memory. Its first `received` bytes can be served while the rest arrives."""
+    """A blob. Its first `received` bytes can be passed on to `readers` while the rest arrives."""
 
     def __init__(
         self,
@@ -62,122 +61,152 @@ class Transfer:
         data: bytes | memoryview | None = None,
         access_key: bytes = PUBLIC,
     ) -> None:
-        self.access_key = access_key
         self.digest = digest
         self.size = size
         self.priority = priority
-        self.data = memoryview(b"")
-        self.received = 0
-        self.is_verified = False
+        self.access_key = access_key
+        self.data = memoryview(b"" if data is None else data).toreadonly()
+        self.is_verified = data is not None
+        self.received = size if self.is_verified else 0
         self.error: RefusalError | None = None
         self.changed = Signal()
+        self.readers: dict[Reader, None] = {}
+        # The source that is being tried.
+        self.source: Source | None = None
         self._sources: list[Source] = []
-        if data is not None:
-            self.complete(data)
+        self._inflow: Inflow | None = None
+        self._forwarded_bytes = 0
+        self._callbacks: list[Callable[[Transfer], None]] = []
 
     @property
     def key(self) -> tuple[str, int, bytes]:
         return self.digest, self.size, self.access_key
 
+    def add_done_callback(self, callback: Callable[["Transfer"], None]) -> None:
+        """Call `callback` once `is_verified` or `error` is set, at once if that is so already."""
+        if self.is_verified or self.error:
+            callback(self)
+        else:
+            self._callbacks.append(callback)
+
     def complete(self, data: bytes | memoryview) -> None:
         self.data, self.received, self.is_verified = memoryview(data).toreadonly(), self.size, True
-        self.changed.notify_waiters()
+        self._wake_readers()
+        self._finish()
+
+    def fail(self, error: RefusalError) -> None:
+        self.error = error
+        self._abort_readers()
+        self._finish()
 
     def add_sources(self, sources: Iterable[Source], priority: int) -> None:
-        self._sources[:0] = [source for source in sources if source not in self._sources]
-        self.priority = min(self.priority, priority)
-        self.changed.notify_waiters()
+        if new_sources := [source for source in sources if source not in self._sources]:
+            self._sources[:0] = new_sources
+            self.changed.notify_waiters()
+        if priority < self.priority:
+            self.priority = priority
+            if self._inflow:
+                self._inflow.raise_priority(priority)
+
+    def accept_push(self, connection: Connection, push_id: int, buffer: memoryview) -> None:
+        """Call before `download` starts."""
+        self.data, self._inflow = buffer, Inflow(self._receive_piece, self.priority)
+        connection.accept_push(push_id, self._inflow)
 
     async def wait_for_data(self) -> memoryview:
-        await self.changed.wait_until(lambda: self.is_verified or self.error)
+        while not (self.is_verified or self.error):
+            await self.changed.wait_for_change()
         if self.error:
             raise RefusalError(self.error.code, str(self.error))
         return self.data
 
-    async def download(self, endpoint: Endpoint, worker: Worker, retry_s: float) -> None:
-        """Complete the transfer, or set `error` once all sources have failed for `retry_s`."""
-        self.data = np.empty(self.size, np.uint8).data
-        loop = asyncio.get_running_loop()
-        progressed_at = loop.time()
+    async def download(
+        self, endpoint: Endpoint, worker: Worker, retry_s: float, allocate_buffer: Callable[[int], memoryview]
+    ) -> None:
+        """Complete the transfer, or fail it once all sources have failed for `retry_s`.
+
+        The error's code is `not_found` if a holder lacks the blob, and otherwise `peers_unreachable`.
+        """
+        if self._inflow:
+            await self._inflow.ended
+            if self.received == self.size and await self._verify_data(worker):
+                return
+        countdowns: tuple[Countdown, Countdown] | None = None
         while True:
-            received, timeout_s, reason = self.received, retry_s, "there is no source"
+            received, is_temporary = self.received, False
+            code, reason = "peers_unreachable", "there is no source"
             tried: list[Source] = []
             while source := next((source for source in self._sources if source not in tried), None):
                 tried.append(source)
-                try:
-                    await self._pull_chunks(endpoint, source)
-                except (ConnectionError, RefusalError) as error:
-                    reason = str(error)
-                    logger.debug("download of %s interrupted: %s", self.digest, reason)
-                    if isinstance(error, RefusalError) and error.code in _TEMPORARY_CODES:
-                        timeout_s = _TEMPORARY_TIMEOUT_S
+                if len(self.data) != self.size:
+                    self.data = allocate_buffer(self.size)
+                if (error := await self._pull_data(endpoint, source)) is None:
+                    if await self._verify_data(worker):
+                        return
+                    reason = "a source sent bytes with another digest"
                     continue
-                if await worker.run_sized(
-                    self.size // 4, is_expected_content, self.data, self.digest, self.access_key
-                ):
-                    self.complete(self.data)
-                    return
-                reason, self.received = "a source sent bytes with another digest", 0
-                logger.warning("download of %s: %s", self.digest, reason)
-            if self.received > received:
-                progressed_at = loop.time()
-            if loop.time() - progressed_at >= timeout_s:
-                self.error = RefusalError("peers_unreachable", f"cannot fetch blob {self.digest}: {reason}")
-                self.changed.notify_waiters()
+                logger.debug("download of %s interrupted: %s", self.digest, reason := str(error))
+                if isinstance(error, RefusalError) and source.upstream is not None:
+                    is_temporary |= error.code in _TEMPORARY_CODES
+                    if error.code == "not_found" and not source.upstream.holders:
+                        code = error.code
+            if countdowns is None or self.received > received:
+                countdowns = Countdown(retry_s), Countdown(_TEMPORARY_TIMEOUT_S)
+            if [countdown.has_expired() for countdown in countdowns][is_temporary]:
+                self.fail(RefusalError(code, f"cannot fetch blob {self.digest}: {reason}"))
                 return
-            await self.changed.wait_for_change(_RETRY_INTERVAL_S)
+            await self.changed.wait_for_change(_RETRY_TICKS * TICK_S)
 
-    async def _pull_chunks(self, endpoint: Endpoint, source: Source) -> None:
-        node, upstream = source
-        connection = await endpoint.connect_peer(node) if isinstance(node, Peer) else node
-        requested = self.received
-        # Each request's end offset, and its answer.
-        in_flight: deque[tuple[int, asyncio.Future[bytes]]] = deque()
-
-        def request_range(start: int, stop: int) -> tuple[int, asyncio.Future[bytes]]:
-            request = Fetch(
-                self.digest, self.size, start, stop - start, self.priority, upstream, self.access_key
-            )
-            return stop, connection.start_call(request)
-
-        endpoint.link.download_count += 1
+    async def _pull_data(self, endpoint: Endpoint, source: Source) -> Exception | None:
+        node, upstream = self.source = source
         try:
-            while self.received < self.size:
-                chunk_bytes, window = _choose_window(endpoint, connection)
-                while requested < self.size and len(in_flight) < window:
-                    if in_flight and _is_congested(endpoint, connection, self.priority):
-                        break
-                    start, requested = requested, min(requested + chunk_bytes, self.size)
-                    in_flight.append(request_range(start, requested))
-                    # The first request has told the relay where the blob is.
-                    upstream = upstream and _NO_UPSTREAM
-                stop, answer = in_flight.popleft()
-                chunk = await answer
-                if not 0 < len(chunk) <= stop - self.received:
-                    raise ConnectionAbortedError(f"{connection.identity.name} sent {len(chunk)} bytes")
-                self.data[self.received : self.received + len(chunk)] = chunk
-                self.received += len(chunk)
-                self.changed.notify_waiters()
-                if self.received < stop:
-                    in_flight.appendleft(request_range(self.received, stop))
-        finally:
-            endpoint.link.download_count -= 1
-            discard_futures(answer for _, answer in in_flight)
+            connection = await endpoint.connect_peer(node) if isinstance(node, Peer) else node
+            request = Fetch(self.digest, self.size, self.received, self.priority, upstream, self.access_key)
+            connection.start_download(request, inflow := Inflow(self._receive_piece, self.priority))
+        except ConnectionError as error:
+            return error
+        self._inflow = inflow
+        if (failure := await inflow.ended) is None and self.received < self.size:
+            return ConnectionAbortedError(f"{connection.identity.name} ended after {self.received} bytes")
+        return None if self.received == self.size else failure
 
+    def _receive_piece(self, piece: memoryview) -> None:
+        stop = self.received + len(piece)
+        if stop > self.size:
+            assert self._inflow
+            self._inflow.cancel()
+            return
+        self.data[self.received : stop] = piece
+        self.received = stop
+        if self.readers and (stop - self._forwarded_bytes >= _FORWARD_BYTES or stop == self.size):
+            self._wake_readers()
 
-def _is_congested(endpoint: Endpoint, connection: Connection, priority: int) -> bool:
-    """The cap acts behind the socket, so only asking for less keeps the wire itself at the rate."""
-    downlink = endpoint.link.downlink
-    is_downlink_full = downlink is not None and downlink.compute_backlog_s(priority) > _MAX_BACKLOG_S
-    return is_downlink_full or connection.call_count >= _SHARED_WINDOW
+    async def _verify_data(self, worker: Worker) -> bool:
+        if await worker.run_sized(
+            self.size // 4, is_expected_content, self.data, self.digest, self.access_key
+        ):
+            self.complete(self.data)
+        else:
+            logger.warning("download of %s: a source sent bytes with another digest", self.digest)
+            self.received = self._forwarded_bytes = 0
+            self._abort_readers()
+        return self.is_verified
 
+    def _wake_readers(self) -> None:
+        self._forwarded_bytes = self.received
+        for reader in self.readers:
+            reader.wake()
 
-def _choose_window(endpoint: Endpoint, connection: Connection) -> tuple[int, int]:
-    """Return the chunk size and the number of requests in flight."""
-    downlink = endpoint.link.downlink
-    # Each download keeps a chunk in flight, so the chunks of many must shrink to keep the wire at the cap.
-    share = downlink.bytes_per_s / endpoint.link.download_count if downlink else None
-    caps = [connection.peer_greeting.uplink_bytes_per_s, share]
-    rate = min(filter(None, caps), default=float(1 << 30))
-    chunk_bytes = int(min(max(rate * _CHUNK_S, _MIN_CHUNK_BYTES), MAX_CHUNK_BYTES))
-    return chunk_bytes, int(min(rate * _WINDOW_S / chunk_bytes + 2, _MAX_WINDOW))
+    def _abort_readers(self) -> None:
+        for reader in list(self.readers):
+            reader.abort(RefusalError("not_found", f"the source does not have blob {self.digest}"))
+
+    def _finish(self) -> None:
+        if self._inflow:
+            self._inflow.cancel()
+        # Both refer to connections, and the flow back to this transfer, whose blob would await a collection.
+        self._inflow, self.source, self._sources = None, None, []
+        self.changed.notify_waiters()
+        callbacks, self._callbacks = self._callbacks, []
+        for callback in callbacks:
+            callback(self)

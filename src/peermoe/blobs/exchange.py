@@ -2,13 +2,17 @@
 
 import asyncio
 import contextlib
-from collections.abc import Awaitable, Callable, Coroutine, Iterator, Sequence
+from collections.abc import Awaitable, Callable, Iterator, Sequence
 from dataclasses import dataclass
-from typing import Any
+from typing import Final
+
+import numpy as np
 
 from peermoe.blobs.access import PUBLIC, compute_access_key
-from peermoe.blobs.download import MAX_CHUNK_BYTES, Source, Transfer, list_sources
-from peermoe.blobs.messages import Fetch, Priority, Sources
+from peermoe.blobs.download import SMALL_BLOB_BYTES, Source, Transfer, list_sources
+from peermoe.blobs.messages import Fetch, OfferedBlob, Priority, Sources
+from peermoe.blobs.offer import Offer as Offer
+from peermoe.blobs.offer import TransferFlow
 from peermoe.errors import RefusalError
 from peermoe.runtime.tasks import TaskOwner, Worker
 from peermoe.transport.connection import BulkData, Connection
@@ -16,12 +20,10 @@ from peermoe.transport.endpoint import Endpoint
 
 # Returns the verified blob with a digest from this node's memory or disk, or None.
 LocalReader = Callable[[str], Awaitable[bytes | memoryview | None]]
+_Key = tuple[str, int, bytes]
 
-_SLOT_IDLE_S = 5.0
-# Bounds the wait if stale routes ever make two relays fetch from each other.
-_NO_PROGRESS_S = 3.0
-# A chunk that arrives more slowly is passed on in parts, so that a pause of this node loses little of it.
-_PARTIAL_CHUNK_S = 0.2
+# An unused blob stays cached for two of these periods, and a relay waits for another for one or two.
+_SWEEP_S: Final = 2.5
 
 
 @dataclass(slots=True)
@@ -30,22 +32,18 @@ class _Use:
     used_at: float
 
 
-@dataclass(slots=True, eq=False)
-class Offer:
-    """A blob that this node has asked a peer to pull. Its `priority` may change during the upload."""
+class _ServedFlow(TransferFlow):
+    def __init__(self, transfer: Transfer, request: Fetch, slots: dict["_ServedFlow", None]) -> None:
+        super().__init__(transfer, request.offset, request.priority)
+        self._slots = slots
 
-    transfer: Transfer
-    priority: int
-    served_bytes: int = 0
-    # The holder that was asked last, and the last one that began to pull when it was asked.
-    asked: Connection | None = None
-    puller: Connection | None = None
+    def handle_priority_request(self, priority: int) -> None:
+        super().handle_priority_request(priority)
+        self.transfer.add_sources((), _get_relay_priority(priority))
 
-    def admit_puller(self, connection: Connection) -> bool:
-        """A holder that wakes after its hedge has begun to pull would cost the uplink a second upload."""
-        if connection is self.asked:
-            self.puller = connection
-        return self.puller in (None, connection)
+    def handle_end(self) -> None:
+        super().handle_end()
+        self._slots.pop(self, None)
 
 
 class BlobExchange:
@@ -62,21 +60,25 @@ class BlobExchange:
     ) -> None:
         self.endpoint = endpoint
         self.peak_slot_count = 0
-        self._tasks = tasks
-        self._worker = worker
         self.read_local = read_local
+        # Returns a public blob that is in memory. It is asked before `read_local`, and costs no task.
+        self.find_cached: Callable[[str], bytes | memoryview | None] = lambda _: None
         # Whether the local blob with a digest is available only with its access key.
         self.is_restricted: Callable[[str], bool] = lambda _: False
+        # Returns the writable buffer of a download. Its pages take memory only once they are written.
+        self.allocate_buffer: Callable[[int], memoryview] = lambda size: np.empty(size, np.uint8).data
+        self._tasks = tasks
+        self._worker = worker
         self._max_blob_bytes = max_blob_bytes
         self._cache_bytes = cache_bytes
         self._slot_count = slot_count
         self._loop = asyncio.get_running_loop()
-        self._downloads: dict[tuple[str, int, bytes], Transfer] = {}
-        self._cache: dict[tuple[str, int, bytes], _Use] = {}
+        self._downloads: dict[_Key, Transfer] = {}
+        self._cache: dict[_Key, _Use] = {}
         self._cached_bytes = 0
         self._offers: dict[str, list[Offer]] = {}
-        self._slots: dict[tuple[Connection, str], _Use] = {}
-        tasks.start_service(self._expire_periodically())
+        self._slots: dict[_ServedFlow, None] = {}
+        tasks.start_service(self._sweep_periodically())
 
     def start_transfer(
         self,
@@ -88,17 +90,19 @@ class BlobExchange:
         access_key: bytes = PUBLIC,
     ) -> Transfer:
         """Return the blob's transfer, which concurrent callers share. A local copy is used first."""
-        if size > self._max_blob_bytes:
-            raise RefusalError("blob_too_large", f"{size} bytes exceed the limit of {self._max_blob_bytes}")
         key = (digest, size, access_key)
-        if cached := self._cache.pop(key, None):
-            self._cache[key], cached.used_at = cached, self._loop.time()
-            return cached.transfer
-        if key not in self._downloads:
-            self._downloads[key] = Transfer(digest, size, priority, None, access_key)
-            self._tasks.start_task(self._run_transfer(self._downloads[key], retry_s))
-        self._downloads[key].add_sources(sources, priority)
-        return self._downloads[key]
+        if transfer := self._find_complete(key, priority):
+            return transfer
+        if (transfer := self._downloads.get(key)) is None:
+            if size > self._max_blob_bytes:
+                message = f"{size} bytes exceed the limit of {self._max_blob_bytes}"
+                raise RefusalError("blob_too_large", message)
+            transfer = self._downloads[key] = Transfer(digest, size, priority, None, access_key)
+            # The first callback, so that any other may start the same transfer again.
+            transfer.add_done_callback(self._finish_transfer)
+            self._tasks.start_task(self._run_transfer(transfer, retry_s))
+        transfer.add_sources(sources, priority)
+        return transfer
 
     async def fetch_blob(
         self,
@@ -113,15 +117,28 @@ class BlobExchange:
         listed = list_sources(sources, self.endpoint.identity.name)
         return await self.start_transfer(digest, size, listed, priority, retry_s, access_key).wait_for_data()
 
+    def receive_blob(
+        self, connection: Connection, blob: OfferedBlob, priority: int, retry_s: float
+    ) -> Transfer:
+        """Call while the Store request is handled, because pushed bytes follow it at once."""
+        is_new = (blob.pin.digest, blob.size, blob.access_key) not in self._downloads
+        transfer = self.start_transfer(
+            blob.pin.digest, blob.size, [Source(connection, None)], priority, retry_s, blob.access_key
+        )
+        if blob.push_id and is_new and not transfer.is_verified:
+            transfer.accept_push(connection, blob.push_id, self.allocate_buffer(blob.size))
+        elif blob.push_id:
+            connection.decline_push(blob.push_id)
+        return transfer
+
     def raise_priority(self, digest: str, size: int, priority: int) -> None:
         if transfer := self._downloads.get((digest, size, PUBLIC)):
             transfer.add_sources((), priority)
 
     def cache_transfer(self, transfer: Transfer) -> None:
         """Keep a complete blob in memory for the peers that are about to ask for it."""
-        key = transfer.key
-        self._cached_bytes += transfer.size * (self._cache.pop(key, None) is None)
-        self._cache[key] = _Use(transfer, self._loop.time())
+        self._cached_bytes += transfer.size * (self._cache.pop(transfer.key, None) is None)
+        self._cache[transfer.key] = _Use(transfer, self._loop.time())
         self._trim_cache()
 
     @contextlib.contextmanager
@@ -135,88 +152,61 @@ class BlobExchange:
             if not offers:
                 del self._offers[offer.transfer.digest]
 
-    def serve_fetch(self, connection: Connection, request: Fetch) -> BulkData | Coroutine[Any, Any, BulkData]:
-        stop = request.offset + request.length
-        if request.length > MAX_CHUNK_BYTES or stop > request.size:
-            raise RefusalError("bad_request", f"bytes {request.offset} to {stop} are not a valid chunk")
-        if request.upstream is not None:
-            transfer, priority = self._use_slot(connection, request, request.upstream), request.priority
-        elif offers := [
-            item
-            for item in self._offers.get(request.digest, ())
-            if item.transfer.access_key == request.access_key and item.admit_puller(connection)
-        ]:
-            transfer, priority = offers[0].transfer, min(offer.priority for offer in offers)
-            offers[-1].served_bytes += request.length
-        else:
+    def serve_fetch(self, connection: Connection, request: Fetch) -> BulkData:
+        if request.offset > request.size:
+            raise RefusalError("bad_request", f"offset {request.offset} exceeds the size {request.size}")
+        key = (request.digest, request.size, request.access_key)
+        if request.upstream is None:
+            for offer in reversed(self._offers.get(request.digest, ())):
+                if offer.transfer.key == key and not offer.transfer.error and offer.is_open_to(connection):
+                    return offer.start_flow(connection, request.offset)
             raise RefusalError("not_found", f"blob {request.digest} is not on offer")
-        if transfer.received >= stop:
-            return self._slice_chunk(connection, transfer, request, priority)
-        return self._await_chunk(connection, transfer, request, priority)
-
-    async def _await_chunk(
-        self, connection: Connection, transfer: Transfer, request: Fetch, priority: int
-    ) -> BulkData:
-        started_at = progressed_at = self._loop.time()
-        received = transfer.received
-        while transfer.received < request.offset + request.length:
-            # A download's slot ends with its last chunk, so no earlier one may need a second request.
-            has_part = request.upstream is None and transfer.received > request.offset
-            if has_part and self._loop.time() - started_at >= _PARTIAL_CHUNK_S:
-                break
-            if transfer.received != received:
-                progressed_at, received = self._loop.time(), transfer.received
-            if transfer.error or self._loop.time() - progressed_at >= _NO_PROGRESS_S:
-                self._slots.pop((connection, request.digest), None)
-                code = "not_found" if transfer.error else "no_progress"
-                raise RefusalError(code, f"{self.endpoint.identity.name} does not have {request.digest}")
-            await transfer.changed.wait_for_change(_NO_PROGRESS_S)
-        return self._slice_chunk(connection, transfer, request, priority)
-
-    def _slice_chunk(
-        self, connection: Connection, transfer: Transfer, request: Fetch, priority: int
-    ) -> BulkData:
-        stop = min(request.offset + request.length, transfer.received)
-        if stop == request.size:
-            self._slots.pop((connection, request.digest), None)
-        return BulkData(transfer.data[request.offset : stop], priority)
-
-    def _use_slot(self, connection: Connection, request: Fetch, upstream: Sources) -> Transfer:
-        key = (connection, request.digest)
-        if slot := self._slots.get(key):
-            slot.used_at = self._loop.time()
-            slot.transfer.priority = min(slot.transfer.priority, request.priority)
-            return slot.transfer
         # Background traffic leaves half of the slots to the round.
         limit = self._slot_count if request.priority < Priority.REPAIR else self._slot_count // 2
-        if len(self._slots) >= limit:
-            self._expire_slots()
-        if len(self._slots) >= limit:
+        needs_slot = request.size > SMALL_BLOB_BYTES
+        if needs_slot and len(self._slots) >= limit:
             raise RefusalError(
                 "busy", f"all {limit} upload slots of {self.endpoint.identity.name} are in use"
             )
-        sources = list_sources(upstream, self.endpoint.identity.name)
-        # A whole group waits for a relay, so its own download goes ahead of the source's other members.
-        priority = Priority.MERGE if request.priority < Priority.UPLOAD else request.priority - 1
-        transfer = self.start_transfer(
-            request.digest, request.size, sources, priority, 0.0, request.access_key
+        priority = _get_relay_priority(request.priority)
+        transfer = self._find_complete(key, priority) or self.start_transfer(
+            request.digest,
+            request.size,
+            list_sources(request.upstream, self.endpoint.identity.name),
+            priority,
+            access_key=request.access_key,
         )
-        self._slots[key] = _Use(transfer, self._loop.time())
-        self.peak_slot_count = max(self.peak_slot_count, len(self._slots))
-        return transfer
+        flow = _ServedFlow(transfer, request, self._slots)
+        if needs_slot:
+            self._slots[flow] = None
+            self.peak_slot_count = max(self.peak_slot_count, len(self._slots))
+        return flow
 
-    def _expire_slots(self) -> None:
-        oldest = self._loop.time() - _SLOT_IDLE_S
-        self._slots = {key: slot for key, slot in self._slots.items() if slot.used_at > oldest}
+    def _find_complete(self, key: _Key, priority: int) -> Transfer | None:
+        if cached := self._cache.pop(key, None):
+            self._cache[key], cached.used_at = cached, self._loop.time()
+            return cached.transfer
+        digest, size, access_key = key
+        data = None if access_key else self.find_cached(digest)
+        return Transfer(digest, size, priority, data) if data is not None and len(data) == size else None
 
-    async def _expire_periodically(self) -> None:
+    async def _sweep_periodically(self) -> None:
+        progress: dict[_Key, int] = {}
         while True:
-            await asyncio.sleep(_SLOT_IDLE_S)
-            self._expire_slots()
+            await asyncio.sleep(_SWEEP_S)
             self._trim_cache()
+            # Stale routes can make two relays fetch from each other. Their requesters then go on.
+            relayed = {key: transfer for key, transfer in self._downloads.items() if _is_relayed(transfer)}
+            for key, transfer in relayed.items():
+                if progress.get(key) == transfer.received:
+                    for reader in list(transfer.readers):
+                        reader.abort(
+                            RefusalError("no_progress", f"the relay does not receive {transfer.digest}")
+                        )
+            progress = {key: transfer.received for key, transfer in relayed.items()}
 
     def _trim_cache(self) -> None:
-        oldest = self._loop.time() - _SLOT_IDLE_S
+        oldest = self._loop.time() - 2 * _SWEEP_S
         while self._cache:
             key, cached = next(iter(self._cache.items()))
             if self._cached_bytes <= self._cache_bytes and cached.used_at > oldest:
@@ -241,11 +231,22 @@ class BlobExchange:
             if data is not None:
                 transfer.complete(data)
             else:
-                await transfer.download(self.endpoint, self._worker, retry_s)
+                await transfer.download(self.endpoint, self._worker, retry_s, self.allocate_buffer)
         finally:
-            del self._downloads[transfer.key]
             if not (transfer.is_verified or transfer.error):
-                transfer.error = RefusalError("peers_unreachable", f"the fetch of {transfer.digest} ended")
-                transfer.changed.notify_waiters()
+                transfer.fail(RefusalError("peers_unreachable", f"the fetch of {transfer.digest} ended"))
+
+    def _finish_transfer(self, transfer: Transfer) -> None:
+        del self._downloads[transfer.key]
         if transfer.is_verified:
             self.cache_transfer(transfer)
+
+
+def _get_relay_priority(priority: int) -> int:
+    """A whole group waits for a relay, so its own download goes ahead of the source's other members."""
+    return Priority.MERGE if priority < Priority.UPLOAD else priority - 1
+
+
+def _is_relayed(transfer: Transfer) -> bool:
+    """Whether the transfer waits for a node that may itself be waiting for the blob."""
+    return bool(transfer.source and transfer.source.upstream and transfer.source.upstream.holders)

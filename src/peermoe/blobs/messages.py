@@ -9,6 +9,7 @@ from peermoe.blobs.access import PUBLIC, AccessKey
 from peermoe.blobs.plan import SumNode
 from peermoe.blobs.store import Digest, Pin
 from peermoe.transport.endpoint import Peer
+from peermoe.transport.frames import BACKGROUND_PRIORITY
 
 Count = Annotated[int, msgspec.Meta(ge=0)]
 PriorityValue = Annotated[int, msgspec.Meta(ge=1, le=255)]
@@ -21,7 +22,7 @@ class Priority(enum.IntEnum):
     FOREGROUND = 2
     UPLOAD = 10
     SHARED_UPDATE = 100
-    REPAIR = 150
+    REPAIR = BACKGROUND_PRIORITY
     BACKLOG = 180
     REFRESH = 200
 
@@ -38,12 +39,11 @@ class _Request(msgspec.Struct, frozen=True, array_like=True, tag=True):
 
 
 class Fetch(_Request, frozen=True, gc=False):
-    """Answered with 1 to `length` raw bytes. Without `upstream`, only a blob on offer is served."""
+    """Answered with the bytes from `offset` on. Without `upstream`, only a blob on offer is served."""
 
     digest: Digest
     size: Count
     offset: Count
-    length: Count
     priority: PriorityValue
     upstream: Sources | None
     access_key: AccessKey = PUBLIC
@@ -52,8 +52,8 @@ class Fetch(_Request, frozen=True, gc=False):
 class OfferedBlob(msgspec.Struct, frozen=True, array_like=True):
     pin: Pin
     size: Count
-    # A small blob travels in the request; the holder pulls any other over the same connection.
-    content: bytes | None = None
+    # The flow that follows the request. With 0 the holder pulls the blob over the same connection.
+    push_id: Annotated[int, msgspec.Meta(ge=0, le=0xFFFFFFFF)] = 0
     access_key: AccessKey = PUBLIC
 
 

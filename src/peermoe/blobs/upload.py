@@ -6,7 +6,7 @@ from collections.abc import Mapping, Sequence
 
 from peermoe.blobs.access import compute_access_key
 from peermoe.blobs.exchange import BlobExchange, Offer
-from peermoe.blobs.messages import OfferedBlob, Store, Stored
+from peermoe.blobs.messages import OfferedBlob, Priority, Store, Stored
 from peermoe.blobs.store import Pin
 from peermoe.errors import RefusalError
 from peermoe.transport.connection import Connection
@@ -14,9 +14,7 @@ from peermoe.transport.endpoint import Peer
 
 logger = logging.getLogger(__name__)
 
-MAX_INLINE_BYTES = 32 << 10
-# An inline blob travels at control priority, so it must not occupy a capped uplink for longer than this.
-_MAX_INLINE_S = 0.05
+MAX_INLINE_BYTES = 256 << 10
 
 
 async def place_blobs(
@@ -52,21 +50,22 @@ async def request_store(
     candidates: Sequence[Peer] = (),
     forward_count: int = 0,
 ) -> list[str]:
-    uplink = exchange.endpoint.link.uplink
-    inline_limit = min(MAX_INLINE_BYTES, uplink.bytes_per_s * _MAX_INLINE_S) if uplink else MAX_INLINE_BYTES
-    blobs = []
+    blobs, pushes = [], []
     with contextlib.ExitStack() as stack:
         for pin, offer in offers.items():
             stack.enter_context(exchange.offer_blob(offer))
-            transfer, offer.asked = offer.transfer, connection
+            stack.callback(offer.abort_flows, lambda other: other is connection)
+            transfer, offer.asked, push_id = offer.transfer, connection, 0
             if pin.clinic and not transfer.access_key:
                 transfer.access_key = compute_access_key(transfer.data)
-            is_inline = transfer.is_verified and transfer.size <= inline_limit
-            blobs.append(
-                OfferedBlob(
-                    pin, transfer.size, bytes(transfer.data) if is_inline else None, transfer.access_key
-                )
-            )
+            # A hedge, or the target of a repair, may have part or all of the blob, so it pulls what it lacks.
+            if not (offer.served_bytes or transfer.error) and offer.priority < Priority.REPAIR:
+                pushes.append((offer, push_id := connection.allocate_push_id()))
+            blobs.append(OfferedBlob(pin, transfer.size, push_id, transfer.access_key))
         priority = min(offer.priority for offer in offers.values())
-        request = Store(blobs, list(candidates) if forward_count else [], forward_count, priority)
-        return (await connection.call_peer(request, Stored)).holders
+        response = connection.start_call(
+            Store(blobs, list(candidates) if forward_count else [], forward_count, priority)
+        )
+        for offer, push_id in pushes:
+            connection.push_data(push_id, offer.start_flow(connection, 0))
+        return connection.decode_response(await response, Stored).holders

@@ -20,6 +20,9 @@ logger = logging.getLogger(__name__)
 _MIN_REDIAL_S, _MAX_REDIAL_S = 0.3, 300.0
 # The delay is this share of the outage so far, so the number of attempts grows with its logarithm.
 _OUTAGE_SHARE = 0.1
+# Of the coordinator's probe interval: when the clinic probes, and when it does so behind a NAT or proxy that
+# has dropped an idle connection. A shorter interval would not fit in the coordinator's allowance.
+_PROBE_RATIO, _KEEPALIVE_RATIO = 1.25, 1 / 3
 # OpenSSL's reasons. Under TLS 1.3 the coordinator's alert arrives as the loss of an open connection.
 _REJECTED_CERTIFICATE_PATTERN = re.compile("CERTIFICATE_VERIFY_FAILED|_ALERT_")
 # IP-level bytes of SYN and RST; of an attempt that ends within the handshake; and of a whole handshake.
@@ -33,6 +36,8 @@ class CoordinatorDialer:
         self.probe_interval_s = 4.0
         self.last_error = "not connected yet"
         self.is_revoked = False
+        # Connections that fell silent although the coordinator accepted a new one at once.
+        self.idle_drop_count = 0
         self.changed = Signal()
         self._endpoint = endpoint
         self._loop = asyncio.get_running_loop()
@@ -51,6 +56,7 @@ class CoordinatorDialer:
     ) -> None:
         """Dial `address` for as long as the process runs. `serve` returns once its connection has closed."""
         closed_at, rejection_count, logged_message = self._loop.time(), 0, ""
+        has_expired = False
         while True:
             if (delay_s := self.debt.compute_delay(address)) > self.probe_interval_s:
                 self.last_error = (
@@ -65,9 +71,11 @@ class CoordinatorDialer:
             # A slow failure may mean that the coordinator is overloaded.
             min_delay_s = max((self._loop.time() - dialled_at) / 5, _MIN_REDIAL_S)
             if isinstance(result, Exception):
-                error = result
+                error, has_expired = result, False
             else:
+                self.idle_drop_count += has_expired and min_delay_s == _MIN_REDIAL_S
                 await serve(result)
+                has_expired = result.lease.has_expired
                 error, closed_at = result.close_reason, self._loop.time()
             self.last_error = f"{address}: {str(error) or type(error).__name__}"
             self.is_revoked |= not credentials and isinstance(error, RefusalError) and error.code == "revoked"
@@ -100,13 +108,11 @@ class CoordinatorDialer:
         return RefusalError("forbidden", "the node there is not a coordinator")
 
     async def wait_for_disconnect(self, connection: Connection, timeout_s: float) -> None:
+        connection.closed.add_done_callback(lambda _: self.changed.notify_waiters())
         while not connection.closed.done():
-            probe_after_s = 1.25 * self.probe_interval_s
-            quiet_s = connection.lease.renewed_at + probe_after_s - self._loop.time()
-            await asyncio.wait([connection.closed], timeout=max(quiet_s, TICK_S))
-            connection.probe_if_silent(self._loop.time(), probe_after_s)
-            if connection.lease.unanswered_s > timeout_s:
-                connection.abort()
+            ratio = _KEEPALIVE_RATIO if self.idle_drop_count else _PROBE_RATIO
+            connection.watch_liveness(ratio * self.probe_interval_s, timeout_s)
+            await self.changed.wait_for_change()
 
     async def _wait_to_redial(self, closed_at: float, min_delay_s: float, rejection_count: int) -> None:
         failed_at, jitter = self._loop.time(), random.uniform(0.5, 1.5)

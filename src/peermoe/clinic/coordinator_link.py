@@ -92,6 +92,10 @@ class CoordinatorLink:
         self.changed.notify_waiters()
         self._charge_session()
         self.connection.send_notification(link.RequestSettlement())
+        # The first drop turns keepalives on. Each connection that was open by then may add another.
+        if self.dialer.idle_drop_count > 2 * len(self._addresses):
+            message = "a NAT, firewall or proxy drops idle connections despite keepalives; raise its timeout"
+            self.report_problem("idle_connection_dropped", message)
         self._request_credit()
         self._flush_messages()
 

@@ -2,11 +2,13 @@
 
 import asyncio
 import logging
+from collections.abc import Coroutine
+from typing import Any
 
 import msgspec
 
-from peermoe.blobs.access import PUBLIC, compute_access_key, is_expected_content
-from peermoe.blobs.download import Source, Transfer
+from peermoe.blobs.access import PUBLIC, compute_access_key
+from peermoe.blobs.download import Transfer
 from peermoe.blobs.exchange import Offer
 from peermoe.blobs.messages import OfferedBlob, Priority, Store, Stored
 from peermoe.blobs.store import Entry, Pin
@@ -59,14 +61,14 @@ class Holder:
             self._context.link.report_problem(error.code, str(error))
             raise
 
-    async def serve_store(self, connection: Connection, request: Store) -> Stored:
-        # The sender's failure must not end the transfer, which another sender may already have joined.
-        result = await asyncio.shield(
-            self._context.tasks.start_task(self._store_and_forward(connection, request))
-        )
-        if isinstance(result, RefusalError):
-            raise result
-        return result
+    def serve_store(self, connection: Connection, request: Store) -> Coroutine[Any, Any, Stored]:
+        if not request.blobs:
+            raise RefusalError("bad_request", "the request has no blobs")
+        offers = {
+            blob.pin: Offer(self._receive_blob(connection, blob, request.priority), request.priority)
+            for blob in request.blobs
+        }
+        return _await_stored(self._context.tasks.start_task(self._store_and_forward(offers, request)))
 
     async def replicate_blobs(self, message: Replicate) -> None:
         if message.pins[0] in self._replicating:
@@ -83,15 +85,9 @@ class Holder:
         finally:
             self._replicating.remove(message.pins[0])
 
-    async def _store_and_forward(self, connection: Connection, request: Store) -> Stored | RefusalError:
+    async def _store_and_forward(self, offers: dict[Pin, Offer], request: Store) -> Stored | RefusalError:
         context, forwarding = self._context, None
         try:
-            offers = {
-                blob.pin: Offer(self._receive_blob(connection, blob, request.priority), request.priority)
-                for blob in request.blobs
-            }
-            if not offers:
-                raise RefusalError("bad_request", "the request has no blobs")
             if request.forward_count:
                 placing = place_blobs(context.exchange, offers, request.candidates, request.forward_count)
                 forwarding = asyncio.ensure_future(placing)
@@ -144,18 +140,7 @@ class Holder:
             raise RefusalError("bad_request", f"{context.name} cannot hold {pin}")
         if pin.clinic and blob.size > context.codec.max_size:
             raise RefusalError("invalid_delta", f"{blob.size} bytes are too many for a contribution")
-        if blob.content is None:
-            sources = [Source(connection, None)]
-            return context.exchange.start_transfer(
-                pin.digest, blob.size, sources, priority, _RESUME_WINDOW_S, blob.access_key
-            )
-        if len(blob.content) != blob.size or not is_expected_content(
-            blob.content, pin.digest, blob.access_key
-        ):
-            raise RefusalError("bad_request", f"the content does not have digest {pin.digest}")
-        transfer = Transfer(pin.digest, blob.size, priority, blob.content, blob.access_key)
-        context.exchange.cache_transfer(transfer)
-        return transfer
+        return context.exchange.receive_blob(connection, blob, priority, _RESUME_WINDOW_S)
 
     async def _measure_contribution(self, data: memoryview) -> float:
         context = self._context
@@ -164,3 +149,11 @@ class Holder:
         except ValueError as error:
             context.link.report_problem("invalid_delta", str(error))
             raise RefusalError("invalid_delta", str(error)) from error
+
+
+async def _await_stored(task: asyncio.Task[Stored | RefusalError]) -> Stored:
+    # The sender's failure must not end the transfer, which another sender may already have joined.
+    result = await asyncio.shield(task)
+    if isinstance(result, RefusalError):
+        raise result
+    return result

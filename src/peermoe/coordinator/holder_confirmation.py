@@ -9,7 +9,7 @@ from peermoe.coordinator.core.machine import CoordinatorMachine
 from peermoe.errors import RefusalError
 from peermoe.protocol.control import ConfirmSession
 from peermoe.transport.connection import Connection
-from peermoe.transport.liveness import RoundTripEstimator
+from peermoe.transport.liveness import FailureDetector
 
 # One request and its response, with TLS and TCP/IP headers.
 _CONFIRMATION_BYTES = 360
@@ -23,12 +23,12 @@ class HolderConfirmation:
         machine: CoordinatorMachine,
         allowance: Allowance,
         sessions: Mapping[str, Connection],
-        estimator: RoundTripEstimator,
+        detector: FailureDetector,
     ) -> None:
         self._machine = machine
         self._allowance = allowance
         self._sessions = sessions
-        self._estimator = estimator
+        self._detector = detector
         # When the token bucket of confirmation bytes will be full again.
         self._refilled_at = 0.0
 
@@ -39,7 +39,7 @@ class HolderConfirmation:
         if subjects := repairer.list_under_replicated():
             return subjects
         connections = {name: self._sessions[name] for name in sorted(repairer.list_holders())}
-        timeout_s = self._estimator.compute_timeout()
+        timeout_s = self._detector.compute_timeout()
         if not await self._reserve_bytes(len(connections) * _CONFIRMATION_BYTES, timeout_s):
             return ["unconfirmed: the byte allowance has no room to ask the holders; ask again later"]
         unconfirmed = dict(connections)
@@ -54,8 +54,7 @@ class HolderConfirmation:
                 await asyncio.gather(*map(confirm_holder, connections))
         for connection in unconfirmed.values():
             # This expires the lease, so that later reads need no timeout and repair starts.
-            if not connection.lease.is_probing:
-                connection.probe_if_silent(asyncio.get_running_loop().time(), 0.0)
+            connection.probe_peer()
         return [f"unconfirmed: the copies on {name}" for name in unconfirmed]
 
     async def _reserve_bytes(self, byte_count: int, max_wait_s: float) -> bool:

@@ -76,7 +76,7 @@ class CoordinatorService:
         self._matcher = matcher
         self._environment = environment
         self.endpoint = Endpoint(
-            self.genesis.network, config.credentials, config.link, tasks, None, 256, environment.network
+            self.genesis.network, config.credentials, config.link, tasks, None, environment.network
         )
         if self.endpoint.identity.role != tls.COORDINATOR_ROLE:
             raise InputError(f"{config.credentials.certificate_file} is not a coordinator's certificate")
@@ -116,7 +116,7 @@ class CoordinatorService:
         assert self._epoch
         if subjects := await self._epoch[1].confirmation.list_under_replicated():
             return subjects
-        timeout_s = self.endpoint.link.estimator.compute_timeout()
+        timeout_s = self.endpoint.detector.compute_timeout()
         is_committed = await self._committed.wait_until(lambda: self.progress.sequence >= sequence, timeout_s)
         return [] if is_committed else ["unconfirmed: the ledger's latest records are not committed"]
 

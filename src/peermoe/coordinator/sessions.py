@@ -3,6 +3,7 @@
 import asyncio
 import itertools
 from collections.abc import Coroutine, Mapping
+from functools import partial
 from typing import Any
 
 import msgspec
@@ -22,15 +23,13 @@ from peermoe.protocol import control
 from peermoe.runtime.tasks import Signal, TaskOwner, Worker
 from peermoe.transport.connection import Connection, Response
 from peermoe.transport.endpoint import Endpoint
-from peermoe.transport.liveness import SUSPICION_S, TICK_S
+from peermoe.transport.liveness import TICK_S
 
 _MESSAGES_DECODER = msgspec.msgpack.Decoder(list[control.ClinicMessage])
 _REQUEST_DECODER = msgspec.msgpack.Decoder(Fetch | control.ListSharedHeads)
 # A session that has been silent this long is closed, which frees the messages queued for it.
 _SESSION_TIMEOUT_S = 120.0
 _FULL_SCAN_TICKS = 10
-_MAX_SUSPECT_SHARE = 0.08
-_OVERLOAD_FACTOR = 6
 _UPLOADING_PROBE_RATIO = 6
 
 
@@ -49,7 +48,6 @@ class Sessions:
         self.flushed = Signal()
         self.allowance = allowance
         self._machine = machine
-        self._endpoint = endpoint
         self._held_back: dict[Connection, tuple[float, list[control.CoordinatorMessage]]] = {}
         self._loop = asyncio.get_running_loop()
         # This exchange has no local blobs, and only the shared reducer starts transfers on it or offers any.
@@ -65,9 +63,9 @@ class Sessions:
         self.shared = SharedReducer(
             machine, allowance, self.connections, self._exchange, worker, self.flushed
         )
-        self.confirmation = HolderConfirmation(machine, allowance, self.connections, endpoint.link.estimator)
+        self.confirmation = HolderConfirmation(machine, allowance, self.connections, endpoint.detector)
         tasks.start_service(self.shared.run_rounds())
-        tasks.start_service(self._renew_leases())
+        tasks.start_service(self._adjust_probe_intervals())
 
     def handle_request(self, connection: Connection, body: bytes) -> Response | Coroutine[Any, Any, Response]:
         request = _REQUEST_DECODER.decode(body)
@@ -124,6 +122,10 @@ class Sessions:
         previous, self.connections[name] = self.connections.get(name), connection
         if previous and previous is not connection:
             previous.abort()
+        probe_after_s = self._machine.get_budget().urgent_probe_s
+        connection.watch_liveness(
+            probe_after_s, _SESSION_TIMEOUT_S, partial(self._handle_liveness, connection)
+        )
         connection.closed.add_done_callback(lambda _: self._close_session(name, connection))
 
     def _close_session(self, name: str, connection: Connection) -> None:
@@ -132,52 +134,29 @@ class Sessions:
             self._machine.set_time(self._loop.time())
             self._machine.disconnect_clinic(name)
 
-    async def _renew_leases(self) -> None:
+    def _handle_liveness(self, connection: Connection, is_live: bool) -> None:
+        if self.connections.get(connection.identity.name) is connection:
+            self._machine.set_time(self._loop.time())
+            self._machine.set_liveness(connection.identity.name, is_live)
+            self.has_input.set()
+
+    async def _adjust_probe_intervals(self) -> None:
         """Probe a silent clinic the sooner, the more the round depends on it."""
-        machine, members = self._machine, self._machine.fleet.members
-        probed: set[str] = set()
+        machine = self._machine
+        urgent: set[str] = set()
         for tick in itertools.count():
-            await asyncio.sleep(TICK_S)
+            await asyncio.sleep(2 * TICK_S)
             now, budget, current = self._loop.time(), machine.get_budget(), machine.scheduler.round
             machine.set_time(now)
-            urgent = machine.scheduler.list_urgent_clinics()
-            estimator = self._endpoint.link.estimator
-            silences = [
-                self.connections[name].lease.unanswered_s
-                for name in self.connections.keys() & probed
-                if members[name].is_live
-            ]
-            suspect_count = sum(silence > SUSPICION_S for silence in silences)
-            estimator.note_suspects(
-                now, suspect_count, _MAX_SUSPECT_SHARE * len(self.connections), _OVERLOAD_FACTOR
-            )
-            timeout_s = estimator.compute_timeout()
-            # While nobody at all answers, the coordinator itself is the likelier one to be cut off.
-            is_isolated = (
-                now - estimator.heard_at > timeout_s and max(silences, default=0.0) + TICK_S > timeout_s
-            )
-            if is_isolated:
-                urgent = set(self.connections)
-            names = (
-                self.connections.keys() & (urgent | probed) if tick % _FULL_SCAN_TICKS else self.connections
-            )
-            probed = set()
-            for name in names:
-                connection, probe_after_s = self.connections[name], budget.idle_probe_s
+            previous, urgent = urgent, machine.scheduler.list_urgent_clinics()
+            changed = self.connections.keys() & (urgent ^ previous)
+            for name in sorted(changed) if tick % _FULL_SCAN_TICKS else self.connections:
+                probe_after_s = budget.idle_probe_s
                 if name in urgent:
                     probe_after_s = budget.urgent_probe_s
                 elif current and current.has_unsaved_work(name):
                     probe_after_s = min(probe_after_s, _UPLOADING_PROBE_RATIO * budget.urgent_probe_s)
-                connection.probe_if_silent(now, probe_after_s)
-                lease = connection.lease
-                if lease.is_probing:
-                    probed.add(name)
-                # A timeout that has grown does not revive a clinic; only its answer does.
-                is_live = lease.unanswered_s <= (timeout_s if members[name].is_live else 0.0)
-                if is_live != members[name].is_live and not is_isolated:
-                    machine.set_liveness(name, is_live)
-                elif lease.unanswered_s > _SESSION_TIMEOUT_S:
-                    connection.abort()
+                self.connections[name].set_probe_interval(probe_after_s)
             self._send_overdue_messages(now)
             self.has_input.set()
 

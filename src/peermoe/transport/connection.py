@@ -1,60 +1,42 @@
-"""One authenticated connection: length-prefixed frames that carry calls in both directions."""
+"""One authenticated connection: frames that carry calls and flows of bulk data in both directions."""
 
 import asyncio
-import enum
 import logging
-import struct
 from collections.abc import Callable, Coroutine
 from dataclasses import dataclass, field
 from functools import partial
-from typing import Annotated, Any, Final, Protocol, TypeVar
+from typing import Any, Final, Protocol, TypeVar
 
 import msgspec
 
 from peermoe.errors import RefusalError
-from peermoe.transport.liveness import Lease, RoundTripEstimator
-from peermoe.transport.pacer import CONTROL_PRIORITY, Pacer
+from peermoe.transport.frames import CONTROL_PRIORITY, HEADER, PUSH_BIT, Greeting, Kind
+from peermoe.transport.frames import PROTOCOL_VERSION as PROTOCOL_VERSION
+from peermoe.transport.inflows import Downlink, Inflow, Inflows
+from peermoe.transport.liveness import FailureDetector
+from peermoe.transport.meter import TcpStatistics
+from peermoe.transport.outflows import BulkData as BulkData
+from peermoe.transport.outflows import Outflows
+from peermoe.transport.pacer import Pacer
 from peermoe.transport.stream import READ_BUFFER_BYTES, TlsStream
 from peermoe.transport.tls import Identity
+from peermoe.transport.uplink import Uplink
 
 logger = logging.getLogger(__name__)
 
-PROTOCOL_VERSION: Final = 1
-
-_HEADER: Final = struct.Struct("<IBBI")  # body length, kind, priority, call id
 _MAX_CONCURRENT_REQUESTS: Final = 1024
-_MAX_WRITE_BUFFER_BYTES: Final = 128 << 20
+_DECODE_ERRORS: Final = (msgspec.DecodeError, UnicodeDecodeError, RecursionError)
+# Reading an enumeration's member costs as much as parsing a header.
+_REJECTION, _PING, _PONG, _NOTIFICATION, _DATA = map(
+    int, (Kind.REJECTION, Kind.PING, Kind.PONG, Kind.NOTIFICATION, Kind.DATA)
+)
 
-Response = msgspec.Struct | None
+Response = msgspec.Struct | BulkData | None
 T = TypeVar("T")
 
 
 class PeerStalledError(ConnectionError):
     """The peer has not answered a probe in time. It may be paused or cut off."""
-
-
-class _Kind(enum.IntEnum):
-    GREETING = 0
-    REJECTION = 1
-    PING = 2
-    PONG = 3
-    NOTIFICATION = 4
-    REQUEST = 5
-    RESPONSE = 6
-    REFUSAL = 7
-
-
-class Greeting(msgspec.Struct, frozen=True, array_like=True):
-    protocol_version: int
-    network: str
-    uplink_bytes_per_s: Annotated[float, msgspec.Meta(gt=0)] | None
-
-
-class BulkData(msgspec.Struct, frozen=True, gc=False):
-    """A response that is sent as raw bytes, behind every frame of a lower priority."""
-
-    data: memoryview
-    priority: int
 
 
 class Handler(Protocol):
@@ -74,19 +56,18 @@ class Link:
     """What all connections of one node share."""
 
     greeting: Greeting
-    uplink: Pacer | None
-    downlink: Pacer | None
+    uplink: Uplink
+    downlink: Downlink
+    detector: FailureDetector
+    # The bandwidth cap of the uplink.
+    pacer: Pacer | None
     latency_s: float
-    estimator: RoundTripEstimator
     # Returns the handler for an authenticated identity, or raises RefusalError.
     authorise: Callable[["Connection"], Handler]
-    watch: Callable[["Connection"], None]
-    download_count: int = 0
     read_buffer: memoryview = field(default_factory=lambda: memoryview(bytearray(READ_BUFFER_BYTES)))
 
 
 class Connection:
-    peer_greeting: Greeting
     close_reason: Exception
 
     def __init__(self, link: Link, stream: TlsStream, identity: Identity) -> None:
@@ -94,67 +75,107 @@ class Connection:
         self._link = link
         self._loop = asyncio.get_running_loop()
         self._stream = stream
+        self.lease = link.detector.create_lease(self)
+        self._outflows = Outflows(stream, self.lease, link.uplink, link.pacer, link.latency_s)
+        self._inflows = Inflows(link.downlink, self._outflows)
         self._handler: Handler | None = None
         self._max_frame_bytes = 0
+        # The start of an incomplete frame. Bulk data is passed on as it arrives, and never collected here.
         self._buffer = bytearray()
-        self._next_call_id = 0
+        # The bytes that remain of the data frame being received, its kind, priority and flow id.
+        self._data_frame = (0, 0, 0, 0)
+        self._next_id = 0
         self._calls: dict[int, asyncio.Future[bytes]] = {}
+        self._watched_ids: set[int] = set()
         self._request_tasks: set[asyncio.Task[None]] = set()
-        self.lease = Lease(link.estimator, self._loop.time())
         # Resolves to None once both sides have accepted each other, or to the reason why they have not.
         self.greeted: asyncio.Future[Exception | None] = self._loop.create_future()
         self.closed: asyncio.Future[None] = self._loop.create_future()
-        self.is_stalled = False
-        # Set by fault injection: every frame is dropped, as by a firewall.
-        self.is_cut = False
-        self.sent_bytes = 0
+        self.is_partitioned = False
 
     @property
-    def call_count(self) -> int:
-        return len(self._calls)
+    def is_stalled(self) -> bool:
+        return self.lease.is_stalled
+
+    @property
+    def sent_bytes(self) -> int:
+        return self._outflows.sent_bytes
 
     def start_call(self, request: msgspec.Struct, *, is_watched: bool = True) -> asyncio.Future[bytes]:
         """A watched call has no timeout while the peer answers probes, and fails once it does not."""
-        if self.closed.done():
-            raise ConnectionResetError(f"the connection to {self.identity.name} is closed")
-        if is_watched:
-            if self.is_stalled:
-                raise PeerStalledError(f"{self.identity.name} does not answer")
-            self._link.watch(self)
-        call_id = self._next_call_id = (self._next_call_id + 1) & 0xFFFFFFFF
+        call_id = self._send_request(request, is_watched)
         future = self._calls[call_id] = self._loop.create_future()
-        self._send_frame(_Kind.REQUEST, msgspec.msgpack.encode(request), call_id=call_id)
+        if is_watched:
+            self._watched_ids.add(call_id)
+            self.lease.expect_answer()
         return future
 
     async def call_peer(
         self, request: msgspec.Struct, response_type: type[T], *, is_watched: bool = True
     ) -> T:
-        body = await self.start_call(request, is_watched=is_watched)
+        return self.decode_response(await self.start_call(request, is_watched=is_watched), response_type)
+
+    def decode_response(self, body: bytes, response_type: type[T]) -> T:
         try:
             return msgspec.msgpack.decode(body, type=response_type)
-        except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
+        except _DECODE_ERRORS as error:
             raise ConnectionAbortedError(f"malformed response from {self.identity.name}: {error}") from error
 
+    def start_download(self, request: msgspec.Struct, flow: Inflow) -> None:
+        """Make a watched call whose response is `BulkData`, and pass its bytes to `flow` as they arrive."""
+        self._inflows.add_flow(self._send_request(request, True), flow)
+        self.lease.expect_answer()
+
+    def allocate_push_id(self) -> int:
+        return self._allocate_id() | PUSH_BIT
+
+    def push_data(self, push_id: int, data: BulkData) -> None:
+        """Send `data` unasked. The handler of an earlier frame that names `push_id` calls `accept_push`."""
+        self._outflows.add_flow(push_id, data)
+
+    def accept_push(self, push_id: int, flow: Inflow) -> None:
+        self._inflows.add_flow(push_id | PUSH_BIT, flow)
+        self.lease.expect_answer()
+
+    def decline_push(self, push_id: int) -> None:
+        self._outflows.add_frame(Kind.CANCEL, b"", push_id | PUSH_BIT)
+
     def send_notification(self, content: object) -> None:
-        self._send_frame(_Kind.NOTIFICATION, msgspec.msgpack.encode(content))
+        self._outflows.add_frame(Kind.NOTIFICATION, msgspec.msgpack.encode(content))
 
     def redeliver_notification(self, body: bytes) -> None:
         """Pass a notification that the handler had set aside to it again."""
-        self._dispatch_frame(_Kind.NOTIFICATION, 0, body)
+        self._dispatch_frame(Kind.NOTIFICATION, CONTROL_PRIORITY, 0, body)
 
-    def probe_if_silent(self, now: float, probe_after_s: float) -> None:
-        """Call once per `liveness.TICK_S`."""
-        if self.lease.advance_tick(now, probe_after_s):
-            self._send_frame(_Kind.PING, b"")
+    def watch_liveness(
+        self,
+        probe_after_s: float,
+        close_after_s: float | None = None,
+        on_change: Callable[[bool], None] | None = None,
+    ) -> None:
+        """Probe the peer whenever it has been silent for `probe_after_s`, whether or not a call is open.
 
-    def mark_stalled(self) -> None:
-        self.is_stalled = True
-        self._fail_calls(PeerStalledError, "does not answer")
+        `on_change` receives False when the peer stalls and True when it answers again. The connection closes
+        after `close_after_s` without an answer; by default, only if the peer's machine is unreachable.
+        """
+        self.lease.close_after_s, self.lease.on_change = close_after_s, on_change
+        self.set_probe_interval(probe_after_s)
+
+    def set_probe_interval(self, probe_after_s: float) -> None:
+        if probe_after_s != self.lease.probe_after_s:
+            self.lease.probe_after_s = probe_after_s
+            self._link.detector.schedule_lease(self.lease)
+
+    def probe_peer(self) -> None:
+        self._link.detector.probe_lease(self.lease)
+
+    def drop_frames(self) -> None:
+        """For fault injection: lose every frame from now on, as a firewall would."""
+        self.is_partitioned = self._outflows.is_discarding = True
 
     def reject_peer(self, code: str, message: str) -> None:
         """Tell the peer why, and close."""
-        body = msgspec.msgpack.encode((code, message))
-        self._write_frame(_HEADER.pack(len(body), _Kind.REJECTION, CONTROL_PRIORITY, 0), body)
+        self._outflows.add_frame(Kind.REJECTION, msgspec.msgpack.encode((code, message)))
         self._finish(RefusalError(code, message))
 
     def abort(self) -> None:
@@ -169,61 +190,133 @@ class Connection:
             return
         self._max_frame_bytes = self._handler.max_frame_bytes
         self._stream.start_reading(self._link.read_buffer, self._receive_data, self._handle_loss)
-        self._send_frame(_Kind.GREETING, msgspec.msgpack.encode(self._link.greeting))
+        self._outflows.add_frame(Kind.GREETING, msgspec.msgpack.encode(self._link.greeting))
+
+    # The failure detector's target
+
+    def count_awaited(self) -> int:
+        return len(self._watched_ids) + len(self._inflows.flows)
+
+    def count_uploads(self) -> int:
+        return len(self._outflows.flows)
+
+    def send_probe(self) -> None:
+        self._outflows.add_frame(Kind.PING)
+
+    def read_statistics(self) -> TcpStatistics | None:
+        return self._outflows.read_statistics()
+
+    def handle_stall(self) -> None:
+        message = f"{self.identity.name} does not answer"
+        for call_id in sorted(self._watched_ids):
+            self._resolve_call(call_id, PeerStalledError(message))
+        for flow_id in list(self._inflows.flows):
+            self._inflows.end_flow(flow_id, PeerStalledError(message))
+            self._outflows.add_frame(Kind.CANCEL, b"", flow_id)
+        for flow in list(self._outflows.flows.values()):
+            flow.abort(RefusalError("no_progress", message))
+
+    def _allocate_id(self) -> int:
+        self._next_id = self._next_id % (PUSH_BIT - 1) + 1
+        return self._next_id
+
+    def _send_request(self, request: msgspec.Struct, is_watched: bool) -> int:
+        if self.closed.done():
+            raise ConnectionResetError(f"the connection to {self.identity.name} is closed")
+        if is_watched and self.lease.is_stalled:
+            raise PeerStalledError(f"{self.identity.name} does not answer")
+        self._outflows.add_frame(
+            Kind.REQUEST, msgspec.msgpack.encode(request), call_id := self._allocate_id()
+        )
+        return call_id
 
     def _handle_loss(self, reason: str) -> None:
         self._finish(ConnectionResetError(f"the connection was lost: {reason}"))
 
     def _receive_data(self, data: memoryview) -> None:
-        if self.is_cut or self.closed.done():
+        if self.is_partitioned or self.closed.done():
             return
-        self.lease.renew(self._loop.time())
-        self.is_stalled = False
+        self.lease.renew()
         if self._buffer:
             self._buffer += data
-            del self._buffer[: self._split_frames(self._buffer)]
-        else:
-            self._buffer += data[self._split_frames(data) :]
+            if len(self._buffer) < HEADER.size:
+                return
+            length, kind, _, _ = HEADER.unpack_from(self._buffer)
+            if kind < _DATA and len(self._buffer) - HEADER.size < length <= self._max_frame_bytes:
+                return
+            data, self._buffer = memoryview(self._buffer), bytearray()
+        if (offset := self._split_frames(data)) < len(data):
+            self._buffer += data[offset:]
 
-    def _split_frames(self, data: memoryview | bytearray) -> int:
-        """Dispatch the complete frames in `data`, and return their total length."""
-        offset = 0
-        while len(data) - offset >= _HEADER.size:
-            length, kind, priority, call_id = _HEADER.unpack_from(data, offset)
+    def _split_frames(self, data: memoryview) -> int:
+        """Dispatch the complete frames and all bulk data in `data`, and return their total length."""
+        offset = self._receive_piece(data, 0) if self._data_frame[0] else 0
+        while len(data) - offset >= HEADER.size:
+            length, kind, priority, frame_id = header = HEADER.unpack_from(data, offset)
+            if kind >= _DATA:
+                self._data_frame = header
+                offset = self._receive_piece(data, offset + HEADER.size)
+                continue
             if length > self._max_frame_bytes:
                 self.reject_peer("message_too_large", f"{length} bytes exceed {self._max_frame_bytes}")
                 return len(data)
-            stop = offset + _HEADER.size + length
+            stop = offset + HEADER.size + length
             if stop > len(data):
                 break
-            body = bytes(memoryview(data)[offset + _HEADER.size : stop])
-            offset = stop
-            if self._link.downlink and kind > _Kind.REJECTION:
-                dispatch = partial(self._dispatch_frame, kind, call_id, body)
-                self._link.downlink.submit_frame(_HEADER.size + length, priority, dispatch)
+            body, offset = bytes(data[offset + HEADER.size : stop]), stop
+            if (pacer := self._link.downlink.pacer) and kind > _REJECTION:
+                dispatch = partial(self._dispatch_frame, kind, priority, frame_id, body)
+                pacer.submit_frame(HEADER.size + length, CONTROL_PRIORITY, dispatch)
             else:
-                self._dispatch_frame(kind, call_id, body)
+                self._dispatch_frame(kind, priority, frame_id, body)
         return offset
 
-    def _dispatch_frame(self, kind: int, call_id: int, body: bytes) -> None:
+    def _receive_piece(self, data: memoryview, offset: int) -> int:
+        remaining_bytes, kind, priority, flow_id = self._data_frame
+        piece = data[offset : offset + remaining_bytes]
+        self._data_frame = (remaining_bytes - len(piece), kind, priority, flow_id)
+        self.lease.note_activity()
+        if flow_id in self._calls:
+            self._collect_response(flow_id, priority)
+        is_last = kind != _DATA and len(piece) == remaining_bytes
+        if piece or is_last:
+            self._inflows.receive_piece(flow_id, max(priority, 1), piece, is_last)
+        return offset + len(piece)
+
+    def _collect_response(self, call_id: int, priority: int) -> None:
+        """Resolve a plain call with the whole of a `BulkData` response."""
+        if call_id in self._inflows.flows:
+            return
+        content = bytearray()
+
+        def append_piece(piece: memoryview) -> None:
+            content.extend(piece)
+            if len(content) > self._max_frame_bytes:
+                self.reject_peer("message_too_large", f"{len(content)} bytes exceed {self._max_frame_bytes}")
+
+        self._inflows.add_flow(call_id, flow := Inflow(append_piece, priority))
+        flow.ended.add_done_callback(
+            lambda ended: self._resolve_call(call_id, ended.result() or bytes(content))
+        )
+
+    def _dispatch_frame(self, kind: int, priority: int, frame_id: int, body: bytes) -> None:
         if self._handler is None or self.closed.done():
             return
         try:
-            if kind == _Kind.REJECTION:
+            if kind == _REJECTION:
                 refusal = _decode_refusal(body)
                 logger.warning("%s closed the connection: %s", self.identity.name, refusal)
                 self._finish(refusal)
             elif not self.greeted.done():
                 self._check_greeting(msgspec.msgpack.decode(body, type=Greeting))
-            elif kind == _Kind.NOTIFICATION:
+            elif kind == _NOTIFICATION:
                 self._handler.handle_notification(self, body)
-            elif kind == _Kind.REQUEST:
-                self._answer_request(self._handler, call_id, body)
-            elif kind == _Kind.PING:
-                self._send_frame(_Kind.PONG, b"")
-            elif kind in (_Kind.RESPONSE, _Kind.REFUSAL):
-                self._resolve_call(call_id, _decode_refusal(body) if kind == _Kind.REFUSAL else body)
-        except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
+            elif kind == _PING:
+                self._outflows.add_frame(Kind.PONG)
+            elif kind != _PONG:
+                self.lease.note_activity()
+                self._dispatch_call_frame(self._handler, kind, priority, frame_id, body)
+        except _DECODE_ERRORS as error:
             logger.warning("malformed message from %s: %s", self.identity.name, error)
             self.reject_peer("malformed_message", str(error))
         except RefusalError as error:
@@ -233,11 +326,32 @@ class Connection:
             logger.exception("a message from %s failed", self.identity.name)
             self.abort()
 
-    def _resolve_call(self, call_id: int, result: bytes | RefusalError) -> None:
+    def _dispatch_call_frame(
+        self, handler: Handler, kind: int, priority: int, frame_id: int, body: bytes
+    ) -> None:
+        if kind == Kind.REQUEST:
+            self._answer_request(handler, frame_id, body)
+        elif kind == Kind.RESPONSE:
+            self._resolve_call(frame_id, body)
+            self._inflows.end_flow(
+                frame_id, ConnectionAbortedError(f"{self.identity.name} sent no bulk data")
+            )
+        elif kind == Kind.REFUSAL:
+            self._resolve_call(frame_id, refusal := _decode_refusal(body))
+            self._inflows.end_flow(frame_id, refusal)
+        elif kind == Kind.CANCEL:
+            self._outflows.remove_flow(frame_id)
+        elif kind == Kind.LIMIT:
+            self._outflows.set_priority_limit(priority)
+        elif kind == Kind.PRIORITY and (flow := self._outflows.flows.get(frame_id)):
+            flow.handle_priority_request(max(priority, 1))
+
+    def _resolve_call(self, call_id: int, result: bytes | Exception) -> None:
+        self._watched_ids.discard(call_id)
         future = self._calls.pop(call_id, None)
         if future is None or future.done():
             return
-        if isinstance(result, RefusalError):
+        if isinstance(result, Exception):
             future.set_exception(result)
         else:
             future.set_result(result)
@@ -247,16 +361,16 @@ class Connection:
             ours, theirs = getattr(self._link.greeting, name), getattr(greeting, name)
             if ours != theirs:
                 raise RefusalError(f"{name}_mismatch", f"{name} differs: {theirs!r} against {ours!r}")
-        self.peer_greeting = greeting
+        self._outflows.set_peer_cap(greeting.downlink_bytes_per_s)
         self.greeted.set_result(None)
 
     def _answer_request(self, handler: Handler, call_id: int, body: bytes) -> None:
         try:
-            if len(self._request_tasks) >= _MAX_CONCURRENT_REQUESTS:
+            if len(self._request_tasks) + len(self._outflows.flows) >= _MAX_CONCURRENT_REQUESTS:
                 raise RefusalError("busy", f"more than {_MAX_CONCURRENT_REQUESTS} concurrent requests")
             response = handler.handle_request(self, body)
         except RefusalError as error:
-            self._send_refusal(call_id, error)
+            self._outflows.add_refusal(call_id, error)
             return
         if isinstance(response, Coroutine):
             task = self._loop.create_task(self._await_response(response, call_id))
@@ -271,57 +385,32 @@ class Connection:
         try:
             self._send_response(await response, call_id)
         except RefusalError as error:
-            self._send_refusal(call_id, error)
+            self._outflows.add_refusal(call_id, error)
         except Exception as error:
             logger.exception("a request from %s failed", self.identity.name)
-            self._send_refusal(call_id, RefusalError("internal_error", type(error).__name__))
+            self._outflows.add_refusal(call_id, RefusalError("internal_error", type(error).__name__))
 
     def _send_response(self, response: Response, call_id: int) -> None:
         if isinstance(response, BulkData):
-            self._send_frame(_Kind.RESPONSE, response.data, response.priority, call_id)
+            self._outflows.add_flow(call_id, response)
         else:
-            self._send_frame(_Kind.RESPONSE, msgspec.msgpack.encode(response), call_id=call_id)
-
-    def _send_refusal(self, call_id: int, error: RefusalError) -> None:
-        self._send_frame(_Kind.REFUSAL, msgspec.msgpack.encode((error.code, str(error))), call_id=call_id)
-
-    def _send_frame(
-        self, kind: _Kind, body: bytes | memoryview, priority: int = CONTROL_PRIORITY, call_id: int = 0
-    ) -> None:
-        write = partial(self._write_frame, _HEADER.pack(len(body), kind, priority, call_id), body)
-        if self._link.latency_s:
-            write = partial(self._write_later, write)
-        if self._link.uplink:
-            self._link.uplink.submit_frame(_HEADER.size + len(body), priority, write)
-        else:
-            write()
-
-    def _write_later(self, write: Callable[[], None]) -> None:
-        self._loop.call_later(self._link.latency_s, write)
-
-    def _write_frame(self, header: bytes, body: bytes | memoryview) -> None:
-        if self.is_cut or self.closed.done():
-            return
-        self.sent_bytes += len(header) + len(body)
-        self._stream.write_data(header + body)
-        if self._stream.unsent_bytes > _MAX_WRITE_BUFFER_BYTES:
-            self.abort()
-
-    def _fail_calls(self, error_type: type[ConnectionError], reason: str) -> None:
-        calls, self._calls = self._calls, {}
-        for future in calls.values():
-            if not future.done():
-                future.set_exception(error_type(f"{self.identity.name} {reason}"))
+            self._outflows.add_frame(Kind.RESPONSE, msgspec.msgpack.encode(response), call_id)
 
     def _finish(self, reason: Exception) -> None:
         if self.closed.done():
             return
-        self._stream.close()
         self.close_reason = reason
         self.closed.set_result(None)
+        self._outflows.close()
+        self._stream.close()
+        self._link.detector.remove_lease(self.lease)
         if not self.greeted.done():
             self.greeted.set_result(reason)
-        self._fail_calls(ConnectionResetError, f"is disconnected ({reason})")
+        message = f"{self.identity.name} is disconnected ({reason})"
+        for call_id in list(self._calls):
+            self._resolve_call(call_id, ConnectionResetError(message))
+        for flow_id in list(self._inflows.flows):
+            self._inflows.end_flow(flow_id, ConnectionResetError(message))
         for task in self._request_tasks:
             task.cancel()
 

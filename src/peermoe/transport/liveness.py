@@ -1,79 +1,309 @@
-"""Failure detection by probing silent connections, with a timeout that follows measured round trips."""
+"""The failure detector of every connection: peers, the coordinator's leases and a clinic's coordinator.
 
+A connection that should be active and has been silent is probed. Silence after the probe counts against the
+peer only while no byte moves: neither a segment from the peer, nor one of those queued ahead of the probe.
+"""
+
+import asyncio
+import heapq
+import itertools
 import math
 from collections import deque
+from collections.abc import Callable
+from typing import Final, NamedTuple, Protocol
 
-TICK_S = 0.1
+from peermoe.transport.meter import TcpStatistics
 
-_BASE_TIMEOUT_S = 0.6
-# A longer delay is a pause, not load, and must not raise the timeout.
-_MAX_SAMPLE_S = 3.0
-# A peer is suspected after this much silence, and stalled only after the timeout.
-SUSPICION_S = 0.35
-_MIN_OVERLOAD_COUNT = 3
-_OVERLOAD_MEMORY_S = 2.0
+TICK_S: Final = 0.05
+
+# How long a call or download may be silent before its peer is probed.
+_PROBE_AFTER_S: Final = 4 * TICK_S
+# Answered probes lengthen that interval up to this factor, while the peer has nothing else to send.
+_MAX_PROBE_BACKOFF: Final = 3
+# A node that only sends has no alternative to turn to, and just needs to free its buffers.
+_SENDER_PROBE_FACTOR: Final = 10
+# Linux's least retransmission timeout, which a probe that was lost on the way needs in addition.
+_RETRANSMISSION_S: Final = 0.2
+# An answer that is later than this multiple of the margin ends a pause, and says nothing about load.
+_MAX_SAMPLE_RATIO: Final = 6
+_MIN_OVERLOAD_COUNT: Final = 3
+_OVERLOAD_FACTOR: Final = 6
+_STALLED_TICK_S: Final = 20 * TICK_S
+# TCP backs off exponentially in a partition, so after this long a new connection recovers sooner.
+_DEFAULT_CLOSE_S: Final = 10 * _STALLED_TICK_S
 
 
-class RoundTripEstimator:
-    """Shared by a node's connections, so that load on the node or its link raises all their timeouts."""
+class Policy(NamedTuple):
+    # What a healthy peer may take to answer, beyond the round trip and the delays seen recently.
+    margin_s: float
+    # Pauses are independent, so a larger share of silent peers means overload, which hedging would worsen.
+    max_suspect_share: float
+    sample_count: int
+    # Whether to withhold verdicts while nobody at all answers.
+    suspects_own_link: bool
 
-    def __init__(self, sample_count: int) -> None:
-        self._samples: deque[float] = deque(maxlen=sample_count)
-        self._timeout_s: float | None = None
-        self._overloaded_until = -math.inf
-        self._factor = 1
-        # When any connection last received a byte.
-        self.heard_at = 0.0
 
-    def add_sample(self, seconds: float) -> None:
-        if seconds < _MAX_SAMPLE_S:
-            self._samples.append(seconds)
-            self._timeout_s = None
+# A false verdict costs a clinic a second upload, and the coordinator only a moment of not waiting.
+CLINIC_POLICY: Final = Policy(9 * TICK_S, 0.3, 32, False)
+COORDINATOR_POLICY: Final = Policy(6 * TICK_S, 0.08, 256, True)
 
-    def compute_timeout(self) -> float:
-        if self._timeout_s is None:
-            samples = sorted(self._samples) or [0.0]
-            self._timeout_s = _BASE_TIMEOUT_S + 2 * samples[(len(samples) - 1) * 9 // 10]
-        return self._factor * self._timeout_s
 
-    def note_suspects(self, now: float, suspect_count: int, max_expected_count: float, factor: int) -> None:
-        """Pauses are independent, so many silent peers at once mean overload, which hedging would worsen."""
-        if suspect_count >= max(_MIN_OVERLOAD_COUNT, max_expected_count):
-            self._overloaded_until = now + _OVERLOAD_MEMORY_S
-        self._factor = factor if now < self._overloaded_until else 1
+class Target(Protocol):
+    # True if nothing that is sent reaches the peer's machine, whatever the kernel's statistics say.
+    is_partitioned: bool
+
+    def count_awaited(self) -> int:
+        """Return the number of calls and downloads that wait for the peer."""
+
+    def count_uploads(self) -> int: ...
+
+    def send_probe(self) -> None: ...
+
+    def read_statistics(self) -> TcpStatistics | None: ...
+
+    def handle_stall(self) -> None: ...
+
+    def abort(self) -> None: ...
 
 
 class Lease:
     """One connection's liveness. Any received byte renews it."""
 
-    __slots__ = ("_estimator", "_probed_at", "renewed_at", "unanswered_s")
+    def __init__(self, detector: "FailureDetector", target: Target) -> None:
+        self.target = target
+        self.is_stalled = False
+        self.has_expired = False
+        self.heard_at = detector.loop.time()
+        # The standing watch; see `Connection.watch_liveness`.
+        self.probe_after_s = math.inf
+        self.close_after_s: float | None = None
+        self.on_change: Callable[[bool], None] | None = None
+        # When the detector next looks at this lease, unless a probe is outstanding.
+        self.due_at = math.inf
+        self.probed_at: float | None = None
+        self.silence_s = 0.0
+        self.round_trip_s = 0.0
+        # The longest recent delay of an answer beyond the round trip.
+        self.excess_delay_s = 0.0
+        # Whether the peer's kernel has acknowledged the outstanding probe.
+        self.is_probe_delivered = False
+        self._detector = detector
+        self._awaited_since = 0.0
+        self._probe_backoff = 1
+        self._probe_offset = 0
+        self._statistics: TcpStatistics | None = None
 
-    def __init__(self, estimator: RoundTripEstimator, now: float) -> None:
-        self._estimator = estimator
-        self._probed_at: float | None = None
-        self.renewed_at = now
-        self.unanswered_s = 0.0
+    def renew(self) -> None:
+        self.heard_at = self._detector.heard_at = self._detector.loop.time()
+        if self.probed_at is not None:
+            self._detector.handle_answer(self)
 
-    @property
-    def is_probing(self) -> bool:
-        return self._probed_at is not None
+    def note_activity(self) -> None:
+        """Call when a frame other than a probe or its answer is sent or received."""
+        if self._probe_backoff > 1:
+            self._probe_backoff = 1
+            self._detector.schedule_lease(self)
 
-    def renew(self, now: float) -> None:
-        if self._probed_at is not None:
-            self._estimator.add_sample(now - self._probed_at)
-            self._probed_at = None
-            self.unanswered_s = 0.0
-        self.renewed_at = self._estimator.heard_at = now
+    def expect_answer(self) -> None:
+        """Call after adding a call or a flow."""
+        if self.target.count_awaited() + self.target.count_uploads() == 1:
+            self._awaited_since = self._detector.loop.time()
+        self._probe_backoff = 1
+        self._detector.schedule_lease(self)
 
-    def advance_tick(self, now: float, probe_after_s: float) -> bool:
-        """Return True if a probe is due.
+    def compute_probe_time(self) -> float:
+        if self.target.count_awaited():
+            factor: float = self._probe_backoff
+        else:
+            factor = _SENDER_PROBE_FACTOR if self.target.count_uploads() else math.inf
+        silent_since = max(self.heard_at, self._awaited_since)
+        return min(self.heard_at + self.probe_after_s, silent_since + factor * _PROBE_AFTER_S)
 
-        Silence is counted in ticks, not on the clock: while this process is itself paused or starved of
-        CPU, an answer may be waiting unread.
-        """
-        if self._probed_at is not None:
-            self.unanswered_s += TICK_S
-        elif now - self.renewed_at >= probe_after_s:
-            self._probed_at = now
-            return True
-        return False
+    def send_probe(self, now: float) -> None:
+        self.probed_at, self.silence_s, self.is_probe_delivered = now, 0.0, False
+        self._probe_backoff = min(self._probe_backoff + 1, _MAX_PROBE_BACKOFF)
+        if statistics := self.target.read_statistics():
+            # The kernel counts the SYN as an acknowledged byte.
+            self._probe_offset = statistics.written_bytes + 2
+            self.round_trip_s = statistics.round_trip_us / 1e6
+        self._statistics = statistics
+        self.target.send_probe()
+
+    def count_silence(self, duration_s: float) -> None:
+        """Silence is counted in ticks: while this process is paused, an answer may be waiting unread."""
+        self.silence_s += duration_s
+        before = self._statistics
+        self._statistics = after = self.target.read_statistics()
+        if self.target.is_partitioned or not (before and after):
+            self.is_probe_delivered = not self.target.is_partitioned
+            return
+        self.is_probe_delivered = after.acked_bytes >= self._probe_offset
+        is_draining = not self.is_probe_delivered and after.delivered_bytes > before.delivered_bytes
+        if not self.is_stalled and (is_draining or after.data_segments_in != before.data_segments_in):
+            self.silence_s = 0.0
+        if is_draining:
+            self.round_trip_s = after.round_trip_us / 1e6
+
+
+class FailureDetector:
+    """Its work is proportional to the probes that it sends, not to the number of connections."""
+
+    def __init__(self, policy: Policy, is_uplink_congested: Callable[[], bool]) -> None:
+        self.loop = asyncio.get_running_loop()
+        self.leases: dict[Lease, None] = {}
+        # When any connection last received a byte.
+        self.heard_at = self.loop.time()
+        self._policy = policy
+        self._is_uplink_congested = is_uplink_congested
+        self._probed: dict[Lease, None] = {}
+        self._heap: list[tuple[float, int, Lease]] = []
+        self._order = itertools.count()
+        self._samples: deque[float] = deque(maxlen=policy.sample_count)
+        self._common_delay_s: float | None = None
+        self._overloaded_until = -math.inf
+        self._timer: asyncio.TimerHandle | None = None
+        self._timer_due_at = math.inf
+
+    def create_lease(self, target: Target) -> Lease:
+        self.leases[lease := Lease(self, target)] = None
+        return lease
+
+    def remove_lease(self, lease: Lease) -> None:
+        self.leases.pop(lease, None)
+        self._probed.pop(lease, None)
+        lease.due_at, lease.probed_at, lease.on_change = math.inf, None, None
+
+    def schedule_lease(self, lease: Lease) -> None:
+        if lease.probed_at is None and lease in self.leases:
+            self._push_lease(lease, lease.compute_probe_time())
+
+    def probe_lease(self, lease: Lease) -> None:
+        """Probe at once, unless a probe is outstanding."""
+        if lease.probed_at is None and lease in self.leases:
+            lease.send_probe(self.loop.time())
+            self._probed[lease] = None
+            self._start_timer(self.loop.time() + TICK_S)
+
+    def handle_answer(self, lease: Lease) -> None:
+        assert lease.probed_at is not None
+        delay_s = max(min(lease.heard_at - lease.probed_at, lease.silence_s + TICK_S) - lease.round_trip_s, 0)
+        if delay_s < _MAX_SAMPLE_RATIO * self._policy.margin_s:
+            lease.excess_delay_s = max(delay_s, 0.9 * lease.excess_delay_s)
+            self._samples.append(delay_s)
+            self._common_delay_s = None
+        self._probed.pop(lease, None)
+        lease.probed_at, lease.silence_s = None, 0.0
+        self.schedule_lease(lease)
+        if lease.is_stalled:
+            lease.is_stalled = False
+            if lease.on_change:
+                lease.on_change(True)
+
+    def compute_timeout(self, lease: Lease | None = None) -> float:
+        """Return how long the answer to a delivered probe may take; without `lease`, on a typical path."""
+        if self._common_delay_s is None:
+            samples = sorted(self._samples) or [0.0]
+            self._common_delay_s = samples[(len(samples) - 1) * 9 // 10]
+        if lease is None:
+            return 2 * (self._policy.margin_s + self._common_delay_s)
+        return (
+            self._policy.margin_s + lease.round_trip_s + 2 * max(self._common_delay_s, lease.excess_delay_s)
+        )
+
+    def _push_lease(self, lease: Lease, due_at: float) -> None:
+        if due_at < lease.due_at:
+            lease.due_at = due_at
+            heapq.heappush(self._heap, (due_at, next(self._order), lease))
+            self._start_timer(due_at)
+
+    def _start_timer(self, due_at: float) -> None:
+        due_at = max(due_at, self.loop.time() + TICK_S)
+        if self._timer:
+            if self._timer_due_at <= due_at + TICK_S / 2:
+                return
+            self._timer.cancel()
+        self._timer, self._timer_due_at = self.loop.call_at(due_at, self._run_tick), due_at
+
+    def _run_tick(self) -> None:
+        now, self._timer_due_at = self.loop.time(), -math.inf
+        try:
+            self._judge_probed(now)
+            while self._heap and self._heap[0][0] <= now + TICK_S / 2:
+                due_at, _, lease = heapq.heappop(self._heap)
+                if due_at == lease.due_at:
+                    lease.due_at = math.inf
+                    self._check_lease(lease, now)
+        finally:
+            self._timer = None
+            if self._probed or self._heap:
+                self._start_timer(now if self._probed else self._heap[0][0])
+
+    def _check_lease(self, lease: Lease, now: float) -> None:
+        if lease.is_stalled:
+            self._check_stalled(lease, now)
+        elif lease.compute_probe_time() <= now + TICK_S / 2:
+            self.probe_lease(lease)
+        else:
+            self.schedule_lease(lease)
+
+    def _check_stalled(self, lease: Lease, now: float) -> None:
+        lease.count_silence(_STALLED_TICK_S)
+        if lease.silence_s >= (lease.close_after_s or _DEFAULT_CLOSE_S):
+            if lease.close_after_s or not lease.is_probe_delivered:
+                self._expire_lease(lease)
+                return
+            # The process is paused. Its connection is worth keeping for as long as its machine answers.
+            lease.send_probe(-math.inf)
+            lease.silence_s = _DEFAULT_CLOSE_S / 2
+        self._push_lease(lease, now + _STALLED_TICK_S)
+
+    def _expire_lease(self, lease: Lease) -> None:
+        lease.has_expired = True
+        lease.target.abort()
+
+    def _judge_probed(self, now: float) -> None:
+        policy = self._policy
+        suspects = []
+        for lease in self._probed:
+            lease.count_silence(TICK_S)
+            if lease.silence_s >= policy.margin_s / 2 + lease.round_trip_s:
+                suspects.append(lease)
+        self._detect_overload(now, sum(lease.is_probe_delivered for lease in suspects))
+        overdue = [lease for lease in suspects if lease.silence_s > self._compute_limit(lease, now)]
+        if overdue and policy.suspects_own_link and self.heard_at <= min(map(_get_probe_time, overdue)):
+            # One answer proves that the link works, so a few probes a tick are enough.
+            unprobed = (lease for lease in self.leases if lease.probed_at is None)
+            for lease in list(itertools.islice(unprobed, _MIN_OVERLOAD_COUNT)):
+                self.probe_lease(lease)
+            for lease in overdue:
+                if lease.silence_s >= (lease.close_after_s or _DEFAULT_CLOSE_S):
+                    self._expire_lease(lease)
+            return
+        for lease in overdue:
+            if lease in self._probed:
+                del self._probed[lease]
+                lease.is_stalled, lease.due_at = True, math.inf
+                self._push_lease(lease, now + _STALLED_TICK_S)
+                lease.target.handle_stall()
+                if lease.on_change:
+                    lease.on_change(False)
+
+    def _detect_overload(self, now: float, suspect_count: int) -> None:
+        if suspect_count >= _MIN_OVERLOAD_COUNT:
+            is_all_watched = self._policy.suspects_own_link
+            watched_count = sum(is_all_watched or lease.target.count_awaited() > 0 for lease in self.leases)
+            if suspect_count >= self._policy.max_suspect_share * watched_count:
+                self._overloaded_until = now + _OVERLOAD_FACTOR * self._policy.margin_s
+
+    def _compute_limit(self, lease: Lease, now: float) -> float:
+        limit_s = self.compute_timeout(lease)
+        if lease.is_probe_delivered:
+            is_excused = now < self._overloaded_until
+        else:
+            limit_s += _RETRANSMISSION_S + lease.round_trip_s
+            is_excused = self._is_uplink_congested()
+        return limit_s * _OVERLOAD_FACTOR if is_excused else limit_s
+
+
+def _get_probe_time(lease: Lease) -> float:
+    return lease.probed_at or 0.0

@@ -9,9 +9,10 @@ import ssl
 from collections.abc import AsyncIterator
 from typing import Protocol
 
-from peermoe.config import Credentials, split_address
+from peermoe.config import Credentials
 from peermoe.errors import InputError
 from peermoe.transport import tls
+from peermoe.transport.dial import connect_socket, create_listener
 from peermoe.transport.liveness import TICK_S
 from peermoe.transport.meter import ByteMeter, is_established
 from peermoe.transport.stream import TlsStream
@@ -52,20 +53,15 @@ class TlsNetwork:
         self, address: str, credentials: Credentials, source_host: str | None
     ) -> TlsStream:
         context = _get_context(credentials, is_server=False)
-        with contextlib.ExitStack() as cleanup:
-            plain = cleanup.enter_context(socket.socket(type=socket.SOCK_STREAM | socket.SOCK_NONBLOCK))
-            if source_host:
-                plain.bind((source_host, 0))
-            await asyncio.get_running_loop().sock_connect(plain, split_address(address))
-            return TlsStream(plain, context)
+        return TlsStream(await connect_socket(address, source_host), context)
 
     def accept_streams(
         self, address: str, credentials: Credentials, meter: ByteMeter | None
     ) -> AsyncIterator[TlsStream]:
         _get_context(credentials, is_server=True)
         try:
-            listener = socket.create_server(split_address(address), backlog=_BACKLOG)
-        except (OSError, OverflowError) as error:
+            listener = create_listener(address, _BACKLOG)
+        except OSError as error:
             raise InputError(f"cannot listen on {address}: {error}") from error
         listener.setblocking(False)
         return _accept_streams(listener, credentials, meter)

@@ -12,11 +12,10 @@ from collections import deque
 from collections.abc import Callable
 from typing import Any
 
-from peermoe.transport.meter import ByteMeter, is_established
+from peermoe.transport.meter import ByteMeter, TcpStatistics, is_established, read_statistics
 
 READ_BUFFER_BYTES = 272 << 10
-
-_MAX_RECORD_BYTES = 16 << 10
+MAX_RECORD_BYTES = 16 << 10
 
 
 class TlsStream:
@@ -24,10 +23,16 @@ class TlsStream:
         """Takes ownership of the connected socket `plain`."""
         with plain:
             plain.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            # BBR keeps the modem's queue short, and does not return to slow start after an idle hour. A host
+            # that does not offer it keeps its default.
+            with contextlib.suppress(OSError):
+                plain.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"bbr")
             is_server = context.protocol == ssl.PROTOCOL_TLS_SERVER
             self._socket = context.wrap_socket(plain, is_server, do_handshake_on_connect=False)
         self.is_closed = False
         self.unsent_bytes = 0
+        # Called when the kernel has taken data that had to wait.
+        self.on_drained: Callable[[], None] = lambda: None
         self._descriptor = self._socket.fileno()
         self._loop = asyncio.get_running_loop()
         self._unsent: deque[memoryview] = deque()
@@ -59,6 +64,13 @@ class TlsStream:
     ) -> None:
         """Streams may share `buffer`: the view passed to `on_data` is valid only in that call."""
         self._loop.add_reader(self._descriptor, self._read_records, buffer, on_data, on_lost)
+
+    def limit_unsent_bytes(self, byte_count: int) -> None:
+        """The kernel takes no more data while `byte_count` wait in it, where nothing can overtake them."""
+        self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, byte_count)
+
+    def read_statistics(self) -> TcpStatistics | None:
+        return None if self.is_closed else read_statistics(self._socket)
 
     def write_data(self, data: bytes) -> None:
         if self.is_closed:
@@ -93,7 +105,7 @@ class TlsStream:
         """Return whether more data may follow."""
         filled, reason = 0, None
         # Every read has room for a whole record, so OpenSSL never keeps data that the poller cannot see.
-        while len(buffer) - filled >= _MAX_RECORD_BYTES:
+        while len(buffer) - filled >= MAX_RECORD_BYTES:
             try:
                 count = self._socket.recv_into(buffer[filled:])
             except (ssl.SSLWantReadError, ssl.SSLWantWriteError):
@@ -103,7 +115,7 @@ class TlsStream:
                 break
             filled += count
             # A short record ends a write, so another read would most likely find nothing.
-            if count < _MAX_RECORD_BYTES:
+            if count < MAX_RECORD_BYTES:
                 reason = None if count else "closed by the peer"
                 break
         if filled:
@@ -115,6 +127,7 @@ class TlsStream:
     def _resume_writing(self) -> None:
         if self._send_queued():
             self._loop.remove_writer(self._descriptor)
+            self.on_drained()
 
     def _send_queued(self) -> bool:
         """Return whether nothing is left to send."""

@@ -3,15 +3,15 @@
 import os
 from pathlib import Path
 
-from peermoe.transport.connection import Connection
+from peermoe.transport.stream import TlsStream
 
-_write_frame = Connection._write_frame
+_write_data = TlsStream.write_data
 
 
-def write_and_capture_frame(connection, header, body):
+def write_and_capture_data(stream, data):
     with Path(os.environ["FRAME_CAPTURE_DIRECTORY"], f"{os.getpid()}.frames").open("ab") as file:
-        file.write(header + body)
-    _write_frame(connection, header, body)
+        file.write(data)
+    _write_data(stream, data)
 
 
-Connection._write_frame = write_and_capture_frame
+TlsStream.write_data = write_and_capture_data

@@ -1,0 +1,85 @@
+"""Estimates the rate of a node's uplink from the kernel's statistics of its connections. No I/O.
+
+The uplink is congested only if nearly all busy connections see a queue or a loss: a bottleneck at one peer
+affects that peer's connection alone. See journal/transport.md.
+"""
+
+from collections import deque
+from collections.abc import Sequence
+from typing import Final, NamedTuple
+
+# The queueing delay that counts as congestion. Below a third of it the queue counts as empty.
+_TARGET_DELAY_S: Final = 0.03
+_MIN_CONGESTED_SHARE: Final = 0.75
+_DRAIN_RATIO: Final = 0.85
+_CRUISE_RATIO: Final = 0.99
+# A queue in the other direction delays acknowledgements too. This floor bounds what that mistake can cost.
+_MIN_PEAK_RATIO: Final = 0.75
+_FIRST_INCREASE: Final = 0.02
+_INCREASE_GROWTH: Final = 1.4
+_HISTORY_LENGTH: Final = 100
+_MIN_BYTES_PER_S: Final = 8_000.0
+_MAX_BYTES_PER_S: Final = 1e10
+
+
+class FlowSample(NamedTuple):
+    """One connection that has several segments in flight."""
+
+    queue_delay_s: float
+    has_loss: bool
+
+
+class CapacityEstimator:
+    def __init__(self, initial_bytes_per_s: float) -> None:
+        # The rate at which to send.
+        self.bytes_per_s = max(initial_bytes_per_s, _MIN_BYTES_PER_S)
+        self.is_congested = False
+        self._delivered_rates: deque[float] = deque(maxlen=_HISTORY_LENGTH)
+        self._last_rate: float | None = None
+        self._last_delay_s = 0.0
+        # The delivery rate at the last congestion, until the queue has drained.
+        self._saturated_rate: float | None = None
+        # Until the first congestion the rate doubles, since the configured one may be far too low.
+        self._increase = 1.0
+
+    def end_burst(self) -> None:
+        self.is_congested, self._last_rate, self._last_delay_s = False, None, 0.0
+        self._resume_rate()
+
+    def add_sample(self, sent_rate: float, delivered_rate: float, flows: Sequence[FlowSample]) -> None:
+        """The rates are those of all connections together, in bytes per second since the last sample."""
+        rate = delivered_rate if self._last_rate is None else (delivered_rate + self._last_rate) / 2
+        self._last_rate = delivered_rate
+        self._delivered_rates.append(rate)
+        peak = max(self._delivered_rates)
+        delay_s = sorted(flow.queue_delay_s for flow in flows)[len(flows) // 4] if flows else 0.0
+        congested = [flow for flow in flows if flow.has_loss or flow.queue_delay_s > _TARGET_DELAY_S]
+        is_limiting = sent_rate >= _MIN_PEAK_RATIO * self.bytes_per_s
+        # A single connection cannot show where its bottleneck is, and needs no ordering.
+        is_attributable = (len(flows) > 1 or is_limiting) and rate >= peak / 2
+        self.is_congested = is_attributable and len(congested) >= max(_MIN_CONGESTED_SHARE * len(flows), 1)
+        trend_s, self._last_delay_s = delay_s - self._last_delay_s, delay_s
+        if self.is_congested:
+            if trend_s > _TARGET_DELAY_S / 6 or not is_limiting or all(flow.has_loss for flow in flows):
+                self._saturated_rate = max(rate, _MIN_PEAK_RATIO * peak / _DRAIN_RATIO)
+                self._set_rate(min(self.bytes_per_s, _DRAIN_RATIO * self._saturated_rate))
+                self._increase = _FIRST_INCREASE
+            elif trend_s > -_TARGET_DELAY_S / 6:
+                # A queue that a lower rate does not drain is not this uplink's.
+                self._increase_rate()
+        elif self._saturated_rate:
+            self._resume_rate()
+        elif is_limiting and (delay_s < _TARGET_DELAY_S / 3 or trend_s <= 0):
+            self._increase_rate()
+
+    def _resume_rate(self) -> None:
+        if self._saturated_rate:
+            self._set_rate(max(self.bytes_per_s, _CRUISE_RATIO * self._saturated_rate))
+            self._saturated_rate = None
+
+    def _increase_rate(self) -> None:
+        self._set_rate(self.bytes_per_s * (1 + self._increase))
+        self._increase = min(self._increase * _INCREASE_GROWTH, 1.0)
+
+    def _set_rate(self, bytes_per_s: float) -> None:
+        self.bytes_per_s = min(max(bytes_per_s, _MIN_BYTES_PER_S), _MAX_BYTES_PER_S)

@@ -1,0 +1,144 @@
+"""Writes the frames of all of a node's connections: control at once, bulk data by priority.
+
+Bulk data is paced at the uplink's estimated rate, so the queue that would defeat the priorities forms here
+and not in the modem. A connection whose kernel queue is full is skipped, so a slow peer delays no other.
+"""
+
+import asyncio
+import operator
+from typing import TYPE_CHECKING, Final
+
+from peermoe.transport.capacity import CapacityEstimator, FlowSample
+from peermoe.transport.liveness import TICK_S
+from peermoe.transport.meter import TcpStatistics
+from peermoe.transport.pacer import estimate_wire_bytes
+
+if TYPE_CHECKING:
+    from peermoe.transport.outflows import Outflows
+
+# The transfer time of one chunk, which is how long bulk data can delay a control frame in this process.
+CHUNK_S: Final = TICK_S / 5
+MAX_CHUNK_BYTES: Final = 256 << 10
+
+_MIN_CHUNK_BYTES: Final = 4 << 10
+_SAMPLE_S: Final = 2 * TICK_S
+# The event loop serves other work after this many bytes.
+_MAX_FLUSH_BYTES: Final = 1 << 20
+# With fewer segments in flight, a delayed acknowledgement looks like a queue.
+_MIN_UNACKED_SEGMENTS: Final = 3
+_get_rank: Final = operator.attrgetter("rank")
+
+
+class Uplink:
+    def __init__(self, bytes_per_s: float, *, is_capped: bool) -> None:
+        """`bytes_per_s` is the cap, or else the first guess of the link's rate."""
+        self.estimator = CapacityEstimator(bytes_per_s)
+        self._is_capped = is_capped
+        self._loop = asyncio.get_running_loop()
+        self._dirty: dict[Outflows, None] = {}
+        self._ready: dict[Outflows, None] = {}
+        # Connections that have sent bulk data lately, with their statistics at the last sample.
+        self._active: dict[Outflows, TcpStatistics] = {}
+        self._credit_bytes = 0.0
+        self._credited_at = self._sampled_at = -TICK_S
+        self._sent_bytes = 0
+        self._is_flush_scheduled = self._is_waiting = False
+
+    def add_control(self, outflows: "Outflows") -> None:
+        self._dirty[outflows] = None
+        self._schedule_flush()
+
+    def add_bulk(self, outflows: "Outflows") -> None:
+        self._ready[outflows] = None
+        if not self._is_waiting:
+            self._schedule_flush()
+
+    def remove_bulk(self, outflows: "Outflows") -> None:
+        self._ready.pop(outflows, None)
+
+    def _schedule_flush(self) -> None:
+        """Frames that arise in one iteration of the event loop share one write."""
+        if not self._is_flush_scheduled:
+            self._is_flush_scheduled = True
+            self._loop.call_soon(self._flush_frames)
+
+    def _flush_frames(self) -> None:
+        self._is_flush_scheduled = False
+        dirty, self._dirty = self._dirty, {}
+        self._add_credit(CHUNK_S)
+        for outflows in dirty:
+            if outflows not in self._ready:
+                self._charge_bytes(outflows.write_frames(0))
+        if self._ready and not self._is_waiting:
+            self._write_bulk()
+        for outflows in dirty:
+            self._charge_bytes(outflows.write_frames(0))
+
+    def _resume_bulk(self) -> None:
+        # A late timer must not leave the link idle, so the credit may exceed that of an idle link.
+        self._add_credit(TICK_S)
+        self._is_waiting = False
+        self._write_bulk()
+
+    def _add_credit(self, max_credit_s: float) -> None:
+        now, rate = self._loop.time(), self.estimator.bytes_per_s
+        credit_bytes = self._credit_bytes + (now - self._credited_at) * rate
+        limit_bytes = max((TICK_S if self._is_waiting else max_credit_s) * rate, self._credit_bytes)
+        self._credit_bytes, self._credited_at = min(credit_bytes, limit_bytes), now
+
+    def _charge_bytes(self, byte_count: int) -> None:
+        self._sent_bytes += byte_count
+        if self._is_capped:
+            self._credit_bytes -= estimate_wire_bytes(byte_count)
+        else:
+            # One large control frame must not stop bulk data for as long as a wrong guess says it takes.
+            max_debt_bytes = max(_SAMPLE_S * self.estimator.bytes_per_s, _MIN_CHUNK_BYTES)
+            self._credit_bytes = max(self._credit_bytes - byte_count, -max_debt_bytes)
+
+    def _write_bulk(self) -> None:
+        rate = self.estimator.bytes_per_s
+        chunk_bytes, stop_bytes = (
+            max(int(CHUNK_S * rate), _MIN_CHUNK_BYTES),
+            self._sent_bytes + _MAX_FLUSH_BYTES,
+        )
+        while self._ready and self._credit_bytes >= 0:
+            if self._sent_bytes >= stop_bytes:
+                self._schedule_flush()
+                return
+            outflows = min(self._ready, key=_get_rank)
+            if outflows not in self._active:
+                self._start_sampling(outflows)
+            self._charge_bytes(outflows.write_frames(chunk_bytes))
+        if self._ready and not self._is_waiting:
+            self._is_waiting = True
+            self._loop.call_later(max(-self._credit_bytes / rate, CHUNK_S / 2), self._resume_bulk)
+
+    def _start_sampling(self, outflows: "Outflows") -> None:
+        if statistics := outflows.read_statistics():
+            if not self._active:
+                self._sampled_at, self._sent_bytes = self._loop.time(), 0
+                self._loop.call_later(_SAMPLE_S, self._take_sample)
+            self._active[outflows] = statistics
+
+    def _take_sample(self) -> None:
+        now, delivered_bytes, flows = self._loop.time(), 0, []
+        active, self._active = self._active, {}
+        for outflows, before in active.items():
+            if (after := outflows.read_statistics()) is None:
+                continue
+            delivered_bytes += after.delivered_bytes - before.delivered_bytes
+            outflows.adapt_chunk_size(after.delivery_bytes_per_s)
+            if after.unacked_segments >= _MIN_UNACKED_SEGMENTS and after.sent_bytes > before.sent_bytes:
+                flows.append(
+                    FlowSample(after.queue_delay_s, after.retransmitted_bytes > before.retransmitted_bytes)
+                )
+            if after.sent_bytes > before.sent_bytes and (after.unacked_segments or outflows in self._ready):
+                self._active[outflows] = after
+        if not self._is_capped:
+            elapsed_s = max(now - self._sampled_at, _SAMPLE_S)
+            self.estimator.add_sample(self._sent_bytes / elapsed_s, delivered_bytes / elapsed_s, flows)
+        self._sampled_at, self._sent_bytes = now, 0
+        if self._active:
+            self._loop.call_later(_SAMPLE_S, self._take_sample)
+        else:
+            self.estimator.end_burst()
