@@ -1,6 +1,7 @@
 import asyncio
 import contextlib
 import errno
+import mmap
 import random
 import resource
 import shutil
@@ -160,7 +161,7 @@ async def test_unreadable_blob_stops_the_start_and_is_kept(tmp_path):
     async with open_store(tmp_path) as store:
         await store.put_blobs([entry := create_entry(100_000)])
     error = OSError(errno.EACCES, "Permission denied")
-    with mock.patch.object(Path, "read_bytes", side_effect=error), pytest.raises(InputError, match="denied"):
+    with mock.patch.object(Path, "open", side_effect=error), pytest.raises(InputError, match="denied"):
         async with open_store(tmp_path):
             pass
     async with open_store(tmp_path) as store:
@@ -262,3 +263,16 @@ async def test_write_times_out_only_while_the_process_runs(tmp_path, monkeypatch
         while not store.pins:
             await asyncio.sleep(0.01)
         await store.put_blobs([create_entry(10, 1)])
+
+
+async def test_large_blob_is_mapped_and_stays_readable_when_its_file_is_replaced(tmp_path):
+    first, second = create_entry(1 << 20), create_entry(1 << 20, clinic="b")
+    async with open_store(tmp_path) as store:
+        await store.put_blobs([first])
+        data = await store.read_blob(first.pin.digest)
+        inode = (tmp_path / "blobs" / first.pin.digest).stat().st_ino
+        store.release_pins([first.pin])
+        await store.put_blobs([second])
+        assert isinstance(data.obj, mmap.mmap)
+        assert (tmp_path / "blobs" / first.pin.digest).stat().st_ino != inode
+        assert data == first.data

@@ -18,6 +18,7 @@ from peermoe.environment import HOST_ENVIRONMENT, Environment
 from peermoe.errors import InputError, RefusalError
 from peermoe.runtime.tasks import Signal, TaskOwner
 from peermoe.runtime.timeouts import Timer
+from peermoe.storage.cache import map_file
 from peermoe.storage.files import sync_directory
 
 logger = logging.getLogger(__name__)
@@ -116,8 +117,11 @@ class BlobStore:
                 self._releases.add(pin)
         self._queued.notify_waiters()
 
-    async def read_blob(self, digest: str) -> bytes | None:
-        """Return the verified blob, or None. A corrupt one is dropped and reported through `on_lost`."""
+    async def read_blob(self, digest: str) -> bytes | memoryview | None:
+        """Return the verified blob, or None. A corrupt one is dropped and reported through `on_lost`.
+
+        A large blob is mapped, so it takes only reclaimable memory.
+        """
         size = self.sizes.get(digest)
         if size is None:
             return None
@@ -133,11 +137,12 @@ class BlobStore:
             self.on_lost(lost)
         return data
 
-    def _read_verified(self, digest: str, size: int) -> bytes | None:
+    def _read_verified(self, digest: str, size: int) -> bytes | memoryview | None:
         """Return None if the blob is damaged or missing. Raises if the read fails for another reason."""
+        data: bytes | memoryview
         try:
             if size > _MAX_INLINE_BYTES:
-                data = (self._directory / digest).read_bytes()
+                data = map_file(self._directory / digest)
             else:
                 query = "SELECT content FROM blobs WHERE digest = ?"
                 (data,) = self._database.execute(query, (digest,)).fetchone() or (b"",)
@@ -149,7 +154,7 @@ class BlobStore:
             if isinstance(error, sqlite3.OperationalError) and error.sqlite_errorname != "SQLITE_IOERR_READ":
                 raise
             return None
-        return data if isinstance(data, bytes) and compute_digest(data) == digest else None
+        return data if isinstance(data, bytes | memoryview) and compute_digest(data) == digest else None
 
     def _load_verified_blobs(self) -> None:
         stored = dict(self._database.execute("SELECT digest, size FROM blobs"))
@@ -237,6 +242,8 @@ class BlobStore:
     def _write_blobs(self, blobs: dict[str, bytes | memoryview]) -> None:
         # A file counts only once its row is committed, so it needs no temporary name.
         files = {digest: data for digest, data in blobs.items() if len(data) > _MAX_INLINE_BYTES}
+        # Truncating a released file would crash the readers of its mapping.
+        self._delete_files(files)
         for digest, data in files.items():
             with (self._directory / digest).open("wb") as file:
                 file.write(data)

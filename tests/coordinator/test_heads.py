@@ -1,0 +1,105 @@
+"""Which heads and download paths the coordinator sends."""
+
+from collections import Counter
+
+import pytest
+
+from peermoe.coordinator.core.context import Context
+from peermoe.data.links import assign_links
+from peermoe.ledger.records import ClinicJoined, VersionCommitted
+from peermoe.ledger.state import create_state
+from peermoe.model.protocol import SHARED
+from peermoe.protocol.control import Heads, Hello, Relays
+from tests.ledger.builders import create_digest, create_genesis
+
+
+def create_context(clinic_count, profile="reference"):
+    context = Context(create_state(genesis := create_genesis()), 0.0)
+    for index, link in enumerate(assign_links(profile, clinic_count, seed=1)):
+        address = "host:1" if link.inbound else None
+        hello = Hello(None, address, link.uplink_mbps, link.downlink_mbps, genesis.model, True, [])
+        context.fleet.connect_member(name := f"clinic-{index}", hello).is_live = True
+        context.outbox.append_record(ClinicJoined(clinic=name, key=name))
+    return context
+
+
+def take_messages(context, message_type, elapsed_s=0.0):
+    context.fleet.now += elapsed_s
+    context.heads.flush_heads()
+    messages = context.outbox.take_output().messages
+    return {name: m for name, batch in messages.items() for m in batch if isinstance(m, message_type)}
+
+
+def commit_version(context, expert):
+    """Only the shared parts can change without contributions; an expert gets an empty version."""
+    parent = context.state.get_head(expert)
+    number = parent.number + 1
+    record = VersionCommitted(
+        expert=expert,
+        lineage=expert,
+        version=number,
+        parent_version=parent.number,
+        digest=create_digest(number) if expert == SHARED else parent.digest,
+        step_digest=create_digest(-number),
+        round=0,
+        holders=("clinic-0", "clinic-1"),
+    )
+    context.outbox.append_record(record)
+    context.heads.publish_head(expert)
+
+
+@pytest.mark.parametrize("profile", ["reference", "firewalled"])
+@pytest.mark.parametrize("clinic_count", [30, 1200, 7000])
+def test_paths_are_short_and_use_fast_relays_evenly(clinic_count, profile):
+    context = create_context(clinic_count, profile)
+    messages, members = take_messages(context, Relays), context.fleet.members
+    assert messages.keys() == members.keys()
+    for message in messages.values():
+        assert message.is_relay or message.path
+        assert len(message.path) <= 2
+        assert not message.path or messages[message.path[0].name] == Relays(message.path[1:], True)
+    assert sum(not message.path for message in messages.values()) <= 128
+    loads = Counter(message.path[0].name for message in messages.values() if message.path)
+    assert max(load / members[name].uplink_mbps for name, load in loads.items()) <= 16 / 1000
+
+
+def test_only_the_clinics_of_an_absent_relay_move():
+    context = create_context(1000)
+    before = take_messages(context, Relays)
+    relay = min(context.heads.tree.relays)
+    orphans = {name for name, message in before.items() if relay in [peer.name for peer in message.path]}
+    context.fleet.members[relay].is_live = False
+    moved = take_messages(context, Relays, 1.0)
+    assert orphans
+    assert moved.keys() == orphans | {relay}
+    assert all(message.path[0].name != relay for message in moved.values())
+    context.heads.tree.rebuild_tree()
+    assert take_messages(context, Relays) == {}
+
+
+def test_followers_get_a_head_at_once_and_all_others_in_one_later_frame():
+    context = create_context(100)
+    context.heads.follow_experts(context.fleet.members["clinic-5"], {1})
+    commit_version(context, 0)
+    assert take_messages(context, Heads) == {}
+    commit_version(context, 1)
+    (message,) = take_messages(context, Heads).values()
+    assert [head.expert for head in message.heads] == [0, 1]
+    assert take_messages(context, Heads, 1.0) == dict.fromkeys(
+        context.fleet.members.keys() - {"clinic-5"}, message
+    )
+
+
+def test_returning_clinic_gets_the_steps_of_twelve_merges_and_a_new_process_every_head():
+    context = create_context(5)
+    for _ in range(20):
+        commit_version(context, SHARED)
+    take_messages(context, Heads)
+    known_versions = dict.fromkeys(context.state.versions, 0) | {SHARED: 8}
+    context.heads.start_session("clinic-2", known_versions, is_new_process=False)
+    context.heads.start_session("clinic-3", known_versions | {SHARED: 1}, is_new_process=True)
+    messages = take_messages(context, Heads)
+    (head,) = messages["clinic-2"].heads
+    assert [step.digest for step in head.list_steps()] == [create_digest(n) for n in range(9, 21)]
+    assert {head.expert for head in messages["clinic-3"].heads} == known_versions.keys()
+    assert not any(head.missed_steps for head in messages["clinic-3"].heads)
