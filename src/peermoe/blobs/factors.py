@@ -29,7 +29,7 @@ _MAX_SHORT_CODE, _MAX_LONG_CODE = 127, 7
 _MAX_NIBBLE_VALUE: Final = 8
 # Elements of a product's tile, which stays in the L2 cache.
 _TILE_LENGTH: Final = 1 << 17
-_MAX_BATCH_RANK: Final = 512
+_MAX_BATCH_RANK, _BATCH_WIDTH = 512, 1360
 _MIN_EXPONENT: Final = -100
 _POWER_ITERATION_COUNT: Final = 2
 _OVERSAMPLING: Final = 8
@@ -77,13 +77,22 @@ def accumulate_factors(total: Vector, terms: Sequence[tuple[QuantisedFactors, fl
         batch.append(term)
         rank += term[0].rank
         if rank >= _MAX_BATCH_RANK or index == len(terms) - 1:
-            _add_products(total, [_expand_terms(batch, total.shape[1])])
+            _add_batch(total, *_stack_terms(batch))
             batch, rank = [], 0
 
 
 def apply_factors(total: Vector, steps: Sequence[QuantisedFactors]) -> None:
     """Add each step in turn, in one pass over `total`."""
-    _add_products(total, [_expand_terms([(step, 1.0)], total.shape[1]) for step in steps])
+    stacked = (_stack_terms([(step, 1.0)]) for step in steps)
+    products = [(short, _unpack_codes(packed, total.shape[1])) for short, packed in stacked]
+    if not total.flags.c_contiguous:
+        total, products = total.T, [(right.T, left.T) for left, right in products]
+    height = max(_TILE_LENGTH // total.shape[1], 2 * BASE_RANK)
+    buffer = np.empty_like(total[:height])
+    for start in range(0, len(total), height):
+        tile = total[start : start + height]
+        for left, right in products:
+            _add_product(tile, left[start : start + height], right, buffer[: len(tile)])
 
 
 def approximate_delta(delta: Vector | Factors, max_rank: int) -> QuantisedFactors | None:
@@ -191,28 +200,34 @@ def _round_for_product(left: Doubles, max_right_code: int) -> Vector:
     return rounded
 
 
-def _expand_terms(terms: Sequence[tuple[QuantisedFactors, float]], long_length: int) -> tuple[Vector, Vector]:
-    """Return two matrices whose product is exact in float32, and the weighted sum to about 12 bits."""
+def _stack_terms(terms: Sequence[tuple[QuantisedFactors, float]]) -> tuple[Vector, NDArray[np.uint8]]:
+    """Return a matrix and packed codes whose product is exact, and the weighted sum to about 14 bits."""
     scales = np.concatenate([factors.scales.astype(np.float64) * weight for factors, weight in terms])
     short = np.concatenate([factors.short_codes for factors, _ in terms]) * scales[:, None]
     packed = np.concatenate([factors.packed_long_codes for factors, _ in terms])
-    return _round_for_product(short.T, _MAX_NIBBLE_VALUE), _unpack_codes(packed, long_length)
+    return _round_for_product(short.T, _MAX_NIBBLE_VALUE), packed
 
 
-def _add_products(total: Vector, products: Sequence[tuple[Vector, Vector]]) -> None:
-    if not total.flags.c_contiguous:
-        total, products = total.T, [(right.T, left.T) for left, right in products]
-    # BLAS repacks the right factor for each tile, which only tall tiles amortise.
-    height = max(_TILE_LENGTH // total.shape[1], *(2 * len(right) for _, right in products))
-    buffer = np.empty_like(total[:height])
-    for start in range(0, len(total), height):
-        tile = total[start : start + height]
-        product = buffer[: len(tile)]
-        for left, right in products:
-            np.matmul(left[start : start + height], right, out=product)
-            # The sign of a zero product depends on the kernel.
-            product += np.float32(0)
-            tile += product
+def _add_batch(total: Vector, short: Vector, packed: NDArray[np.uint8]) -> None:
+    """Works in ranges of columns, because fresh pages for the whole product would cost a fifth of its time."""
+    long = np.empty((len(packed), _BATCH_WIDTH), np.float32)
+    buffer = np.empty_like(total[:, :_BATCH_WIDTH])
+    for half, part in enumerate((total[:, : packed.shape[1]], total[:, packed.shape[1] :])):
+        for start in range(0, part.shape[1], _BATCH_WIDTH):
+            tile = part[:, start : start + _BATCH_WIDTH]
+            width = tile.shape[1]
+            codes = packed[:, start : start + width]
+            nibbles = codes // np.uint8(16) if half else codes & np.uint8(15)
+            nibbles -= np.uint8(_MAX_LONG_CODE)
+            long[:, :width] = nibbles.view(np.int8)
+            _add_product(tile, short, long[:, :width], buffer[:, :width])
+
+
+def _add_product(tile: Vector, left: Vector, right: Vector, buffer: Vector) -> None:
+    np.matmul(left, right, out=buffer)
+    # The sign of a zero product depends on the kernel.
+    buffer += np.float32(0)
+    tile += buffer
 
 
 def _unpack_codes(packed: NDArray[np.uint8], length: int) -> Vector:

@@ -227,7 +227,8 @@ class UpdateCodec:
         step = self._pack_sections(self._encoding, total.dense, total.is_block_used, total.exact, encoded)
         self._add_dense_sections(self._encoding, step, total, -1.0)
         for name, quantised in encoded.items():
-            factors.accumulate_factors(self._matrices[name].orient(total.matrices[name]), [(quantised, -1.0)])
+            negated = quantised._replace(scales=-quantised.scales)
+            factors.apply_factors(self._matrices[name].orient(total.matrices[name]), [negated])
         return step
 
     def encode_remainder(self, total: UpdateSum) -> memoryview | None:
