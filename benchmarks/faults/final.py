@@ -1,6 +1,6 @@
 """Runs training under role-targeted faults, with the checker and the audit. It needs root.
 
-python -m benchmarks.faults.final {default,striped} --output DIRECTORY
+python -m benchmarks.faults.final {default,tree} --output DIRECTORY
 """
 
 import argparse
@@ -32,11 +32,11 @@ class Workload(NamedTuple):
 
 WORKLOADS = {
     "default": Workload(1000, 30, ""),
-    # Blobs travel in chunks, and a hospital's fan-in is 3, so a cohort of four groups is striped.
-    "striped": Workload(
+    # Blobs travel in chunks, and a hospital's fan-in is 3, so a cohort of four groups has two levels.
+    "tree": Workload(
         200,
         10,
-        "--model synthetic --expert-size 1MB --reduction striped --shape-links --link-scale 0.03 "
+        "--model synthetic --expert-size 1MB --shape-links --link-scale 0.03 "
         "--latency-ms 20:80 --model-option expert_count=8 --model-option used_expert_count=4 "
         "--model-option experts_per_round=2 --model-option hot_clinic_fraction=0.3",
     ),

@@ -60,8 +60,6 @@ class RoundConfig(Section, frozen=True, kw_only=True):
     minimum_clinics: Annotated[int, Meta(ge=3)] = 3
     start_timeout_s: NonNegative = 120.0
     matching: str | None = None
-    # How the partial sums of a large cohort are combined; see journal/reduction.md.
-    reduction: Literal["auto", "tree", "striped"] = "auto"
 
 
 class EnrolmentConfig(Section, frozen=True, kw_only=True):
@@ -128,7 +126,11 @@ def load_config(path: Path, config_type: type[ConfigT]) -> ConfigT:
         return Path(value) if value == "none" else path.absolute().parent / value
 
     try:
-        return msgspec.toml.decode(read_text(path), type=config_type, dec_hook=resolve_path)
+        values = msgspec.toml.decode(read_text(path))
+        # Release 0.1.0 wrote this option, which no longer exists.
+        if isinstance(values.get("rounds"), dict):
+            values["rounds"].pop("reduction", None)
+        return msgspec.convert(values, config_type, dec_hook=resolve_path)
     except msgspec.MsgspecError as error:
         raise InputError(f"cannot load the configuration {path}: {error}") from error
 

@@ -208,3 +208,28 @@ def test_a_corrupt_contribution_is_refused_or_can_be_merged(edits):
     else:
         step, _ = merge_blobs([blob])
         assert np.linalg.norm(CODEC.decode_update(step).astype(np.float64)) <= norm
+
+
+def test_a_declared_rank_bounds_the_size_of_any_delta():
+    codec = create_codec(shapes := {"weight": (400, 900)}, update_rank=8)
+    assert len(codec.encode_delta(create_delta(shapes, 0, 1000))) < codec.typical_size + 100
+
+
+def test_bytes_and_sums_are_the_same_in_every_release():
+    """A step is a valid contribution, and unlike an author's it does not depend on the BLAS."""
+    total = CODEC.create_sum()
+    for name in ("input", "output"):
+        integers = np.arange(math.prod(SHAPES[name]), dtype=np.int64) ** 2 * 7919 % 20_011 - 10_005
+        total.matrices[name], total.rank_weights[name, 16] = (
+            integers.astype(np.float32) * np.float32(2**-20),
+            1.0,
+        )
+    blob, remainder = encode_step(CODEC, total, None, 0)
+    step, remainder = merge_blobs([blob, blob], remainder, 1)
+    outputs = (blob, step, remainder, CODEC.decode_update(step).tobytes())
+    assert [compute_digest(output)[:12] for output in outputs] == [
+        "01f18a2bfec5",
+        "624e80645dba",
+        "171011094423",
+        "5436651ea8ba",
+    ]

@@ -147,3 +147,30 @@ def test_unknown_expert_is_refused(driver, expert):
     ):
         with pytest.raises(RefusalError, match=f"expert {expert} does not exist"):
             driver.send_messages("a", message)
+
+
+def test_inputs_stay_held_until_the_spare_root_has_finished(driver):
+    driver.save_contribution()
+    first, second, spare, plan = driver.seal_lineage()
+    for root in (first, second):
+        driver.report_merge(root, plan, "correct")
+    assert driver.list_records(VersionCommitted)
+    assert not driver.list_messages(control.Release)
+    driver.report_merge(spare, plan, "correct")
+    assert {name for name, release in driver.list_messages(control.Release) if PIN in release.pins} == {
+        *"abc"
+    }
+
+
+def test_live_but_silent_roots_are_joined_by_another(driver):
+    driver.save_contribution()
+    first, *silent, plan = driver.seal_lineage()
+    driver.report_merge(first, plan, "correct")
+    driver.machine.set_time(1.0)
+    driver.send_messages(first)
+    assert len(driver.list_messages(control.Merge)) == 3
+    driver.machine.set_time(3.0)
+    driver.send_messages(first)
+    (replacement,) = {name for name, _ in driver.list_messages(control.Merge)} - {first, *silent}
+    driver.report_merge(replacement, plan, "correct")
+    assert [record.holders for record in driver.list_records(VersionCommitted)] == [(first, replacement)]

@@ -95,8 +95,8 @@ def apply_factors(total: Vector, steps: Sequence[QuantisedFactors]) -> None:
             _add_product(tile, left[start : start + height], right, buffer[: len(tile)])
 
 
-def approximate_delta(delta: Vector | Factors, max_rank: int) -> QuantisedFactors | None:
-    """Return None if `max_rank` directions keep too little of `delta`. The bits depend on the BLAS."""
+def approximate_delta(delta: Vector | Factors, max_rank: int, is_adaptive: bool) -> QuantisedFactors | None:
+    """With `is_adaptive`, return the lowest rank that keeps most of `delta`, or None. Not reproducible."""
     if isinstance(delta, Factors):
         # With an orthonormal left factor, the right one has the delta's singular values.
         outer_basis, triangle = np.linalg.qr(delta.left)
@@ -104,14 +104,14 @@ def approximate_delta(delta: Vector | Factors, max_rank: int) -> QuantisedFactor
     else:
         outer_basis, matrix = None, delta
     flat = matrix.ravel("K")
-    square_sum, rank = float(flat @ flat), BASE_RANK
+    square_sum, rank = float(flat @ flat), BASE_RANK if is_adaptive else max_rank
     if not square_sum:
         return QuantisedFactors(np.empty(0, np.float32), np.empty(0, np.int8), np.empty(0, np.uint8))
     while rank <= max_rank:
         basis, long = _find_directions(matrix, rank)
         kept_sums = np.cumsum(np.einsum("ij,ij->i", long, long))
         kept_count = int(np.searchsorted(kept_sums, (1 - _DROPPED_SHARE) * square_sum)) + 1
-        if kept_sums[-1] >= _MIN_KEPT_SHARE * square_sum:
+        if not is_adaptive or kept_sums[-1] >= _MIN_KEPT_SHARE * square_sum:
             basis = basis if outer_basis is None else basis @ outer_basis.T
             return _quantise_factors(basis[:kept_count].astype(np.float64), long[:kept_count], 1.0)
         rank *= 2
@@ -209,7 +209,7 @@ def _stack_terms(terms: Sequence[tuple[QuantisedFactors, float]]) -> tuple[Vecto
 
 
 def _add_batch(total: Vector, short: Vector, packed: NDArray[np.uint8]) -> None:
-    """Works in ranges of columns, because fresh pages for the whole product would cost a fifth of its time."""
+    """Works in ranges of columns, because fresh pages for the whole product would add a fifth."""
     long = np.empty((len(packed), _BATCH_WIDTH), np.float32)
     buffer = np.empty_like(total[:, :_BATCH_WIDTH])
     for half, part in enumerate((total[:, : packed.shape[1]], total[:, packed.shape[1] :])):

@@ -102,6 +102,7 @@ class UpdateCodec:
     def __init__(self, spec: ModelSpec, encoding_name: str) -> None:
         self.layout = layout = Layout(spec.expert_shapes)
         self._encoding = encoding = get_encoding(encoding_name)
+        self._update_rank = spec.update_rank or 0
         self._block_count = -(-layout.element_count // BLOCK_LENGTH)
         self._header = _HEADER.pack(b"PMOE", _FORMAT_VERSION, 0, layout.element_count)
         exact_names = () if encoding.is_lossless else sorted(spec.exact_tensors or ())
@@ -114,11 +115,12 @@ class UpdateCodec:
         self.has_sections = bool(self._matrices or exact_names)
         exact_bytes = 4 * self._exact_layout.element_count
         matrix_length = sum(math.prod(matrix.shape) for matrix in self._matrices.values())
-        # Of a trainer's contribution or a step. It is exact unless `has_sections`.
+        rank = self._update_rank or BASE_RANK
+        # Of a trainer's contribution. It is exact unless `has_sections`.
         self.typical_size = (
             encoding.get_size(layout.element_count - matrix_length)
             + exact_bytes
-            + sum(BASE_RANK * factors.count_bytes_per_rank(m.shape) for m in self._matrices.values())
+            + rank * sum(factors.count_bytes_per_rank(matrix.shape) for matrix in self._matrices.values())
         )
         # Of a partial sum or a remainder, likewise.
         self.typical_sum_size = encoding.precise.get_size(layout.element_count) + exact_bytes
@@ -291,10 +293,11 @@ class UpdateCodec:
         if not (matrix := self._matrices.get(name)):
             return None
         if not isinstance(tensor, Factors):
-            return factors.approximate_delta(matrix.orient(np.asarray(tensor, np.float32)), matrix.max_rank)
-        if matrix.shape[0] > matrix.shape[1]:
+            tensor = matrix.orient(np.asarray(tensor, np.float32))
+        elif matrix.shape[0] > matrix.shape[1]:
             tensor = Factors(tensor.right.T, tensor.left.T)
-        return factors.approximate_delta(tensor, matrix.max_rank)
+        max_rank = min(self._update_rank or _MAX_RANK, matrix.max_rank)
+        return factors.approximate_delta(tensor, max_rank, not self._update_rank)
 
     def _get_matrix(self, total: UpdateSum, name: str) -> Vector:
         if name not in self._matrices:

@@ -65,7 +65,6 @@ def measure_rounds(
     encoding: options.EncodingOption = None,
     round_deadline: options.RoundDeadlineOption = None,
     matching: options.MatchingOption = None,
-    reduction: options.ReductionOption = options.Reduction.AUTO,
     seed: options.SeedOption = None,
     report: options.ReportOption = None,
     report_details: options.ReportDetailsOption = False,
@@ -79,7 +78,7 @@ def measure_rounds(
             model_overrides=options.parse_model_overrides(
                 model, model_options, None, expert_size, encoding, seed
             ),
-            rounds=options.create_round_config(rounds, 0, round_deadline, matching, reduction),
+            rounds=options.create_round_config(rounds, 0, round_deadline, matching),
             shape_links=shape_links,
             emulate_links=emulate_links,
             link_scale=link_scale,

@@ -45,7 +45,6 @@ def start_cluster(
     label_column: options.LabelColumnOption = "label",
     file_encoding: options.FileEncodingOption = "utf-8",
     matching: options.MatchingOption = None,
-    reduction: options.ReductionOption = options.Reduction.AUTO,
     shape_links: options.ShapeLinksOption = False,
     emulate_links: options.EmulateLinksOption = False,
     link_scale: options.LinkScaleOption = 1,
@@ -69,7 +68,7 @@ def start_cluster(
             model, model_options, labels, expert_size, encoding, seed, vocabulary
         ),
         note_format=options.create_note_format(text_column, label_column, file_encoding),
-        rounds=options.create_round_config(rounds, round_interval, round_deadline, matching, reduction),
+        rounds=options.create_round_config(rounds, round_interval, round_deadline, matching),
         train=not no_train,
         shape_links=shape_links,
         emulate_links=emulate_links,

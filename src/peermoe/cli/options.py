@@ -5,7 +5,6 @@ import os
 import re
 from collections.abc import Sequence
 from decimal import Decimal
-from enum import StrEnum
 from pathlib import Path
 from typing import Annotated, Any, Final
 
@@ -18,12 +17,6 @@ from peermoe.model.registry import resolve_factory
 from peermoe.text import read_vocabulary
 
 _SIZE_PATTERN: Final = re.compile(r"(\d{1,12}(?:\.\d{1,9})?) ?(?:([kmg])(i?))?b?", re.IGNORECASE)
-
-
-class Reduction(StrEnum):
-    AUTO = "auto"
-    TREE = "tree"
-    STRIPED = "striped"
 
 
 def require_positive(value: float | None) -> float | None:
@@ -75,7 +68,7 @@ VocabularyOption = Annotated[
     ),
 ]
 EncodingOption = Annotated[
-    str | None, typer.Option(help="Of contributions and steps; float32 is lossless.", show_default="int4")
+    str | None, typer.Option(help="Of contributions and steps; float32 is lossless.", show_default="lowrank")
 ]
 SeedOption = Annotated[
     int | None, typer.Option(min=0, max=2**32, help="For initial weights and faults.", show_default="0")
@@ -99,7 +92,6 @@ RoundDeadlineOption = Annotated[
     ),
 ]
 MatchingOption = Annotated[str | None, typer.Option(help="The strategy that forms cohorts.")]
-ReductionOption = Annotated[Reduction, typer.Option(help="How a large cohort's sums are combined.")]
 ShapeLinksOption = Annotated[
     bool, typer.Option("--shape-links", help="Each node paces itself to its link rates.")
 ]
@@ -194,12 +186,11 @@ def create_note_format(text_columns: Sequence[str] | None, label_column: str, en
 
 
 def create_round_config(
-    limit: int | None, interval_s: float, deadline_s: float | None, matching: str | None, reduction: Reduction
+    limit: int | None, interval_s: float, deadline_s: float | None, matching: str | None
 ) -> RoundConfig:
     return RoundConfig(
         limit=limit,
         interval_s=interval_s,
         deadline_s=deadline_s,
         matching=matching,
-        reduction=reduction.value,
     )

@@ -37,6 +37,8 @@ class ModelSpec(msgspec.Struct, frozen=True, kw_only=True):
     frozen_shapes: Shapes | msgspec.UnsetType = msgspec.UNSET
     # Expert tensors that every encoding carries as float32.
     exact_tensors: tuple[str, ...] | msgspec.UnsetType = msgspec.UNSET
+    # Under `lowrank`, the rank that is known to suffice. Unset, each delta gets the rank that it needs.
+    update_rank: int | msgspec.UnsetType = msgspec.UNSET
     # Unset means the shipped vocabulary.
     vocabulary: Vocabulary | msgspec.UnsetType = msgspec.UNSET
     # The free text's column, then the structured ones; see `peermoe.model.columns`. Unset means free text.
