@@ -39,4 +39,6 @@ def hold_out_wordings(dataset: Dataset, generator: str, seed: int) -> Dataset:
             test_labels=test_labels,
         )
 
-    return Dataset(dataset.labels, *([*map(split_clinic, c)] for c in (dataset.clinics, dataset.unseen_clinics)))
+    return Dataset(
+        dataset.labels, *([*map(split_clinic, c)] for c in (dataset.clinics, dataset.unseen_clinics))
+    )

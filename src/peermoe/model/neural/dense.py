@@ -1,0 +1,92 @@
+"""An expert's dense network, output x relu(hidden x input), and one clinic's step on it."""
+
+from dataclasses import dataclass
+from typing import Final
+
+import numpy as np
+
+from peermoe.model.builtin.features import Indices
+from peermoe.model.builtin.label_order import get_label_basis, get_label_variances
+from peermoe.model.builtin.solver import compute_probabilities, compute_residuals, solve_logistic
+from peermoe.model.factors import Factors
+from peermoe.model.protocol import Tensors, Vector
+
+# Activations of this size stay in a core's cache between the two layers.
+_BLOCK_SIZE: Final = 1 << 17
+_ITERATION_COUNT: Final = 4
+_HIDDEN_PROXIMAL: Final = 1.0
+
+
+def _get_scale(weights: Tensors) -> np.float32:
+    """With initial weights uniform in [-1, 1), this gives the activations unit length at any width."""
+    return np.float32((6 / len(weights["hidden"])) ** 0.5)
+
+
+def compute_dense_logits(inputs: Vector, weights: Tensors) -> Vector:
+    """Return logits of shape (labels, notes)."""
+    hidden, output = weights["hidden"], weights["output"]
+    logits = np.zeros((len(output), len(inputs)), np.float32)
+    unit_count = max(256, _BLOCK_SIZE // max(len(inputs), 1))
+    for start in range(0, len(hidden), unit_count):
+        activations = hidden[start : start + unit_count] @ inputs.T
+        logits += output[:, start : start + unit_count] @ np.maximum(activations, 0, out=activations)
+    return logits * _get_scale(weights)
+
+
+@dataclass(frozen=True)
+class _DenseDesign:
+    # (units, notes)
+    activations: Vector
+    # (labels, directions)
+    basis: Vector
+
+    def multiply_weights(self, weights: Vector) -> Vector:
+        return self.basis @ (weights @ self.activations)
+
+    def multiply_residuals(self, residuals: Vector) -> Vector:
+        return (self.basis.T @ residuals) @ self.activations.T
+
+
+def create_zero_deltas(weights: Tensors) -> dict[str, Vector | Factors]:
+    width, dimension = weights["hidden"].shape
+    hidden = Factors(np.zeros((width, 1), np.float32), np.zeros((1, dimension), np.float32))
+    return {"hidden": hidden, "output": np.zeros_like(weights["output"])}
+
+
+def compute_dense_deltas(
+    inputs: Vector,
+    labels: Indices,
+    logits: Vector,
+    weights: Tensors,
+    shared: Tensors,
+    prior: float,
+    proximal: float,
+) -> dict[str, Vector | Factors]:
+    """`prior` and `proximal` are precisions per note. Updates `logits`."""
+    scale, output = _get_scale(weights), weights["output"]
+    activations = weights["hidden"] @ inputs.T
+    np.maximum(activations, 0, out=activations)
+    variances = get_label_variances(shared)
+    basis = get_label_basis(len(logits))[:, : len(variances)] * np.sqrt(variances)
+    decay = np.float32(prior / (3 * prior + proximal))
+    logits -= decay * scale * (output @ activations)
+    precision = np.float32(len(labels) * (3 * prior + proximal))
+    step = basis @ solve_logistic(
+        _DenseDesign(activations, basis * scale), logits, labels, precision, np.float32(0), _ITERATION_COUNT
+    )
+    output_delta = step - decay * output
+
+    output = output + output_delta
+    probabilities = compute_probabilities(logits)
+    is_active = activations > 0
+    gradients = np.matmul(output.T * scale, compute_residuals(probabilities, labels), out=activations)
+    gradients *= is_active
+    changes = gradients @ (inputs @ inputs.T)
+    squared_norm = float(np.vdot(changes, gradients))
+    changes *= is_active
+    change = scale * (output @ changes)
+    curvature = float((probabilities * np.square(change - (probabilities * change).sum(axis=0))).sum())
+    hidden_precision = _HIDDEN_PROXIMAL * float(precision) * float(scale**2 * np.vdot(output, output)) / 2
+    rate = squared_norm / (curvature + hidden_precision * squared_norm + 1e-30)
+    logits -= rate * change
+    return {"output": output_delta, "hidden": Factors(gradients, inputs * np.float32(-rate))}

@@ -1,0 +1,139 @@
+"""The frozen sentence encoder: an ONNX transformer and its tokenizer, from the model hub or a directory."""
+
+import functools
+import importlib.util
+import re
+import threading
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any, Final
+
+import numpy as np
+from blake3 import blake3
+from numpy.typing import NDArray
+
+from peermoe.errors import InputError
+
+Embeddings = NDArray[np.float16]
+
+_TOKENIZER_FILE: Final = "tokenizer.json"
+# In order of preference. The quantised file is a quarter of the size and three times as fast.
+_MODEL_FILES: Final = ("onnx/model_quantized.onnx", "onnx/model.onnx", "model_quantized.onnx", "model.onnx")
+_HUB_NAME_PATTERN: Final = re.compile(r"\w[\w.-]*/\w[\w.-]*")
+_MAX_TOKEN_COUNT: Final = 128
+# No 128 tokens of a vocabulary's words are longer, so the tokenizer need not read the rest.
+_MAX_TEXT_LENGTH: Final = 4096
+_CACHED_TEXT_COUNT: Final = 4096
+
+
+@dataclass(frozen=True)
+class EncoderFiles:
+    model: Path
+    tokenizer: Path
+    # The hub's commit, or "" for a directory.
+    revision: str = ""
+
+    def check_digest(self, expected_digest: str) -> str:
+        """Return the digest of both files. Raises InputError if `expected_digest` is given and differs."""
+        parts = (blake3().update_mmap(path).digest() for path in (self.model, self.tokenizer))
+        digest = blake3(b"".join(parts)).hexdigest()
+        if expected_digest not in ("", digest):
+            raise InputError(
+                f"the encoder {self.model} with {self.tokenizer.name} has the digest {digest}, "
+                f"expected {expected_digest}; every clinic needs the files with which the network was created"
+            )
+        return digest
+
+
+def find_encoder_files(source: str, revision: str = "") -> EncoderFiles:
+    """`source` is a directory or a hub name. A hub `revision` that is already cached needs no network."""
+    if missing := [
+        m for m in ("huggingface_hub", "onnxruntime", "tokenizers") if not importlib.util.find_spec(m)
+    ]:
+        raise InputError(f"the neural model needs {', '.join(missing)}; run: pip install 'peermoe[neural]'")
+    directory = Path(source)
+    if not directory.is_dir():
+        if not _HUB_NAME_PATTERN.fullmatch(source):
+            raise InputError(
+                f"the encoder {source!r} is neither a directory nor a hub name such as owner/model"
+            )
+        return _download_files(source, revision)
+    model = next((directory / name for name in _MODEL_FILES if (directory / name).is_file()), None)
+    if model is None or not (directory / _TOKENIZER_FILE).is_file():
+        raise InputError(
+            f"the encoder directory {source} must have {_TOKENIZER_FILE} and one of {', '.join(_MODEL_FILES)}"
+        )
+    return EncoderFiles(model, directory / _TOKENIZER_FILE)
+
+
+def _download_files(name: str, revision: str) -> EncoderFiles:
+    from huggingface_hub import errors, hf_hub_download
+
+    try:
+        tokenizer = Path(hf_hub_download(name, _TOKENIZER_FILE, revision=revision or None))
+        revision = tokenizer.parent.name
+        for file_name in _MODEL_FILES:
+            try:
+                return EncoderFiles(
+                    Path(hf_hub_download(name, file_name, revision=revision)), tokenizer, revision
+                )
+            except errors.RemoteEntryNotFoundError:
+                continue
+    except Exception as error:
+        raise InputError(
+            f"cannot download the encoder {name!r} ({type(error).__name__}: {error}); without access to the "
+            "model hub, copy its files to a directory and name that as the encoder"
+        ) from error
+    raise InputError(f"the encoder {name!r} has none of {', '.join(_MODEL_FILES)}")
+
+
+class Encoder:
+    """Thread-safe. The network is loaded when the first text that is not cached arrives."""
+
+    def __init__(self, files: EncoderFiles) -> None:
+        self._files = files
+        self._lock = threading.Lock()
+        self._runtime: tuple[Any, Any] | None = None
+        self.encode_cached_text = functools.lru_cache(_CACHED_TEXT_COUNT)(self.encode_text)
+
+    def encode_text(self, text: str) -> Embeddings:
+        """Return the mean of the token states, with unit length.
+
+        Texts are not batched: a quantised network scales its activations per batch, so a text's embedding,
+        and with it the prediction, would depend on the other texts.
+        """
+        tokenizer, session = self._load_runtime()
+        token_ids = np.array([tokenizer.encode(text[:_MAX_TEXT_LENGTH]).ids], np.int64)
+        inputs = {
+            "input_ids": token_ids,
+            "attention_mask": np.ones_like(token_ids),
+            "token_type_ids": np.zeros_like(token_ids),
+        }
+        states = session.run(None, {entry.name: inputs[entry.name] for entry in session.get_inputs()})[0]
+        mean = states.reshape(-1, states.shape[-1]).mean(axis=0)
+        return np.asarray(mean / max(np.linalg.norm(mean), 1e-12), np.float16)
+
+    def measure_dimension(self) -> int:
+        """Raises InputError if the files are not a usable encoder."""
+        try:
+            return len(self.encode_text("fever"))
+        except Exception as error:
+            raise InputError(f"cannot run the encoder {self._files.model}: {error!r}") from error
+
+    def _load_runtime(self) -> tuple[Any, Any]:
+        with self._lock:
+            if self._runtime is None:
+                self._runtime = _create_runtime(self._files)
+            return self._runtime
+
+
+def _create_runtime(files: EncoderFiles) -> tuple[Any, Any]:
+    import onnxruntime  # type: ignore[import-untyped]
+    import tokenizers
+
+    onnxruntime.disable_telemetry_events()
+    tokenizer = tokenizers.Tokenizer.from_file(files.tokenizer)
+    tokenizer.padding, tokenizer.truncation = None, tokenizers.Truncation(_MAX_TOKEN_COUNT)
+    options = onnxruntime.SessionOptions()
+    options.intra_op_num_threads = options.inter_op_num_threads = 1
+    return tokenizer.compile(), onnxruntime.InferenceSession(files.model, options, ["CPUExecutionProvider"])

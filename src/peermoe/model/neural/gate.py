@@ -1,0 +1,81 @@
+"""The gate's second half: each expert's centroid in the embedding space, under a partial whitening.
+
+The built-in gate names the first clusters. The centroids then extend them to wordings that no note has used.
+Notes of one expert vary mostly in style and in asides, so the axes of that variance are shrunk, as in linear
+discriminant analysis. Subspace iteration finds the axes from sums over clinics, one step per shared update.
+"""
+
+from typing import Final
+
+import numpy as np
+
+from peermoe.model.builtin import gate
+from peermoe.model.builtin.features import HashRows, Indices, normalise_rows
+from peermoe.model.builtin.randomness import create_uniform_array
+from peermoe.model.builtin.spec import GENERAL_EXPERT
+from peermoe.model.neural.encoder import Embeddings
+from peermoe.model.protocol import Shapes, Tensors, Vector
+
+# Up to this shared update the word gate alone assigns notes to centroids, since its prototypes still move.
+_TAUGHT_UPDATE_COUNT: Final = 5
+# After this one the axes and the mean are fixed, because the experts' inputs depend on them.
+_FITTING_UPDATE_COUNT: Final = 8
+_WORD_WEIGHT: Final = 0.4
+_MIN_NOTE_COUNT: Final = 3
+
+
+def is_centred(shared: Tensors) -> bool:
+    return bool(shared["centroids"][GENERAL_EXPERT].any())
+
+
+def is_unchanged(previous: Tensors, shared: Tensors) -> bool:
+    return all(np.array_equal(previous[n], shared[n]) for n in ("centroids", "axes", "axis_variances"))
+
+
+def compute_inputs(embeddings: Embeddings | Vector, shared: Tensors) -> Vector:
+    """Centre, shrink every axis to the least of their variances, and scale to unit length."""
+    inputs = embeddings - shared["centroids"][GENERAL_EXPERT]
+    variances = shared["axis_variances"] + 1e-12
+    inputs -= (inputs @ shared["axes"].T * (1 - np.sqrt(variances.min() / variances))) @ shared["axes"]
+    return normalise_rows(inputs)
+
+
+def route_notes(words: HashRows, inputs: Vector, shared: Tensors) -> Indices:
+    scores = gate.compute_gate_inputs(words, shared) @ shared["prototypes"].T
+    if shared["update_count"][0] >= _TAUGHT_UPDATE_COUNT:
+        similarities = inputs @ compute_inputs(shared["centroids"], shared).T
+        scores = _WORD_WEIGHT * scores + similarities
+    routes: Indices = scores.argmax(axis=1)
+    return routes
+
+
+def get_update_shapes(shared: Tensors) -> Shapes:
+    if not 0 < shared["update_count"][0] < _FITTING_UPDATE_COUNT:
+        return {}
+    return {"centroids": shared["centroids"].shape, "axes": shared["axes"].shape}
+
+
+def sum_statistics(embeddings: Embeddings, routes: Indices, shared: Tensors) -> dict[str, Vector]:
+    """Return the sum of each expert's embeddings, and the scatter around the centroids times the axes."""
+    if not get_update_shapes(shared):
+        return {}
+    vectors = embeddings.astype(np.float32)
+    sums = gate.sum_by_route(vectors, routes)
+    sums[GENERAL_EXPERT] = vectors.sum(axis=0)
+    deviations = vectors - shared["centroids"][routes]
+    axes = shared["axes"] if shared["axes"].any() else create_uniform_array(shared["axes"].shape, "axes")
+    return {"centroids": sums, "axes": (deviations @ axes.T).T @ deviations}
+
+
+def fit_gate(shared: Tensors, sums: Tensors) -> dict[str, Vector]:
+    if "centroids" not in sums:
+        return {}
+    counts = np.maximum(sums["note_counts"], 0)[:, None]
+    mean = sums["centroids"][GENERAL_EXPERT] / max(counts[GENERAL_EXPERT, 0], 1)
+    # An expert at the mean has a zero input, and attracts notes only through the word gate.
+    centroids = np.where(counts >= _MIN_NOTE_COUNT, sums["centroids"] / np.maximum(counts, 1), mean)
+    centroids[GENERAL_EXPERT] = mean
+    _, variances, axes = np.linalg.svd(sums["axes"] / max(counts[GENERAL_EXPERT, 0], 1), full_matrices=False)
+    # The first scatter is not around any centroid, so its variances include the signal.
+    variances *= shared["update_count"][0] >= 2
+    return {"centroids": centroids, "axes": axes, "axis_variances": variances}

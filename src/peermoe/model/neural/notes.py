@@ -1,0 +1,114 @@
+"""A clinic's notes with their embeddings, and the cached logits of the dense networks on them."""
+
+import contextlib
+import dataclasses
+import re
+import weakref
+import zlib
+from collections.abc import Iterator, Sequence
+from typing import Final, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from peermoe.model.builtin.features import HashRows, Indices
+from peermoe.model.builtin.notes import Notes, RoutedNotes, Texts
+from peermoe.model.builtin.spec import Options
+from peermoe.model.neural import gate
+from peermoe.model.neural.dense import compute_dense_logits
+from peermoe.model.neural.encoder import Embeddings
+from peermoe.model.protocol import Tensors, Vector
+
+# It ends at a clause's punctuation or at the first structured column.
+_FIRST_PHRASE_PATTERN: Final = re.compile(r"^(?:[^.,;|?!\x1f]|[.,](?=\d))*")
+
+
+@dataclasses.dataclass(frozen=True)
+class EmbeddedNotes(RoutedNotes):
+    # The dense networks' inputs, of shape (notes, dimensions).
+    inputs: Vector
+
+
+def route_embedded_notes(routed: RoutedNotes, embeddings: Embeddings, shared: Tensors) -> EmbeddedNotes:
+    inputs = gate.compute_inputs(embeddings, shared)
+    routes = gate.route_notes(routed.features.words, inputs, shared)
+    return EmbeddedNotes(routed.features, routed.measurements, routed.terms, routes, inputs)
+
+
+class _DenseLogits:
+    """One version of one expert on a clinic's notes. A pass over its weights is the main cost of a round."""
+
+    def __init__(self, weights: Tensors, note_count: int) -> None:
+        self._hidden = weakref.ref(weights["hidden"])
+        # A served version's buffer can be updated in place.
+        self._checksum = zlib.crc32(weights["output"].data)
+        self._values = np.full((len(weights["output"]), note_count), np.nan, np.float32)
+
+    def is_current(self, weights: Tensors) -> bool:
+        return self._hidden() is weights["hidden"] and self._checksum == zlib.crc32(weights["output"].data)
+
+    def get_logits(self, rows: Indices, inputs: Vector, weights: Tensors) -> Vector:
+        if len(missing := rows[np.isnan(self._values[0, rows])]):
+            self._values[:, missing] = compute_dense_logits(inputs[missing], weights)
+        return self._values[:, rows]
+
+
+class _Routing(NamedTuple):
+    shared: Tensors
+    by_words: RoutedNotes
+    notes: EmbeddedNotes
+    # Every note's terms, followed by every note's terms without its first phrase.
+    term_variants: HashRows
+    dense_logits: dict[int, _DenseLogits]
+
+
+class NeuralNotes(Notes):
+    def __init__(
+        self,
+        texts: Sequence[str],
+        label_indices: Sequence[int],
+        columns: Sequence[str],
+        options: Options,
+        embeddings: Embeddings,
+    ) -> None:
+        super().__init__(texts, label_indices, columns, options)
+        self.embeddings = embeddings
+        self._shortened = Texts([_FIRST_PHRASE_PATTERN.sub("", text) for text in texts], columns, options)
+        self._routing: _Routing | None = None
+
+    def get_routed(self, shared: Tensors) -> EmbeddedNotes:
+        return self._get_routing(shared).notes
+
+    def get_dense_logits(self, rows: Indices, shared: Tensors, expert: int, weights: Tensors) -> Vector:
+        routing = self._get_routing(shared)
+        cached = routing.dense_logits.get(expert)
+        if cached is None or not cached.is_current(weights):
+            cached = routing.dense_logits[expert] = _DenseLogits(weights, self.count)
+        return cached.get_logits(rows, routing.notes.inputs, weights)
+
+    @contextlib.contextmanager
+    def drop_first_phrases(self, is_dropped: NDArray[np.bool_], shared: Tensors) -> Iterator[None]:
+        """Inside the block, these notes lack their first phrase's terms, but keep route and embedding."""
+        routing = self._get_routing(shared)
+        terms = routing.term_variants.select_rows(np.arange(self.count) + self.count * is_dropped)
+        self._routing = routing._replace(notes=dataclasses.replace(routing.notes, terms=terms))
+        try:
+            yield
+        finally:
+            self._routing = routing
+
+    def _get_routing(self, shared: Tensors) -> _Routing:
+        routing, by_words = self._routing, super().get_routed(shared)
+        if routing and routing.shared is shared:
+            return routing
+        if routing and routing.by_words is by_words and gate.is_unchanged(routing.shared, shared):
+            self._routing = routing._replace(shared=shared)
+            return self._routing
+        terms, shortened = by_words.terms, self._shortened.route_notes(shared).terms
+        variants = HashRows(
+            np.append(terms.hashes, shortened.hashes),
+            np.append(terms.offsets, shortened.offsets[1:] + len(terms.hashes)),
+        )
+        notes = route_embedded_notes(by_words, self.embeddings, shared)
+        self._routing = _Routing(shared, by_words, notes, variants, {})
+        return self._routing

@@ -1,0 +1,78 @@
+"""The neural model's options and tensor shapes. Everything that is not named here is the built-in model's."""
+
+from collections.abc import Mapping, Sequence
+from pathlib import Path
+from typing import Final
+
+import msgspec
+
+from peermoe.errors import InputError
+from peermoe.model.builtin import spec as builtin
+from peermoe.model.neural.encoder import Encoder, find_encoder_files
+from peermoe.model.protocol import ModelSpec
+
+MODEL_NAME: Final = "neural"
+DEFAULT_EXPERT_BYTES: Final = 20_000_000
+_MIN_WIDTH: Final = 16
+_MAX_EXPERT_BYTES: Final = 256 << 20
+# The directions of the embedding space whose variance the gate measures.
+_AXIS_COUNT: Final = 32
+
+
+class Options(builtin.Options, frozen=True, kw_only=True):
+    # A hub name or a directory.
+    encoder: str = "Xenova/all-MiniLM-L6-v2"
+    # These two are filled in when the network is created. A given value must match.
+    encoder_revision: str = ""
+    encoder_digest: str = ""
+    max_training_note_count: builtin.Count = 768
+    # With False, the dense tensors keep their initial values. It exists to measure what they gain.
+    train_dense: bool = True
+
+
+def read_options(spec: ModelSpec) -> Options:
+    return builtin.parse_options(spec.options, Options)
+
+
+def create_spec(
+    labels: Sequence[str],
+    expert_bytes: int | None = None,
+    seed: int = 0,
+    options: Mapping[str, object] | None = None,
+    columns: Sequence[str] = (),
+) -> ModelSpec:
+    """Needs the encoder, to pin its digest and to measure its dimension."""
+    expert_bytes = DEFAULT_EXPERT_BYTES if expert_bytes is None else expert_bytes
+    parsed = builtin.parse_options(options or {}, Options)
+    linear_options = {name: getattr(parsed, name) for name in builtin.Options.__struct_fields__}
+    spec = builtin.create_spec(labels, None, seed, linear_options, columns)
+
+    files = find_encoder_files(parsed.encoder, parsed.encoder_revision)
+    digest = files.check_digest(parsed.encoder_digest)
+    dimension = Encoder(files).measure_dimension()
+    source = parsed.encoder if files.revision else str(Path(parsed.encoder).resolve())
+    parsed = msgspec.structs.replace(
+        parsed, encoder=source, encoder_revision=files.revision, encoder_digest=digest
+    )
+
+    linear_bytes = 4 * len(labels) * spec.expert_shapes["linear"][1]
+    unit_bytes = 4 * (dimension + len(labels))
+    if not (min_bytes := linear_bytes + _MIN_WIDTH * unit_bytes) <= expert_bytes <= _MAX_EXPERT_BYTES:
+        raise InputError(
+            f"the expert size must be {min_bytes} to {_MAX_EXPERT_BYTES} bytes for {len(labels)} labels "
+            f"and {dimension} embedding dimensions, got {expert_bytes}"
+        )
+    width = (expert_bytes - linear_bytes) // unit_bytes
+    axis_count = min(_AXIS_COUNT, dimension // 2)
+    return msgspec.structs.replace(
+        spec,
+        name=MODEL_NAME,
+        expert_shapes=spec.expert_shapes | {"hidden": (width, dimension), "output": (len(labels), width)},
+        shared_shapes=spec.shared_shapes
+        | {
+            "centroids": (builtin.EXPERT_COUNT, dimension),
+            "axes": (axis_count, dimension),
+            "axis_variances": (axis_count,),
+        },
+        options=msgspec.structs.asdict(parsed),
+    )

@@ -1,0 +1,116 @@
+"""One clinic's side of the neural model: the built-in trainer, plus each expert's dense network."""
+
+from collections.abc import Iterator, Mapping, Sequence
+from typing import Final
+
+import numpy as np
+
+from peermoe.model.builtin.features import Indices
+from peermoe.model.builtin.layers import GENERAL_LAYER, ROUTED_LAYER
+from peermoe.model.builtin.local_update import TrainingBatch, compute_prior_scale
+from peermoe.model.builtin.measurements import split_measurements
+from peermoe.model.builtin.notes import RoutedNotes, Texts
+from peermoe.model.builtin.spec import GENERAL_EXPERT
+from peermoe.model.builtin.trainer import BuiltinTrainer, _Solution
+from peermoe.model.factors import Factors
+from peermoe.model.neural import gate
+from peermoe.model.neural.dense import compute_dense_deltas, compute_dense_logits, create_zero_deltas
+from peermoe.model.neural.embeddings import Embedder
+from peermoe.model.neural.notes import EmbeddedNotes, NeuralNotes, route_embedded_notes
+from peermoe.model.neural.spec import read_options
+from peermoe.model.protocol import ExpertLoader, ModelSpec, RoutedBatch, SharedUpdate, Tensors, Vector
+
+# For each expert and round. The step's time and memory grow with it.
+_MAX_DENSE_NOTE_COUNT: Final = 192
+# Precisions of the prior on the output layer, and of the proximal term per note.
+_PRIOR_PRECISION: Final = 0.02
+_GENERAL_PROXIMAL: Final = 0.01
+_ROUTED_PROXIMAL: Final = 0.03
+# The first phrase usually words the complaint. Training some notes without its terms moves the complaint's
+# effect from those words to the experts, which an unseen wording still reaches through its embedding.
+_PHRASE_DROPOUT_RATE: Final = 0.2
+
+
+def _iterate_readers(routes: Indices) -> Iterator[tuple[int, int, Indices]]:
+    """Yield the layer, the expert and the positions of the notes that read it."""
+    yield GENERAL_LAYER, GENERAL_EXPERT, np.arange(len(routes))
+    for expert in np.unique(routes[routes != GENERAL_EXPERT]).tolist():
+        yield ROUTED_LAYER, expert, np.flatnonzero(routes == expert)
+
+
+class NeuralTrainer(BuiltinTrainer):
+    _notes: NeuralNotes
+
+    def __init__(self, spec: ModelSpec, clinic: str, embedder: Embedder) -> None:
+        self._embedder = embedder
+        self._is_dense_trained = read_options(spec).train_dense
+        super().__init__(spec, clinic)
+
+    def set_notes(self, texts: Sequence[str], label_indices: Sequence[int]) -> None:
+        embeddings = self._embedder.embed_notes(split_measurements(texts, self._columns)[0])
+        # This discards the state that depends on the old notes.
+        super().set_notes([], [])
+        self._notes = NeuralNotes(texts, label_indices, self._columns, self._options, embeddings)
+
+    def train_shared(
+        self, round_number: int, shared: Tensors, load_expert: ExpertLoader
+    ) -> SharedUpdate | None:
+        update = super().train_shared(round_number, shared, load_expert)
+        if update is None:
+            return None
+        sums = gate.sum_statistics(self._notes.embeddings, self._notes.get_routed(shared).routes, shared)
+        # The same factor as on the note counts, by which the coordinator divides.
+        weight = update.tensors["note_counts"][GENERAL_EXPERT] / np.float32(self._notes.count)
+        tensors = {**update.tensors, **{name: weight * values for name, values in sums.items()}}
+        return SharedUpdate(tensors, update.example_count, update.scalars)
+
+    def route_texts(self, texts: Sequence[str], shared: Tensors) -> RoutedBatch:
+        embeddings = self._embedder.embed_requests(split_measurements(texts, self._columns)[0])
+        by_words = Texts(texts, self._columns, self._options).route_notes(shared)
+        return route_embedded_notes(by_words, embeddings, shared)
+
+    def _solve_round(
+        self, round_number: int, shared: Tensors, experts: Sequence[int], load_expert: ExpertLoader
+    ) -> _Solution:
+        draws = self._create_generator(round_number, "dropout").random(self._notes.count)
+        is_dropped = (draws < _PHRASE_DROPOUT_RATE) & ~self._notes.get_validation_mask(shared)
+        with self._notes.drop_first_phrases(is_dropped, shared):
+            return super()._solve_round(round_number, shared, experts, load_expert)
+
+    def _compute_batch_logits(self, batch: RoutedNotes, shared: Tensors, load_expert: ExpertLoader) -> Vector:
+        assert isinstance(batch, EmbeddedNotes)
+        logits = super()._compute_batch_logits(batch, shared, load_expert)
+        for layer, expert, positions in _iterate_readers(batch.routes):
+            logits[layer][:, positions] += compute_dense_logits(batch.inputs[positions], load_expert(expert))
+        return logits
+
+    def _compute_training_logits(self, rows: Indices, shared: Tensors, load_expert: ExpertLoader) -> Vector:
+        logits = super()._compute_training_logits(rows, shared, load_expert)
+        for layer, expert, positions in _iterate_readers(self._notes.get_routed(shared).routes[rows]):
+            dense_logits = self._notes.get_dense_logits(rows[positions], shared, expert, load_expert(expert))
+            logits[layer][:, positions] += dense_logits
+        return logits
+
+    def _compute_expert_logits(self, rows: Indices, shared: Tensors, weights: Tensors) -> Vector:
+        dense_logits = compute_dense_logits(self._notes.get_routed(shared).inputs[rows], weights)
+        return super()._compute_expert_logits(rows, shared, weights) + dense_logits
+
+    def _compute_other_deltas(
+        self, batch: TrainingBatch, expert: int, shared: Tensors, weights: Tensors
+    ) -> Mapping[str, Vector | Factors]:
+        positions = np.flatnonzero(batch.get_expert_mask(expert))[:_MAX_DENSE_NOTE_COUNT]
+        if not (self._is_dense_trained and len(positions) and gate.is_centred(shared)):
+            return create_zero_deltas(weights)
+        logits = batch.logits[:, positions]
+        deltas = compute_dense_deltas(
+            self._notes.get_routed(shared).inputs[batch.rows[positions]],
+            batch.labels[positions],
+            logits,
+            weights,
+            shared,
+            _PRIOR_PRECISION * compute_prior_scale(expert, shared),
+            _GENERAL_PROXIMAL if expert == GENERAL_EXPERT else _ROUTED_PROXIMAL,
+        )
+        # The next expert fits what this one leaves.
+        batch.logits[:, positions] = logits
+        return deltas
