@@ -24,5 +24,5 @@ $(VENV)/.installed: pyproject.toml | $(VENV)/bin/pip
 	touch $@
 
 $(VENV)/.installed-dev: pyproject.toml | $(VENV)/bin/pip
-	$(VENV)/bin/pip install --quiet --disable-pip-version-check --editable '.[dev,benchmarks]'
+	$(VENV)/bin/pip install --quiet --disable-pip-version-check --editable '.[dev,benchmarks,neural]'
 	touch $@ $(VENV)/.installed

@@ -72,7 +72,7 @@ def write_model_file(
 class OfflineModel:
     """An exported model. An expert is read from the file when a text is first routed to it."""
 
-    def __init__(self, path: Path, factory: str | None = None) -> None:
+    def __init__(self, path: Path, factory: str | None = None, encoder_directory: Path | None = None) -> None:
         self._path = path
         try:
             self._file = cast(Any, safetensors.safe_open(path, "numpy"))
@@ -86,7 +86,9 @@ class OfflineModel:
             self.versions = msgspec.json.decode(metadata.get("versions", ""), type=dict[int, int])
         except (OSError, safetensors.SafetensorError, msgspec.DecodeError) as error:
             raise InputError(f"cannot read model file {path}: {error}") from None
-        self._trainer = load_model(self.spec, factory).create_trainer("offline")
+        self._trainer = load_model(self.spec, factory, encoder_directory=encoder_directory).create_trainer(
+            "offline"
+        )
         if personal := self._read_group(_PERSONAL_PREFIX):
             self._trainer.import_personal(personal)
         self._load_weights = functools.cache(self._read_weights)
@@ -127,5 +129,7 @@ class OfflineModel:
         return tensors
 
 
-def load_offline_model(path: Path, factory: str | None = None) -> OfflineModel:
-    return OfflineModel(path, factory)
+def load_offline_model(
+    path: Path, factory: str | None = None, encoder_directory: Path | None = None
+) -> OfflineModel:
+    return OfflineModel(path, factory, encoder_directory)

@@ -12,7 +12,7 @@ from typing import Final
 import msgspec
 
 from peermoe.errors import InputError
-from peermoe.model import builtin, synthetic
+from peermoe.model import builtin, neural, synthetic
 from peermoe.model.filtering import FilteredModel
 from peermoe.model.frozen import InlineModel, inline_frozen_shapes
 from peermoe.model.mean_aggregator import MeanAggregator
@@ -21,7 +21,7 @@ from peermoe.text import Vocabulary, read_vocabulary
 
 BUILTIN_MODEL: Final = "builtin"
 SYNTHETIC_MODEL: Final = synthetic.MODEL_NAME
-PACKAGED_MODELS: Final = (BUILTIN_MODEL, SYNTHETIC_MODEL)
+PACKAGED_MODELS: Final = (BUILTIN_MODEL, neural.MODEL_NAME, SYNTHETIC_MODEL)
 
 
 def create_spec(
@@ -37,6 +37,8 @@ def create_spec(
     """
     if model == BUILTIN_MODEL:
         return builtin.create_spec(labels, expert_bytes, seed, options)
+    if model == neural.MODEL_NAME:
+        return neural.create_spec(labels, expert_bytes, seed, options)
     if model == SYNTHETIC_MODEL:
         return synthetic.create_spec(labels, expert_bytes, seed, options)
     if expert_bytes is not None or options:
@@ -49,19 +51,29 @@ def create_spec(
     return spec
 
 
-def load_model(spec: ModelSpec, factory: str | None = None, vocabulary: Path | None = None) -> Model:
+def load_model(
+    spec: ModelSpec,
+    factory: str | None = None,
+    vocabulary: Path | None = None,
+    encoder_directory: Path | None = None,
+    cache_directory: Path | None = None,
+) -> Model:
     """`factory` runs code, so it must come from local configuration and never from a message or a spec.
 
-    `vocabulary` is a file of further words, or `none`. The returned model's spec includes it.
+    `vocabulary` is a file of further words, or `none`. The returned model's spec includes it. The two
+    directories are the neural model's: a local copy of its encoder, and where it caches embeddings.
     """
+    factory = None if factory in PACKAGED_MODELS else factory
     if vocabulary is not None:
         overridden = (spec.vocabulary or Vocabulary()).apply_override(read_vocabulary(vocabulary))
         spec = msgspec.structs.replace(spec, vocabulary=overridden)
+    if spec.name == neural.MODEL_NAME and not factory:
+        return FilteredModel(neural.NeuralModel(spec, encoder_directory, cache_directory), spec)
     return FilteredModel(_create_model(spec, factory), spec)
 
 
 def _create_model(spec: ModelSpec, factory: str | None) -> Model:
-    if factory and factory not in PACKAGED_MODELS:
+    if factory:
         model = _call_factory(factory, tuple(spec.labels))
     elif spec.name not in PACKAGED_MODELS:
         raise InputError(
@@ -76,6 +88,8 @@ def _create_model(spec: ModelSpec, factory: str | None) -> Model:
 
 def create_aggregator(spec: ModelSpec) -> SharedAggregator:
     """Needs no custom code, so a coordinator never imports a model's framework."""
+    if spec.name == neural.MODEL_NAME:
+        return neural.NeuralAggregator(spec)
     return builtin.create_aggregator(spec) if spec.name == BUILTIN_MODEL else MeanAggregator(spec)
 
 
