@@ -14,6 +14,7 @@ from peermoe.model.protocol import ModelSpec
 MODEL_NAME: Final = "neural"
 DEFAULT_EXPERT_BYTES: Final = 20_000_000
 _MIN_WIDTH: Final = 16
+_UPDATE_RANK: Final = 16
 _MAX_EXPERT_BYTES: Final = 256 << 20
 # The directions of the embedding space whose variance the gate measures.
 _AXIS_COUNT: Final = 32
@@ -74,5 +75,6 @@ def create_spec(
             "axes": (axis_count, dimension),
             "axis_variances": (axis_count,),
         },
+        update_rank=_UPDATE_RANK,
         options=msgspec.structs.asdict(parsed),
     )
