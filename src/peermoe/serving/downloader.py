@@ -1,8 +1,11 @@
 """Downloads one update through the clinic's relays, and installs it in the weight store."""
 
+import asyncio
+from collections import deque
 from collections.abc import Callable, Sequence
 
 from peermoe.blobs.codec import Buffer
+from peermoe.blobs.download import Transfer, list_sources
 from peermoe.blobs.exchange import BlobExchange
 from peermoe.blobs.messages import Priority, Sources
 from peermoe.errors import RefusalError
@@ -11,6 +14,9 @@ from peermoe.runtime.tasks import TaskOwner, Worker
 from peermoe.serving.refresh import Update
 from peermoe.serving.versions import Label
 from peermoe.serving.weights import WeightStore
+
+# Small experts are installed on the event loop, which must get back to requests within a millisecond.
+_INSTALLS_PER_ITERATION = 8
 
 
 class Downloader:
@@ -24,9 +30,14 @@ class Downloader:
         on_finished: Callable[[Update, RefusalError | None], None],
     ) -> None:
         self.relays = Relays((), False)
+        # The blobs that are being downloaded, which the store need not be searched for.
+        self.missing_digests: set[str] = set()
         # A relay's recent steps of small experts, by digest and in order of arrival.
-        self.cached_steps: dict[str, Buffer] = {}
+        self._cached_steps: dict[str, Buffer] = {}
         self._cached_bytes = 0
+        self._downloaded: deque[tuple[Update, list[Transfer]]] = deque()
+        self._loop = asyncio.get_running_loop()
+        exchange.find_cached = self._cached_steps.get
         self._store = store
         self._exchange = exchange
         self._worker = worker
@@ -35,7 +46,23 @@ class Downloader:
         self._on_finished = on_finished
 
     def start_update(self, update: Update) -> None:
-        self._tasks.start_task(self._run_update(update))
+        sources = list_sources(self._get_sources(update.head), self._exchange.endpoint.identity.name)
+        priority = self._get_priority(update)
+        transfers = [self._exchange.start_transfer(*blob, sources, priority) for blob in _list_blobs(update)]
+        self.missing_digests.update(transfer.digest for transfer in transfers)
+        remaining_count = len(transfers) + 1
+
+        def count_transfer(_: Transfer | None) -> None:
+            nonlocal remaining_count
+            remaining_count -= 1
+            if not remaining_count:
+                if not self._downloaded:
+                    self._loop.call_soon(self._install_downloaded)
+                self._downloaded.append((update, transfers))
+
+        for transfer in transfers:
+            transfer.add_done_callback(count_transfer)
+        count_transfer(None)
 
     def raise_priority(self, update: Update) -> None:
         for digest, size in _list_blobs(update):
@@ -55,17 +82,16 @@ class Downloader:
             return Priority.FOREGROUND
         return Priority.BACKLOG if update.head.expert in self._store.upcoming_experts else Priority.REFRESH
 
-    async def _run_update(self, update: Update) -> None:
-        sources, priority = self._get_sources(update.head), self._get_priority(update)
-        try:
-            blobs = [
-                await self._exchange.fetch_blob(digest, size, sources, priority)
-                for digest, size in _list_blobs(update)
-            ]
-        except RefusalError as error:
-            self._on_finished(update, error)
-        else:
-            self._install_update(update, blobs)
+    def _install_downloaded(self) -> None:
+        for _ in range(min(len(self._downloaded), _INSTALLS_PER_ITERATION)):
+            update, transfers = self._downloaded.popleft()
+            self.missing_digests.difference_update(transfer.digest for transfer in transfers)
+            if error := next(filter(None, (transfer.error for transfer in transfers)), None):
+                self._on_finished(update, error)
+            else:
+                self._install_update(update, [transfer.data for transfer in transfers])
+        if self._downloaded:
+            self._loop.call_soon(self._install_downloaded)
 
     def _install_update(self, update: Update, blobs: Sequence[Buffer]) -> None:
         head, store = update.head, self._store
@@ -95,10 +121,10 @@ class Downloader:
 
     def _cache_step(self, digest: str, step: Buffer) -> None:
         """Steps that are larger than the model together would cost a peer more than the model."""
-        self._cached_bytes += len(step) * (digest not in self.cached_steps)
-        self.cached_steps[digest] = step
+        self._cached_bytes += len(step) * (digest not in self._cached_steps)
+        self._cached_steps[digest] = step
         while self._cached_bytes > self._store.layout.model_bytes:
-            self._cached_bytes -= len(self.cached_steps.pop(next(iter(self.cached_steps))))
+            self._cached_bytes -= len(self._cached_steps.pop(next(iter(self._cached_steps))))
 
 
 def _list_blobs(update: Update) -> list[tuple[str, int]]:

@@ -66,7 +66,6 @@ class LocalModel:
         self._downloader = Downloader(
             store, exchange, self._worker, tasks, self._is_urgent, self._finish_update
         )
-        self.find_cached_blob = self._downloader.cached_steps.get
         sizes = {expert: store.layout.get_layout(expert).file_size for expert in self.experts}
         self._planner = RefreshPlanner(sizes, store.get_label)
         self.heads: Mapping[int, Head] = self._planner.heads
@@ -261,9 +260,7 @@ class LocalModel:
 
     async def read_blob(self, digest: str) -> Buffer | None:
         """Return the version or the recent step with `digest`, for a peer or a merge."""
-        if (step := self.find_cached_blob(digest)) is not None:
-            return step
-        if (expert := self._store.find_expert(digest)) is None:
+        if digest in self._downloader.missing_digests or (expert := self._store.find_expert(digest)) is None:
             return None
         served = self._store.get_verified_version(expert)
         if served and served.digest == digest:

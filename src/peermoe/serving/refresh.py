@@ -82,7 +82,7 @@ class RefreshPlanner:
         self._check_expert(expert)
         if error_code is None:
             del self.failure_counts[expert]
-        elif update.steps and (error_code in ("not_found", "step_rejected") or self.failure_counts[expert]):
+        elif update.steps and error_code in ("not_found", "step_rejected"):
             self.reject_steps(expert)
         else:
             self.failure_counts[expert] += 1

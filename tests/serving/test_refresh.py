@@ -1,0 +1,76 @@
+from msgspec.structs import replace
+
+from peermoe.protocol.control import MAX_STEP_COUNT, Head
+from peermoe.serving.refresh import RefreshPlanner
+from peermoe.serving.versions import UNCONFIRMED, Label
+
+FILE_SIZE, STEP_SIZE = 20_000_000, 182_000
+
+
+def create_head(expert, version):
+    return Head(expert, expert, version, f"v{version}", (), f"v{version - 1}", f"step{version}", STEP_SIZE)
+
+
+def create_planner(expert_count=64, floor=0):
+    labels = {expert: Label(expert, 0, "v0") for expert in range(expert_count)}
+    planner = RefreshPlanner(dict.fromkeys(labels, FILE_SIZE), labels.get)
+    planner.floors = dict.fromkeys(labels, floor)
+    for expert in labels:
+        planner.mark_restored(expert)
+    return planner, labels
+
+
+def test_twelve_missed_rounds_are_fetched_as_steps_with_urgent_experts_first():
+    planner, labels = create_planner()
+    for version in range(1, 13):
+        for expert in range(64):
+            planner.handle_head(create_head(expert, version))
+    finished = []
+    while updates := planner.take_updates([40, 7]):
+        assert sum(update.size for update in updates) < 2 * FILE_SIZE
+        for update in updates:
+            assert [step.step_digest for step in update.steps] == [f"step{n}" for n in range(1, 13)]
+            labels[update.head.expert] = Label(0, 12, "v12")
+            planner.finish_update(update.head.expert, None)
+            finished.append(update.head.expert)
+    assert (finished[:2], len(finished), planner.stale) == ([40, 7], 64, {})
+
+
+def test_whole_versions_are_fetched_a_few_at_a_time_once_the_steps_are_forgotten():
+    planner, _ = create_planner()
+    for version in range(1, MAX_STEP_COUNT + 2):
+        for expert in range(64):
+            planner.handle_head(create_head(expert, version))
+    assert [update.steps for update in planner.take_updates([])] == [None, None]
+    assert [update.head.expert for update in planner.take_updates([9])] == [9]
+
+
+def test_only_missing_or_wrong_steps_lead_to_a_whole_download():
+    planner, _ = create_planner(2)
+    for expert in range(2):
+        planner.handle_head(create_head(expert, 1))
+    planner.take_updates([])
+    planner.finish_update(0, "not_found")
+    assert [update.steps for update in planner.take_updates([])] == [None]
+    for _ in range(5):
+        planner.finish_update(1, "peers_unreachable")
+        assert planner.take_updates([]) == []
+        planner.retry_failed()
+        assert [update.size for update in planner.take_updates([])] == [STEP_SIZE]
+
+
+def test_nothing_below_the_floor_or_a_known_head_counts():
+    planner, labels = create_planner(1, floor=5)
+    assert planner.get_version(0) == -1
+    assert not planner.handle_head(create_head(0, 4))
+    assert planner.handle_head(create_head(0, 6))
+    assert not planner.handle_head(create_head(0, 5))
+    labels[0] = Label(0, UNCONFIRMED, "v6")
+    assert planner.get_version(0) == -1
+    assert [update.steps for update in planner.take_updates([])] == [()]
+
+
+def test_cycle_of_steps_ends_in_a_whole_download():
+    planner, _ = create_planner(1)
+    planner.handle_head(replace(create_head(0, 2), parent_digest="v2"))
+    assert [update.steps for update in planner.take_updates([])] == [None]
