@@ -12,6 +12,7 @@ from peermoe.ledger.log import LOG_SCHEMA, BatchLog
 from peermoe.ledger.records import EpochStarted, NodeEnrolled
 from peermoe.ledger.recovery import Recovery
 from peermoe.ledger.replication import Replication
+from peermoe.ledger.segment import encode_segment
 from peermoe.ledger.witness import Admit, PrependHistory, Promise, ReadBatches, Witness
 from tests.ledger.builders import create_genesis
 
@@ -161,6 +162,8 @@ class LedgerSchedule:
             self.copy_image: 2,
             self.lose_disk: self.random.choice((1, 6, 12)),
             self.copy_history: 6,
+            self.compact_history: self.random.choice((0, 6)),
+            self.damage_segment: 1,
         }
         self.start_coordinator(self.random.choice(self.names), None)
         for action in self.random.choices(
@@ -233,6 +236,7 @@ class LedgerSchedule:
         self.unrepaired[name], self.expiry_step = node, self.repaired_step
         node.lost_progress = node.get_progress()
         node.database.deserialize(image)
+        node.witness = Witness(node.database)
         node.has_old_disk = image is not node.images[0]
         # An admission is sent on the connection to one process, and a disk loss ends that process.
         self.orphaned_requests = [
@@ -251,6 +255,22 @@ class LedgerSchedule:
         first_index = BatchLog(node.database).get_first_index()
         page = self.acknowledged[max(first_index - 4, 0) : first_index - 1]
         return bool(page) and node.witness.handle_request(PrependHistory(page)).is_accepted
+
+    def compact_history(self, name, _):
+        witness = self.witnesses[name].witness
+        if batches := witness.log.list_compactable(self.random.choice((1, 400))):
+            self.counts["segments"] += 1
+            witness.store_segment(encode_segment(batches))
+
+    def damage_segment(self, name, _):
+        """Only on one witness, so that the others keep the history."""
+        node = self.witnesses[name]
+        if name == self.names[0] and not self.unrepaired and (last_index := node.witness.scrub_segment(0)):
+            self.counts["damaged_segments"] += 1
+            node.database.execute("UPDATE segments SET content = x'00' WHERE last_index = ?", (last_index,))
+            node.witness.scrub_segment(0)
+            while self.copy_history(name, None):
+                pass
 
     def run_to_completion(self, coordinator):
         """The witnesses answer in a fixed order, so no liveness is owed to chance."""
@@ -278,14 +298,23 @@ class LedgerSchedule:
     def check_history(self):
         stored = {name: self.read_log(name) for name in self.names}
         for batch in self.acknowledged:
-            assert any(batch in log for log in stored.values()), f"no witness has batch {batch.index}"
+            assert any(batch.prune_snapshot() in log for log in stored.values()), (
+                f"no witness has batch {batch.index}"
+            )
+        expected = [batch.prune_snapshot() for batch in self.acknowledged]
         for name in self.names:
             while self.copy_history(name, None):
                 pass
-            assert self.read_log(name) == self.acknowledged, f"{name} differs from the acknowledged log"
+            assert self.read_log(name) == expected, f"{name} differs from the acknowledged log"
 
     def read_log(self, name):
-        return self.witnesses[name].witness.handle_request(ReadBatches(1, 1 << 30)).batches
+        witness, batches = self.witnesses[name].witness, {}
+        for index in range(1, len(self.acknowledged) + 2):
+            if index not in batches:
+                batches |= {
+                    item.index: item for item in witness.handle_request(ReadBatches(index, 1 << 30)).batches
+                }
+        return [batch.prune_snapshot() for _, batch in sorted(batches.items())]
 
 
 def run_ledger_schedule(seed: int) -> Counter[str]:

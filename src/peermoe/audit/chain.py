@@ -74,6 +74,10 @@ class ChainVerifier:
             )
 
     def _check_snapshot(self, batch: Batch) -> None:
+        self._snapshot_indices.add(batch.index)
+        # Witnesses keep only the hash of an old snapshot, which no recovery reads.
+        if batch.is_pruned:
+            return
         snapshot = replay_batches([batch])
         stored = msgspec.msgpack.decode(batch.decompress_payload())
         if differing := _list_differing_fields(stored, snapshot, self.state):
@@ -82,7 +86,6 @@ class ChainVerifier:
             )
         # Coordinators continue from the snapshot, with the defaults of the fields that it lacks.
         self.state = snapshot
-        self._snapshot_indices.add(batch.index)
         self.snapshot_count += 1
 
     def _replay_records(self, batch: Batch) -> None:

@@ -1,15 +1,14 @@
 """Runs a ledger witness inside a clinic process, with one connection to every configured coordinator."""
 
-import sqlite3
 from functools import partial
 from pathlib import Path
 
 from peermoe.clinic.coordinator_dialer import CoordinatorDialer
+from peermoe.clinic.witness_store import WitnessStore
 from peermoe.config import Credentials
 from peermoe.environment import Environment
 from peermoe.errors import RefusalError
-from peermoe.ledger.log import LOG_SCHEMA, check_log_tail
-from peermoe.ledger.witness import DATABASE_NAME, Append, ReadBatches, Witness, WitnessReply, WitnessRequest
+from peermoe.ledger.witness import Append, ReadBatches, WitnessReply, WitnessRequest
 from peermoe.runtime.tasks import TaskOwner
 from peermoe.transport.connection import Connection
 
@@ -27,12 +26,8 @@ class WitnessLink:
         tasks: TaskOwner,
         environment: Environment,
     ) -> None:
-        path = directory / DATABASE_NAME
-        self._witness = Witness(
-            environment.open_database(path, LOG_SCHEMA, is_durable=True, check=check_log_tail)
-        )
+        self._store = WitnessStore(directory, tasks, environment)
         self._dialer = dialer
-        self._worker = environment.create_worker("witness")
         self._addresses: dict[Connection, str] = {}
         self._leader: tuple[Connection, int] | None = None
         for address in addresses:
@@ -42,10 +37,7 @@ class WitnessLink:
     async def serve_request(self, connection: Connection, request: WitnessRequest) -> WitnessReply:
         if (address := self._addresses.get(connection)) is None:
             raise RefusalError("forbidden", "this connection does not belong to the witness")
-        try:
-            reply = await self._worker.run_function(self._witness.handle_request, request)
-        except sqlite3.OperationalError as error:
-            raise RefusalError("disk_full", f"the witness cannot write its log: {error}") from error
+        reply = await self._store.handle_request(request)
         if self._leader and self._leader[0] is not connection and self._leader[1] < reply.promised_epoch:
             # An idle coordinator would not notice the takeover; on reconnecting it asks, and is refused.
             self._leader[0].abort()

@@ -4,9 +4,12 @@ import asyncio
 import functools
 import logging
 import sqlite3
-from collections.abc import Iterable, Sequence
+from collections.abc import Sequence
+from itertools import chain
 from pathlib import Path
+from typing import TypeGuard
 
+from peermoe.coordinator import save_index
 from peermoe.environment import HOST_ENVIRONMENT, Environment
 from peermoe.errors import InputError, RefusalError
 from peermoe.ledger.batch import Batch, is_chained, replay_batches
@@ -16,14 +19,11 @@ from peermoe.runtime.tasks import TaskOwner
 
 logger = logging.getLogger(__name__)
 
-_VERSION_1_SCHEMA = f"""{LOG_SCHEMA[0]};
-CREATE TABLE identities (
-    expert INTEGER, base_version INTEGER, clinic TEXT, sequence INTEGER,
-    PRIMARY KEY (expert, base_version, clinic)
-) WITHOUT ROWID;
-CREATE TABLE network (genesis_hash BLOB)
-"""
-_SCHEMA = (_VERSION_1_SCHEMA, f"{LOG_SCHEMA[1]}; DROP TABLE network")
+_SCHEMA = (
+    f"{LOG_SCHEMA[0]}; {save_index.VERSION_1_SCHEMA}; CREATE TABLE network (genesis_hash BLOB)",
+    f"{LOG_SCHEMA[1]}; DROP TABLE network",
+    f"{LOG_SCHEMA[2]}; {save_index.SAVES_SCHEMA}",
+)
 _WRITE_PERIOD_S = 0.5
 _CACHED_BATCH_COUNT = 32
 _UNLIMITED_BYTES = 1 << 62
@@ -46,7 +46,6 @@ class Archive:
             raise InputError(f"{path} belongs to another network than the configured genesis file")
         self._worker = environment.create_worker("archive")
         self._unwritten: list[tuple[Batch, NumberedRecords, bool]] = []
-        self._unwritten_saves: dict[str, tuple[int, ContributionSaved]] = {}
         # Retries come in bursts, and mostly concern the same few batches.
         self._decode_batch = functools.lru_cache(_CACHED_BATCH_COUNT)(self._decode_stored_batch)
         self._write_lock = asyncio.Lock()
@@ -62,7 +61,6 @@ class Archive:
 
     def add_batch(self, batch: Batch, records: NumberedRecords, *, starts_at_snapshot: bool = False) -> None:
         self._unwritten.append((batch, records, starts_at_snapshot))
-        self._unwritten_saves.update(_list_saves(records))
 
     async def prepend_history(self, batches: Sequence[Batch]) -> None:
         """After a failed write `first_index` is unchanged, so the caller fetches the batches again."""
@@ -85,19 +83,25 @@ class Archive:
         return await self._worker.run_function(self._read_records, after_sequence, max_bytes)
 
     def lookup_identity(self, contribution_id: str, horizon: int) -> tuple[int, ContributionSaved] | None:
-        clinic, expert, base_version = contribution_id.rsplit(":", 2)
         # Read before the query, so that a concurrent write cannot make an absence look certain.
         # Before this process's first write, `first_index` does not show a gap behind an adopted snapshot.
         has_history = self._written_sequence > 0 and self.first_index == 1
         last_sequence = self._unwritten[-1][0].last_sequence if self._unwritten else self._written_sequence
-        query = "SELECT sequence FROM identities WHERE expert = ? AND base_version = ? AND clinic = ?"
-        log = BatchLog(self._lookup_database)
-        if unwritten := self._unwritten_saves.get(contribution_id):
-            return unwritten
-        for (sequence,) in self._lookup_database.execute(query, (expert, base_version, clinic)).fetchall():
-            record = self._decode_batch(log.find_batch_after(sequence - 1) or 1).get(sequence)
-            if isinstance(record, ContributionSaved) and contribution_id in record.list_lookup_keys():
+        log, expert = BatchLog(self._lookup_database), int(contribution_id.rsplit(":", 2)[1])
+
+        def is_match(record: Record | None) -> TypeGuard[ContributionSaved]:
+            return (
+                isinstance(record, ContributionSaved)
+                and record.expert == expert
+                and contribution_id in record.list_lookup_keys()
+            )
+
+        for sequence, record in chain.from_iterable(records for _, records, _ in self._unwritten):
+            if is_match(record):
                 return sequence, record
+        for sequence in save_index.list_candidate_sequences(self._lookup_database, contribution_id):
+            if is_match(stored := self._decode_batch(log.find_batch_after(sequence - 1) or 1).get(sequence)):
+                return sequence, stored
         if not has_history or last_sequence < horizon:
             raise _create_incomplete_error()
         return None
@@ -147,39 +151,20 @@ class Archive:
                         "disk_full", f"cannot write the ledger's local copy: {error}"
                     ) from error
                 del self._unwritten[: len(entries)]
-                self._unwritten_saves = dict(
-                    save for _, records, _ in self._unwritten for save in _list_saves(records)
-                )
 
     def _store_batches(self, entries: list[tuple[Batch, NumberedRecords, bool]]) -> None:
         with self._database:
-            for batch, records, starts_at_snapshot in entries:
+            for batch, _, starts_at_snapshot in entries:
                 self._log.extend_chain([batch], starts_at_snapshot=starts_at_snapshot)
-                self._index_identities(records)
+            save_index.index_saves(self._database, chain.from_iterable(records for _, records, _ in entries))
         self.first_index = self._log.get_first_index()
         self._written_sequence = entries[-1][0].last_sequence
 
     def _prepend_history(self, batches: Sequence[Batch]) -> None:
         with self._database:
-            for batch in self._log.prepend_history(batches):
-                self._index_identities(batch.decode_records())
+            accepted = self._log.prepend_history(batches)
+            save_index.index_saves(self._database, chain.from_iterable(map(Batch.decode_records, accepted)))
         self.first_index = self._log.get_first_index()
-
-    def _index_identities(self, records: Iterable[tuple[int, Record]]) -> None:
-        rows = [
-            (saved.expert, saved.base_version, key.rsplit(":", 2)[0], sequence)
-            for key, (sequence, saved) in _list_saves(records)
-        ]
-        self._database.executemany("INSERT OR REPLACE INTO identities VALUES (?, ?, ?, ?)", rows)
-
-
-def _list_saves(records: Iterable[tuple[int, Record]]) -> list[tuple[str, tuple[int, ContributionSaved]]]:
-    return [
-        (key, (sequence, record))
-        for sequence, record in records
-        if isinstance(record, ContributionSaved)
-        for key in record.list_lookup_keys()
-    ]
 
 
 def _create_incomplete_error() -> RefusalError:

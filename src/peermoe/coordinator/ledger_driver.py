@@ -6,12 +6,13 @@ import logging
 import secrets
 import time
 from collections.abc import Callable
-from functools import partial
+
+import msgspec
 
 from peermoe.coordinator.archive import Archive
 from peermoe.errors import FencedError, RefusalError
-from peermoe.ledger.batch import Batch, encode_payload, replay_batches
-from peermoe.ledger.records import EpochStarted, NetworkCreated, Record, RoundClosed
+from peermoe.ledger.batch import BATCH_OVERHEAD_BYTES, Batch, compress_content, encode_payload, replay_batches
+from peermoe.ledger.records import EpochStarted, NetworkCreated, Record, RoundOpened
 from peermoe.ledger.recovery import Recovery, count_majority
 from peermoe.ledger.replication import Replication
 from peermoe.ledger.state import LedgerState
@@ -26,10 +27,9 @@ logger = logging.getLogger(__name__)
 # at times far apart.
 ACKNOWLEDGEMENT_LIFETIME_S = 10.0
 
-# A snapshot follows a round once the batches since the last one are this many times its size.
+# A snapshot is taken once the batches since the last one are this many times its size.
 _SNAPSHOT_RATIO = 4
-_MIN_TAIL_BYTES = 64 << 10
-_BATCH_OVERHEAD_BYTES = 80
+MIN_TAIL_BYTES = 64 << 10
 _HISTORY_PAGE_BYTES = 256 << 10
 _HISTORY_POLL_S = 0.25
 
@@ -46,10 +46,13 @@ class LedgerDriver:
         endpoint: Endpoint,
         tasks: TaskOwner,
         get_time: Callable[[], float] = time.monotonic,
+        min_tail_bytes: int = MIN_TAIL_BYTES,
     ) -> None:
         # Stored with each batch. After `start_epoch` it is the value that the previous epoch stored last.
         self.used_allowance_bytes = 0
         self._get_time = get_time
+        self._min_tail_bytes = min_tail_bytes
+        self._unarchived_snapshot: Batch | None = None
         self.connections: dict[str, Connection] = {}
         self._witnesses = list(genesis.witnesses)
         self._archive = archive
@@ -115,8 +118,9 @@ class LedgerDriver:
                 break
         self._set_machine(Replication(self._witnesses, recovery.epoch, recovery.nonce, recovery.adopted))
         self.used_allowance_bytes = recovery.adopted[-1].used_allowance_bytes
+        self._unarchived_snapshot = None
         self._snapshot_bytes = len(recovery.adopted[0].payload)
-        self._tail_bytes = sum(len(batch.payload) + _BATCH_OVERHEAD_BYTES for batch in recovery.adopted[1:])
+        self._tail_bytes = sum(len(batch.payload) + BATCH_OVERHEAD_BYTES for batch in recovery.adopted[1:])
         record = EpochStarted(epoch=recovery.epoch)
         state.apply_record(record)
         await self.commit_records([record], state, recovery.adopted)
@@ -129,23 +133,32 @@ class LedgerDriver:
         replication = self._machine
         assert isinstance(replication, Replication)
         numbered = list(enumerate(records, state.sequence - len(records) + 1))
-        append_batch = partial(
-            replication.append_batch,
-            last_sequence=state.sequence,
-            used_allowance_bytes=self.used_allowance_bytes,
-        )
-        batches = [append_batch(encode_payload(records))]
-        self._tail_bytes += len(batches[0].payload) + _BATCH_OVERHEAD_BYTES
-        is_tail_long = self._tail_bytes > max(_MIN_TAIL_BYTES, _SNAPSHOT_RATIO * self._snapshot_bytes)
-        if is_tail_long and any(isinstance(record, RoundClosed) for record in records):
-            batches.append(append_batch(encode_payload(state), is_snapshot=True))
-            self._tail_bytes, self._snapshot_bytes = 0, len(batches[1].payload)
+        batch = self._append_batch(replication, encode_payload(records), state.sequence)
+        self._tail_bytes += len(batch.payload) + BATCH_OVERHEAD_BYTES
+        is_tail_long = self._tail_bytes > max(self._min_tail_bytes, _SNAPSHOT_RATIO * self._snapshot_bytes)
+        # The ledger is idle while the clinics train, so a snapshot follows the opening of a round.
+        is_due = is_tail_long and any(isinstance(record, RoundOpened) for record in records)
+        snapshot_content = msgspec.msgpack.encode(state) if is_due else None
+        await self._changed.wait_until(lambda: replication.committed_index >= batch.index)
+        for index, earlier in enumerate(adopted or ()):
+            self._archive.add_batch(earlier, earlier.decode_records(), starts_at_snapshot=index == 0)
+        if self._unarchived_snapshot:
+            self._archive.add_batch(self._unarchived_snapshot, ())
+        self._archive.add_batch(batch, numbered)
+        self._unarchived_snapshot = None
+        if snapshot_content:
+            # Nothing waits for it; it is known to be committed once the next batch is.
+            payload = compress_content(snapshot_content)
+            self._unarchived_snapshot = self._append_batch(replication, payload, batch.last_sequence, True)
+            self._tail_bytes, self._snapshot_bytes = 0, len(payload)
+
+    def _append_batch(
+        self, replication: Replication, payload: bytes, last_sequence: int, is_snapshot: bool = False
+    ) -> Batch:
         self._changed.notify_waiters()
-        await self._changed.wait_until(lambda: replication.committed_index >= batches[-1].index)
-        for index, batch in enumerate(adopted or ()):
-            self._archive.add_batch(batch, batch.decode_records(), starts_at_snapshot=index == 0)
-        for batch in batches:
-            self._archive.add_batch(batch, () if batch.is_snapshot else numbered)
+        return replication.append_batch(
+            payload, last_sequence, is_snapshot=is_snapshot, used_allowance_bytes=self.used_allowance_bytes
+        )
 
     async def copy_history(self, get_quota: Callable[[], tuple[object, int]]) -> None:
         """Fill the gaps behind snapshots, here and on witnesses. `get_quota` returns (period, bytes)."""
@@ -178,7 +191,7 @@ class LedgerDriver:
             self._first_indices[name] = reply.position.first_index
         else:
             return 0
-        return sum(len(batch.payload) + _BATCH_OVERHEAD_BYTES for batch in batches)
+        return sum(len(batch.payload) + BATCH_OVERHEAD_BYTES for batch in batches)
 
     def _set_machine(self, machine: Recovery | Replication) -> None:
         self._machine = machine

@@ -12,8 +12,13 @@ from blake3 import blake3
 from peermoe.ledger.records import NetworkCreated, Record
 from peermoe.ledger.state import LedgerState, create_state
 
+# An encoded batch without its payload.
+BATCH_OVERHEAD_BYTES = 80
 PAYLOAD_ERRORS = (zlib.error, zstandard.ZstdError, msgspec.DecodeError, UnicodeDecodeError)
 
+# No Zstandard frame starts with this.
+_PRUNED_PREFIX = b"\0"
+_MAX_CONTENT_BYTES = 1 << 30
 _RECORDS_DECODER = msgspec.msgpack.Decoder(list[Record])
 
 
@@ -38,16 +43,37 @@ class Batch(msgspec.Struct, frozen=True, array_like=True, kw_only=True):
         if self.format_version == 1:
             return blake3(msgspec.msgpack.encode(msgspec.structs.astuple(self)[:8])).digest()
         try:
-            content_hash = blake3(self.decompress_payload()).digest()
+            content_hash = self._compute_content_hash()
         except zstandard.ZstdError:
             return b""
         return blake3(msgspec.msgpack.encode(msgspec.structs.replace(self, payload=content_hash))).digest()
 
+    @property
+    def is_pruned(self) -> bool:
+        return self.is_snapshot and self.format_version > 1 and self.payload.startswith(_PRUNED_PREFIX)
+
+    def prune_snapshot(self) -> "Batch":
+        """Return a batch with the same hash, whose snapshot is replaced by the hash of its content."""
+        if not self.is_snapshot or self.format_version == 1:
+            return self
+        return msgspec.structs.replace(self, payload=_PRUNED_PREFIX + self._compute_content_hash())
+
+    def count_content_bytes(self) -> int:
+        """Return the size of the records before compression, without decompressing them."""
+        is_stated = self.format_version > 1 and not self.is_snapshot
+        return zstandard.frame_content_size(self.payload) if is_stated else len(self.prune_snapshot().payload)
+
+    def _compute_content_hash(self) -> bytes:
+        if self.is_pruned:
+            return self.payload.removeprefix(_PRUNED_PREFIX)
+        return blake3(self.decompress_payload()).digest()
+
     def decompress_payload(self) -> bytes:
         if self.format_version == 1:
             return zlib.decompress(self.payload)
-        # Unlike the one-shot call, this does not allocate the size that a damaged frame header states.
-        return zstandard.ZstdDecompressor().decompressobj().decompress(self.payload)
+        if zstandard.frame_content_size(self.payload) > _MAX_CONTENT_BYTES:
+            raise zstandard.ZstdError(f"the frame header states more than {_MAX_CONTENT_BYTES} bytes")
+        return zstandard.decompress(self.payload)
 
     def decode_records(self) -> list[tuple[int, Record]]:
         """Return (sequence, record) pairs."""

@@ -8,6 +8,7 @@ import msgspec
 
 from peermoe.ledger.batch import Batch, is_chained
 from peermoe.ledger.log import LOG_SCHEMA, BatchLog, LogPosition
+from peermoe.ledger.segment import Segment
 from peermoe.storage.database import open_database
 
 DATABASE_NAME = "witness.sqlite"
@@ -72,7 +73,7 @@ def create_founding_witness(state_directory: Path) -> None:
 class Witness:
     def __init__(self, database: sqlite3.Connection) -> None:
         self._database = database
-        self._log = BatchLog(database)
+        self.log = BatchLog(database)
 
     def handle_request(self, request: WitnessRequest) -> WitnessReply:
         with self._database:
@@ -92,7 +93,7 @@ class Witness:
                         request.epoch == epoch
                         and bool(request.batches)
                         and is_chained(request.batches)
-                        and self._log.extend_chain(
+                        and self.log.extend_chain(
                             request.batches, starts_at_snapshot=request.starts_at_snapshot
                         )
                     )
@@ -100,12 +101,20 @@ class Witness:
                     if is_accepted := request.epoch == epoch:
                         is_voter = self._database.execute("UPDATE log_state SET is_voter = 1").rowcount
                 case ReadBatches():
-                    batches = self._log.read_batches(
+                    batches = self.log.read_batches(
                         request.index, request.max_bytes, is_backward=request.is_backward
                     )
                 case PrependHistory():
-                    is_accepted = bool(self._log.prepend_history(request.batches))
-            return WitnessReply(is_accepted, epoch, self._log.get_position(), bool(is_voter), batches)
+                    is_accepted = bool(self.log.prepend_history(request.batches))
+            return WitnessReply(is_accepted, epoch, self.log.get_position(), bool(is_voter), batches)
+
+    def store_segment(self, segment: Segment) -> None:
+        with self._database:
+            self.log.store_segment(segment)
+
+    def scrub_segment(self, after_index: int) -> int:
+        with self._database:
+            return self.log.scrub_segment(after_index)
 
     def _store_promise(self, epoch: int, nonce: str) -> int:
         self._database.execute("UPDATE log_state SET promised_epoch = ?, promise_nonce = ?", (epoch, nonce))

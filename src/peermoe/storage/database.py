@@ -47,7 +47,13 @@ def prepare_database(
     database.execute(f"PRAGMA synchronous = {'FULL' if is_durable else 'NORMAL'}")
     database.execute("PRAGMA journal_mode = WAL")
     database.execute("PRAGMA cache_size = -256")
-    if version and is_durable and database.execute("PRAGMA quick_check(1)").fetchone() != ("ok",):
+    # This reads the whole file, so a database that grows with history has a check of its own.
+    if (
+        version
+        and is_durable
+        and not check
+        and database.execute("PRAGMA quick_check(1)").fetchone() != ("ok",)
+    ):
         raise sqlite3.DatabaseError("the integrity check failed")
     if remaining := "; ".join(scripts[version:]):
         database.executescript(f"BEGIN; {remaining}; PRAGMA user_version = {len(scripts)}; COMMIT")
