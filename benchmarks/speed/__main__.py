@@ -79,6 +79,7 @@ def main() -> None:
     run.add_argument("benchmark", choices=PRESETS)
     run.add_argument("--clinics", dest="clinic_count", type=int)
     run.add_argument("--rounds", dest="round_count", type=int, help="measured rounds, after the warm-up")
+    run.add_argument("--warm-up-rounds", dest="warm_up_round_count", type=int)
     run.add_argument("--model-option", dest="model_options", action="append", default=[])
     for name in ("--model", "--expert-size", "--encoding", "--link-profile"):
         run.add_argument(name)

@@ -11,8 +11,8 @@ RoleFault = Literal["kill root", "pause holders", "cut off clinic", "kill coordi
 
 class Preset(msgspec.Struct, frozen=True, kw_only=True):
     clinic_count: int = 1000
-    # The first rounds also train the gate and encode the notes, so they are printed but not summarised.
-    warm_up_round_count: int = 2
+    # The gate settles in round 8. Earlier rounds do less, so they are printed but not summarised.
+    warm_up_round_count: int = 8
     round_count: int = 10
     model: str = "neural"
     model_options: list[str] = []
@@ -52,5 +52,7 @@ PRESETS: Final = {
         role_faults=["kill root", "pause holders", "cut off clinic", "kill coordinator", "pause coordinator"],
     ),
     "tiny": Preset(model="builtin", expert_size=None, link_scale=None, targets={"round_time_p99_s": 2.5}),
-    "int4": replace(_FULL_SIZE, clinic_count=200, encoding="int4", targets={"bound_ratio": 1.25}),
+    "int4": replace(
+        _FULL_SIZE, clinic_count=200, warm_up_round_count=3, encoding="int4", targets={"bound_ratio": 1.25}
+    ),
 }

@@ -69,7 +69,7 @@ def test_a_run_on_three_hosts_is_checked_and_reported(tmp_path):
         hosts = [address.host for address in addresses[:3]]
         options = (
             f"--hosts {','.join(hosts)} --first-port {addresses[0].port} --clinics 6 --rounds 1 "
-            "--model synthetic --expert-size 16KB --paused-fraction 0"
+            "--model synthetic --expert-size 16KB --paused-fraction 0 --warm-up-rounds 2"
         )
         result = run_harness("run", "full-size", "--bundle", tmp_path / "original", *options.split())
         assert result.returncode == 0, result.stderr

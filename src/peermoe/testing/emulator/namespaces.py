@@ -55,6 +55,8 @@ class Namespace:
         for descriptor in [os.open(path, os.O_RDONLY) for path in (self.user_path, self.network_path)]:
             set_namespace(descriptor)
             os.close(descriptor)
+        # A proxy that this machine is configured with cannot be reached from the site.
+        os.environ["no_proxy"] = "*"
 
     def create_socket(self) -> socket.socket:
         """Return a TCP socket inside the site, without moving the calling process."""
@@ -73,7 +75,7 @@ class Namespace:
 
     def wrap_command(self, command: list[str]) -> list[str]:
         options = [f"--user={self.user_path}", f"--net={self.network_path}", "--preserve-credentials"]
-        return ["nsenter", *options, *command]
+        return ["nsenter", *options, "env", "no_proxy=*", *command]
 
 
 def create_user_namespace() -> None:
