@@ -101,6 +101,14 @@ def generate_rows(clinic_count: int, row_count: int, seed: int) -> list[tuple[li
     return clinics
 
 
+def write_data_directory(clinic_count: int, row_count: int, seed: int, output_directory: Path) -> None:
+    for index, parts in enumerate(generate_rows(clinic_count, row_count, seed)):
+        (directory := output_directory / f"site-{index:04d}").mkdir(parents=True)
+        for name, rows in zip(("train.csv", "test.csv"), parts, strict=True):
+            with (directory / name).open("w", newline="", encoding="utf-8") as file:
+                csv.writer(file).writerows([(*COLUMNS, "label"), *((*row, label) for row, label in rows)])
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--clinics", type=int, default=6)
@@ -108,11 +116,7 @@ def main() -> None:
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--output", type=Path, required=True, help="a new directory")
     arguments = parser.parse_args()
-    for index, parts in enumerate(generate_rows(arguments.clinics, arguments.rows, arguments.seed)):
-        (directory := arguments.output / f"site-{index:04d}").mkdir(parents=True)
-        for name, rows in zip(("train.csv", "test.csv"), parts, strict=True):
-            with (directory / name).open("w", newline="", encoding="utf-8") as file:
-                csv.writer(file).writerows([(*COLUMNS, "label"), *((*row, label) for row, label in rows)])
+    write_data_directory(arguments.clinics, arguments.rows, arguments.seed, arguments.output)
 
 
 if __name__ == "__main__":

@@ -21,11 +21,7 @@ ROUND_COUNT = 40
 _EARLY_CURVE_ROUNDS = (1, 2, 3, 4, 6, 8, 12, 16)
 # Every note trains, every used expert is sent, and every clinic sends the shared parts.
 FULL_PARTICIPATION = {"min_note_count": 1, "held_out_fraction": 0.0, "sample_size": 65536}
-# Adaptive and fixed priors. Neither is better on every data set; see journal/quality-tuning.md.
-_FEDAVG_SETTINGS = (
-    {"momentum": 0.85},
-    {"momentum": 0.8, "general_precision": 1.0, "routed_precision": 0.1, "validation_fraction": 0.0},
-)
+_FEDAVG_SETTINGS = ({"momentum": 0.85},)
 
 
 def is_curve_round(round_number: int, round_count: int) -> bool:

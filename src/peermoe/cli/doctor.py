@@ -17,6 +17,7 @@ from rich.filesize import decimal as format_bytes
 from peermoe.cli.node_api import create_api, load_node_config
 from peermoe.config import ClinicConfig, CoordinatorConfig, Credentials, NodeConfig, split_address
 from peermoe.data.exports import check_exports
+from peermoe.data.schema import bind_columns
 from peermoe.enrolment import authority, client
 from peermoe.enrolment.invitation import format_time
 from peermoe.enrolment.messages import ProbeReply, ProbeRequest
@@ -80,9 +81,10 @@ def _check_model(config: ClinicConfig) -> str:
 
 
 def _check_exports(config: ClinicConfig, data_directory: Path) -> str:
-    snapshot = check_exports(data_directory, load_genesis(config.genesis_file).model.labels, config.notes)
+    spec = load_genesis(config.genesis_file).model
+    snapshot = check_exports(data_directory, spec.labels, bind_columns(config.notes, spec.columns or ()))
     summary = f"{len(snapshot.train.texts)} training notes, {snapshot.train.skipped_row_count} rows skipped"
-    spec = load_model(load_genesis(config.genesis_file).model, config.model_factory, config.vocabulary).spec
+    spec = load_model(spec, config.model_factory, config.vocabulary).spec
     kept_share = TextFilter(spec.vocabulary or Vocabulary()).measure_kept_share(snapshot.train.texts)
     summary += f"; the vocabulary keeps {kept_share:.0%} of their words"
     return ". ".join([summary, *snapshot.errors, *snapshot.notices])

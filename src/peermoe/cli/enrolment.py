@@ -71,6 +71,7 @@ def create_network(
     model: options.ModelOption = None,
     model_options: options.ModelOptionsOption = None,
     labels: options.LabelsOption = None,
+    text_column: options.TextColumnOption = None,
     vocabulary: options.VocabularyOption = None,
     expert_size: options.ExpertSizeOption = None,
     encoding: options.EncodingOption = None,
@@ -93,7 +94,10 @@ def create_network(
         matching=matching,
     )
     settings = ModelSettings(
-        **options.parse_model_overrides(model, model_options, labels, expert_size, encoding, seed, vocabulary)
+        **options.parse_model_overrides(
+            model, model_options, labels, expert_size, encoding, seed, vocabulary
+        ),
+        columns=tuple(text_column or ()),
     )
     if matching is not None:
         create_matcher(matching, settings.create_spec())

@@ -74,7 +74,10 @@ SeedOption = Annotated[
     int | None, typer.Option(min=0, max=2**32, help="For initial weights and faults.", show_default="0")
 ]
 TextColumnOption = Annotated[
-    list[str] | None, typer.Option(help="Repeat to join several columns.", show_default="text")
+    list[str] | None,
+    typer.Option(
+        help="The free text's column; repeat for structured ones.", show_default="the network's, or text"
+    ),
 ]
 LabelColumnOption = Annotated[str, typer.Option(help="The column that holds the label.")]
 FileEncodingOption = Annotated[str, typer.Option(help="The exports' character encoding.")]

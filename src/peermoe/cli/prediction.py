@@ -19,7 +19,7 @@ from peermoe.cli.node_api import (
     load_node_config,
 )
 from peermoe.config import ClinicConfig, NoteFormat
-from peermoe.data.notes import join_text_columns
+from peermoe.data.notes import join_cells
 from peermoe.data.table import iterate_rows
 from peermoe.data.workbook import read_table_text
 from peermoe.errors import InputError
@@ -53,7 +53,7 @@ def _read_rows(
     columns = note_format.text_columns
     if input_file:
         rows = iterate_rows(input_file, read_table_text(input_file, note_format.encoding, columns), columns)
-        return [(number, join_text_columns(columns, values)) for number, values in rows]
+        return [(number, join_cells(note_format, values)) for number, values in rows]
     if texts:
         return list(enumerate(texts, 1))
     lines = io.StringIO(decode_text(sys.stdin.buffer.read(), note_format.encoding, "stdin"), newline=None)

@@ -11,6 +11,7 @@ from peermoe.config import NoteFormat
 from peermoe.data.table import parse_table
 from peermoe.data.workbook import read_table_text
 from peermoe.errors import InputError
+from peermoe.model.columns import join_columns
 from peermoe.text import normalise_text
 
 # Acuity levels.
@@ -107,9 +108,16 @@ def _describe_unknown_label(label: str, text: str, labels: Sequence[str]) -> str
     return f"unknown label {value}; expected one of: {', '.join(labels[:20])}{', ...' * (len(labels) > 20)}"
 
 
-def join_text_columns(columns: Sequence[str], values: Sequence[str]) -> str:
+class StructuredFormat(NoteFormat, frozen=True):
+    """A format whose `text_columns` are those of the network, so that the model reads them separately."""
+
+
+def join_cells(note_format: NoteFormat, values: Sequence[str]) -> str:
     """Return a row's note. A value such as a vital sign means nothing without the name of its column."""
+    columns = note_format.text_columns
     values = ["" if len(value) < 8 and value.casefold() in _MISSING_VALUES else value for value in values]
+    if isinstance(note_format, StructuredFormat):
+        return join_columns(columns, list(map(normalise_text, values))) if any(values) else ""
     text = values[0]
     for name, value in zip(columns[1:], values[1:], strict=True):
         if value:
@@ -150,7 +158,7 @@ def parse_notes(path: Path, content: str, labels: Sequence[str], note_format: No
         row_count, ends_in_note, problem = row_count + 1, False, row.problem
         if not problem:
             label, *values = row.values
-            text, label_index = join_text_columns(note_format.text_columns, values), parse_label(label)
+            text, label_index = join_cells(note_format, values), parse_label(label)
             is_total = _TOTALS_PATTERN.fullmatch(row.first_cell) and row.first_cell != label
             if not text or label_index is None or is_total or _TOTALS_PATTERN.fullmatch(values[0]):
                 continue

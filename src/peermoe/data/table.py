@@ -29,7 +29,7 @@ class Row(NamedTuple):
     problem: str | None = None
 
 
-def _normalise_name(name: str) -> str:
+def normalise_name(name: str) -> str:
     """Make `Chief Complaint`, `chief_complaint` and `CHIEFCOMPLAINT` equal."""
     return "".join(character for character in name.casefold() if character.isalnum()) or name.strip()
 
@@ -43,8 +43,8 @@ def find_header(path: Path, lines: Iterator[str], columns: Sequence[str]) -> tup
             cells = next(
                 csv.reader([line[: csv.field_size_limit()]], delimiter=delimiter, skipinitialspace=True)
             )
-            names = set(map(_normalise_name, cells))
-            absent_columns = [column for column in columns if _normalise_name(column) not in names]
+            names = set(map(normalise_name, cells))
+            absent_columns = [column for column in columns if normalise_name(column) not in names]
             if not absent_columns and (len(cells) > 1 or line.rstrip("\r\n")[-1] not in _DELIMITERS):
                 return row_number, delimiter if len(cells) > 1 else _UNIT_SEPARATOR, cells
             if 0 < len(absent_columns) < len(missing_columns):
@@ -165,11 +165,11 @@ def parse_table(
     """Yield each non-empty row. `is_valid` tells a row's values from a fragment of a multi-line value."""
     lines = io.StringIO(content, newline="")
     header_number, delimiter, header = find_header(path, lines, columns)
-    names = list(map(_normalise_name, header))
+    names = list(map(normalise_name, header))
     for column in columns:
-        if names.count(_normalise_name(column)) > 1:
+        if names.count(normalise_name(column)) > 1:
             raise InputError(f"{path}, row {header_number}: the header has more than one column {column!r}")
-    indices = [names.index(_normalise_name(column)) for column in columns]
+    indices = [names.index(normalise_name(column)) for column in columns]
     header_values = [header[index].strip() for index in indices]
     # A delimiter at the end of the header opens no column; a value below it has been shifted there.
     column_count = max(index for index, name in enumerate(names) if name) + 1

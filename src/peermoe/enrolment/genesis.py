@@ -8,6 +8,7 @@ import msgspec
 from peermoe.blobs.codec import DEFAULT_ENCODING, get_encoding
 from peermoe.blobs.store import compute_digest
 from peermoe.data.notes import DEFAULT_LABELS, index_labels
+from peermoe.data.schema import check_columns
 from peermoe.errors import InputError
 from peermoe.ledger.records import NetworkCreated, format_expert
 from peermoe.model.layout import ModelLayout
@@ -27,6 +28,7 @@ class ModelSettings(msgspec.Struct, frozen=True, kw_only=True):
     options: dict[str, float | int | str | bool] = {}
     encoding: str = DEFAULT_ENCODING
     vocabulary: Vocabulary | None = None
+    columns: tuple[str, ...] = ()
 
     @property
     def factory(self) -> str | None:
@@ -35,8 +37,9 @@ class ModelSettings(msgspec.Struct, frozen=True, kw_only=True):
     def create_spec(self) -> ModelSpec:
         """Raises InputError for any invalid setting."""
         index_labels(self.labels)
+        check_columns(self.columns)
         get_encoding(self.encoding)
-        spec = create_spec(self.model, self.labels, self.expert_bytes, self.seed, self.options)
+        spec = create_spec(self.model, self.labels, self.expert_bytes, self.seed, self.options, self.columns)
         return msgspec.structs.replace(spec, vocabulary=self.vocabulary or spec.vocabulary)
 
 

@@ -10,6 +10,7 @@ import msgspec
 
 from peermoe.config import ApiConfig, ClinicConfig, Credentials, LinkConfig, NoteFormat, load_config
 from peermoe.data.exports import check_exports
+from peermoe.data.schema import bind_columns
 from peermoe.enrolment import authority
 from peermoe.enrolment.client import EnrolmentClient, create_pinned_context
 from peermoe.enrolment.config_file import append_table, check_config, write_config
@@ -76,8 +77,9 @@ def _check_site(site: SiteOptions, config: ClinicConfig, spec: ModelSpec) -> Non
     if site.model in PACKAGED_MODELS and site.model != spec.name:
         raise InputError(f"the model is {site.model!r}, but this network's is {spec.name!r}")
     load_model(spec, config.model_factory)
+    note_format = bind_columns(config.notes, spec.columns or ())
     if config.data_directory:
-        check_exports(config.data_directory, spec.labels, config.notes)
+        check_exports(config.data_directory, spec.labels, note_format)
 
 
 def _check_directory(config: ClinicConfig, invitation: Invitation, ca_certificate: bytes) -> None:

@@ -30,25 +30,27 @@ def create_spec(
     expert_bytes: int | None = None,
     seed: int = 0,
     options: Mapping[str, object] | None = None,
+    columns: Sequence[str] = (),
 ) -> ModelSpec:
     """`model` is a packaged model's name, `package.module:function` or `file.py:function`.
 
     Such a factory function takes the labels and returns a `Model`.
     """
     if model == BUILTIN_MODEL:
-        return builtin.create_spec(labels, expert_bytes, seed, options)
+        return builtin.create_spec(labels, expert_bytes, seed, options, columns)
     if model == neural.MODEL_NAME:
-        return neural.create_spec(labels, expert_bytes, seed, options)
+        return neural.create_spec(labels, expert_bytes, seed, options, columns)
     if model == SYNTHETIC_MODEL:
-        return synthetic.create_spec(labels, expert_bytes, seed, options)
-    if expert_bytes is not None or options:
+        spec = synthetic.create_spec(labels, expert_bytes, seed, options)
+    elif expert_bytes is not None or options:
         raise InputError(
             f"model {model!r} is custom, so only its own code can set its expert size and options"
         )
-    spec = _call_factory(model, tuple(labels)).spec
+    else:
+        spec = _call_factory(model, tuple(labels)).spec
     if tuple(spec.labels) != tuple(labels):
         raise InputError(f"model {model!r} has labels {list(spec.labels)}, expected {list(labels)}")
-    return spec
+    return msgspec.structs.replace(spec, columns=tuple(columns) or spec.columns)
 
 
 def load_model(
@@ -100,8 +102,10 @@ def describe_spec_mismatch(expected: ModelSpec, actual: ModelSpec) -> str | None
         actual = inline_frozen_shapes(actual)
     if not expected.exact_tensors:
         actual = msgspec.structs.replace(actual, exact_tensors=msgspec.UNSET)
-    # A clinic may override the vocabulary.
-    actual = msgspec.structs.replace(actual, vocabulary=expected.vocabulary)
+    # A clinic may override the vocabulary, and a custom model need not declare the network's columns.
+    actual = msgspec.structs.replace(
+        actual, vocabulary=expected.vocabulary, columns=actual.columns or expected.columns
+    )
     # The round trip makes lists and tuples equal.
     expected_fields, actual_fields = (
         msgspec.json.decode(msgspec.json.encode(spec)) for spec in (expected, actual)

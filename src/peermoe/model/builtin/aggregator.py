@@ -10,8 +10,9 @@ from numpy.typing import NDArray
 from peermoe.model.aggregation import aggregate_updates
 from peermoe.model.builtin import gate, measurements
 from peermoe.model.builtin.label_order import measure_label_order
+from peermoe.model.builtin.notes import TUNING_UPDATE_COUNT
 from peermoe.model.builtin.randomness import create_generator
-from peermoe.model.builtin.spec import MAX_RARE_TERM_SCALE, Options, read_options
+from peermoe.model.builtin.spec import Options, read_options
 from peermoe.model.builtin.statistics import get_update_shapes
 from peermoe.model.protocol import ModelSpec, Shapes, SharedUpdate, Tensors, UpdateSummary, Vector
 
@@ -27,15 +28,19 @@ _STATISTIC_CLIP_RATIO: Final = 10.0
 _MAX_COUNT_RATIO: Final = 20.0
 # No mean per note, of a calibration scalar, is larger in an honest update.
 _MAX_MEAN: Final = 20.0
-_LOG_PRIOR_SCALE_RANGE: Final = (math.log(0.1), math.log(30.0))
-_MAX_LOG_PRIOR_STEP: Final = 0.2
+_LOG_PRIOR_SCALE_RANGE: Final = (-2.3, 4.0)
+_LOG_PRIOR_STEP_RANGE: Final = (-0.2, 0.5)
 # Accuracy peaks with logits about this much larger than calibrated ones.
-_TARGET_OVERCONFIDENCE: Final = 0.25
+_TARGET_OVERCONFIDENCE: Final = 0.15
 # Added to the validation loss's curvature, so that a few notes move the priors little.
 _CALIBRATION_DAMPING: Final = 20.0
 _MAX_EXCESS_OVERCONFIDENCE: Final = 1.0
+# In standard errors.
+_NOISE_MARGIN: Final = 2.5
+# A term's step is averaged over the clinics that have it, up to this factor.
+_MAX_RARE_TERM_SCALE: Final = 6.0
 _MOMENTUM: Final = 0.7
-_PRIOR_RATE: Final = 1.0
+_PRIOR_RATE: Final = 2.0
 
 
 class _Sample:
@@ -122,7 +127,7 @@ class BuiltinAggregator:
 
     def _compute_step(self, sample: _Sample, sums: Tensors) -> Vector:
         # A term is averaged over the clinics that have it. A plain mean would dilute rare terms.
-        max_scale = min(MAX_RARE_TERM_SCALE, 1 / float(np.linalg.norm(sample.shares)))
+        max_scale = min(_MAX_RARE_TERM_SCALE, 1 / float(np.linalg.norm(sample.shares)))
         mean = sums["linear"] / np.maximum(sums["presence"], 1 / max_scale)
         self._velocity = _MOMENTUM * self._velocity + mean
         return mean + np.float32(_MOMENTUM) * self._velocity
@@ -136,9 +141,13 @@ class BuiltinAggregator:
         ratios = slopes / (curvatures + _CALIBRATION_DAMPING / 4)
         is_typical = ratios <= np.median(ratios) + _MAX_EXCESS_OVERCONFIDENCE
         slope, curvature = float(slopes[is_typical].sum()), float(curvatures[is_typical].sum())
-        overconfidence = (slope - _TARGET_OVERCONFIDENCE * curvature) / (curvature + _CALIBRATION_DAMPING)
+        excess = (slope - _TARGET_OVERCONFIDENCE * curvature) / (curvature + _CALIBRATION_DAMPING)
+        if shared["update_count"][0] >= TUNING_UPDATE_COUNT:
+            # The few notes that remain are the same in every round, so their noise would add up.
+            margin = _NOISE_MARGIN / math.sqrt(curvature + _CALIBRATION_DAMPING)
+            excess -= min(max(excess, -margin), margin)
         # The weights follow the priors with a lag of several rounds, so large steps would oscillate.
-        step = np.clip(_PRIOR_RATE * overconfidence, -_MAX_LOG_PRIOR_STEP, _MAX_LOG_PRIOR_STEP)
+        step = np.clip(_PRIOR_RATE * excess, *_LOG_PRIOR_STEP_RANGE)
         return float(np.clip(shared["log_prior_scale"][0] + step, *_LOG_PRIOR_SCALE_RANGE))
 
     def _update_gate(self, round_number: int, shared: Tensors, sums: Tensors) -> dict[str, Vector]:

@@ -1,6 +1,7 @@
 """Measures whether terms act monotonically on the label index, as they do on acuity."""
 
 import functools
+import math
 from typing import Final
 
 import numpy as np
@@ -10,10 +11,14 @@ from peermoe.model.builtin.solver import SparseDesign
 from peermoe.model.protocol import Tensors, Vector
 
 # Below this relative variance, a direction other than the straight line is left to the biases.
-_MIN_VARIANCE: Final = 0.03
+_MIN_VARIANCE: Final = 0.003
+# With noisy labels, complaints also differ in how widely their labels spread.
+_NOISY_VARIANCE: Final = 0.1
+# Priors are this strong when the labels are about as much noise as signal.
+_NOISY_LOG_PRIOR_SCALE: Final = 1.5
 # Added to each label's share, so that the noise of a rare label is not magnified.
 _SHARE_FLOOR: Final = 0.05
-_POWER: Final = 8
+_POWER: Final = 10
 
 
 @functools.lru_cache(maxsize=1)
@@ -28,9 +33,14 @@ def get_label_basis(label_count: int) -> Vector:
     return np.asarray(np.linalg.qr(columns).Q[:, 1:], np.float32)
 
 
+def get_noise_level(shared: Tensors) -> float:
+    """Return from 0 to 1 how noisy the labels are, judged by the priors that validation notes have chosen."""
+    return 1 / (1 + math.exp(_NOISY_LOG_PRIOR_SCALE - shared["log_prior_scale"][0]))
+
+
 def get_label_variances(shared: Tensors) -> Vector:
     """Return the relative prior variance of a term's effect along the leading columns of the label basis."""
-    variance = 1 - float(shared["label_order"][0])
+    variance = max(1 - float(shared["label_order"][0]), _NOISY_VARIANCE * get_noise_level(shared) ** 3)
     wave_count = len(shared["linear"]) - 2 if variance >= _MIN_VARIANCE else 0
     return np.array([1, *[variance] * wave_count], np.float32)
 

@@ -13,7 +13,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from peermoe.model.builtin.features import HashRows, Indices, compute_offsets
-from peermoe.model.builtin.label_order import get_label_basis, get_label_variances
+from peermoe.model.builtin.label_order import get_label_basis, get_label_variances, get_noise_level
 from peermoe.model.builtin.layers import create_expert_design, create_shared_design
 from peermoe.model.builtin.solver import (
     BlockDesign,
@@ -22,9 +22,12 @@ from peermoe.model.builtin.solver import (
     compute_probabilities,
     solve_logistic,
 )
-from peermoe.model.builtin.spec import EXPERT_COUNT, GENERAL_EXPERT, MAX_RARE_TERM_SCALE, Options
+from peermoe.model.builtin.spec import EXPERT_COUNT, GENERAL_EXPERT, Options
 from peermoe.model.protocol import SHARED, Tensors, Vector
 
+# The proximal term's multiple of the prior. It bounds the decay, which merges and momentum scale up, and it
+# averages an expert over several rounds' contributors.
+_PRIOR_PROXIMAL_RATIO: Final = 9.0
 _ITERATION_COUNT: Final = 3
 # The network's note counts are unknown in the first round.
 _MIN_NETWORK_NOTE_COUNT: Final = 1000
@@ -83,7 +86,9 @@ def compute_linear_deltas(
     design, used = compact_design(_create_joint_design(batch, list(layers), starts, general.shape[1]))
     bounds = np.searchsorted(used, starts)
     expert_frequencies = _expand_frequencies(shared["expert_frequencies"], general.shape[1])
-    inherited = _compute_relevance(general, expert_frequencies, _INHERITED_RELEVANCE)
+    # Under noisy labels, a weight's size says little about its term.
+    trust = 1 - get_noise_level(shared)
+    inherited = _compute_relevance(general, expert_frequencies, trust * _INHERITED_RELEVANCE)
     deltas, layer_columns, precisions, decays = {}, [], [], []
     for index, (expert, weights) in enumerate(layers.items()):
         frequencies = shared["linear_frequencies"] if expert == SHARED else expert_frequencies
@@ -91,9 +96,9 @@ def compute_linear_deltas(
         # Prior and proximal term combine into one quadratic, centred on the decayed weights.
         deltas[expert] = weights * (-prior / (prior + proximal))
         if expert in (SHARED, GENERAL_EXPERT):
-            relevance = _compute_relevance(weights, frequencies, _OWN_RELEVANCE)
+            relevance = _compute_relevance(weights, frequencies, trust * _OWN_RELEVANCE)
         else:
-            relevance = inherited * _compute_relevance(weights, frequencies, _ROUTED_RELEVANCE)
+            relevance = inherited * _compute_relevance(weights, frequencies, trust * _ROUTED_RELEVANCE)
         layer_columns.append(columns := used[bounds[index] : bounds[index + 1]] - starts[index])
         note_count = max(1, int(batch.get_expert_mask(expert).sum()))
         precisions.append(((prior + proximal) / relevance)[columns] * np.float32(note_count))
@@ -218,5 +223,4 @@ def _compute_precisions(
         proximal *= _ROUTED_PROXIMAL_FACTOR
     update_count = min(float(shared["update_count"][0]), _MAX_GROWTH_UPDATE_COUNT)
     proximal *= _PROXIMAL_STRENGTH * (1 + _PROXIMAL_GROWTH * update_count)
-    # Adding the prior bounds the decay, so that it cannot overshoot when the merge scales the delta up.
-    return prior, proximal + prior * (1.5 * MAX_RARE_TERM_SCALE if expert == SHARED else 2.0)
+    return prior, proximal + prior * np.float32(_PRIOR_PROXIMAL_RATIO)

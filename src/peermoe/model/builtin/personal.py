@@ -12,7 +12,7 @@ from peermoe.model.protocol import Vector
 
 _PRECISIONS: Final = (8.0, 2.0, 0.5)
 # Log-likelihood that offsets must gain on left-out notes. It keeps chance gains from turning them on.
-_MIN_GAIN: Final = 1.0
+_MIN_GAIN: Final = 4.0
 _MAX_OFFSET: Final = 3.0
 
 

@@ -14,8 +14,6 @@ EXPERT_COUNT: Final = 64
 GENERAL_EXPERT: Final = 0
 # The largest initial weight. It affects no prediction, but gives each expert's first version its own digest.
 INITIAL_SCALE: Final = 2.0**-12
-# A term's shared update is averaged over the clinics that have it, up to this factor.
-MAX_RARE_TERM_SCALE: Final = 6.0
 # The thresholds of each numeric column.
 QUANTILES: Final = (0.02, 0.05, 0.1, 0.2, 0.35, 0.5, 0.65, 0.8, 0.9, 0.95, 0.98)
 

@@ -112,7 +112,10 @@ def check_resumption(
     mismatch = None
     if settings.encoding != genesis.encoding:
         mismatch = f"the encoding is {settings.encoding!r}, expected {genesis.encoding!r}"
-    elif settings != network.settings or settings.factory:
+    elif (
+        msgspec.structs.replace(settings, vocabulary=network.settings.vocabulary) != network.settings
+        or settings.factory
+    ):
         difference = describe_spec_mismatch(genesis.model, settings.create_spec())
         mismatch = difference and f"the model's {difference}"
     if mismatch:

@@ -9,8 +9,10 @@ from peermoe.config import NoteFormat, RoundConfig
 from peermoe.coordinator.core.scheduler import MIN_INBOUND_CLINICS
 from peermoe.data.exports import check_exports
 from peermoe.data.links import FAULT_TOLERANT_INBOUND_COUNT, Link, read_links
+from peermoe.data.schema import bind_columns
 from peermoe.enrolment.authority import check_clinic_name
 from peermoe.errors import InputError
+from peermoe.model.protocol import ModelSpec
 from peermoe.testing.cluster.report import LinkMode
 from peermoe.testing.cluster.schedule import Fault
 
@@ -106,7 +108,7 @@ def list_clinics(data_directory: Path, *, require_links: bool) -> list[ClinicInp
     return [ClinicInput(path.name, links[path.name], path) for path in directories]
 
 
-def check_clinics(options: ClusterOptions, labels: Sequence[str]) -> None:
+def check_clinics(options: ClusterOptions, spec: ModelSpec) -> None:
     inbound_count = sum(clinic.link.inbound for clinic in options.clinics)
     if inbound_count < MIN_INBOUND_CLINICS:
         raise InputError(
@@ -114,7 +116,8 @@ def check_clinics(options: ClusterOptions, labels: Sequence[str]) -> None:
             f"{MIN_INBOUND_CLINICS} inbound clinics to start, and {FAULT_TOLERANT_INBOUND_COUNT} to make "
             "progress through a failure"
         )
+    note_format = bind_columns(options.note_format, spec.columns or ())
     for clinic in options.clinics:
         check_clinic_name(clinic.name)
         if clinic.data_directory:
-            check_exports(clinic.data_directory, labels, options.note_format)
+            check_exports(clinic.data_directory, spec.labels, note_format)

@@ -13,7 +13,7 @@ from typing import Any, Final
 
 import msgspec
 
-from peermoe.config import ApiConfig, ClinicConfig, CoordinatorConfig, LinkConfig, RoundConfig
+from peermoe.config import ApiConfig, ClinicConfig, CoordinatorConfig, LinkConfig, NoteFormat, RoundConfig
 from peermoe.coordinator.budget import check_budget
 from peermoe.data.links import Link
 from peermoe.enrolment.authority import AUTHORITY_LIFETIME_DAYS, COORDINATOR_NAME, load_authority
@@ -178,10 +178,12 @@ def provision_cluster(options: ClusterOptions, resources: ExitStack) -> Provisio
     )
     if stored:
         network.check_resumption(files, stored, settings, options)
+    elif options.note_format.text_columns != NoteFormat().text_columns:
+        settings = msgspec.structs.replace(settings, columns=options.note_format.text_columns)
     spec = load_genesis(files.genesis_file).model if stored else settings.create_spec()
     if options.rounds.matching is not None:
         create_matcher(options.rounds.matching, spec)
-    check_clinics(options, spec.labels)
+    check_clinics(options, spec)
     faults = resolve_targets(options.faults, [clinic.name for clinic in options.clinics], settings.seed)
     if (port := options.coordinator_api_port) and not addresses.is_port_free(port):
         raise InputError(f"cannot listen on --api-port {port}: the port is in use or not permitted")
