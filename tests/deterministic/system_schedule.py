@@ -10,7 +10,6 @@ from unittest import mock
 import msgspec
 import numpy as np
 
-from peermoe.blobs.messages import Priority
 from peermoe.blobs.store import BlobStore, compute_digest
 from peermoe.clinic.node import ClinicNode
 from peermoe.config import RoundConfig
@@ -295,13 +294,11 @@ class SystemSchedule:
         return f"{node.name} {declaration}"
 
     async def _send_request(self, service, declaration, data):
-        submission = service.author.submit_contribution(declaration, data, Priority.UPLOAD)
-        submission.open_request_count += 1
         self.oracle.record_request(declaration, 1)
         try:
-            await submission.changed.wait_until(lambda: submission.outcome, self.draw_duration())
+            with contextlib.suppress(RefusalError, TimeoutError):
+                await asyncio.wait_for(service.author.request_save(declaration, data), self.draw_duration())
         finally:
-            submission.open_request_count -= 1
             self.oracle.record_request(declaration, -1)
 
     def call_coordinator(self, operation):
@@ -340,8 +337,8 @@ class SystemSchedule:
         if not durability.is_fully_replicated(self):
             return "a version lacks two holders"
         for node in members:
-            if node.service.author.submissions:
-                return f"{node.service.author.submissions[0].declaration} of {node.name} has no answer"
+            if node.service.author.core.submissions:
+                return f"{node.service.author.core.submissions[0].declaration} of {node.name} has no answer"
             for expert in self.genesis.initial_digests:
                 head = self.oracle.get_head(self.oracle.assignments.get((node.name, expert), expert))
                 if self.read_expert(node.name, node.service.model, expert) != head[0]:

@@ -7,22 +7,18 @@ import numpy as np
 import safetensors
 from aiohttp import web
 
-from peermoe.blobs.messages import Priority
 from peermoe.blobs.store import compute_digest
-from peermoe.clinic.author import Submission
 from peermoe.clinic.export import export_model
 from peermoe.clinic.node import ClinicNode
 from peermoe.errors import RefusalError
 from peermoe.ledger.records import format_contribution_id, format_expert
 from peermoe.model.protocol import SHARED
-from peermoe.protocol.control import Declaration, ExampleCount, Leave, Receipt
+from peermoe.protocol.control import Declaration, ExampleCount, Leave
 from peermoe.serving.api import PredictionApi, VersionNumber, parse_expert, send_parts
 from peermoe.serving.prediction import Predictor
 from peermoe.serving.versions import Label, ServedVersion
 from peermoe.transport.api_server import ApiServer, create_json_response, decode_query, read_body
 
-# A save is answered with 503 once neither its upload nor its commit has progressed for this long.
-_SAVE_TIMEOUT_S = 8.0
 _LEAVE_TIMEOUT_S = 600.0
 
 
@@ -81,7 +77,7 @@ class ClinicApi:
             "served_expert_count": sum(
                 min(expert, node.model.get_version(expert)) >= 0 for expert in node.model.experts
             ),
-            "unsaved_contribution_count": len(node.author.submissions),
+            "unsaved_contribution_count": len(node.author.core.submissions),
             "held_blob_count": len(context.store.sizes),
             "held_bytes": sum(context.store.sizes.values()),
             "connection_count": len(node.endpoint.connections),
@@ -136,14 +132,7 @@ class ClinicApi:
             expert, query.base_version, query.base_digest, compute_digest(data), query.example_count, True
         )
         self._node.rounds.follow_expert(expert)
-        waiting = list(self._node.author.submissions)
-        submission = self._node.author.submit_contribution(declaration, data, Priority.UPLOAD)
-        submission.open_request_count += 1
-        try:
-            receipt = await self._wait_for_receipt(submission)
-        finally:
-            submission.open_request_count -= 1
-        is_repeat = not submission.is_new or submission in waiting or receipt.original_id
+        receipt, is_repeat = await self._node.author.request_save(declaration, data)
         answer = {
             "contribution_id": receipt.original_id
             or format_contribution_id(context.name, expert, query.base_version),
@@ -164,34 +153,6 @@ class ClinicApi:
             raise RefusalError("invalid_delta", f"the body is not a safetensors file: {error}") from error
         except ValueError as error:
             raise RefusalError("invalid_delta", str(error)) from error
-
-    async def _wait_for_receipt(self, submission: Submission) -> Receipt:
-        """The submission goes on after a 503, and a retry joins it."""
-        # A retry gets a fresh attempt at once, in case the peers are back.
-        submission.restart_attempts()
-        served_bytes = -1
-        while (
-            submission.outcome is None
-            and not submission.is_blocked
-            and submission.offer.served_bytes > served_bytes
-        ):
-            served_bytes = submission.offer.served_bytes
-            await submission.changed.wait_until(
-                lambda: submission.outcome or submission.is_blocked, _SAVE_TIMEOUT_S
-            )
-        if isinstance(submission.outcome, RefusalError):
-            raise RefusalError(submission.outcome.code, str(submission.outcome))
-        if submission.outcome:
-            return submission.outcome
-        if submission.failed_attempts or (
-            submission.is_new and not submission.is_asking and self._context.link.is_welcomed
-        ):
-            raise RefusalError(
-                "peers_unreachable", "fewer than two peers have stored the contribution; retry later"
-            )
-        raise RefusalError(
-            "coordinator_unreachable", "the coordinator has not confirmed the contribution; retry later"
-        )
 
     async def _export_model(self, request: web.Request) -> web.StreamResponse:
         export = await export_model(self._node, decode_query(request, _ExportQuery).scope == "personal")

@@ -140,11 +140,11 @@ class ClinicNode:
         match message:
             case control.Heads():
                 self.model.handle_heads(message.heads)
-            case control.Receipt() | control.Holders() | control.Refusal():
-                self.author.handle_answer(message)
+            case control.Assignment() | control.Receipt() | control.Holders() | control.Refusal():
+                self.author.handle_event(message)
             case control.Release():
                 context.store.release_pins(message.pins)
-            case control.RoundOpen() | control.Assignment() | control.RoundClosing():
+            case control.RoundOpen() | control.RoundClosing():
                 self.rounds.handle_message(message)
             case control.Merge():
                 context.tasks.start_task(self._merge_root.run_merge(message))
@@ -159,7 +159,7 @@ class ClinicNode:
                 context.link.handle_welcome(message)
                 self.model.handle_welcome(message.floors)
                 self.rounds.handle_welcome(message)
-                self.author.repeat_declarations()
+                self.author.handle_event(message)
                 if self.is_leaving:
                     context.link.send_message(control.Leave())
 
@@ -178,7 +178,7 @@ class ClinicNode:
         await self.training.reload_notes()
         await self.holder.load_access_keys()
         await self.author.resume_submissions()
-        for submission in self.author.submissions:
+        for submission in self.author.core.submissions:
             if submission.declaration.is_external:
                 self.rounds.follow_expert(submission.declaration.expert)
         await context.link.maintain_session(

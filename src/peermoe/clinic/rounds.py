@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 from collections.abc import Coroutine, Iterator
-from typing import Any
+from typing import Any, NamedTuple
 
 from peermoe.blobs.download import Transfer
 from peermoe.blobs.exchange import Offer
@@ -11,12 +11,12 @@ from peermoe.blobs.messages import Priority
 from peermoe.blobs.store import compute_digest
 from peermoe.clinic.author import Author
 from peermoe.clinic.context import ClinicContext
+from peermoe.clinic.core.author import RoundStarted, TrainingEnded
 from peermoe.clinic.training import Selection, Training, Update
 from peermoe.errors import RefusalError
 from peermoe.matching.protocol import MatchReport
-from peermoe.model.protocol import SHARED, Tensors
+from peermoe.model.protocol import SHARED
 from peermoe.protocol.control import (
-    Assignment,
     Finished,
     Intent,
     RoundClosing,
@@ -25,10 +25,15 @@ from peermoe.protocol.control import (
     Welcome,
     Withdraw,
 )
-from peermoe.runtime.tasks import Signal
 from peermoe.serving.local_model import LocalModel
 from peermoe.serving.versions import ServedVersion
-from peermoe.transport.endpoint import Peer
+
+
+class _Work(NamedTuple):
+    round_number: int
+    selection: Selection
+    shared: ServedVersion | None
+    training: asyncio.Task[None]
 
 
 class RoundRunner:
@@ -48,8 +53,7 @@ class RoundRunner:
         self._training = training
         self._author = author
         self._task: asyncio.Task[None] | None = None
-        self._assignment: Assignment | None = None
-        self._assigned = Signal()
+        self._work: _Work | None = None
         self._reported_usage: dict[int, int] | None = None
         self._reported_upload_bytes = 0
         self._skipped_closing: RoundClosing | None = None
@@ -61,11 +65,8 @@ class RoundRunner:
         for expert in welcome.followed:
             self.follow_expert(expert)
 
-    def handle_message(self, message: RoundOpen | Assignment | RoundClosing) -> None:
-        if isinstance(message, Assignment):
-            self._assignment = message
-            self._assigned.notify_waiters()
-        elif message.round >= self.round_number:
+    def handle_message(self, message: RoundOpen | RoundClosing) -> None:
+        if message.round >= self.round_number:
             self.round_number = message.round
             self._replace_task(
                 self._run_round(message) if isinstance(message, RoundOpen) else self._close_round(message)
@@ -88,82 +89,71 @@ class RoundRunner:
             self._context.link.report_problem(error.code, str(error))
 
     async def _run_round(self, opening: RoundOpen) -> None:
-        self._author.start_round(opening.round)
-        selection, shared = Selection({}, {}, set()), None
-        watchdog = self._training.watchdog
-        watchdog.start_round(opening.round, opening.deadline_s)
-        if watchdog.is_hung:
-            await self._declare_intent(opening.round, [], selection)
-            self._context.link.send_message(Withdraw(opening.round, SHARED))
-            return
-        await watchdog.wait_until_idle()
-        if skipped := self._skipped_closing:
-            self._skipped_closing = None
-            await watchdog.run_job(self._compute_late_report(skipped))
-        if opening.is_training:
-            with self._report_failure():
-                await self._model.wait_until_current(())
-                shared = await self._model.read_version(SHARED)
-                selection = await self._training.select_experts(opening.round, shared.tensors)
-        experts = [expert for expert in opening.upload_order if expert in selection.example_counts]
-        holders = await self._declare_intent(opening.round, experts, selection)
-        if shared:
-            await watchdog.run_job(self._train_experts(opening.round, shared.tensors, experts, holders))
+        work = self._work
+        if work and work.round_number == opening.round:
+            # A new session repeats the opening, while the training goes on.
+            self._send_intent(opening.round, work.selection)
+        else:
+            self._work = work = await self._start_work(opening)
+        await asyncio.wait([work.training])
         if opening.trains_shared:
-            await self._offer_shared_update(opening.round, shared)
+            await self._offer_shared_update(opening.round, work.shared)
 
-    async def _declare_intent(
-        self, round_number: int, experts: list[int], selection: Selection
-    ) -> dict[int, list[Peer]]:
-        self._model.set_priorities(
-            [*experts, *sorted(self.followed.difference(experts))], selection.next_experts
-        )
-        is_usage_new = bool(selection.usage) and selection.usage != self._reported_usage
-        intent = Intent(
-            round_number,
-            selection.example_counts,
-            sorted(self.followed),
-            selection.usage if is_usage_new else None,
-        )
-        self._assignment, self._reported_usage = None, selection.usage
-        self._context.link.send_message(intent, 0.0)
-        await self._assigned.wait_until(lambda: self._assignment and self._assignment.round == round_number)
-        assert self._assignment
-        return self._assignment.holders
-
-    async def _train_experts(
-        self, round_number: int, shared: Tensors, experts: list[int], holders: dict[int, list[Peer]]
-    ) -> None:
-        priorities = {
-            expert: min(Priority.UPLOAD + rank, Priority.SHARED_UPDATE - 1)
+    async def _start_work(self, opening: RoundOpen) -> _Work:
+        """Training does not wait for the assignment of holders, which arrives before the first update."""
+        model, watchdog = self._model, self._training.watchdog
+        selection, shared = Selection({}, {}, set()), None
+        watchdog.start_round(opening.round, opening.deadline_s)
+        if not watchdog.is_hung:
+            await watchdog.wait_until_idle()
+            if skipped := self._skipped_closing:
+                self._skipped_closing = None
+                await watchdog.run_job(self._compute_late_report(skipped))
+            if opening.is_training:
+                with self._report_failure():
+                    await model.wait_until_current(())
+                    shared = await model.read_version(SHARED)
+                    selection = await self._training.select_experts(opening.round, shared.tensors)
+        experts = [expert for expert in opening.upload_order if expert in selection.example_counts]
+        model.set_priorities([*experts, *sorted(self.followed.difference(experts))], selection.next_experts)
+        uploads = {
+            expert: (model.heads[expert].version, min(Priority.UPLOAD + rank, Priority.SHARED_UPDATE - 1))
             for rank, expert in enumerate(experts)
         }
-        remaining = [
-            expert
-            for expert in experts
-            if expert in holders
-            and not self._author.adopt_submission(
-                expert, self._model.heads[expert].version, round_number, priorities[expert]
-            )
-        ]
+        self._send_intent(opening.round, selection)
+        self._author.handle_event(RoundStarted(opening.round, uploads))
+        training = self._context.tasks.start_task(self._train_experts(opening.round, shared, uploads))
+        return _Work(opening.round, selection, shared, training)
 
+    def _send_intent(self, round_number: int, selection: Selection) -> None:
+        model, counts = self._model, selection.example_counts
+        is_usage_new = bool(selection.usage) and selection.usage != self._reported_usage
+        self._reported_usage = selection.usage
+        intent = Intent(
+            round_number,
+            counts,
+            sorted(self.followed),
+            selection.usage if is_usage_new else None,
+            any(model.get_version(expert) < model.heads[expert].version for expert in counts),
+        )
+        self._context.link.send_message(intent, 0.0)
+
+    async def _train_experts(
+        self, round_number: int, shared: ServedVersion | None, uploads: dict[int, tuple[int, int]]
+    ) -> None:
         def submit_updates(updates: list[Update]) -> None:
             for declaration, data in updates:
-                expert = declaration.expert
                 with self._report_failure():
-                    if round_number == self.round_number:
-                        self._author.submit_contribution(
-                            declaration, data, priorities[expert], round_number, holders[expert]
-                        )
-                    else:
-                        self._author.submit_contribution(declaration, data, Priority.BACKLOG)
-                    remaining.remove(expert)
+                    _, priority = uploads[declaration.expert]
+                    self._author.submit_contribution(declaration, data, priority, round_number)
 
-        if remaining:
+        experts = [expert for expert in uploads if expert in self._author.core.untrained_experts]
+        if shared and experts:
             with self._report_failure():
-                await self._training.train_experts(round_number, shared, list(remaining), submit_updates)
-        for expert in remaining:
-            self._context.link.send_message(Withdraw(round_number, expert))
+                await self._training.watchdog.run_job(
+                    self._training.train_experts(round_number, shared.tensors, experts, submit_updates)
+                )
+        self._author.handle_event(TrainingEnded(round_number))
 
     async def _offer_shared_update(self, round_number: int, shared: ServedVersion | None) -> None:
         with self._report_failure():

@@ -91,6 +91,8 @@ class Intent(_Message, frozen=True):
     followed: list[int]
     # None if unchanged since the last Intent on this connection.
     usage: dict[int, Count] | None
+    # It must download a base before it can train.
+    is_behind: bool = False
 
 
 class Withdraw(_Message, frozen=True):
@@ -263,7 +265,7 @@ class RoundOpen(_Message, frozen=True):
 
 
 class Assignment(_Message, frozen=True):
-    """Ranked holders of each expert to train. One that has sealed, or whose identity is used, is absent."""
+    """Ranked holders of each expert to train. One whose contribution is already saved is absent."""
 
     round: int
     holders: dict[int, list[Peer]]

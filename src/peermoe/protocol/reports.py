@@ -13,6 +13,8 @@ class ClinicResult(msgspec.Struct, kw_only=True, gc=False):
     done_s: float | None = None
     # Seconds from the round's opening until its last contribution was saved.
     saved_s: float | None = None
+    # Seconds from the round's opening until its last contribution was trained and declared.
+    trained_s: float | None = None
     # If it came to serve every expert as of some round's end during this round: the seconds from that
     # round's opening. Between back-to-back rounds that can be an earlier one.
     current_s: float | None = None

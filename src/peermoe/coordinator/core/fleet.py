@@ -24,6 +24,11 @@ class Member:
     is_live: bool = False
     is_leaving: bool = False
     absent_since: float = 0.0
+    # The last rounds in which it returned from an absence, and in which it saved a contribution.
+    returned_round: int = -1
+    saved_round: int = 0
+    # It was live, but saved nothing by the time a round gave up on it.
+    is_stalled: bool = False
     disk_full_until: float = -math.inf
     # From its latest Intent.
     intent_round: int = 0
@@ -45,6 +50,8 @@ class Fleet:
         self.last_connected_at = now
         self.last_disconnected_at = -math.inf
         self.members: dict[str, Member] = {}
+        # The members that are not live.
+        self.absent_names: set[str] = set()
         self.problem_counts: Counter[str] = Counter()
 
     def connect_member(self, name: str, hello: Hello) -> Member:
@@ -55,7 +62,7 @@ class Fleet:
         member.is_connected = True
         if hello.joined_sequence is None:
             member.served_versions.clear()
-            member.is_leaving, member.disk_full_until = False, -math.inf
+            member.is_leaving, member.is_stalled, member.disk_full_until = False, False, -math.inf
         self.last_connected_at = self.now
         return member
 

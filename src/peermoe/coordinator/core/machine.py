@@ -20,6 +20,7 @@ from peermoe.model.registry import describe_spec_mismatch
 from peermoe.protocol import control
 
 _REPAIR_PERIOD_S = 1.0
+_MAX_TICK_GAP_S = 2 * _REPAIR_PERIOD_S
 
 
 class CoordinatorMachine:
@@ -50,6 +51,9 @@ class CoordinatorMachine:
         return self._budget[1]
 
     def set_time(self, now: float) -> None:
+        # The driver ticks many times a second, so a gap is a pause of this process, and no clinic's fault.
+        if now - self.fleet.now > _MAX_TICK_GAP_S:
+            self.scheduler.postpone_deadlines(now - self.fleet.now)
         self.fleet.now = now
 
     def take_output(self) -> Output:
@@ -119,11 +123,17 @@ class CoordinatorMachine:
         member.is_live, member.absent_since = is_live, self.fleet.now
         self.context.holdings.unchecked_clinics.add(name)
         if is_live:
+            self.fleet.absent_names.discard(name)
             self.context.placement.add_peer(name)
             if self.scheduler.round:
                 self.scheduler.round.handle_return(name, absence_s, is_new_process)
             for pin in list(self.context.holdings.pins_by_clinic[name]):
                 self._saves.try_save(pin)
+        else:
+            self.fleet.absent_names.add(name)
+            if member.peer and self.scheduler.round:
+                for author, expert in self.scheduler.round.list_assigned_authors(name):
+                    self._saves.replace_holders(author, expert)
 
     def handle_message(self, name: str, message: control.ClinicMessage) -> None:
         """Raises RefusalError for a message that no correct clinic sends."""
@@ -143,6 +153,8 @@ class CoordinatorMachine:
                 self._check_experts([expert], allows_shared=False)
                 if expert not in member.followed:
                     self.context.heads.follow_experts(member, member.followed | {expert})
+                if current and not message.needs_holders:
+                    current.handle_declaration(name)
                 self._saves.handle_declare(name, message)
             case control.Intent():
                 self._handle_intent(member, message)
@@ -229,5 +241,8 @@ class CoordinatorMachine:
         current.handle_intent(member, intent)
 
     def _handle_settled_contribution(self, clinic: str, expert: int, is_saved: bool) -> None:
+        if is_saved:
+            member = self.fleet.members[clinic]
+            member.saved_round, member.is_stalled = self.state.round_number, False
         if self.scheduler.round:
             self.scheduler.round.handle_settled_contribution(clinic, expert, is_saved)

@@ -1,28 +1,26 @@
 """One round: who is awaited, when each lineage seals, and when each clinic is done."""
 
 import enum
-from collections import Counter
+from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
-from itertools import islice
 
 from peermoe.coordinator.core.context import Context
 from peermoe.coordinator.core.fleet import Member
 from peermoe.coordinator.core.merges import MergeOutcome, MergeTracker
+from peermoe.coordinator.core.stragglers import StragglerTimer
 from peermoe.ledger.records import RoundOpened, format_expert
 from peermoe.protocol.control import Assignment, Intent, Withdraw
 from peermoe.protocol.reports import ClinicResult, LineageResult, RoundResult
-
-MAX_DEFERRALS = 2
+from peermoe.transport.endpoint import Peer
 
 # A clinic that returns after a longer absence is no longer awaited: its remaining uploads would hold up
 # every lineage that it belongs to. Its work enters the next merge.
 _MAX_ABSENCE_S = 2.0
 _LAST_MEMBER_SHARE = 0.15
-# When the next round is due and only this share of the contributions is outstanding, their authors get a
-# last grace period, provided that their own uplinks do not explain the delay.
-_STRAGGLER_SHARE = 0.0025
-_STRAGGLER_GRACE_SHARE, _MIN_STRAGGLER_GRACE_S = 0.08, 1.5
-_UPLOAD_TIME_MARGIN = 1.15
+# An absent clinic's examples are expected for this many rounds after its last Intent.
+_EXPECTED_ROUND_COUNT = 2
+# A self-reported example count can withhold at most this many times the mean saved count.
+_MAX_ABSENT_COUNT_RATIO = 10
 
 
 class _Stage(enum.Enum):
@@ -47,7 +45,8 @@ class _Participant:
     unsaved: set[int] = field(default_factory=set)
     # Experts whose lineage has not settled, or whose merge the clinic does not serve yet.
     unserved: set[int] = field(default_factory=set)
-    has_given_up: bool = False
+    # expert -> the candidates that were assigned to hold its contribution
+    holders: Mapping[int, Sequence[Peer]] = field(default_factory=dict)
 
 
 class Round:
@@ -58,8 +57,7 @@ class Round:
         record: RoundOpened,
         opened_at: float,
         deadline_s: float,
-        interval_s: float,
-        deferral_counts: Counter[int],
+        next_round_at: float,
     ) -> None:
         self.number = record.round
         self.record = record
@@ -73,13 +71,18 @@ class Round:
         self._state = context.state
         self._fleet = context.fleet
         self._merges = merges
-        self._deferral_counts = deferral_counts
         self._silent = set(self._fleet.members)
-        self._late: set[str] = set()
-        self._interval_s = interval_s
-        self._straggler_deadline: float | None = None
+        self._late = {member.name for member in self._fleet.members.values() if member.is_stalled}
+        # Clinics with a contribution that is neither saved nor withdrawn, and those with none left.
+        self._saving: set[str] = set()
+        self._saved: set[str] = set()
+        self._next_round_at = next_round_at
+        self._saving_timer = StragglerTimer(self._fleet.now, next_round_at)
+        self._serving_timer = StragglerTimer(self._fleet.now, next_round_at)
         self._contribution_megabits = context.codec.typical_size / 125_000
         self._undone: set[str] = set()
+        # Clinics that will not serve this round's merges.
+        self._given_up: set[str] = set()
         self._lineages: dict[int, _LineageRound] = {}
         for lineage, chain in self._state.lineages.items():
             if chain.expert >= 0:
@@ -101,6 +104,28 @@ class Round:
     def is_awaited(self, clinic: str) -> bool:
         return self._fleet.members[clinic].is_live and clinic not in self._late
 
+    def list_awaited(self, clinics: set[str]) -> set[str]:
+        return clinics - self._late - self._fleet.absent_names
+
+    def list_assigned_authors(self, holder: str) -> Iterable[tuple[str, int]]:
+        """Return each (clinic, expert) whose unsaved contribution has `holder` among its candidates."""
+        peer = self._fleet.members[holder].peer
+        return [
+            (clinic, expert)
+            for clinic in sorted(self._saving)
+            for expert in self.participants[clinic].unsaved
+            if peer in self.participants[clinic].holders.get(expert, ())
+        ]
+
+    def postpone_deadlines(self, delay_s: float) -> None:
+        self.seal_deadline += delay_s
+        self.merge_deadline += delay_s
+        self._saving_timer = StragglerTimer(self._fleet.now, self._next_round_at)
+        self._serving_timer = StragglerTimer(self._fleet.now, self._next_round_at)
+
+    def create_closing_timer(self) -> StragglerTimer:
+        return StragglerTimer(self._fleet.now, self._next_round_at)
+
     def list_blocking_clinics(self) -> set[str]:
         """Return the clinics for which a lineage, or the round, is about to wait."""
         blocking = set() if self.has_all_intents else set(self._silent)
@@ -111,12 +136,12 @@ class Round:
         return blocking | self._undone if self.get_phase() == "serving" else blocking
 
     def has_unsaved_work(self, clinic: str) -> bool:
-        participant = self.participants.get(clinic)
-        return participant is None or bool(participant.unsaved)
+        return clinic in self._saving or clinic not in self.participants
 
     def handle_return(self, clinic: str, absence_s: float, is_new_process: bool) -> None:
         if absence_s > _MAX_ABSENCE_S or (is_new_process and self.has_all_intents):
             self._late.add(clinic)
+            self._fleet.members[clinic].returned_round = self.number
 
     def handle_intent(self, member: Member, intent: Intent) -> None:
         clinic = member.name
@@ -127,18 +152,25 @@ class Round:
             self._stop_awaiting_save(
                 clinic, participant, self._lineages[self._state.get_lineage(clinic, expert)]
             )
-            participant.has_given_up = True
+            self._given_up.add(clinic)
+        if intent.is_behind and member.returned_round >= self.number - 1:
+            # It must first download what it missed, so its pace says nothing about the round.
+            self._late.add(clinic)
         holders = {}
         for expert, example_count in intent.example_counts.items():
             lineage = self._state.get_lineage(clinic, expert)
             entry = self._lineages[lineage]
             is_used = self._state.is_identity_used(clinic, expert, self._state.get_head(lineage).number)
-            if entry.stage == _Stage.COLLECTING and not is_used:
+            # What comes too late for this round's merge enters the next.
+            if not (is_used or self._is_merged(clinic, lineage)):
                 holders[expert] = self._context.placement.rank_holders(clinic, lineage)
+            if entry.stage == _Stage.COLLECTING and not is_used:
                 entry.unsaved.add(clinic)
                 participant.unsaved.add(expert)
+                self._saving.add(clinic)
             entry.weights[clinic] = example_count
             self._add_expert(clinic, participant, entry)
+        participant.holders = holders
         self._context.outbox.send_message(clinic, Assignment(self.number, holders))
 
     def handle_settled_contribution(self, clinic: str, expert: int, is_saved: bool) -> None:
@@ -150,12 +182,16 @@ class Round:
             if is_saved:
                 participant.result.saved_s = self.elapsed_s
 
+    def handle_declaration(self, clinic: str) -> None:
+        if clinic in self._saving:
+            self.participants[clinic].result.trained_s = self.elapsed_s
+
     def handle_withdraw(self, clinic: str, message: Withdraw) -> None:
         participant = self.participants.get(clinic)
         if participant is None or message.expert not in participant.experts:
             return
         if message.is_serving:
-            participant.has_given_up = True
+            self._given_up.add(clinic)
         else:
             entry = self._lineages[self._state.get_lineage(clinic, message.expert)]
             self._stop_awaiting_save(clinic, participant, entry)
@@ -169,7 +205,6 @@ class Round:
         entry = self._lineages[outcome.lineage]
         entry.stage, entry.result.deferral = _Stage.SETTLED, outcome.failure
         if record := outcome.record:
-            self._deferral_counts.pop(outcome.lineage, None)
             entry.result.version, entry.result.merged_count = record.version, len(record.contributions)
             entry.result.committed_s, entry.result.clipped = self.elapsed_s, outcome.clipped
             # Contributions through the API come without an Intent.
@@ -182,28 +217,28 @@ class Round:
             self._count_inclusion(clinic, self.participants[clinic], entry)
 
     def advance_lineages(self) -> None:
-        is_overdue = self._fleet.now >= self.seal_deadline
-        self.has_all_intents = (
-            self.has_all_intents or is_overdue or not any(map(self.is_awaited, self._silent))
-        )
+        collecting = {key: entry for key, entry in self._lineages.items() if entry.stage == _Stage.COLLECTING}
+        if collecting:
+            self._dismiss_stragglers()
+        is_overdue, excused = self._fleet.now >= self.seal_deadline, self._late | self._fleet.absent_names
+        self.has_all_intents = self.has_all_intents or is_overdue or self._silent <= excused
         if not self.has_all_intents:
             return
-        self._dismiss_stragglers()
-        for lineage, entry in self._lineages.items():
-            if entry.stage == _Stage.COLLECTING and (
-                is_overdue
-                or not (any(map(self.is_awaited, entry.unsaved)) or self._awaits_norm_history(lineage))
-            ):
+        for lineage, entry in collecting.items():
+            if is_overdue or (entry.unsaved <= excused and not self._awaits_norm_history(lineage)):
                 self._seal_lineage(lineage, entry)
         if self._fleet.now >= self.merge_deadline:
             self._merges.abandon_merges("the merge did not finish by the round's deadline")
 
     def is_served(self) -> bool:
+        now, awaited = self._fleet.now, self.list_awaited(self._undone - self._given_up)
         if self.get_phase() != "serving":
             return False
-        return self._fleet.now >= self.merge_deadline or not any(
-            self.is_awaited(clinic) and not self.participants[clinic].has_given_up for clinic in self._undone
+        done_count = len(self._saved - self._undone)
+        is_expired = now >= self.merge_deadline or self._serving_timer.has_expired(
+            now, done_count, len(awaited)
         )
+        return is_expired or not awaited
 
     def count_contributions(self) -> tuple[int, int]:
         """Return how many contributions are expected, and how many of them are no longer awaited."""
@@ -233,19 +268,19 @@ class Round:
         )
 
     def _dismiss_stragglers(self) -> None:
-        now = self._fleet.now
-        if self._straggler_deadline is None:
-            collecting = [entry for entry in self._lineages.values() if entry.stage == _Stage.COLLECTING]
-            limit = int(_STRAGGLER_SHARE * sum(len(entry.weights) for entry in self._lineages.values()))
-            awaited = (clinic for entry in collecting for clinic in entry.unsaved if self.is_awaited(clinic))
-            if self.elapsed_s >= self._interval_s and len(list(islice(awaited, limit + 1))) <= limit:
-                grace_s = max(_STRAGGLER_GRACE_SHARE * self.elapsed_s, _MIN_STRAGGLER_GRACE_S)
-                self._straggler_deadline = now + grace_s
-        elif now >= self._straggler_deadline:
-            for clinic in {clinic for entry in self._lineages.values() for clinic in entry.unsaved}:
-                megabits = len(self.participants[clinic].experts) * self._contribution_megabits
-                if self.elapsed_s > _UPLOAD_TIME_MARGIN * megabits / self._fleet.members[clinic].uplink_mbps:
-                    self._late.add(clinic)
+        awaited = self.list_awaited(self._saving | self._silent)
+        if not self._saving_timer.has_expired(self._fleet.now, len(self._saved), len(awaited)):
+            return
+        for clinic in awaited:
+            member = self._fleet.members[clinic]
+            # Its uplink may explain the delay.
+            if (
+                self.elapsed_s
+                > 2 * len(member.example_counts) * self._contribution_megabits / member.uplink_mbps
+            ):
+                self._late.add(clinic)
+                # Later rounds do not wait for it either, until it saves something.
+                member.is_stalled = member.saved_round < self.number
 
     def _add_expert(self, clinic: str, participant: _Participant, entry: _LineageRound) -> None:
         if entry.expert in participant.experts:
@@ -258,12 +293,13 @@ class Round:
         if entry.stage == _Stage.SETTLED:
             self._count_inclusion(clinic, participant, entry)
 
+    def _is_merged(self, clinic: str, lineage: int) -> bool:
+        chain = self._state.lineages[lineage]
+        return chain.merged_round == self.number and clinic in chain.merged_authors
+
     def _count_inclusion(self, clinic: str, participant: _Participant, entry: _LineageRound) -> None:
-        chain = self._state.lineages[entry.result.lineage]
-        participant.result.included_count += (
-            chain.merged_round == self.number and clinic in chain.merged_authors
-        )
-        participant.unsaved.discard(entry.expert)
+        participant.result.included_count += self._is_merged(clinic, entry.result.lineage)
+        self._discard_unsaved(clinic, participant, entry.expert)
         self._check_served(clinic, participant, entry)
 
     def _check_served(self, clinic: str, participant: _Participant, entry: _LineageRound) -> None:
@@ -276,7 +312,13 @@ class Round:
 
     def _stop_awaiting_save(self, clinic: str, participant: _Participant, entry: _LineageRound) -> None:
         entry.unsaved.discard(clinic)
-        participant.unsaved.discard(entry.expert)
+        self._discard_unsaved(clinic, participant, entry.expert)
+
+    def _discard_unsaved(self, clinic: str, participant: _Participant, expert: int) -> None:
+        participant.unsaved.discard(expert)
+        if not participant.unsaved and clinic in self._saving:
+            self._saving.remove(clinic)
+            self._saved.add(clinic)
 
     def _seal_lineage(self, lineage: int, entry: _LineageRound) -> None:
         pending = self._state.lineages[lineage].pending
@@ -286,22 +328,23 @@ class Round:
             )
             return
         entry.stage, entry.result.sealed_s = _Stage.MERGING, self.elapsed_s
+        self._merges.start_merge(lineage, self._compute_saved_share(lineage, entry))
+
+    def _compute_saved_share(self, lineage: int, entry: _LineageRound) -> float:
+        """The merge leaves room for absent contributors, whose work a later merge adds."""
         absent = {clinic: entry.weights[clinic] for clinic in entry.unsaved}
-        for clinic in self._silent:
+        for clinic in self._silent if self.record.training else ():
             member = self._fleet.members[clinic]
-            is_recent = self.record.training and member.intent_round >= self.number - MAX_DEFERRALS
-            if is_recent and self._state.get_lineage(clinic, entry.expert) == lineage:
-                absent[clinic] = member.example_counts.get(entry.expert, 0)
-        for saved in pending.values():
-            absent.pop(saved.record.clinic, None)
-        saved_weight = sum(saved.record.example_count for saved in pending.values())
-        expected_weight = saved_weight + sum(absent.values())
-        if 2 * saved_weight < expected_weight and self._deferral_counts[lineage] < MAX_DEFERRALS:
-            self._deferral_counts[lineage] += 1
-            reason = (
-                f"only {saved_weight} of {expected_weight} expected examples are saved; "
-                f"the largest missing contributor is {max(absent, key=absent.__getitem__)}"
-            )
-            self.handle_outcome(MergeOutcome(lineage, failure=reason))
-        else:
-            self._merges.start_merge(lineage)
+            if (
+                entry.expert in member.example_counts
+                and member.intent_round >= self.number - _EXPECTED_ROUND_COUNT
+                and self._state.get_lineage(clinic, entry.expert) == lineage
+            ):
+                absent[clinic] = member.example_counts[entry.expert]
+        if not absent:
+            return 1.0
+        records = [pending.record for pending in self._state.lineages[lineage].pending.values()]
+        saved_count, authors = sum(record.example_count for record in records), {r.clinic for r in records}
+        count_limit = _MAX_ABSENT_COUNT_RATIO * saved_count / len(records)
+        absent_count = sum(min(count, count_limit) for name, count in absent.items() if name not in authors)
+        return saved_count / (saved_count + absent_count)

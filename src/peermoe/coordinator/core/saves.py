@@ -1,5 +1,6 @@
 """Turns an author's declaration and two holders' reports into a saved contribution."""
 
+import math
 from collections import defaultdict
 from collections.abc import Callable
 
@@ -13,7 +14,7 @@ from peermoe.ledger.records import (
     format_delta_key,
 )
 from peermoe.ledger.state import Pending
-from peermoe.protocol.control import Declare, Holders, Receipt, Refusal
+from peermoe.protocol.control import Declaration, Declare, Holders, Receipt, Refusal
 
 # Looks up an identity in the committed history up to a sequence. Raises RefusalError if that part of the
 # history is not available yet.
@@ -23,6 +24,12 @@ HistoryLookup = Callable[[str, int], tuple[int, ContributionSaved] | None]
 def get_pending_pin(pending: Pending) -> Pin:
     record = pending.record
     return Pin(record.expert, record.base_version, record.digest, record.clinic)
+
+
+def _round_norm(norm: float) -> float:
+    """Keep 11 significant bits: more would take a seventh of the ledger's bytes."""
+    mantissa, exponent = math.frexp(norm)
+    return math.ldexp(round(mantissa * 2048), exponent - 11)
 
 
 class SaveTracker:
@@ -48,13 +55,13 @@ class SaveTracker:
             if pin not in self._declarations[clinic]:
                 return
         if message.needs_holders:
-            lineage = self._state.get_lineage(clinic, pin.expert)
-            # A peer that already holds the blob streams it on, so the author need not upload it again.
-            holding = self._context.fleet.list_peers(self._context.holdings.list_contribution_holders(pin))
-            ranked = self._context.placement.rank_holders(clinic, lineage)
-            others = self._context.placement.choose_peers(2, {clinic, *(peer.name for peer in ranked)})
-            candidates = dict.fromkeys([*holding[:1], *ranked, *self._context.fleet.list_peers(others)])
-            self._context.outbox.send_message(clinic, Holders(declaration, list(candidates)))
+            self._send_holders(pin, declaration)
+
+    def replace_holders(self, clinic: str, expert: int) -> None:
+        """A holder has failed, perhaps between its answer to the author and its report."""
+        for pin, message in self._declarations[clinic].items():
+            if pin.expert == expert:
+                self._send_holders(pin, message.declaration)
 
     def forget_clinic(self, clinic: str) -> None:
         self._declarations.pop(clinic, None)
@@ -79,9 +86,18 @@ class SaveTracker:
             holders=holders,
             example_count=declaration.example_count,
             is_external=declaration.is_external,
-            norm=max(reports[holder] for holder in holders),
+            norm=_round_norm(max(reports[holder] for holder in holders)),
         )
         self._send_receipt(pin, self._context.outbox.append_record(record), record, record.is_external)
+
+    def _send_holders(self, pin: Pin, declaration: Declaration) -> None:
+        fleet, placement = self._context.fleet, self._context.placement
+        # A peer that already holds the blob streams it on, so the author need not upload it again.
+        holding = fleet.list_peers(self._context.holdings.list_contribution_holders(pin))
+        ranked = placement.rank_holders(pin.clinic, self._state.get_lineage(pin.clinic, pin.expert))
+        others = placement.choose_peers(2, {pin.clinic, *(peer.name for peer in ranked)})
+        candidates = dict.fromkeys([*holding[:1], *ranked, *fleet.list_peers(others)])
+        self._context.outbox.send_message(pin.clinic, Holders(declaration, list(candidates)))
 
     def _answer_if_settled(self, pin: Pin, message: Declare) -> bool:
         """Send the receipt or the refusal if the ledger already decides the declaration."""

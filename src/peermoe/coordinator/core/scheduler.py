@@ -1,5 +1,6 @@
 """Opens and closes rounds, and collects the clinics' reports in between."""
 
+import math
 import random
 from collections import Counter, deque
 from dataclasses import dataclass, field
@@ -11,6 +12,7 @@ from peermoe.coordinator.core.context import Context
 from peermoe.coordinator.core.fleet import Member
 from peermoe.coordinator.core.merges import MergeOutcome, MergeTracker
 from peermoe.coordinator.core.round import Round
+from peermoe.coordinator.core.stragglers import StragglerTimer
 from peermoe.ledger.records import RoundClosed, RoundOpened
 from peermoe.matching.protocol import Matcher, MatchReport, MatchRequest, Move, Split
 from peermoe.model.protocol import SHARED
@@ -30,6 +32,7 @@ _MAX_RECONNECT_S = 20.0
 @dataclass
 class _Closing:
     deadline: float
+    timer: StragglerTimer
     unfinished: set[str]
     reports: dict[str, MatchReport] = field(default_factory=dict)
 
@@ -59,7 +62,6 @@ class Scheduler:
         self._wall_clock_offset = wall_clock_offset
         self._has_started = False
         self._closing: _Closing | None = None
-        self._deferral_counts: Counter[int] = Counter()
         self._upload_order = list(range(self._state.genesis.model.expert_count))
         self._next_open_at = self._fleet.now
         # (number, opening time) of recent rounds
@@ -131,6 +133,12 @@ class Scheduler:
             result.refresh_bytes, result.max_staleness = message.refresh_bytes, message.max_staleness
             result.peak_upload_slots = message.peak_upload_slots
 
+    def postpone_deadlines(self, delay_s: float) -> None:
+        if self.round:
+            self.round.postpone_deadlines(delay_s)
+        if self._closing:
+            self._closing.deadline += delay_s
+
     def advance_round(self) -> None:
         self.merges.release_spare_inputs()
         if self.round is None:
@@ -146,8 +154,10 @@ class Scheduler:
             if is_shared_done and self.round.is_served():
                 self._start_closing(self.round)
         elif self.match_reports is None:
-            is_overdue = self._fleet.now >= self._closing.deadline
-            if is_overdue or not any(map(self.round.is_awaited, self._closing.unfinished)):
+            now, closing = self._fleet.now, self._closing
+            awaited = self.round.list_awaited(closing.unfinished)
+            is_expired = closing.timer.has_expired(now, len(closing.reports), len(awaited))
+            if is_expired or now >= closing.deadline or not awaited:
                 self.match_reports = dict(self._closing.reports)
 
     def close_round(self, changes: list[Split | Move]) -> RoundResult:
@@ -175,6 +185,9 @@ class Scheduler:
             for member in fleet.members.values()
         )
         return dropped_count > max(1, len(fleet.members) // 10)
+
+    def _is_last_round(self) -> bool:
+        return self._config.limit is not None and self._state.run_round_count >= self._config.limit
 
     def _is_same_run(self) -> bool:
         return self._state.round is not None and self._state.round.run == self._config.run
@@ -250,8 +263,7 @@ class Scheduler:
             record,
             opened_at,
             self.deadline_s,
-            self._config.interval_s,
-            self._deferral_counts,
+            math.inf if self._is_last_round() else opened_at + self._config.interval_s,
         )
         self._openings.append((record.round, opened_at))
         self._context.heads.tree.rebuild_tree()
@@ -296,7 +308,9 @@ class Scheduler:
             ]
             message = RoundClosing(current.number, refreshes_all, request.signature_field, candidates)
             self._context.outbox.send_message(clinic, message)
-        self._closing = _Closing(self._fleet.now + self.deadline_s / 2, connected)
+        self._closing = _Closing(
+            self._fleet.now + self.deadline_s / 2, current.create_closing_timer(), connected
+        )
 
     def _handle_outcome(self, outcome: MergeOutcome) -> None:
         assert self.round

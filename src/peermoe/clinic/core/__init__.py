@@ -1,0 +1,1 @@
+"""A clinic's rules, without I/O: each core has the form `step(event, now) -> effects`."""

@@ -1,0 +1,337 @@
+"""Decides how each of this clinic's contributions proceeds until it is saved or refused."""
+
+import enum
+import math
+from collections.abc import Sequence
+from dataclasses import dataclass
+from typing import NamedTuple
+
+from peermoe.blobs.messages import Priority
+from peermoe.blobs.store import Pin
+from peermoe.errors import RefusalError
+from peermoe.protocol.control import (
+    MAX_RECEIPT_DELAY_S,
+    Assignment,
+    ClinicMessage,
+    Declaration,
+    Declare,
+    Holders,
+    Receipt,
+    Refusal,
+    Welcome,
+    Withdraw,
+)
+from peermoe.transport.endpoint import Peer
+
+# The wait for a receipt, and the unit of the back-off after a failed upload.
+_RETRY_S = 1.0
+_MAX_BACKOFF_EXPONENT = 3
+# After this many passes over the candidates without two holders, the round stops waiting.
+_BLOCKED_ATTEMPT_COUNT = 2
+
+
+class Stage(enum.Enum):
+    UNASSIGNED = enum.auto()
+    ASKING = enum.auto()
+    UPLOADING = enum.auto()
+    # For the receipt, or for the next attempt.
+    WAITING = enum.auto()
+
+
+@dataclass(eq=False, slots=True)
+class Submission:
+    """Only the core changes its fields."""
+
+    declaration: Declaration
+    pin: Pin
+    priority: int
+    # The round that awaits it, if the trainer made it.
+    round_number: int | None = None
+    is_fsynced: bool = False
+    stage: Stage = Stage.UNASSIGNED
+    outcome: Receipt | RefusalError | None = None
+    # Whether the coordinator has said that the identity is unused, so that a receipt is news.
+    is_new: bool = False
+    failed_attempt_count: int = 0
+    candidates: Sequence[Peer] = ()
+    due_at: float = math.inf
+    open_request_count: int = 0
+    overridden_sequence: int = 0
+
+    @property
+    def is_blocked(self) -> bool:
+        return self.failed_attempt_count >= _BLOCKED_ATTEMPT_COUNT
+
+
+class RoundStarted(NamedTuple):
+    round_number: int
+    # expert -> its base version and the priority of its upload
+    uploads: dict[int, tuple[int, int]]
+
+
+class TrainingEnded(NamedTuple):
+    round_number: int
+
+
+class Submitted(NamedTuple):
+    submission: Submission
+
+
+class Fsynced(NamedTuple):
+    submission: Submission
+    error: RefusalError | None
+
+
+class Uploaded(NamedTuple):
+    submission: Submission
+    holder_count: int
+
+
+class RequestChanged(NamedTuple):
+    """A client's request for the submission's outcome has opened or ended."""
+
+    submission: Submission
+    is_open: bool
+
+
+class Tick(NamedTuple):
+    due_at: float
+
+
+Event = (
+    RoundStarted
+    | TrainingEnded
+    | Submitted
+    | Fsynced
+    | Uploaded
+    | RequestChanged
+    | Tick
+    | Welcome
+    | Assignment
+    | Holders
+    | Receipt
+    | Refusal
+)
+
+
+class Send(NamedTuple):
+    message: ClinicMessage
+    # Otherwise it waits for a frame that leaves anyway.
+    is_urgent: bool
+
+
+class Fsync(NamedTuple):
+    submission: Submission
+
+
+class Upload(NamedTuple):
+    submission: Submission
+
+
+class Reprioritise(NamedTuple):
+    submission: Submission
+
+
+class Finish(NamedTuple):
+    submission: Submission
+
+
+class Release(NamedTuple):
+    """Delete this clinic's own copy."""
+
+    pin: Pin
+
+
+Effect = Send | Fsync | Upload | Reprioritise | Finish | Release
+
+
+class AuthorCore:
+    def __init__(self) -> None:
+        self.submissions: list[Submission] = []
+        # Experts that the trainer is still to deliver in this round.
+        self.untrained_experts: set[int] = set()
+        self._round_number = 0
+        self._assignment: Assignment | None = None
+        # expert -> the newest base on which a contribution is known to be saved
+        self._saved_bases: dict[int, int] = {}
+        # Experts whose contribution to this round is saved.
+        self._round_saves: set[int] = set()
+        self._effects: list[Effect] = []
+        self._now = 0.0
+
+    @property
+    def due_at(self) -> float:
+        """The time of the next `Tick`."""
+        return min((submission.due_at for submission in self.submissions), default=math.inf)
+
+    def step(self, event: Event, now: float) -> list[Effect]:
+        self._now, self._effects = now, []
+        match event:
+            case Submitted(submission):
+                self._add_submission(submission)
+            case Fsynced(submission, error):
+                self._handle_fsync(submission, error)
+            case Uploaded(submission, holder_count) if submission.outcome is None:
+                self._handle_upload(submission, holder_count)
+            case RequestChanged(submission, is_open):
+                submission.open_request_count += 1 if is_open else -1
+                if is_open:
+                    self._restart_attempts(submission)
+            case RoundStarted():
+                self._start_round(event)
+            case TrainingEnded(self._round_number):
+                self.untrained_experts = set()
+                self._withdraw_unsubmitted()
+            case Assignment(round=self._round_number):
+                self._assignment = event
+                for submission in list(self.submissions):
+                    self._apply_assignment(submission)
+                self._withdraw_unsubmitted()
+            case Receipt():
+                for submission in [item for item in self.submissions if item.pin == event.pin]:
+                    self._settle_submission(submission, event)
+            case Holders() | Refusal():
+                for submission in [
+                    item for item in self.submissions if item.declaration == event.declaration
+                ]:
+                    self._handle_answer(submission, event)
+            case Welcome():
+                for submission in self.submissions:
+                    if submission.is_fsynced or submission.stage == Stage.ASKING:
+                        self._send_declaration(submission, is_urgent=True)
+            case Tick(due_at):
+                for submission in [item for item in self.submissions if item.due_at <= due_at]:
+                    self._ask_for_holders(submission)
+        return self._effects
+
+    def _start_round(self, event: RoundStarted) -> None:
+        """Earlier rounds' uploads go on behind this round's, and enter whichever merge comes next."""
+        self._round_number, self._assignment, self._round_saves = event.round_number, None, set()
+        self.untrained_experts = {
+            expert for expert, (base, _) in event.uploads.items() if self._saved_bases.get(expert) != base
+        }
+        for submission in self.submissions:
+            base_version, priority = event.uploads.get(submission.pin.expert, (None, 0))
+            if base_version == submission.pin.base_version:
+                # A second contribution with this identity would be refused.
+                self.untrained_experts.discard(submission.pin.expert)
+                submission.round_number, submission.priority = event.round_number, priority
+            elif submission.round_number is not None:
+                submission.round_number, submission.priority = None, Priority.BACKLOG
+            self._effects.append(Reprioritise(submission))
+            if submission.stage == Stage.UNASSIGNED:
+                self._ask_for_holders(submission)
+            self._restart_attempts(submission)
+
+    def _add_submission(self, submission: Submission) -> None:
+        self.submissions.append(submission)
+        if submission.round_number == self._round_number:
+            self.untrained_experts.discard(submission.pin.expert)
+            self._apply_assignment(submission)
+        else:
+            if submission.round_number is not None:
+                submission.round_number, submission.priority = None, Priority.BACKLOG
+            self._ask_for_holders(submission)
+
+    def _apply_assignment(self, submission: Submission) -> None:
+        if self._assignment and submission.stage == Stage.UNASSIGNED:
+            if candidates := self._assignment.holders.get(submission.pin.expert):
+                self._start_upload(submission, candidates)
+            else:
+                self._settle_submission(
+                    submission, RefusalError("conflicting_contribution", "the identity is used")
+                )
+
+    def _withdraw_unsubmitted(self) -> None:
+        """A new coordinator repeats the assignment, and knows of no earlier withdrawal."""
+        expected = self.untrained_experts | self._round_saves
+        expected.update(item.pin.expert for item in self._list_round_submissions() if not item.is_blocked)
+        for expert in sorted(self._assignment.holders.keys() - expected if self._assignment else ()):
+            self._effects.append(Send(Withdraw(self._round_number, expert), True))
+
+    def _list_round_submissions(self) -> list[Submission]:
+        return [item for item in self.submissions if item.round_number == self._round_number]
+
+    def _handle_answer(self, submission: Submission, message: Holders | Refusal) -> None:
+        if isinstance(message, Holders):
+            if submission.stage != Stage.UPLOADING:
+                self._start_upload(submission, message.candidates)
+        elif message.code == "catching_up":
+            if submission.stage == Stage.ASKING:
+                submission.stage, submission.due_at = Stage.WAITING, self._now + _RETRY_S
+        elif 0 < message.sequence <= submission.overridden_sequence:
+            return
+        elif message.sequence and submission.open_request_count:
+            submission.overridden_sequence = message.sequence
+            self._send_declaration(submission, is_urgent=True)
+        else:
+            self._settle_submission(submission, RefusalError(message.code, message.message))
+
+    def _start_upload(self, submission: Submission, candidates: Sequence[Peer]) -> None:
+        submission.stage, submission.candidates, submission.due_at = Stage.UPLOADING, candidates, math.inf
+        self._effects.append(Upload(submission))
+        if not (submission.is_new or submission.is_fsynced):
+            self._effects.append(Fsync(submission))
+        submission.is_new = True
+
+    def _handle_fsync(self, submission: Submission, error: RefusalError | None) -> None:
+        if submission.outcome is not None:
+            self._effects += [] if error else [Release(submission.pin)]
+            return
+        if error:
+            self._settle_submission(submission, error)
+            return
+        submission.is_fsynced = True
+        # A round's declarations share a frame, which leaves with the last of them.
+        is_last = not self.untrained_experts and all(
+            other.is_fsynced for other in self._list_round_submissions()
+        )
+        self._send_declaration(submission, is_urgent=is_last or submission.round_number is None)
+
+    def _handle_upload(self, submission: Submission, holder_count: int) -> None:
+        submission.stage = Stage.WAITING
+        if holder_count >= 2:
+            receipt_delay_s = 0.0 if submission.declaration.is_external else MAX_RECEIPT_DELAY_S
+            submission.due_at = self._now + _RETRY_S + receipt_delay_s
+            return
+        submission.failed_attempt_count += 1
+        exponent = min(submission.failed_attempt_count - 3, _MAX_BACKOFF_EXPONENT)
+        submission.due_at = self._now + _RETRY_S * 2.0**exponent
+        if submission.failed_attempt_count == _BLOCKED_ATTEMPT_COUNT:
+            self._withdraw_from_round(submission)
+
+    def _restart_attempts(self, submission: Submission) -> None:
+        """The peers may be back."""
+        if submission.failed_attempt_count and submission.stage == Stage.WAITING:
+            self._ask_for_holders(submission)
+        submission.failed_attempt_count = 0
+
+    def _ask_for_holders(self, submission: Submission) -> None:
+        submission.stage, submission.due_at = Stage.ASKING, math.inf
+        self._send_declaration(submission, is_urgent=True)
+
+    def _settle_submission(self, submission: Submission, outcome: Receipt | RefusalError) -> None:
+        submission.outcome = outcome
+        self.submissions.remove(submission)
+        is_original = isinstance(outcome, Receipt) and outcome.original_id is None
+        if is_original:
+            self._saved_bases[submission.pin.expert] = submission.pin.base_version
+            if submission.round_number == self._round_number:
+                self._round_saves.add(submission.pin.expert)
+        else:
+            self._withdraw_from_round(submission)
+            self._effects += [Release(submission.pin)] if submission.is_fsynced else []
+        self._effects.append(Finish(submission))
+
+    def _withdraw_from_round(self, submission: Submission) -> None:
+        if submission.round_number is not None:
+            self._effects.append(Send(Withdraw(submission.round_number, submission.pin.expert), True))
+
+    def _send_declaration(self, submission: Submission, *, is_urgent: bool) -> None:
+        message = Declare(
+            submission.declaration,
+            submission.is_fsynced,
+            submission.stage == Stage.ASKING,
+            submission.overridden_sequence,
+        )
+        self._effects.append(Send(message, is_urgent))
