@@ -1,8 +1,11 @@
 """`status`, `predict`, `export` and `rollback` on a trained cluster."""
 
 import csv
+import hashlib
 import io
 import json
+import socket
+import subprocess
 
 import numpy as np
 import pytest
@@ -13,7 +16,7 @@ from peermoe.config import NoteFormat
 from peermoe.data.notes import read_notes
 from peermoe.errors import InputError
 from tests.support.cluster import COORDINATOR, LocalCluster
-from tests.support.commands import run_peermoe, wait_until
+from tests.support.commands import PEERMOE, run_peermoe, send_request, wait_until
 
 CLINIC = "clinic-0000"
 
@@ -48,6 +51,41 @@ def test_a_personal_export_predicts_offline_as_the_clinic_does(cluster, tmp_path
     assert len({item["label"] for item in online}) > 1
     for expected, actual in zip(online, offline, strict=True):
         assert actual["probabilities"] == pytest.approx(expected["probabilities"], abs=1e-3)
+
+
+def test_serve_answers_as_the_clinic_does_even_if_its_file_is_overwritten(cluster, tmp_path):
+    model_file, token_file = tmp_path / "model.safetensors", tmp_path / "api.token"
+    run_command(cluster, "export", "--personal", "--clinic", CLINIC, "--output", model_file)
+    sha256 = hashlib.sha256(content := model_file.read_bytes()).hexdigest()
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        port = listener.getsockname()[1]
+    with (cluster.data_directory / CLINIC / "test.csv").open() as file:
+        body = {"texts": ["", *(row["text"] for row in csv.DictReader(file))]}
+
+    def call_server(path, body=None, token=None):
+        token = token or token_file.read_text().strip()
+        return send_request(f"http://127.0.0.1:{port}", token, "POST" if body else "GET", path, body)
+
+    arguments = ["serve", "--model-file", model_file, "--port", port]
+    with subprocess.Popen([*PEERMOE, *map(str, arguments)], cwd=tmp_path) as process:
+        try:
+            status = wait_until(lambda: token_file.exists() and call_server("/v1/status")).parse_json()
+            model_file.write_bytes(content[:-1])
+            assert status["sha256"] == sha256
+            assert call_server("/v1/predict", body).parse_json() == cluster.post_json(
+                CLINIC, "/v1/predict", body
+            )
+            assert call_server("/v1/predict", body, "wrong").status == 401
+            for surplus, expected_status in ((0, 200), (1, 503)):
+                min_versions = {"0": status["versions"]["0"] + surplus}
+                assert (
+                    call_server("/v1/predict", body | {"min_versions": min_versions}).status
+                    == expected_status
+                )
+        finally:
+            process.terminate()
+    assert (process.returncode, token_file.stat().st_mode & 0o777) == (0, 0o600)
+    assert "cannot read model file" in run_peermoe(*arguments, expected_code=2, cwd=tmp_path).stderr
 
 
 def test_every_prediction_path_abstains_and_answers_the_rest_of_the_batch(cluster, tmp_path):

@@ -22,6 +22,7 @@ _COMMANDS: Final = {
     "doctor": "peermoe.cli.doctor:diagnose_node",
     "predict": "peermoe.cli.prediction:predict_notes",
     "export": "peermoe.cli.prediction:export_model",
+    "serve": "peermoe.cli.serve:serve_model",
     "rollback": "peermoe.cli.operation:roll_back_model",
     "revoke": "peermoe.cli.revocation:revoke_nodes",
     "leave": "peermoe.cli.operation:leave_network",

@@ -29,7 +29,12 @@ class NodeApi:
     is_coordinator: bool
 
     def send_request(self, method: str, path: str, body: object = None, timeout_s: float = 60) -> bytes:
-        """Raises RefusalError if the node refuses or does not answer."""
+        return self.fetch_response(method, path, body, timeout_s)[0]
+
+    def fetch_response(
+        self, method: str, path: str, body: object = None, timeout_s: float = 60
+    ) -> tuple[bytes, http.client.HTTPMessage]:
+        """Return the content and the headers. Raises RefusalError if the node refuses or does not answer."""
         headers = {"Authorization": f"Bearer {self.token}", "Content-Type": "application/json"}
         try:
             with closing(
@@ -39,7 +44,7 @@ class NodeApi:
                 response = connection.getresponse()
                 content = response.read()
             if response.status < http.client.MULTIPLE_CHOICES:
-                return content
+                return content, response.headers
             refusal = msgspec.json.decode(content, type=dict[str, Any])
         except (OSError, http.client.HTTPException, msgspec.MsgspecError) as error:
             raise RefusalError("node_unreachable", f"no node answers at {self.url}: {error}") from error

@@ -116,12 +116,16 @@ def export_model(
     cluster: ClusterOption = None,
     clinic: ClinicOption = None,
 ) -> None:
-    """Write the shared model, or a clinic's personal one. A clinic fetches the experts from its peers."""
+    """Write the shared model, or a clinic's personal one. It works without the network."""
     if cluster and not clinic and not personal:
         clinic = load_manifest(cluster).clinics[0].name
     scope = "personal" if personal else "shared"
-    content = find_clinic(config, cluster, clinic).send_request(
+    content, headers = find_clinic(config, cluster, clinic).fetch_response(
         "GET", f"/v1/model?scope={scope}", None, _EXPORT_TIMEOUT_S
     )
     replace_file(output, content, 0o600 if personal else 0o644)
+    if reason := headers.get("X-Own-Cohorts"):
+        typer.echo(
+            f"The experts are those of this clinic's cohorts, not of the largest ({reason}).", err=True
+        )
     typer.echo(f"Wrote the {scope} model to {output} ({len(content):,} bytes)")

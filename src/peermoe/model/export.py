@@ -86,28 +86,32 @@ class OfflineModel:
             self.versions = msgspec.json.decode(metadata.get("versions", ""), type=dict[int, int])
         except (OSError, safetensors.SafetensorError, msgspec.DecodeError) as error:
             raise InputError(f"cannot read model file {path}: {error}") from None
-        self._trainer = load_model(self.spec, factory, encoder_directory=encoder_directory).create_trainer(
+        self.trainer = load_model(self.spec, factory, encoder_directory=encoder_directory).create_trainer(
             "offline"
         )
         if personal := self._read_group(_PERSONAL_PREFIX):
-            self._trainer.import_personal(personal)
-        self._load_weights = functools.cache(self._read_weights)
-        self._shared = self._load_weights(SHARED)
+            self.trainer.import_personal(personal)
+        self.load_weights = functools.cache(self._read_weights)
+        self._shared = self.load_weights(SHARED)
 
     def predict_texts(self, texts: Sequence[str]) -> Predictions:
         parts = []
         for start in range(0, len(texts), _BATCH_LENGTH):
             chunk = texts[start : start + _BATCH_LENGTH]
-            batch = self._trainer.route_texts(chunk, self._shared)
-            experts = {expert: self._load_weights(expert) for expert in set[int]().union(*batch.experts)}
+            batch = self.trainer.route_texts(chunk, self._shared)
+            experts = {expert: self.load_weights(expert) for expert in set[int]().union(*batch.experts)}
             parts.append(
-                compute_predictions(self._trainer, chunk, batch, self._shared, experts, self.versions)
+                compute_predictions(self.trainer, chunk, batch, self._shared, experts, self.versions)
             )
         return concatenate_predictions(parts, len(self.spec.labels))
 
     def predict_probabilities(self, texts: Sequence[str]) -> Vector:
         """Return probabilities of shape (texts, `spec.labels`). Only `predict_texts` reports abstentions."""
         return self.predict_texts(texts).probabilities
+
+    def close(self) -> None:
+        """Unmap the file. Only the experts that have been loaded remain available."""
+        self._file = None
 
     def _read_group(self, prefix: str) -> dict[str, Vector]:
         names = self._file.keys()

@@ -34,6 +34,14 @@ class _JsonFormatter(logging.Formatter):
 
 
 def run_node(config: NodeConfig, start_node: Callable[[TaskOwner], Awaitable[None]]) -> None:
+    lock = _lock_state_directory(config)
+    try:
+        run_process(start_node)
+    finally:
+        os.close(lock)
+
+
+def run_process(start_node: Callable[[TaskOwner], Awaitable[None]]) -> None:
     """Call `start_node`, then run its tasks until SIGTERM, SIGINT or the failure of a service."""
     handler = logging.StreamHandler()
     handler.setFormatter(_JsonFormatter())
@@ -43,11 +51,7 @@ def run_node(config: NodeConfig, start_node: Callable[[TaskOwner], Awaitable[Non
     # The event loop reacquires the GIL after every system call, and waits this long behind a training thread.
     sys.setswitchinterval(0.0005)
     _configure_allocator()
-    lock = _lock_state_directory(config)
-    try:
-        uvloop.run(_serve_until_stopped(start_node))
-    finally:
-        os.close(lock)
+    uvloop.run(_serve_until_stopped(start_node))
 
 
 def _configure_allocator() -> None:

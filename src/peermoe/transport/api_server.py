@@ -16,7 +16,7 @@ from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metri
 from prometheus_client.process_collector import ProcessCollector
 from prometheus_client.registry import Collector
 
-from peermoe.config import NodeConfig
+from peermoe.config import ApiConfig, NodeConfig
 from peermoe.errors import InputError, RefusalError
 from peermoe.runtime.crash_points import CrashPoint, armed_points
 from peermoe.runtime.tasks import TaskOwner
@@ -107,23 +107,17 @@ async def decode_body(request: web.Request, body_type: type[T], max_bytes: int =
         raise RefusalError("bad_request", f"invalid JSON body: {error}") from error
 
 
-class ApiServer(Collector):
+class HttpServer(Collector):
     """`get_metrics` returns gauges, and counters under names that end in `_total`."""
 
-    def __init__(
-        self,
-        config: NodeConfig,
-        endpoint: Endpoint,
-        get_metrics: Callable[[], Awaitable[Mapping[str, float]]],
-    ) -> None:
+    def __init__(self, config: ApiConfig, get_metrics: Callable[[], Awaitable[Mapping[str, float]]]) -> None:
         try:
-            self._authorization = b"Bearer " + config.api.token_file.read_bytes().strip()
+            self._authorization = b"Bearer " + config.token_file.read_bytes().strip()
         except OSError as error:
             raise InputError(f"cannot read the API token: {error}") from error
         if self._authorization == b"Bearer ":
-            raise InputError(f"the API token file {config.api.token_file} is empty")
-        self._port = config.api.port
-        self._endpoint = endpoint
+            raise InputError(f"the API token file {config.token_file} is empty")
+        self._port = config.port
         self._get_metrics = get_metrics
         self._metrics: Mapping[str, float] = {}
         self._api_bytes = 0
@@ -138,9 +132,6 @@ class ApiServer(Collector):
 
         self.application = web.Application(middlewares=[guard_request])
         self.application.router.add_get("/metrics", self._serve_metrics)
-        if config.fault_injection:
-            self.application.router.add_post("/v1/faults/partition", self._set_partition)
-            self.application.router.add_post("/v1/faults/crash", self._arm_crash_point)
 
     async def start_serving(self, tasks: TaskOwner) -> None:
         runner = await create_runner(self.application)
@@ -159,8 +150,11 @@ class ApiServer(Collector):
         try:
             await asyncio.Event().wait()
         finally:
-            self._endpoint.close()
+            self._close_connections()
             await runner.cleanup()
+
+    def _close_connections(self) -> None:
+        """Called when the server stops, before it waits for the open requests."""
 
     async def _answer_request(self, request: web.Request, handler: Handler) -> web.StreamResponse:
         try:
@@ -185,6 +179,25 @@ class ApiServer(Collector):
         registry.register(self)
         ProcessCollector(registry=registry)
         return web.Response(body=generate_latest(registry), headers={"Content-Type": CONTENT_TYPE_LATEST})
+
+
+class ApiServer(HttpServer):
+    """A node's server, which can also inject faults."""
+
+    def __init__(
+        self,
+        config: NodeConfig,
+        endpoint: Endpoint,
+        get_metrics: Callable[[], Awaitable[Mapping[str, float]]],
+    ) -> None:
+        super().__init__(config.api, get_metrics)
+        self._endpoint = endpoint
+        if config.fault_injection:
+            self.application.router.add_post("/v1/faults/partition", self._set_partition)
+            self.application.router.add_post("/v1/faults/crash", self._arm_crash_point)
+
+    def _close_connections(self) -> None:
+        self._endpoint.close()
 
     async def _set_partition(self, request: web.Request) -> web.Response:
         self._endpoint.set_partition((await decode_body(request, _Partition)).scope)

@@ -1,0 +1,46 @@
+"""`peermoe serve`: the prediction API on an exported model, without a network."""
+
+from pathlib import Path
+from typing import Annotated, Final
+
+import msgspec
+import typer
+
+from peermoe.config import ApiConfig, ClinicConfig, load_config
+from peermoe.enrolment.founding import write_api_token
+from peermoe.model.registry import resolve_factory
+from peermoe.serving.offline import OfflineServer
+from peermoe.testing.cluster.exit_codes import run_and_exit
+
+_DEFAULT_API: Final = ApiConfig(port=7411, token_file=Path("api.token"))
+
+
+def serve_model(
+    model_file: Annotated[Path, typer.Option(help="A file from `peermoe export`.")],
+    config: Annotated[
+        Path | None,
+        typer.Option(help="A stopped clinic's configuration, whose port, token and factory are then used."),
+    ] = None,
+    port: Annotated[
+        int | None,
+        typer.Option("--port", "--api-port", min=1, max=65535, show_default=str(_DEFAULT_API.port)),
+    ] = None,
+    token_file: Annotated[
+        Path | None,
+        typer.Option(
+            help="Created with a new token if it is missing.", show_default=str(_DEFAULT_API.token_file)
+        ),
+    ] = None,
+    factory: Annotated[str | None, typer.Option(help="A custom model's factory.")] = None,
+) -> None:
+    """Answer POST /v1/predict from an exported model, until SIGTERM or SIGINT."""
+    clinic = load_config(config, ClinicConfig) if config else None
+    api = clinic.api if clinic else _DEFAULT_API
+    api = msgspec.structs.replace(
+        api, port=port or api.port, token_file=(token_file or api.token_file).absolute()
+    )
+    factory = resolve_factory(factory, Path.cwd()) if factory else clinic.model_factory if clinic else None
+    server = OfflineServer(model_file, factory)
+    if not api.token_file.exists():
+        write_api_token(api.token_file)
+    run_and_exit(lambda: server.serve_until_stopped(api))

@@ -1,0 +1,80 @@
+"""Serves an exported model file through the prediction API, without any other node."""
+
+import hashlib
+import logging
+from collections.abc import Mapping
+from pathlib import Path
+
+from aiohttp import web
+
+from peermoe.config import ApiConfig
+from peermoe.environment import HOST_ENVIRONMENT
+from peermoe.errors import RefusalError
+from peermoe.ledger.records import format_expert
+from peermoe.model.export import OfflineModel
+from peermoe.model.protocol import SHARED
+from peermoe.runtime.process import run_process
+from peermoe.runtime.tasks import TaskOwner
+from peermoe.serving.api import PredictionApi
+from peermoe.serving.prediction import Predictor
+from peermoe.serving.versions import UNCONFIRMED, ServedVersion
+from peermoe.transport.api_server import HttpServer, create_json_response
+
+logger = logging.getLogger(__name__)
+
+
+class OfflineServer:
+    """It reads the whole file at start: a damaged one is refused then, and later changes have no effect."""
+
+    def __init__(self, model_file: Path, factory: str | None) -> None:
+        self._model = model = OfflineModel(model_file, factory)
+        self._versions = {
+            expert: ServedVersion(
+                expert, model.versions.get(expert, UNCONFIRMED), "", b"", model.load_weights(expert)
+            )
+            for expert in (SHARED, *range(model.spec.expert_count))
+        }
+        model.close()
+        with model_file.open("rb") as file:
+            self._sha256 = hashlib.file_digest(file, "sha256").hexdigest()
+        self._path = model_file.absolute()
+        self._predictor = Predictor(
+            self._versions.__getitem__, model.trainer, model.spec.labels, HOST_ENVIRONMENT
+        )
+
+    def serve_until_stopped(self, config: ApiConfig) -> None:
+        """Run until SIGTERM or SIGINT. Raises InputError."""
+
+        async def start_server(tasks: TaskOwner) -> None:
+            server = HttpServer(config, self._get_metrics)
+            prediction = PredictionApi(self._model.spec, self._predictor, self._check_versions)
+            server.application.add_routes(
+                [*prediction.list_routes(), web.get("/v1/status", self._get_status)]
+            )
+            await server.start_serving(tasks)
+            logger.info(
+                "serving %s (SHA-256 %s) at http://127.0.0.1:%d with the token in %s",
+                *(self._path, self._sha256, config.port, config.token_file),
+            )
+
+        run_process(start_server)
+
+    async def _check_versions(self, min_versions: Mapping[int, int]) -> None:
+        for expert, min_version in min_versions.items():
+            if (version := self._versions[expert].version) < min_version:
+                raise RefusalError(
+                    "catching_up",
+                    f"expert {format_expert(expert)} is at version {version} in {self._path.name}, "
+                    f"below {min_version}",
+                )
+
+    async def _get_metrics(self) -> dict[str, float]:
+        return {
+            "served_expert_count": self._model.spec.expert_count,
+            "predicted_notes_total": self._predictor.note_count,
+        }
+
+    async def _get_status(self, _: web.Request) -> web.Response:
+        versions = {str(format_expert(expert)): served.version for expert, served in self._versions.items()}
+        status = {"model_file": str(self._path), "sha256": self._sha256, "versions": versions}
+        return create_json_response({**status, **await self._get_metrics()})
