@@ -1,5 +1,6 @@
 """The clinic's HTTP API."""
 
+import contextlib
 from typing import Annotated, Literal
 
 import msgspec
@@ -74,6 +75,7 @@ class ClinicApi:
         return {
             "round": node.rounds.round_number,
             "connected": int(context.link.is_welcomed),
+            "caught_up": int(node.model.is_caught_up),
             "served_expert_count": sum(
                 min(expert, node.model.get_version(expert)) >= 0 for expert in node.model.experts
             ),
@@ -97,7 +99,10 @@ class ClinicApi:
         link = self._context.link
         if link.is_revoked and link.joined_sequence is None:
             raise RefusalError("revoked", f"the key of {self._context.name} is revoked, so it cannot join")
-        self._node.model.check_caught_up()
+        self._node.model.check_joined()
+        # A small model catches up within this wait, so that a clinic that answers here also predicts.
+        with contextlib.suppress(RefusalError):
+            await self._node.model.wait_until_readable({})
         detail = "" if link.is_welcomed else link.describe_wait()
         return create_json_response(
             {"name": self._context.name, "detail": detail, **await self._get_metrics()}
