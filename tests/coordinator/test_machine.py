@@ -25,10 +25,18 @@ class Driver:
         for clinic in CLINICS:
             self.connect_clinic(clinic)
 
-    def connect_clinic(self, clinic, held=()):
-        hello = control.Hello(None, f"{clinic}:1", 100.0, 100.0, self.genesis.model, True, list(held))
+    def connect_clinic(self, clinic, held=(), is_inbound=True):
+        hello = control.Hello(
+            None, f"{clinic}:1" if is_inbound else None, 100.0, 100.0, self.genesis.model, True, list(held)
+        )
         self.machine.connect_clinic(clinic, f"key-{clinic}", hello)
         self.send_messages(clinic)
+
+    def set_time(self, now):
+        self.machine.set_time(now)
+
+    def set_liveness(self, clinic, is_live):
+        self.machine.set_liveness(clinic, is_live)
 
     def send_messages(self, clinic, *messages):
         for message in messages:

@@ -2,6 +2,8 @@
 
 import time
 
+import pytest
+
 from tests.faults.promises import check_promises
 from tests.support.commands import wait_until
 
@@ -28,14 +30,16 @@ def test_main_contributor_of_a_rare_expert_is_paused(cluster):
     cluster.pause_node(main)
     cluster.update_script(blocked_trainers=[])
 
-    cluster.run_rounds_until(lambda: cluster.get_head(rare_expert)["version"] == 1, "the end of the deferral")
+    cluster.run_rounds_until(
+        lambda: cluster.get_head(rare_expert)["version"] == 1, "a merge of what is saved"
+    )
     assert cluster.get_clinic_state(main) != "live"
     merge = cluster.get_head(rare_expert)
     assert [entry["contribution_id"] for entry in merge["contributions"]] == [f"{minor}:{rare_expert}:0"]
-    assert merge["round"] == first_round + 2
-    for round_number in (first_round, first_round + 1):
-        assert main in get_lineage_result(cluster, round_number, rare_expert)["deferral"]
-        assert cluster.list_records("version_committed", expert=common_expert, round=round_number)
+    assert merge["round"] == first_round
+    # The minor contributor takes only its share of the step.
+    assert merge["contributions"][0]["coefficient"] == pytest.approx(10 / 110)
+    assert cluster.list_records("version_committed", expert=common_expert, round=first_round)
 
     cluster.update_script(example_counts={})
     cluster.resume_node(main)
@@ -45,7 +49,7 @@ def test_main_contributor_of_a_rare_expert_is_paused(cluster):
     check_promises(cluster, common_expert)
     (late_entry,) = cluster.get_head(rare_expert)["contributions"]
     assert late_entry["contribution_id"] == f"{main}:{rare_expert}:0"
-    assert late_entry["coefficient"] < 1
+    assert 0.5 < late_entry["coefficient"] < 1
 
 
 def test_round_does_not_wait_for_a_paused_holder(cluster):
