@@ -2,7 +2,7 @@
 
 import math
 from collections import Counter, defaultdict
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Mapping, Sequence
 
 import msgspec
 from blake3 import blake3
@@ -13,6 +13,8 @@ from peermoe.transport.endpoint import Peer
 
 # Only a spare root has to download what the other roots hold, so that may be larger than a partial sum.
 _OWN_BYTES_RATIO = 3
+# A prepared partial sum spares the roots its products, which take about as long as its transfer.
+_PREPARED_RATIO = 2
 
 
 class Term(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -24,16 +26,31 @@ class Term(msgspec.Struct, frozen=True, array_like=True, gc=False):
     access_key: AccessKey = PUBLIC
 
 
+class PreparedTerms(msgspec.Struct, frozen=True, array_like=True):
+    """`scale` x the sum of `batches`, which their holders may have summed before the scale was known."""
+
+    batches: tuple[tuple[Term, ...], ...] = ()
+    scale: float = 1.0
+
+    def list_terms(self) -> list[Term]:
+        return [term for batch in self.batches for term in batch]
+
+
+NOT_PREPARED = PreparedTerms()
+
+
 class SumNode(msgspec.Struct, frozen=True, array_like=True):
-    """The sum of `terms`, then `children`, in order. The result does not depend on who computes it."""
+    """The sum of `prepared`, `terms` and `children`, in order. It does not depend on who computes it."""
 
     terms: tuple[Term, ...] = ()
     children: tuple["SumNode", ...] = ()
     # Who is asked, in order. The requester computes the node itself if none answers.
     reducers: tuple[Peer, ...] = ()
+    prepared: PreparedTerms = NOT_PREPARED
 
     def list_terms(self) -> list[Term]:
-        return [*self.terms, *(term for child in self.children for term in child.list_terms())]
+        nested = (term for child in self.children for term in child.list_terms())
+        return [*self.prepared.list_terms(), *self.terms, *nested]
 
 
 class MergePlan(msgspec.Struct, frozen=True, array_like=True):
@@ -51,29 +68,49 @@ def compute_plan_hash(plan: MergePlan | SumNode) -> bytes:
     return blake3(msgspec.msgpack.encode(plan)).digest(16)
 
 
-def build_reduction(terms: Sequence[Term], roots: Collection[str], fan_in: int, sum_size: int) -> SumNode:
+def build_reduction(
+    terms: Sequence[Term],
+    roots: Collection[str],
+    fan_in: int,
+    sum_size: int,
+    prepared: Mapping[Peer, PreparedTerms] | None = None,
+) -> SumNode:
     """Sum each contribution on a peer that already holds it.
 
     Contributions go to the roots as they are if that takes fewer bytes than their partial sum of `sum_size`
-    bytes. No node of the tree has more than `fan_in` children.
+    bytes. No node of the tree has more than `fan_in` children. `prepared` repeats some of `terms`, by reducer.
     """
+    prepared = prepared or {}
     held_counts = Counter(holder for term in terms for holder in term.holders)
-    ranks = {peer: (peer.name in roots, count, peer.name) for peer, count in held_counts.items()}
+    ranks = {
+        peer: (peer in prepared, peer.name in roots, count, peer.name) for peer, count in held_counts.items()
+    }
+    prepared_reducers = {
+        term.contribution_id: reducer for reducer, entry in prepared.items() for term in entry.list_terms()
+    }
     terms_by_reducer: dict[Peer, list[Term]] = defaultdict(list)
     for term in terms:
-        terms_by_reducer[max(term.holders, key=ranks.__getitem__)].append(term)
+        reducer = prepared_reducers.get(term.contribution_id) or max(term.holders, key=ranks.__getitem__)
+        terms_by_reducer[reducer].append(term)
     direct_terms: list[Term] = []
-    nodes = []
-    for reducer, held in terms_by_reducer.items():
+    direct_prepared, nodes = NOT_PREPARED, []
+    for reducer, held in sorted(terms_by_reducer.items(), key=lambda item: -len(item[1])):
+        unprepared = [term for term in held if term.contribution_id not in prepared_reducers]
         limit = sum_size * (_OWN_BYTES_RATIO if reducer.name in roots else 1)
-        if len(held) == 1 or sum(term.size for term in held) < limit:
+        if reducer.name in roots and reducer in prepared and not direct_prepared.batches:
+            direct_prepared = prepared[reducer]
+            direct_terms += unprepared
+        elif len(held) == 1 or sum(term.size for term in held) < limit // (
+            _PREPARED_RATIO if reducer in prepared else 1
+        ):
             direct_terms += held
         else:
             others = Counter(holder for term in held for holder in term.holders if holder != reducer)
-            nodes.append(SumNode(tuple(held), reducers=(reducer, *dict(others.most_common(1)))))
+            reducers = (reducer, *dict(others.most_common(1)))
+            nodes.append(SumNode(tuple(unprepared), (), reducers, prepared.get(reducer, NOT_PREPARED)))
     while len(nodes) > fan_in:
         parent_count = math.ceil(len(nodes) / fan_in)
         groups = [nodes[index::parent_count] for index in range(parent_count)]
         # A parent runs where its first child does, which saves that child's transfer.
         nodes = [SumNode(children=tuple(group), reducers=group[0].reducers) for group in groups]
-    return SumNode(tuple(direct_terms), tuple(nodes))
+    return SumNode(tuple(direct_terms), tuple(nodes), prepared=direct_prepared)

@@ -5,13 +5,14 @@ import contextlib
 import logging
 from collections import defaultdict, deque
 from collections.abc import Callable, Sequence
-from itertools import accumulate, islice, pairwise
+from itertools import accumulate, chain, islice, pairwise
 from typing import NamedTuple, TypeVar
 
 from peermoe.blobs.download import Source, Transfer
 from peermoe.blobs.exchange import BlobExchange, Offer
 from peermoe.blobs.messages import PartialSum, Priority, Reduce, Sources
 from peermoe.blobs.plan import SumNode, Term, compute_plan_hash
+from peermoe.blobs.running_sums import RunningSums
 from peermoe.blobs.store import compute_digest
 from peermoe.blobs.update_codec import UpdateCodec, UpdateSum
 from peermoe.errors import RefusalError
@@ -32,6 +33,7 @@ _RETENTION_S = 3.0
 _BATCH_BYTES = 6 << 20
 # Sums of contributions are bound by the CPU, so running many at once would only multiply their memory.
 _MAX_LEAF_BYTES, _MIN_LEAF_SLOT_COUNT = 48 << 20, 2
+_MAX_RUNNING_BYTES = 64 << 20
 _MAX_HEDGED_BYTES = 128 << 10
 _HEDGE_AFTER_S = 0.3
 
@@ -64,6 +66,12 @@ class Reducer:
         self._vector_bytes = codec.layout.file_size
         self._results: dict[bytes, asyncio.Future[_EncodedSum | RefusalError]] = {}
         self._leaf_slots = asyncio.Semaphore(max(_MIN_LEAF_SLOT_COUNT, _MAX_LEAF_BYTES // self._vector_bytes))
+        self.running_sums = RunningSums(
+            max(_MIN_LEAF_SLOT_COUNT, _MAX_RUNNING_BYTES // self._vector_bytes),
+            codec.create_sum,
+            self._fetch_term,
+            self._add_blobs,
+        )
 
     async def serve_reduce(self, request: Reduce) -> PartialSum:
         reach_crash_point("reducer.before_sum")
@@ -78,9 +86,12 @@ class Reducer:
     async def sum_node(self, node: SumNode) -> Sum:
         sums = [asyncio.ensure_future(self._obtain_partial_sum(child)) for child in node.children]
         try:
-            total = self._codec.create_sum()
-            await self._add_terms(node.terms, total)
-            contribution_ids = [term.contribution_id for term in node.terms]
+            total, added_count = await self.running_sums.take_sum(node.prepared.batches)
+            await self._add_batches(total, node.prepared.batches[added_count:])
+            if node.prepared.batches:
+                await self._run_pass(1, self._codec.scale_sum, total, node.prepared.scale)
+            await self._add_batches(total, _split_batches(node.terms))
+            contribution_ids = [term.contribution_id for term in (*node.prepared.list_terms(), *node.terms)]
             while sums:
                 result = await sums.pop(0)
                 await self._run_pass(1, self._codec.add_sum, total, result.transfer.data)
@@ -89,19 +100,21 @@ class Reducer:
         finally:
             discard_futures(sums)
 
-    async def _add_terms(self, terms: Sequence[Term], total: UpdateSum) -> None:
-        unread = iter(terms)
+    async def _add_batches(self, total: UpdateSum, batches: Sequence[Sequence[Term]]) -> None:
+        unread = chain.from_iterable(batches)
         reads: deque[asyncio.Future[memoryview]] = deque()
         try:
-            for batch, next_batch in pairwise([*_split_batches(terms), []]):
+            for batch, next_batch in pairwise([*batches, ()]):
                 reads.extend(
                     asyncio.ensure_future(self._fetch_term(term))
                     for term in islice(unread, len(batch) + len(next_batch) - len(reads))
                 )
-                blobs = [(await reads.popleft(), term.coefficient) for term in batch]
-                await self._run_pass(len(blobs), self._codec.add_contributions, total, blobs)
+                await self._add_blobs(total, [(await reads.popleft(), term.coefficient) for term in batch])
         finally:
             discard_futures(reads)
+
+    async def _add_blobs(self, total: UpdateSum, blobs: list[tuple[memoryview, float]]) -> None:
+        await self._run_pass(len(blobs), self._codec.add_contributions, total, blobs)
 
     async def _run_pass(self, pass_count: int, function: Callable[..., T], *arguments: object) -> T:
         try:
@@ -193,7 +206,7 @@ class Reducer:
         """Such a sum waits for no peer, so a pause cannot keep its slot occupied."""
         name = self._exchange.endpoint.identity.name
         return not node.children and all(
-            any(peer.name == name for peer in term.holders) for term in node.terms
+            any(peer.name == name for peer in term.holders) for term in node.list_terms()
         )
 
 

@@ -112,6 +112,7 @@ class UpdateCodec:
             for name, shape in layout.shapes.items()
             if encoding_name == LOW_RANK and name not in exact_names and (matrix := _choose_matrix(shape))
         }
+        self.has_matrices = bool(self._matrices)
         self.has_sections = bool(self._matrices or exact_names)
         exact_bytes = 4 * self._exact_layout.element_count
         matrix_length = sum(math.prod(matrix.shape) for matrix in self._matrices.values())
@@ -189,6 +190,17 @@ class UpdateCodec:
             factors.accumulate_factors(
                 self._matrices[name].orient(self._get_matrix(total, name)), matrix_terms
             )
+
+    @use_default_float_environment()
+    def scale_sum(self, total: UpdateSum, scale: float) -> None:
+        indices = np.flatnonzero(total.is_block_used)
+        whole_length = total.dense.size // BLOCK_LENGTH * BLOCK_LENGTH
+        blocks = total.dense[:whole_length].reshape(-1, BLOCK_LENGTH)
+        blocks[indices[indices < len(blocks)] if self.has_sections else slice(None)] *= np.float32(scale)
+        for values in (total.dense[whole_length:], total.exact, *total.matrices.values()):
+            values *= np.float32(scale)
+        for key in total.rank_weights:
+            total.rank_weights[key] *= scale
 
     @use_default_float_environment()
     def add_sum(self, total: UpdateSum, blob: Buffer) -> None:

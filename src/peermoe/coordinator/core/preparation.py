@@ -1,0 +1,129 @@
+"""Lets holders sum low-rank contributions while the rest of their cohort is still uploading.
+
+A coefficient is the merge's common scale times a weight that is known on arrival, unless the contribution
+is clipped or capped. Contributions that may be are left for the seal. See journal/reduction.md.
+"""
+
+import math
+import statistics
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass, field
+from itertools import islice
+
+from msgspec.structs import replace
+
+from peermoe.blobs.plan import PreparedTerms, Term
+from peermoe.coordinator.core.context import Context
+from peermoe.ledger.state import Pending
+from peermoe.protocol.control import Prepare
+from peermoe.transport.endpoint import Peer
+
+# Each batch costs a pass over the expert, a tenth of the time of its product.
+_BATCH_SIZE = 16
+# Multiples of the medians so far, a margin below the merge rule's limits.
+_MAX_NORM_RATIO, _MAX_COUNT_RATIO = 2.5, 7
+# Coefficients are rounded to float32.
+_WEIGHT_TOLERANCE = 1e-6
+
+
+@dataclass(slots=True)
+class _Chain:
+    """The contributions that one pair of peers holds."""
+
+    recipients: list[str]
+    batches: list[tuple[Term, ...]] = field(default_factory=list)
+    waiting: list[Pending] = field(default_factory=list)
+
+
+@dataclass(slots=True)
+class _Progress:
+    round_number: int
+    seen_count: int = 0
+    chains: dict[frozenset[str], _Chain] = field(default_factory=dict)
+
+
+class Preparation:
+    def __init__(
+        self, context: Context, create_term: Callable[[Pending, Sequence[str], float], Term]
+    ) -> None:
+        self._context = context
+        self._state = context.state
+        self._create_term = create_term
+        self._lineages: dict[int, _Progress] = {}
+
+    def send_batches(self, lineage: int) -> None:
+        """Call only while the lineage is collecting."""
+        pending, progress = self._state.lineages[lineage].pending, self._lineages.get(lineage)
+        if len(pending) < _BATCH_SIZE:
+            return
+        if progress is None or progress.round_number != self._state.round_number:
+            progress = self._lineages[lineage] = _Progress(self._state.round_number)
+        if len(pending) <= progress.seen_count:
+            return
+        full_chains = []
+        for entry in islice(pending.values(), progress.seen_count, None):
+            if not entry.record.is_external:
+                chain = self._get_chain(lineage, progress, entry.holders)
+                chain.waiting.append(entry)
+                if len(chain.waiting) == _BATCH_SIZE:
+                    full_chains.append(chain)
+        progress.seen_count = len(pending)
+        for chain in full_chains:
+            self._send_waiting(lineage, chain)
+
+    def take_prepared_terms(self, lineage: int, terms: Sequence[Term]) -> dict[Peer, PreparedTerms]:
+        """Return, by reducer, the leading batches whose weights agree with the coefficients of `terms`."""
+        progress = self._lineages.pop(lineage, None)
+        if progress is None:
+            return {}
+        final_terms = {term.contribution_id: term for term in terms}
+        prepared: dict[Peer, PreparedTerms] = {}
+        for chain in sorted(progress.chains.values(), key=lambda chain: len(chain.batches)):
+            live = self._context.fleet.list_peers(filter(self._context.fleet.is_live, chain.recipients[:2]))
+            if live and (matching := _match_batches(chain.batches, final_terms)):
+                prepared[live[0]] = matching
+        return prepared
+
+    def _get_chain(self, lineage: int, progress: _Progress, holders: Sequence[str]) -> _Chain:
+        key = frozenset(holders)
+        if key not in progress.chains:
+            roots = self._context.placement.choose_roots(lineage, ())
+            recipients = roots if key == set(roots[:2]) else [min(holders)]
+            progress.chains[key] = _Chain(recipients)
+        return progress.chains[key]
+
+    def _send_waiting(self, lineage: int, chain: _Chain) -> None:
+        records = [entry.record for entry in self._state.lineages[lineage].pending.values()]
+        max_norm = _MAX_NORM_RATIO * statistics.median_low([record.norm for record in records])
+        max_count = _MAX_COUNT_RATIO * statistics.median_low([record.example_count for record in records])
+        merge_count = self._state.get_head(lineage).merge_count
+        terms = []
+        for entry in chain.waiting:
+            example_count, norm, staleness, _ = entry.build_merge_input(merge_count)
+            if norm <= max_norm and example_count <= max_count:
+                terms.append(
+                    self._create_term(entry, entry.holders, example_count / math.sqrt(1 + staleness))
+                )
+        chain.waiting = []
+        if terms:
+            chain.batches.append(tuple(terms))
+            first_digest, index = chain.batches[0][0].digest, len(chain.batches) - 1
+            message = Prepare(self._state.round_number, first_digest, index, tuple(terms))
+            for name in filter(self._context.fleet.is_live, chain.recipients):
+                self._context.outbox.send_message(name, message)
+
+
+def _match_batches(batches: Sequence[Sequence[Term]], final_terms: dict[str, Term]) -> PreparedTerms | None:
+    matched: list[tuple[Term, ...]] = []
+    scale = 0.0
+    for batch in batches:
+        terms = []
+        for term in batch:
+            final = final_terms.get(term.contribution_id)
+            scale = scale or (final.coefficient / term.coefficient if final else 0.0)
+            if final and math.isclose(final.coefficient, scale * term.coefficient, rel_tol=_WEIGHT_TOLERANCE):
+                terms.append(replace(final, coefficient=term.coefficient))
+        if len(terms) < len(batch):
+            break
+        matched.append(tuple(terms))
+    return PreparedTerms(tuple(matched), scale) if matched else None
