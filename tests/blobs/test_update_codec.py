@@ -24,7 +24,7 @@ SHAPES = {
     "output": (1501, 77),
     "variance": (9,),
 }
-CODEC = create_codec(SHAPES, exact_tensors=("variance",))
+CODEC = create_codec(SHAPES, exact_tensors=("variance",), update_rank=16)
 
 
 def flatten_delta(delta):
@@ -78,8 +78,8 @@ def test_a_delta_of_high_rank_gets_more_directions_or_stays_dense(rank):
     codec = create_codec(shapes := {"weight": (400, 900)})
     delta = create_delta(shapes, 0, rank)
     blob = codec.encode_delta(delta)
-    assert measure_error(codec.decode_update(blob), delta["weight"].ravel()) < 0.55
-    assert len(blob) > 1.5 * codec.typical_size
+    assert measure_error(codec.decode_update(blob), delta["weight"].ravel()) < 0.28
+    assert (len(blob) < codec.typical_size) == (rank == 40)
 
 
 def test_a_model_of_small_or_narrow_tensors_has_the_bytes_of_int4():

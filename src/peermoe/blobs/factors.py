@@ -29,12 +29,12 @@ _MAX_SHORT_CODE, _MAX_LONG_CODE = 127, 7
 _MAX_NIBBLE_VALUE: Final = 8
 # Elements of a product's tile, which stays in the L2 cache.
 _TILE_LENGTH: Final = 1 << 17
-_MAX_BATCH_RANK, _BATCH_WIDTH = 512, 1360
+_MAX_BATCH_RANK, _BATCH_WIDTH = 512, 680
 _MIN_EXPONENT: Final = -100
 _POWER_ITERATION_COUNT: Final = 2
 _OVERSAMPLING: Final = 8
 # A contribution's rank doubles until it keeps this share of the squared norm.
-_MIN_KEPT_SHARE: Final = 0.7
+_MIN_KEPT_SHARE: Final = 0.95
 # Its weakest directions are dropped while they hold less than this share.
 _DROPPED_SHARE: Final = 0.005
 

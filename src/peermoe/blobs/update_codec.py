@@ -44,6 +44,8 @@ _MIN_MATRIX_LENGTH: Final = 1 << 16
 # Factors replace dense values only if they are this many times smaller.
 _MIN_GAIN: Final = 2
 _MAX_RANK: Final = 256
+# Without a declared rank, a step has more directions than a contribution, since it sums many.
+_STEP_RANK_RATIO: Final = 4
 
 BlockMask = NDArray[np.bool_]
 
@@ -116,12 +118,15 @@ class UpdateCodec:
         self.has_sections = bool(self._matrices or exact_names)
         exact_bytes = 4 * self._exact_layout.element_count
         matrix_length = sum(math.prod(matrix.shape) for matrix in self._matrices.values())
-        rank = self._update_rank or BASE_RANK
-        # Of a trainer's contribution. It is exact unless `has_sections`.
+        rank = self._update_rank or _STEP_RANK_RATIO * BASE_RANK
+        # Of a trainer's contribution or a step. It is exact unless `has_sections`.
         self.typical_size = (
             encoding.get_size(layout.element_count - matrix_length)
             + exact_bytes
-            + rank * sum(factors.count_bytes_per_rank(matrix.shape) for matrix in self._matrices.values())
+            + sum(
+                min(rank, matrix.max_rank) * factors.count_bytes_per_rank(matrix.shape)
+                for matrix in self._matrices.values()
+            )
         )
         # Of a partial sum or a remainder, likewise.
         self.typical_sum_size = encoding.precise.get_size(layout.element_count) + exact_bytes
@@ -233,7 +238,8 @@ class UpdateCodec:
         for name in sorted(filter(total.get_rank_weights, total.matrices)):
             self._move_dense_remainder(total, name, is_block_contributed)
             matrix = self._matrices[name]
-            rank = min(max(_find_median_rank(total.get_rank_weights(name)), BASE_RANK), matrix.max_rank)
+            rank = max(_find_median_rank(total.get_rank_weights(name)), self._update_rank, BASE_RANK)
+            rank = min(rank * (1 if self._update_rank else _STEP_RANK_RATIO), matrix.max_rank)
             quantised = factors.approximate_sum(matrix.orient(total.matrices[name]), rank, seed)
             if quantised.rank:
                 encoded[name] = quantised

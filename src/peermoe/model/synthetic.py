@@ -100,6 +100,7 @@ def create_spec(
             TENSOR_NAME: (parsed.row_count, length // parsed.row_count) if parsed.row_count else (length,)
         },
         shared_shapes={TENSOR_NAME: (max(_MIN_SHARED_LENGTH, length // 64),)},
+        update_rank=_DELTA_RANK if parsed.row_count else msgspec.UNSET,
         seed=seed,
         experts_per_round=parsed.experts_per_round,
         options=stored_options,
