@@ -111,7 +111,7 @@ def test_bad_prediction_request(cluster, clinic, body, status, code, text):
         pytest.param(encode_delta()[:-1], "not a safetensors file", id="truncated"),
         pytest.param(encode_delta(last_value=np.nan), "nan", id="nan"),
         pytest.param(encode_delta(last_value=-np.inf), "inf", id="infinite"),
-        pytest.param(encode_delta(last_value=1e30), "magnitude", id="huge"),
+        pytest.param(encode_delta(last_value=1e30), "root mean square", id="huge"),
         pytest.param(encode_delta(shape=ELEMENT_COUNT - 1), f"({ELEMENT_COUNT - 1},)", id="short"),
         pytest.param(encode_delta(shape=(128, 128)), "(128, 128)", id="reshaped"),
         pytest.param(encode_delta(name="bias"), "bias", id="renamed"),

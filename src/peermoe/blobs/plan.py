@@ -78,7 +78,7 @@ def build_reduction(
     """Sum each contribution on a peer that already holds it.
 
     Contributions go to the roots as they are if that takes fewer bytes than their partial sum of `sum_size`
-    bytes. No node of the tree has more than `fan_in` children. `prepared` repeats some of `terms`, by reducer.
+    bytes. No node of the tree has more than `fan_in` children. `prepared` has some of `terms`, by reducer.
     """
     prepared = prepared or {}
     held_counts = Counter(holder for term in terms for holder in term.holders)

@@ -146,6 +146,16 @@ class ClinicNode:
                 context.store.release_pins(message.pins)
             case control.RoundOpen() | control.RoundClosing():
                 self.rounds.handle_message(message)
+            case control.Prepare():
+                context.tasks.start_task(
+                    self.reducer.running_sums.add_batch(
+                        message.round,
+                        message.first_digest,
+                        message.index,
+                        message.terms,
+                        self.training.wait_until_idle,
+                    )
+                )
             case control.Merge():
                 context.tasks.start_task(self._merge_root.run_merge(message))
             case control.Relays():

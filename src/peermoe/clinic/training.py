@@ -73,6 +73,10 @@ class Training:
             raise RefusalError("trainer_overdue", "the trainer does not return; restart the clinic")
         return await self.watchdog.run_job(self._worker.run_function(run_job))
 
+    async def wait_until_idle(self) -> None:
+        """Return when the trainer has finished the jobs that it has now."""
+        await self._worker.run_function(lambda: None)
+
     async def reload_notes(self) -> None:
         await self.run_trainer(self._poll_exports)
 

@@ -10,7 +10,7 @@ from msgspec import Meta
 
 from peermoe.blobs.access import PUBLIC, AccessKey
 from peermoe.blobs.messages import Count
-from peermoe.blobs.plan import MergePlan
+from peermoe.blobs.plan import MergePlan, Term
 from peermoe.blobs.store import Digest, Pin
 from peermoe.config import Address
 from peermoe.matching.protocol import MatchReport, SignatureField
@@ -298,6 +298,16 @@ class Release(_Message, frozen=True):
     pins: list[Pin]
 
 
+class Prepare(_Message, frozen=True):
+    """Batch `index` of a sum that a later merge plan will probably contain."""
+
+    round: int
+    # Of the first contribution of batch 0.
+    first_digest: Digest
+    index: Count
+    terms: Annotated[tuple[Term, ...], Meta(min_length=1)]
+
+
 class Merge(_Message, frozen=True):
     plan: MergePlan
     # Two other roots are expected to finish first.
@@ -329,6 +339,7 @@ CoordinatorMessage = (
     | Receipt
     | Refusal
     | Release
+    | Prepare
     | Merge
     | Replicate
     | RoundClosing

@@ -2,7 +2,7 @@
 
 import statistics
 from collections import Counter, defaultdict, deque
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 
 import numpy as np
@@ -11,6 +11,7 @@ from peermoe.blobs.merge_rule import NormHistory, advance_history, compute_coeff
 from peermoe.blobs.plan import MergePlan, Term, build_reduction, compute_plan_hash
 from peermoe.coordinator.core.context import Context
 from peermoe.coordinator.core.placement import BYTES_PER_MEGABIT
+from peermoe.coordinator.core.preparation import Preparation
 from peermoe.coordinator.core.saves import get_pending_pin
 from peermoe.ledger.records import MergedContribution, VersionCommitted
 from peermoe.ledger.state import Pending
@@ -63,6 +64,7 @@ class MergeTracker:
         self._attempts: dict[bytes, _Attempt] = {}
         # Merges that have committed while a further root is still working.
         self._committed: dict[bytes, _Attempt] = {}
+        self._preparation = Preparation(context, self._create_term)
         self._reported_at: dict[str, float] = defaultdict(float)
         # Of recent merges: the measured duration over the estimated one.
         self._slowdowns: deque[float] = deque([1.0], maxlen=15)
@@ -125,10 +127,13 @@ class MergeTracker:
                 head.remainder_digest,
                 head.remainder_size or sum_size,
                 tuple(context.fleet.list_peers(parent_holders)),
-                build_reduction(terms, roots[:2], fan_in, sum_size),
+                build_reduction(
+                    terms, roots[:2], fan_in, sum_size, self._preparation.take_prepared_terms(lineage, terms)
+                ),
             )
             input_bytes = (
-                sum(term.size for term in plan.root.terms) + (len(plan.root.children) + 3) * sum_size
+                sum(term.size for term in (*plan.root.prepared.list_terms(), *plan.root.terms))
+                + (len(plan.root.children) + 3) * sum_size
             )
             attempt = _Attempt(
                 plan, terms, clipped, norm_history, saved_share, set(excluded), plan_count, input_bytes
@@ -177,6 +182,11 @@ class MergeTracker:
     def advance_merges(self) -> None:
         for plan_hash, attempt in list(self._attempts.items()):
             self._advance_attempt(plan_hash, attempt)
+        if self._context.codec.has_matrices:
+            merging = self.list_merging_lineages()
+            for lineage, chain in self._state.lineages.items():
+                if lineage not in merging and chain.merged_round != self._state.round_number:
+                    self._preparation.send_batches(lineage)
 
     def release_spare_inputs(self) -> None:
         """Release the inputs of each committed merge that no root is working on any longer."""
@@ -197,7 +207,7 @@ class MergeTracker:
     def _weigh_contributions(
         self, lineage: int, mergeable: list[tuple[Pending, list[str]]], saved_share: float
     ) -> tuple[list[Term], dict[str, float], NormHistory]:
-        holdings, merge_count = self._context.holdings, self._state.get_head(lineage).merge_count
+        merge_count = self._state.get_head(lineage).merge_count
         inputs = [pending.build_merge_input(merge_count) for pending, _ in mergeable]
         norm_context = self._state.get_norm_context(lineage)
         coefficients = compute_coefficients(inputs, norm_context)
@@ -209,13 +219,16 @@ class MergeTracker:
         )
         terms, clipped = [], {}
         for (pending, holders), coefficient, value in zip(mergeable, coefficients, values, strict=True):
-            record, pin = pending.record, get_pending_pin(pending)
-            peers = tuple(self._context.fleet.list_peers(holders[:2]))
-            size, access_key = holdings.sizes.get(pin, 0), holdings.access_keys.get(pin, b"")
-            terms.append(Term(record.contribution_id, record.digest, size, value, peers, access_key))
+            terms.append(self._create_term(pending, holders, value))
             if coefficient.clip_factor < 1:
-                clipped[record.contribution_id] = coefficient.clip_factor
+                clipped[pending.record.contribution_id] = coefficient.clip_factor
         return terms, clipped, advance_history(inputs, norm_context)
+
+    def _create_term(self, pending: Pending, holders: Sequence[str], coefficient: float) -> Term:
+        holdings, record, pin = self._context.holdings, pending.record, get_pending_pin(pending)
+        peers = tuple(self._context.fleet.list_peers(holders[:2]))
+        size, access_key = holdings.sizes.get(pin, 0), holdings.access_keys.get(pin, b"")
+        return Term(record.contribution_id, record.digest, size, coefficient, peers, access_key)
 
     def _add_roots(self, attempt: _Attempt, roots: list[str], is_spare: bool = False) -> None:
         for root in roots:
