@@ -1,5 +1,6 @@
 """What a node uses of its machine. The deterministic simulation injects its own."""
 
+import os
 import sqlite3
 import time
 from pathlib import Path
@@ -27,6 +28,10 @@ class Environment:
     def get_precise_time(self) -> float:
         """The loop caches its time for one iteration, which a pause of the process can prolong."""
         return time.monotonic()
+
+    def get_random_bytes(self, count: int) -> bytes:
+        """For keys and seeds."""
+        return os.urandom(count)
 
     def get_wall_time(self) -> float:
         return time.time()

@@ -139,6 +139,9 @@ class SimulatedEnvironment(Environment):
     def get_precise_time(self):
         return self._process.time()
 
+    def get_random_bytes(self, count):
+        return self._process.world.random.randbytes(count)
+
     def get_wall_time(self):
         return self._process.time()
 

@@ -21,6 +21,7 @@ from peermoe.model.registry import load_model
 from peermoe.protocol.control import Declaration, Release
 from peermoe.serving.local_model import LocalModel
 from tests.deterministic import durability
+from tests.deterministic.masking import observe_unmasking
 from tests.deterministic.nodes import COORDINATOR_NAMES, Clinic, Coordinator
 from tests.deterministic.oracle import Oracle
 from tests.deterministic.runtime import World
@@ -375,7 +376,12 @@ def open_schedule(seed):
 
 def run_system_schedule(seed: int, fault_names: tuple[str, ...] = ()) -> Counter[str]:
     """Return event counts. Any exception is a violation."""
-    with open_schedule(seed) as schedule, schedule.observe_nodes(), durability.observe_rollbacks(schedule):
+    with (
+        open_schedule(seed) as schedule,
+        schedule.observe_nodes(),
+        durability.observe_rollbacks(schedule),
+        observe_unmasking(schedule.oracle),
+    ):
         schedule.run_faults(fault_names)
         schedule.check_liveness()
     return schedule.oracle.counts + Counter(virtual_ms=round(1000 * schedule.world.now))

@@ -42,7 +42,7 @@ from peermoe.transport.endpoint import Endpoint
 
 _PEER_REQUEST_DECODER = msgspec.msgpack.Decoder(Fetch | Store | Reduce)
 _COORDINATOR_REQUEST_DECODER = msgspec.msgpack.Decoder(
-    Fetch | Store | control.ConfirmSession | WitnessRequest
+    Fetch | Store | control.ConfirmSession | control.SumMasks | WitnessRequest
 )
 
 _WORKER_NICENESS = 2
@@ -175,7 +175,7 @@ class ClinicNode:
 
     def is_shared_blob(self, digest: str) -> bool:
         return (
-            digest in (self.rounds.shared_update_digest, self.model.get_shared_digest())
+            digest in (*self.rounds.shared_updates.offered_digests, self.model.get_shared_digest())
             or self._initial_experts.get(digest) == SHARED
             or any(pin.expert == SHARED and pin.digest == digest for pin in self.context.store.pins)
         )
@@ -201,6 +201,7 @@ class ClinicNode:
                 has_initial_weights,
                 self.holder.list_held(),
                 self.model.list_known_versions(),
+                unmasking_key=self.rounds.shared_updates.unmasking_key,
             )
         )
 
@@ -248,6 +249,8 @@ class _CoordinatorHandler:
 
     def handle_request(self, connection: Connection, body: bytes) -> Response | Coroutine[Any, Any, Response]:
         node, request = self._node, _COORDINATOR_REQUEST_DECODER.decode(body)
+        if isinstance(request, control.SumMasks):
+            return node.rounds.shared_updates.serve_mask_sum(request)
         if isinstance(request, control.ConfirmSession):
             return None
         if isinstance(request, Fetch):

@@ -5,13 +5,11 @@ import contextlib
 from collections.abc import Coroutine, Iterator
 from typing import Any, NamedTuple
 
-from peermoe.blobs.download import Transfer
-from peermoe.blobs.exchange import Offer
 from peermoe.blobs.messages import Priority
-from peermoe.blobs.store import compute_digest
 from peermoe.clinic.author import Author
 from peermoe.clinic.context import ClinicContext
 from peermoe.clinic.core.author import RoundStarted, TrainingEnded
+from peermoe.clinic.shared_updates import SharedUpdates
 from peermoe.clinic.training import Selection, Training, Update
 from peermoe.errors import RefusalError
 from peermoe.matching.protocol import MatchReport
@@ -21,7 +19,6 @@ from peermoe.protocol.control import (
     Intent,
     RoundClosing,
     RoundOpen,
-    SharedOffer,
     Welcome,
     Withdraw,
 )
@@ -47,7 +44,7 @@ class RoundRunner:
         self.round_number = 0
         # Experts contributed to through the API, whose merges the clinic receives like its trainer's.
         self.followed: set[int] = set()
-        self.shared_update_digest: str | None = None
+        self.shared_updates = SharedUpdates(context)
         self._context = context
         self._model = model
         self._training = training
@@ -68,6 +65,7 @@ class RoundRunner:
     def handle_message(self, message: RoundOpen | RoundClosing) -> None:
         if message.round >= self.round_number:
             self.round_number = message.round
+            self.shared_updates.end_offers()
             self._replace_task(
                 self._run_round(message) if isinstance(message, RoundOpen) else self._close_round(message)
             )
@@ -96,8 +94,8 @@ class RoundRunner:
         else:
             self._work = work = await self._start_work(opening)
         await asyncio.wait([work.training])
-        if opening.trains_shared:
-            await self._offer_shared_update(opening.round, work.shared)
+        if opening.unmasking_keys:
+            await self._offer_shared_update(opening, work.shared)
 
     async def _start_work(self, opening: RoundOpen) -> _Work:
         """Training does not wait for the assignment of holders, which arrives before the first update."""
@@ -155,20 +153,14 @@ class RoundRunner:
                 )
         self._author.handle_event(TrainingEnded(round_number))
 
-    async def _offer_shared_update(self, round_number: int, shared: ServedVersion | None) -> None:
+    async def _offer_shared_update(self, opening: RoundOpen, shared: ServedVersion | None) -> None:
         with self._report_failure():
-            if shared and (update := await self._training.train_shared(round_number, shared.tensors)):
-                data, example_count = update
-                transfer = Transfer(compute_digest(data), len(data), Priority.SHARED_UPDATE, data)
-                self.shared_update_digest = transfer.digest
-                with self._context.exchange.offer_blob(Offer(transfer, Priority.SHARED_UPDATE)):
-                    offer = SharedOffer(
-                        round_number, shared.version, transfer.digest, len(data), example_count
-                    )
-                    self._context.link.send_message(offer)
-                    # The offer stands until the round's next phase cancels this task.
-                    await asyncio.Event().wait()
-        self._context.link.send_message(Withdraw(round_number, SHARED))
+            if shared and (update := await self._training.train_shared(opening.round, shared.tensors)):
+                await self.shared_updates.offer_update(
+                    opening.round, opening.unmasking_keys, shared.version, shared.tensors, update
+                )
+                return
+        self._context.link.send_message(Withdraw(opening.round, SHARED))
 
     async def _close_round(self, closing: RoundClosing) -> None:
         self._model.report_when_current(closing.round)

@@ -9,7 +9,6 @@ from functools import partial
 from typing import NamedTuple, TypeVar
 
 import numpy as np
-import safetensors.numpy
 
 from peermoe.blobs.store import compute_digest
 from peermoe.clinic.context import ClinicContext
@@ -19,7 +18,15 @@ from peermoe.data.notes import Notes
 from peermoe.errors import RefusalError
 from peermoe.matching.protocol import MatchReport, restrict_signatures
 from peermoe.model.prediction import compute_predictions
-from peermoe.model.protocol import SHARED, ExpertLoader, ExpertUpdate, HeldOutScore, Tensors, Trainer
+from peermoe.model.protocol import (
+    SHARED,
+    ExpertLoader,
+    ExpertUpdate,
+    HeldOutScore,
+    SharedUpdate,
+    Tensors,
+    Trainer,
+)
 from peermoe.protocol.control import MAX_EXAMPLE_COUNT, Declaration, RoundClosing
 from peermoe.serving.local_model import LocalModel
 from peermoe.serving.prediction import Snapshot, redact_trainer_errors
@@ -136,15 +143,10 @@ class Training:
         finally:
             flush_updates()
 
-    async def train_shared(self, round_number: int, shared: Tensors) -> tuple[bytes, int] | None:
-        def train() -> tuple[bytes, int] | None:
+    async def train_shared(self, round_number: int, shared: Tensors) -> SharedUpdate | None:
+        def train() -> SharedUpdate | None:
             update = self.trainer.train_shared(round_number, shared, _create_loader(self._create_snapshot()))
-            if update is None or update.example_count < 1:
-                return None
-            tensors = {
-                name: np.array(tensor, np.float32, order="C") for name, tensor in update.tensors.items()
-            }
-            return safetensors.numpy.save(tensors), min(int(update.example_count), MAX_EXAMPLE_COUNT)
+            return update if update and update.example_count >= 1 else None
 
         if not self.is_enabled:
             return None

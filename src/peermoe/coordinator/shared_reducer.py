@@ -1,13 +1,12 @@
-"""Aggregates a sample of clinics' updates of the shared parts, and places the result on two peers."""
+"""Aggregates a sample of clinics' masked updates of the shared parts, and places the result on two peers."""
 
 import asyncio
 import copy
 import logging
 from collections.abc import Mapping
+from typing import NamedTuple
 
 import numpy as np
-import safetensors
-import safetensors.numpy
 
 from peermoe.blobs.download import Source, Transfer
 from peermoe.blobs.exchange import BlobExchange, Offer
@@ -15,21 +14,34 @@ from peermoe.blobs.messages import Priority, Sources
 from peermoe.blobs.store import Pin, compute_digest
 from peermoe.blobs.upload import request_store
 from peermoe.coordinator.allowance import Allowance
-from peermoe.coordinator.budget import get_max_shared_update_bytes
 from peermoe.coordinator.core.machine import CoordinatorMachine
 from peermoe.coordinator.core.round import Round
+from peermoe.coordinator.unmasking import fetch_mask_sum
 from peermoe.errors import RefusalError
-from peermoe.model.layout import ModelLayout
-from peermoe.model.protocol import SHARED, SharedAggregator, SharedUpdate
+from peermoe.model import aggregation
+from peermoe.model.layout import Layout, ModelLayout
+from peermoe.model.masking import SumTerms
+from peermoe.model.protocol import SHARED, SharedAggregator, UpdateSummary
 from peermoe.model.registry import create_aggregator
 from peermoe.protocol.control import SharedOffer
 from peermoe.runtime.tasks import Signal, Worker
+from peermoe.runtime.timeouts import limit_running_time
 from peermoe.transport.connection import Connection
 
 logger = logging.getLogger(__name__)
 
 _LOAD_ATTEMPTS = 3
 _REPORT_TIMEOUT_S = 1.0
+# Without a failure, two unmaskers each send a vector of an update's size.
+_MASK_SUM_COUNT = 2
+# Of the optional bytes. The rest is left for API requests.
+_MAX_SAMPLE_SHARE = 0.7
+
+
+class _MaskedUpdate(NamedTuple):
+    header: aggregation.UpdateHeader
+    envelopes: tuple[bytes, ...]
+    transfer: Transfer
 
 
 class SharedReducer:
@@ -49,64 +61,95 @@ class SharedReducer:
         self._exchange = exchange
         self._worker = worker
         self._changed = changed
-        layout = ModelLayout(machine.state.genesis.model)
-        self._layout = layout.shared
-        self._max_update_bytes = get_max_shared_update_bytes(layout)
+        self._layout = ModelLayout(machine.state.genesis.model).shared
         self._aggregator = create_aggregator(machine.state.genesis.model)
         # The head on which the aggregator's state, such as momentum, is valid.
         self._aggregator_version = machine.state.get_head(SHARED).number
         self._weights: Transfer | None = None
-        # clinic -> its update's transfer and example count, or None if it declined
-        self._offers: dict[str, tuple[Transfer, int] | None] = {}
+        # The version on which the round's updates must be based, and their tensors.
+        self._base_version = -1
+        self._update_layout = Layout({})
+        # None for a clinic that declined, or whose offer was refused.
+        self._updates: dict[str, _MaskedUpdate | None] = {}
         self._scheduler.shared_sample_size = None
 
     def handle_offer(self, clinic: str, offer: SharedOffer | None, round_number: int) -> None:
-        state = self._machine.state
-        if (
-            round_number != state.round_number
-            or clinic not in self._scheduler.shared_sample
-            or clinic in self._offers
-        ):
+        is_expected = clinic in self._scheduler.shared_sample and clinic not in self._updates
+        if round_number != self._machine.state.round_number or not is_expected:
             return
-        self._offers[clinic] = None
+        self._updates[clinic] = None
+        if offer is None or offer.base_version != self._base_version:
+            return
+        layout, fleet = self._update_layout, self._machine.fleet
+        norms = dict(zip(layout.shapes, offer.norms, strict=False))
+        header = aggregation.UpdateHeader(
+            UpdateSummary(offer.example_count, norms, offer.scalars), offer.exponents
+        )
+        if not aggregation.is_header_valid(layout, header):
+            message = "its norms, exponents or scalars are inconsistent with the model"
+            fleet.record_problem(fleet.members[clinic], round_number, "invalid_shared_update", message)
+            return
         # The meter's last reading may or may not include the accepted updates, so all of them count.
-        accepted_bytes = sum(accepted[0].size for accepted in self._offers.values() if accepted)
-        if (
-            offer
-            and offer.base_version == state.get_head(SHARED).number
-            and offer.size
-            <= min(self._max_update_bytes, self._allowance.count_optional_bytes() - accepted_bytes)
-        ):
-            sources = [Source(self._sessions[clinic], None)]
-            transfer = self._exchange.start_transfer(
-                offer.digest, offer.size, sources, Priority.SHARED_UPDATE
-            )
-            self._offers[clinic] = transfer, offer.example_count
+        size, vector_count = 4 * layout.element_count, sum(map(bool, self._updates.values())) + 1
+        if size * (vector_count + _MASK_SUM_COUNT) > self._allowance.count_optional_bytes():
+            fleet.problem_counts["shared_update_declined"] += 1
+            return
+        sources = [Source(self._sessions[clinic], None)]
+        transfer = self._exchange.start_transfer(offer.digest, size, sources, Priority.SHARED_UPDATE)
+        self._updates[clinic] = _MaskedUpdate(header, offer.envelopes, transfer)
 
     def count_expected_bytes(self) -> int:
-        return sum(offer[0].size - offer[0].received for offer in self._offers.values() if offer)
+        transfers = [update.transfer for update in self._updates.values() if update]
+        mask_bytes = _MASK_SUM_COUNT * transfers[0].size if transfers else 0
+        return mask_bytes + sum(transfer.size - transfer.received for transfer in transfers)
 
     async def run_rounds(self) -> None:
         scheduler, state = self._scheduler, self._machine.state
-        round_number = state.round_number + (not state.is_round_open)
+        round_number = state.round_number + 1
+        if state.is_round_open:
+            # An earlier coordinator may have unmasked a sum in this round, and the difference between two
+            # sums of the same updates could be a single one.
+            scheduler.shared_sample_size = 0
+            await self._changed.wait_until(lambda: scheduler.round or not state.is_round_open)
+            scheduler.shared_sample_size = None
         while True:
-            await self._changed.wait_until(lambda: len(self._sessions) > 0)
-            scheduler.shared_sample_size = await self._choose_sample_size(round_number)
-            await self._changed.wait_until(lambda: scheduler.round and scheduler.round.number >= round_number)  # noqa: B023
+            await self._prepare_round(round_number)
             assert scheduler.round
             current, scheduler.shared_sample_size = scheduler.round, None
             if scheduler.shared_sample:
                 await self._merge_updates(current)
-            self._offers = {}
+            self._updates = {}
             scheduler.shared_sample = set()
             round_number = current.number + 1
 
-    async def _choose_sample_size(self, round_number: int) -> int:
-        weights = await self._load_head()
-        if weights is None:
-            return 0
-        size = self._aggregator.get_sample_size(round_number, self._layout.view_tensors(weights.data))
-        return min(size, self._machine.get_budget().max_shared_sample)
+    async def _prepare_round(self, round_number: int) -> None:
+        """Keep the sample size current until the round opens: a rollback or more clinics may come first."""
+        scheduler, state, requested_size = self._scheduler, self._machine.state, 0
+        self._base_version = -1
+        await self._changed.wait_until(lambda: len(self._sessions) > 0)
+        while not (scheduler.round and scheduler.round.number >= round_number):
+            head = state.get_head(SHARED)
+            if head.number != self._base_version:
+                scheduler.shared_sample_size, requested_size = None, 0
+            if head.number != self._base_version and self._can_afford_load(head.digest):
+                if weights := await self._load_head():
+                    tensors = self._layout.view_tensors(weights.data)
+                    self._update_layout = Layout(self._aggregator.get_update_shapes(tensors))
+                    requested_size = self._aggregator.get_sample_size(round_number, tensors)
+                self._base_version = head.number
+            scheduler.shared_sample_size = requested_size and self._limit_sample_size(requested_size)
+            await self._changed.wait_for_change()
+
+    def _can_afford_load(self, digest: str) -> bool:
+        """A coordinator that keeps restarting must not spend its bytes on weights that it cannot update."""
+        is_loaded = self._weights is not None and self._weights.digest == digest
+        min_bytes = (1 + aggregation.MIN_TERM_COUNT) * self._layout.file_size
+        return is_loaded or self._allowance.count_optional_bytes() >= min_bytes
+
+    def _limit_sample_size(self, size: int) -> int:
+        room_bytes = _MAX_SAMPLE_SHARE * self._machine.get_budget().optional_bytes
+        max_size = int(room_bytes / (4 * self._update_layout.element_count)) - _MASK_SUM_COUNT
+        return max(min(size, max_size), aggregation.MIN_TERM_COUNT)
 
     async def _load_head(self) -> Transfer | None:
         head, fleet = self._machine.state.get_head(SHARED), self._machine.fleet
@@ -134,10 +177,10 @@ class SharedReducer:
 
     def _is_collected(self, current: Round) -> bool:
         def is_pending(clinic: str) -> bool:
-            if clinic not in self._offers:
+            if clinic not in self._updates:
                 return True
-            offer = self._offers[clinic]
-            return offer is not None and not (offer[0].is_verified or offer[0].error)
+            update = self._updates[clinic]
+            return update is not None and not (update.transfer.is_verified or update.transfer.error)
 
         is_waiting = any(
             current.is_awaited(clinic) and is_pending(clinic) for clinic in self._scheduler.shared_sample
@@ -145,23 +188,27 @@ class SharedReducer:
         return not is_waiting or self._machine.fleet.now >= current.seal_deadline
 
     async def _merge_updates(self, current: Round) -> None:
-        parent_version = self._machine.state.get_head(SHARED).number
+        machine, parent, parent_version = self._machine, self._weights, self._base_version
+        unmaskers = list(self._scheduler.unmasking_keys)
         await self._changed.wait_until(lambda: self._is_collected(current))
-        parent = await self._load_head()
-        received = [offer for _, offer in sorted(self._offers.items()) if offer and offer[0].is_verified]
-        if parent is None or not received or self._machine.state.get_head(SHARED).number != parent_version:
+        updates = [item for _, item in sorted(self._updates.items()) if item and item.transfer.is_verified]
+        if parent is None or not updates or machine.state.get_head(SHARED).number != parent_version:
             return
         aggregator = self._copy_aggregator(parent_version)
         try:
-            result = await self._worker.run_function(
-                self._aggregate_updates, aggregator, current.number, parent, received
-            )
+            async with limit_running_time(max(current.merge_deadline - machine.fleet.now, 0.0)):
+                result = await self._aggregate_updates(aggregator, current.number, parent, updates, unmaskers)
+        except (RefusalError, TimeoutError) as error:
+            code = error.code if isinstance(error, RefusalError) else "unmasking_failed"
+            machine.fleet.problem_counts[code] += 1
+            logger.warning("the shared parts stay unchanged in round %d: %s: %s", current.number, code, error)
+            return
         except Exception:
             logger.exception("the shared parts stay unchanged in round %d", current.number)
             return
         if result.digest != parent.digest and await self._commit_weights(current, parent_version, result):
             self._weights, self._aggregator = result, aggregator
-            self._aggregator_version = self._machine.state.get_head(SHARED).number
+            self._aggregator_version = machine.state.get_head(SHARED).number
 
     def _copy_aggregator(self, parent_version: int) -> SharedAggregator:
         """A step that is rolled back, or that never commits, must leave no state behind."""
@@ -169,31 +216,47 @@ class SharedReducer:
             return copy.deepcopy(self._aggregator)
         return create_aggregator(self._machine.state.genesis.model)
 
-    def _aggregate_updates(
+    async def _aggregate_updates(
         self,
         aggregator: SharedAggregator,
         round_number: int,
         parent: Transfer,
-        received: list[tuple[Transfer, int]],
+        updates: list[_MaskedUpdate],
+        unmaskers: list[str],
     ) -> Transfer:
-        updates = []
-        for transfer, example_count in received:
-            try:
-                tensors = safetensors.numpy.load(bytes(transfer.data))
-            except (safetensors.SafetensorError, KeyError, ValueError) as error:
-                logger.warning("a shared update is malformed: %s", error)
-                continue
-            if all(tensor.dtype == np.float32 and np.isfinite(tensor).all() for tensor in tensors.values()):
-                updates.append(SharedUpdate(tensors, example_count))
-        if not updates:
-            return parent
-        tensors_after = aggregator.aggregate_updates(
-            round_number, self._layout.view_tensors(parent.data), updates
+        if len(updates) < aggregation.MIN_TERM_COUNT:
+            raise RefusalError(
+                "too_few_shared_updates", f"a sum of {len(updates)} would conceal none of them"
+            )
+        layout, shared = self._update_layout, self._layout.view_tensors(parent.data)
+        headers, sizes = [update.header for update in updates], aggregation.list_tensor_sizes(layout)
+        summaries = [header.summary for header in headers]
+        plan = aggregation.plan_sums(
+            layout, headers, aggregator.weigh_updates(round_number, shared, summaries)
         )
-        file = self._layout.build_file(tensors_after)
-        if not np.isfinite(self._layout.view_vector(file)).all():
-            raise ValueError("the aggregated shared parts are not finite")
-        return Transfer(compute_digest(file), len(file), Priority.MERGE, file)
+        multipliers = plan.multipliers.tolist()
+        mask_sum = await fetch_mask_sum(
+            self._exchange,
+            [self._sessions.get(name) if self._machine.fleet.is_live(name) else None for name in unmaskers],
+            [
+                SumTerms(round_number, [update.envelopes[index] for update in updates], sizes, multipliers)
+                for index in range(len(unmaskers))
+            ],
+            lambda byte_count: byte_count <= self._allowance.count_optional_bytes(),
+        )
+
+        def compute_weights() -> Transfer:
+            vectors = (np.frombuffer(update.transfer.data, "<u4") for update in updates)
+            total = aggregation.add_terms(sizes, plan.multipliers, vectors) - mask_sum
+            sums = aggregation.decode_sums(layout, plan, total)
+            file = self._layout.build_file(aggregator.apply_sums(round_number, shared, summaries, sums))
+            vector = self._layout.view_vector(file)
+            # A constant attention mask may be infinite from the start.
+            if not (np.isfinite(vector) | (vector == self._layout.view_vector(parent.data))).all():
+                raise RefusalError("invalid_shared_sum", "the aggregated shared parts are not finite")
+            return Transfer(compute_digest(file), len(file), Priority.MERGE, file)
+
+        return await self._worker.run_function(compute_weights)
 
     async def _commit_weights(self, current: Round, parent_version: int, weights: Transfer) -> bool:
         machine, placement = self._machine, self._machine.context.placement

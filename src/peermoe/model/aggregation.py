@@ -8,8 +8,9 @@ from typing import Final, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from peermoe.errors import RefusalError
 from peermoe.model.layout import Layout
-from peermoe.model.protocol import SharedUpdate, SumAggregator, Tensors, UpdateSummary, Vector
+from peermoe.model.protocol import SharedAggregator, SharedUpdate, Tensors, UpdateSummary, Vector
 
 Residues = NDArray[np.uint32]
 
@@ -33,6 +34,8 @@ class SumPlan(NamedTuple):
     multipliers: Residues
     # Per tensor, the value of 1 in the integer sum.
     units: Sequence[float]
+    # Per tensor, the largest norm of the integer sum that the headers permit.
+    max_norms: Sequence[float]
 
 
 def quantise_update(layout: Layout, update: SharedUpdate) -> tuple[UpdateHeader, Residues]:
@@ -58,13 +61,26 @@ def quantise_update(layout: Layout, update: SharedUpdate) -> tuple[UpdateHeader,
     return header, np.rint(vector).astype(np.int32).view(np.uint32)
 
 
+def is_header_valid(layout: Layout, header: UpdateHeader) -> bool:
+    """Whether `quantise_update` could have returned `header`. A tensor's peak is at most its norm."""
+    summary = header.summary
+    return (
+        len(summary.norms) == len(header.exponents) == len(layout.shapes)
+        and all(map(math.isfinite, (*summary.norms.values(), *summary.scalars.values())))
+        and all(
+            norm == 0 or norm >= 2.0**exponent * _MAX_VALUE / 4
+            for norm, exponent in zip(summary.norms.values(), header.exponents, strict=True)
+        )
+    )
+
+
 def plan_sums(
     layout: Layout, headers: Sequence[UpdateHeader], weights: Mapping[str, NDArray[np.float64]]
 ) -> SumPlan:
     """Round the aggregator's `weights` to integer multipliers that satisfy `is_sum_concealing`."""
     multipliers = np.zeros((len(headers), len(layout.shapes)), np.uint32)
-    units = [0.0] * len(layout.shapes)
-    for index, name in enumerate(layout.shapes):
+    units, max_norms = [0.0] * len(layout.shapes), []
+    for index, (name, size) in enumerate(zip(layout.shapes, list_tensor_sizes(layout), strict=True)):
         scales = [2.0 ** header.exponents[index] * (header.summary.norms[name] > 0) for header in headers]
         terms = np.asarray(weights[name], np.float64) * scales
         if not (np.isfinite(terms).all() and terms.min() >= 0):
@@ -73,7 +89,13 @@ def plan_sums(
             terms = np.minimum(terms, MAX_TERM_RATIO * np.sort(terms)[-MIN_TERM_COUNT])
             units[index] = float(terms.sum()) / (_MAX_MULTIPLIER_SUM - len(headers))
             multipliers[:, index] = np.rint(terms / units[index])
-    return SumPlan(multipliers, units)
+        # Rounding moves each element by at most one half.
+        norms = [
+            header.summary.norms[name] / 2.0 ** header.exponents[index] + math.sqrt(size)
+            for header in headers
+        ]
+        max_norms.append(float(multipliers[:, index] @ np.array(norms)))
+    return SumPlan(multipliers, units, max_norms)
 
 
 def is_sum_concealing(multipliers: Residues) -> bool:
@@ -103,12 +125,22 @@ def list_tensor_sizes(layout: Layout) -> list[int]:
 
 
 def decode_sums(layout: Layout, plan: SumPlan, total: Residues) -> dict[str, Vector]:
-    units = np.repeat(plan.units, list_tensor_sizes(layout))
-    return layout.split_vector((total.view(np.int32) * units).astype(np.float32))
+    """Raises RefusalError if a sum is larger than its terms' declared norms allow.
+
+    Masks hide a false norm, so this is what bounds the influence of a faulty clinic or unmasker.
+    """
+    vector = total.view(np.int32).astype(np.float64)
+    for (name, indices), unit, max_norm in zip(
+        layout.slices.items(), plan.units, plan.max_norms, strict=True
+    ):
+        if np.linalg.norm(vector[indices]) > max_norm:
+            raise RefusalError("invalid_shared_sum", f"the sum of {name!r} exceeds its terms' declared norms")
+        vector[indices] *= unit
+    return layout.split_vector(vector.astype(np.float32))
 
 
 def aggregate_updates(
-    aggregator: SumAggregator, round_number: int, shared: Tensors, updates: Sequence[SharedUpdate]
+    aggregator: SharedAggregator, round_number: int, shared: Tensors, updates: Sequence[SharedUpdate]
 ) -> Tensors:
     """Return the shared weights that a network computes from `updates`, bit for bit, but without masks."""
     layout = Layout(aggregator.get_update_shapes(shared))

@@ -8,9 +8,8 @@ from typing import Final
 import numpy as np
 from numpy.typing import NDArray
 
-from peermoe.model.aggregation import aggregate_updates
 from peermoe.model.layout import Layout
-from peermoe.model.protocol import ModelSpec, Shapes, SharedUpdate, Tensors, UpdateSummary
+from peermoe.model.protocol import ModelSpec, Shapes, Tensors, UpdateSummary
 
 SAMPLE_SIZE_OPTION: Final = "shared_sample_size"
 DEFAULT_SAMPLE_SIZE: Final = 32
@@ -48,8 +47,3 @@ class MeanAggregator:
         self, round_number: int, shared: Tensors, summaries: Sequence[UpdateSummary], sums: Tensors
     ) -> Tensors:
         return {name: shared[name] + sums[name] for name in self._layout.shapes}
-
-    def aggregate_updates(
-        self, round_number: int, shared: Tensors, updates: Sequence[SharedUpdate]
-    ) -> Tensors:
-        return aggregate_updates(self, round_number, shared, updates)

@@ -151,14 +151,6 @@ class Trainer(Protocol):
 
 
 class SharedAggregator(Protocol):
-    def get_sample_size(self, round_number: int, shared: Tensors) -> int: ...
-
-    def aggregate_updates(
-        self, round_number: int, shared: Tensors, updates: Sequence[SharedUpdate]
-    ) -> Tensors: ...
-
-
-class SumAggregator(Protocol):
     """Turns weighted sums of clinics' updates into the next shared weights, on the coordinator.
 
     Any state that it keeps, such as momentum, is discarded in a restart and after a rollback.

@@ -3,7 +3,7 @@
 None of them has a field for expert bytes. After a reconnection the clinic repeats whatever is unanswered.
 """
 
-from typing import Annotated
+from typing import Annotated, Literal
 
 import msgspec
 from msgspec import Meta
@@ -14,6 +14,8 @@ from peermoe.blobs.plan import MergePlan, Term
 from peermoe.blobs.store import Digest, Pin
 from peermoe.config import Address
 from peermoe.matching.protocol import MatchReport, SignatureField
+from peermoe.model.aggregation import MAX_SCALAR_COUNT
+from peermoe.model.masking import Envelope, PublicKey, SumTerms
 from peermoe.model.protocol import ModelSpec
 from peermoe.transport.endpoint import Peer
 
@@ -56,6 +58,8 @@ class Hello(_Message, frozen=True):
     held: list[Held]
     # expert -> the newest version that the clinic has on disk or has been told of
     versions: dict[int, int] = {}
+    # The X25519 key, new in each process, to which clinics seal their mask seeds if this one is an unmasker.
+    unmasking_key: PublicKey | None = None
 
 
 class Lost(_Message, frozen=True):
@@ -141,13 +145,18 @@ class MergeFailed(_Message, frozen=True):
 
 
 class SharedOffer(_Message, frozen=True):
-    """An update of the shared parts, which the coordinator pulls."""
+    """A masked update of the shared parts, which the coordinator pulls."""
 
     round: int
     base_version: int
     digest: Digest
-    size: Count
     example_count: ExampleCount
+    # Both per tensor, in name order.
+    norms: list[Annotated[float, Meta(ge=0, le=1e50)]]
+    exponents: list[Annotated[int, Meta(ge=-200, le=200)]]
+    scalars: Annotated[dict[ShortText, float], Meta(max_length=MAX_SCALAR_COUNT)]
+    # One for each unmasker.
+    envelopes: tuple[Envelope, Envelope, Envelope]
 
 
 class Finished(_Message, frozen=True):
@@ -201,6 +210,19 @@ class Welcome(_Message, frozen=True):
 
 class ConfirmSession(_Message, frozen=True):
     """A call with an empty answer, which proves that the process that reported its blobs still runs."""
+
+
+class SumMasks(_Message, frozen=True):
+    """A call to an unmasker, answered with `MaskSum`."""
+
+    terms: SumTerms
+    seed_indices: Annotated[list[Literal[0, 1]], Meta(min_length=1, max_length=2)]
+
+
+class MaskSum(msgspec.Struct, frozen=True, array_like=True):
+    """The blob stays on offer until the round closes."""
+
+    digest: Digest
 
 
 class KeysRevoked(_Message, frozen=True):
@@ -259,7 +281,8 @@ class RoundOpen(_Message, frozen=True):
     is_training: bool
     # All clinics upload their experts in this order.
     upload_order: list[int]
-    trains_shared: bool
+    # Empty unless the clinic is to send a shared update.
+    unmasking_keys: list[PublicKey]
     # A trainer that works for longer than this without a break is reported as overdue.
     deadline_s: float
 

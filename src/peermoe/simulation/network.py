@@ -38,8 +38,8 @@ from peermoe.model.protocol import (
     ExpertLoader,
     HeldOutScore,
     Model,
+    SharedAggregator,
     SharedUpdate,
-    SumAggregator,
     Tensors,
     Trainer,
     Vector,
@@ -81,7 +81,7 @@ class _Contribution:
 
 class SimulatedNetwork:
     def __init__(
-        self, model: Model, aggregator: SumAggregator, matcher: Matcher, settings: Settings | None = None
+        self, model: Model, aggregator: SharedAggregator, matcher: Matcher, settings: Settings | None = None
     ) -> None:
         model = filter_model(InlineModel(model) if model.spec.frozen_shapes else model)
         self.model, self.aggregator, self.matcher = model, aggregator, matcher

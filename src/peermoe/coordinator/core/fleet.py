@@ -19,6 +19,7 @@ class Member:
     uplink_mbps: float = 0.0
     downlink_mbps: float = 0.0
     has_initial_weights: bool = False
+    unmasking_key: bytes = b""
     is_connected: bool = False
     # Connected, and its lease has not expired.
     is_live: bool = False
@@ -59,6 +60,7 @@ class Fleet:
         member.peer = Peer(name, hello.address) if hello.address else None
         member.uplink_mbps, member.downlink_mbps = hello.uplink_mbps, hello.downlink_mbps
         member.has_initial_weights = hello.has_initial_weights
+        member.unmasking_key = hello.unmasking_key or b""
         member.is_connected = True
         if hello.joined_sequence is None:
             member.served_versions.clear()

@@ -15,6 +15,8 @@ from peermoe.protocol.control import Replicate
 # away, so heads are repaired early; a contribution usually merges before its repair would finish.
 _HEAD_GRACE_S = 1.0
 _GRACE_S = 8.0
+# A request is repeated after half the grace period, and the delay doubles up to this many times.
+_MAX_BACKOFF_COUNT = 7
 
 
 class _Deficit(NamedTuple):
@@ -22,6 +24,12 @@ class _Deficit(NamedTuple):
 
     lineage: int
     subject: Pending | Version
+
+
+class _Request(NamedTuple):
+    next_at: float = -math.inf
+    attempt_count: int = 0
+    backoff_count: int = 0
 
 
 class Repairer:
@@ -36,8 +44,8 @@ class Repairer:
         self._scanned_sequence = 0
         # lineage -> its head's number, and when a scan first saw that head
         self._head_times: dict[int, tuple[int, float]] = {}
-        # first pin of a repair -> when it was last requested, and how often
-        self._requests: dict[Pin, tuple[float, int]] = {}
+        # Keyed by the first pin of a repair.
+        self._requests: dict[Pin, _Request] = {}
 
     def list_under_replicated(self) -> list[str]:
         """Name what lacks two live holders of record that have reported it. No grace period applies."""
@@ -58,8 +66,8 @@ class Repairer:
                 self._repair_retained(lineage, subject)
             elif lineage not in merging_lineages:
                 self._repair_head(lineage, subject)
-        oldest = self._fleet.now - 15 * _GRACE_S
-        self._requests = {pin: request for pin, request in self._requests.items() if request[0] > oldest}
+        oldest = self._fleet.now - _GRACE_S
+        self._requests = {pin: request for pin, request in self._requests.items() if request.next_at > oldest}
 
     def gather_holders(
         self, lineage: int, version: Version, digests: Sequence[str]
@@ -84,6 +92,13 @@ class Repairer:
     def _update_deficits(self) -> None:
         holdings = self._context.holdings
         unchecked, holdings.unchecked_clinics = holdings.unchecked_clinics, set()
+        if any(map(self._is_eligible, unchecked)):
+            # A peer that has returned may be the missing source or target.
+            next_at = self._fleet.now + _GRACE_S / 2
+            self._requests = {
+                pin: _Request(min(request.next_at, next_at), request.attempt_count)
+                for pin, request in self._requests.items()
+            }
         if self._scanned_sequence != self._state.sequence or not unchecked.isdisjoint(self._holders):
             self._scanned_sequence = self._state.sequence
             unchecked.update(*(deficit.subject.holders for deficit in self._deficits))
@@ -216,8 +231,8 @@ class Repairer:
         if len(holders) >= 2:
             self._requests.pop(pins[0], None)
             return tuple(holders[:2])
-        requested_at, request_count = self._requests.get(pins[0], (-math.inf, 0))
-        if sources and self._fleet.now - requested_at >= _GRACE_S / 2:
+        next_at, request_count, backoff_count = self._requests.get(pins[0], _Request())
+        if sources and self._fleet.now >= next_at:
             source = sources[request_count % len(sources)]
             # A rotating choice spreads the repairs of one failure, and avoids a target that keeps failing.
             names = self._context.placement.choose_peers(8, {source, pins[0].clinic, *holders})
@@ -227,5 +242,7 @@ class Repairer:
             offset = (len(self._requests) + request_count) % max(fast_count, 1)
             if candidates := self._fleet.list_peers(names[offset:] + names[:offset])[:4]:
                 self._context.outbox.send_message(source, Replicate(pins, candidates, 2 - len(holders)))
-                self._requests[pins[0]] = (self._fleet.now, request_count + 1)
+                next_at = self._fleet.now + _GRACE_S / 2 * 2**backoff_count
+                backoff_count = min(backoff_count + 1, _MAX_BACKOFF_COUNT)
+                self._requests[pins[0]] = _Request(next_at, request_count + 1, backoff_count)
         return None

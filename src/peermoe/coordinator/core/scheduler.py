@@ -1,7 +1,6 @@
 """Opens and closes rounds, and collects the clinics' reports in between."""
 
 import math
-import random
 from collections import Counter, deque
 from dataclasses import dataclass, field
 
@@ -12,10 +11,10 @@ from peermoe.coordinator.core.context import Context
 from peermoe.coordinator.core.fleet import Member
 from peermoe.coordinator.core.merges import MergeOutcome, MergeTracker
 from peermoe.coordinator.core.round import Round
+from peermoe.coordinator.core.shared_sample import choose_sample
 from peermoe.coordinator.core.stragglers import StragglerTimer
 from peermoe.ledger.records import RoundClosed, RoundOpened
 from peermoe.matching.protocol import Matcher, MatchReport, MatchRequest, Move, Split
-from peermoe.model.protocol import SHARED
 from peermoe.protocol.control import Finished, RoundClosing, RoundOpen, Served
 from peermoe.protocol.reports import RoundResult
 
@@ -53,6 +52,7 @@ class Scheduler:
         self.deadline_s = compute_deadline(context.state.genesis, config, slowest_uplink_mbps=100.0)
         self.shared_sample_size: int | None = 0
         self.shared_sample: set[str] = set()
+        self.unmasking_keys: dict[str, bytes] = {}
         self.match_reports: dict[str, MatchReport] | None = None
         self._context = context
         self._state = context.state
@@ -269,11 +269,8 @@ class Scheduler:
         self._context.heads.tree.rebuild_tree()
         if record.training:
             self._context.placement.start_round()
-        self.shared_sample = set()
-        if record.training and self._state.lineages[SHARED].merged_round != record.round:
-            names = sorted(member.name for member in live)
-            size = min(self.shared_sample_size or 0, len(names))
-            self.shared_sample = set(random.Random(record.round).sample(names, size))
+        sample_size = (self.shared_sample_size or 0) if record.training else 0
+        self.shared_sample, self.unmasking_keys = choose_sample(live, record.round, sample_size)
         for member in self._fleet.members.values():
             if member.is_connected:
                 self._send_round_open(self.round, member.name)
@@ -281,9 +278,8 @@ class Scheduler:
     def _send_round_open(self, current: Round, clinic: str) -> None:
         self._context.heads.send_pending(clinic)
         order = list(self._upload_order) if current.record.training else []
-        message = RoundOpen(
-            current.number, current.record.training, order, clinic in self.shared_sample, self.deadline_s
-        )
+        keys = list(self.unmasking_keys.values()) if clinic in self.shared_sample else []
+        message = RoundOpen(current.number, current.record.training, order, keys, self.deadline_s)
         self._context.outbox.send_message(clinic, message)
 
     def _start_closing(self, current: Round) -> None:

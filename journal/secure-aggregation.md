@@ -1,0 +1,39 @@
+# Secure aggregation of shared updates
+
+## The problem
+
+The coordinator received each sampled clinic's shared update as exact float32 values. In a preliminary study it found 86% of
+the invented surnames in a clinic's notes from one update, at 1% false positives. The closed vocabulary removes names, but the
+same test still finds a rare diagnosis.
+
+## Options
+
+| Design | Why not |
+|---|---|
+| Pairwise masks with secret-shared recovery (Bonawitz et al.) | Four exchanges with every sampled clinic, each of which may be paused. The weights must be fixed before masking, so clipping to the sample's median is impossible. |
+| One seed sealed to two unmaskers, either of which answers (the preliminary study) | Either one, with the coordinator, reads every update; a hospital that runs both the coordinator and a clinic is the ordinary case. The two can also be asked for different sets, whose difference is one update. |
+| Clinics scale their updates before masking | It needs the sample's median norm, so one more exchange, which waits for the slowest clinic. |
+| A persistent unmasking key and a record on disk of the answered round | A restored old disk would answer twice. |
+
+## The design
+
+Three seeds, each unmasker holding two (replicated secret sharing). Any two unmaskers suffice, so one pause costs only the failure
+detector's timeout, and one unmasker alone knows nothing. Two complete answers always share an unmasker, which answers once a
+round. The key is generated at each start and never stored, so no disk state is involved.
+
+Masks are linear, so the coordinator may weight the masked vectors afterwards, if the unmaskers apply the same integer weights.
+Values have 16 bits and the weights of one tensor sum to at most 2^16, which fills the 32 bits that a float32 took. The scale is a
+power of two per tensor, so counts up to 32,767 stay exact. The aggregator's interface became `weigh_updates` and `apply_sums`.
+
+Masks also hide a lie about a norm. The triangle inequality bounds the norm of the sum by the declared norms, so a liar gains no
+more influence than clipping gave it before. It can instead make the step fail; proofs of a norm bound (as in Prio) would prevent
+that, at the cost of a field arithmetic that NumPy does not have.
+
+## Wrong guesses
+
+- The two mask sums looked negligible beside 128 updates. In a network of three clinics they are two fifths of the shared bytes,
+  and with hourly rounds the first update no longer fitted the allowance. The probes' share and the first update had to shrink.
+- The sample was limited by the largest permitted update, twice the shared parts. The aggregator now declares its shapes, so the
+  real size is known, and a small network samples more clinics than before.
+- The sample size was chosen right after the previous merge, an hour before the round. A rollback in between lost that round's step.
+

@@ -1,0 +1,26 @@
+"""Chooses the clinics that send a shared update in a round, and the three that unmask their sum."""
+
+import random
+from collections.abc import Sequence
+
+from peermoe.coordinator.core.fleet import Member
+from peermoe.model.aggregation import MIN_TERM_COUNT
+from peermoe.model.masking import UNMASKER_COUNT
+
+# Unmaskers rotate among this share of the clinics, those with the fastest uplinks.
+_UNMASKER_POOL_SHARE = 0.1
+
+
+def choose_sample(live: Sequence[Member], round_number: int, size: int) -> tuple[set[str], dict[str, bytes]]:
+    """Return the sample, and each unmasker's public key. Both are empty if the clinics are too few."""
+    members = sorted(live, key=lambda member: member.name)
+    candidates = sorted((member for member in members if member.unmasking_key), key=lambda m: -m.uplink_mbps)
+    if min(size, len(members)) < MIN_TERM_COUNT or len(candidates) < UNMASKER_COUNT:
+        return set(), {}
+    generator = random.Random(round_number)
+    sample = {member.name for member in generator.sample(members, min(size, len(members)))}
+    min_uplink_mbps = candidates[
+        max(UNMASKER_COUNT, int(_UNMASKER_POOL_SHARE * len(members))) - 1
+    ].uplink_mbps
+    pool = [member for member in candidates if member.uplink_mbps >= min_uplink_mbps]
+    return sample, {member.name: member.unmasking_key for member in generator.sample(pool, UNMASKER_COUNT)}

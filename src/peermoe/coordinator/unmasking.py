@@ -1,0 +1,53 @@
+"""Obtains the sum of a round's masks from any two of its three unmaskers."""
+
+import asyncio
+import logging
+from collections.abc import Callable, Sequence
+
+import numpy as np
+
+from peermoe.blobs.download import Source
+from peermoe.blobs.exchange import BlobExchange
+from peermoe.blobs.messages import Priority
+from peermoe.errors import RefusalError
+from peermoe.model.aggregation import Residues
+from peermoe.model.masking import UNMASKER_COUNT, SumTerms, assign_shares, list_shares
+from peermoe.protocol.control import MaskSum, SumMasks
+from peermoe.transport.connection import Connection
+
+logger = logging.getLogger(__name__)
+
+
+async def fetch_mask_sum(
+    exchange: BlobExchange,
+    connections: Sequence[Connection | None],
+    terms: Sequence[SumTerms],
+    has_room: Callable[[int], bool],
+) -> Residues:
+    """`connections` and `terms` are per unmasker. The first two sums are already charged to the allowance;
+    `has_room(byte_count)` admits those that replace a failed unmasker's. Raises RefusalError."""
+    total = np.zeros(sum(terms[0].sizes), np.uint32)
+    available = {index: connection for index, connection in enumerate(connections) if connection}
+    missing_shares = set(range(UNMASKER_COUNT))
+
+    async def add_shares(index: int, shares: list[int]) -> None:
+        connection = available[index]
+        request = SumMasks(terms[index], [0 if share == list_shares(index)[0] else 1 for share in shares])
+        try:
+            digest = (await connection.call_peer(request, MaskSum)).digest
+            transfer = exchange.start_transfer(
+                digest, total.nbytes, [Source(connection, None)], Priority.MERGE
+            )
+            np.add(total, np.frombuffer(await transfer.wait_for_data(), "<u4"), out=total)
+            missing_shares.difference_update(shares)
+        except (ConnectionError, RefusalError) as error:
+            logger.info("the unmasker %s failed: %s", connection.identity.name, error)
+            del available[index]
+
+    while assignment := assign_shares(missing_shares, list(available)):
+        await asyncio.gather(*(add_shares(*item) for item in assignment.items()))
+        if not missing_shares:
+            return total
+        if not has_room(len(missing_shares) * total.nbytes):
+            raise RefusalError("allowance_used", "the byte allowance has no room for another unmasker's sum")
+    raise RefusalError("unmasking_failed", "two of the round's three unmaskers failed")
