@@ -11,7 +11,7 @@ from peermoe.text_files import read_text
 
 Positive = Annotated[float, Meta(gt=0)]
 NonNegative = Annotated[float, Meta(ge=0)]
-Address = Annotated[str, Meta(pattern=r"^[^\s:]+:\d{1,5}$", max_length=259)]
+Address = Annotated[str, Meta(pattern=r"^([^\s:]+|\[[\w:.%-]+\]):\d{1,5}$", max_length=259)]
 
 
 class Section(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -137,4 +137,8 @@ def load_config(path: Path, config_type: type[ConfigT]) -> ConfigT:
 
 def split_address(address: str) -> tuple[str, int]:
     host, _, port = address.rpartition(":")
-    return host, int(port)
+    return host.strip("[]"), int(port)
+
+
+def format_address(host: str, port: int) -> str:
+    return f"[{host}]:{port}" if ":" in host else f"{host}:{port}"

@@ -1,5 +1,6 @@
 """`peermoe doctor`: checks one node's files, clock, ports and exports, and names the fix for each failure."""
 
+import asyncio
 import os
 import shutil
 import socket
@@ -26,7 +27,9 @@ from peermoe.ledger.records import load_genesis
 from peermoe.model.layout import ModelLayout
 from peermoe.model.registry import describe_spec_mismatch, load_model
 from peermoe.text import TextFilter, Vocabulary
+from peermoe.transport.dial import create_listener, resolve_host
 
+_TIMEOUT_S = 5
 _MAX_CLOCK_OFFSET_S: Final = 60.0
 
 # A check returns what it found, or raises an error that says what to do.
@@ -92,7 +95,7 @@ def _check_exports(config: ClinicConfig, data_directory: Path) -> str:
 
 def _is_running(config: ClinicConfig | CoordinatorConfig) -> bool:
     try:
-        create_api(config).send_request("GET", "/metrics", timeout_s=5)
+        create_api(config).send_request("GET", "/metrics", timeout_s=_TIMEOUT_S)
     except (InputError, RefusalError):
         return False
     return True
@@ -100,8 +103,8 @@ def _is_running(config: ClinicConfig | CoordinatorConfig) -> bool:
 
 def _open_listener(address: str) -> socket.socket:
     try:
-        return socket.create_server(split_address(address))
-    except (OSError, OverflowError) as error:
+        return create_listener(address)
+    except OSError as error:
         raise InputError(
             f"cannot listen on {address}: {error}; free the port or configure another"
         ) from error
@@ -163,10 +166,10 @@ def _check_peer_port(config: ClinicConfig, listen_address: str) -> str:
     host, port = split_address(config.advertised_address or listen_address)
     observed_host = enrolment_client.fetch_network().observed_host
     try:
-        resolved_hosts = socket.gethostbyname_ex(host)[2]
-    except (OSError, UnicodeError) as error:
-        raise InputError(f"cannot resolve the advertised host {host!r}: {error}") from error
-    if observed_host not in resolved_hosts:
+        resolved_hosts = asyncio.run(asyncio.wait_for(resolve_host(host, port), _TIMEOUT_S))
+    except OSError as error:
+        raise InputError(f"cannot resolve the advertised host {host!r}: {str(error) or 'timeout'}") from error
+    if observed_host not in [entry[4][0] for entry in resolved_hosts]:
         return f"not tested, because this clinic dials from {observed_host} and peers dial {host}"
     with ExitStack() as cleanup:
         if not _is_running(config):

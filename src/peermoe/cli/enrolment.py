@@ -2,6 +2,7 @@
 
 import csv
 import io
+import ipaddress
 import re
 import sys
 from collections.abc import Collection, Sequence
@@ -12,7 +13,7 @@ import typer
 
 from peermoe.cli import options
 from peermoe.cli.node_api import load_coordinator_config
-from peermoe.config import LinkConfig, RoundConfig, split_address
+from peermoe.config import LinkConfig, RoundConfig, format_address, split_address
 from peermoe.coordinator.budget import check_budget
 from peermoe.data.table import iterate_rows
 from peermoe.enrolment.authority import check_clinic_name, load_authority
@@ -29,8 +30,8 @@ from peermoe.storage.files import replace_file
 from peermoe.text_files import read_text
 
 _MAX_LIFETIME_DAYS = 3650
-_HOST_PATTERN = re.compile(r"[\w.-]+")
-_ANY_HOST = "0.0.0.0"
+_NAME_PATTERN = re.compile(r"[\w.-]+")
+_ANY_HOSTS = ("0.0.0.0", "::")
 
 PortOption = Annotated[int, typer.Option(min=1, max=65535)]
 DirectoryOption = Annotated[Path, typer.Option(help="Where the keys and the configuration are written.")]
@@ -38,11 +39,32 @@ RateOption = Annotated[float, typer.Option(callback=options.require_positive, he
 DaysOption = Annotated[float, typer.Option(callback=options.require_positive, max=_MAX_LIFETIME_DAYS)]
 
 
+def _is_ipv6_address(host: str) -> bool:
+    try:
+        ipaddress.IPv6Address(host)
+    except ValueError:
+        return False
+    return True
+
+
+def _parse_host(value: str) -> str:
+    if not (_NAME_PATTERN.fullmatch(value) or _is_ipv6_address(value.strip("[]"))):
+        raise InputError(f"the host is {value!r}; expected a DNS name or an IP address, without a port")
+    return value.strip("[]")
+
+
+def _choose_listen_host(hosts: Sequence[str]) -> str:
+    return _ANY_HOSTS[any(map(_is_ipv6_address, hosts))]
+
+
 def _check_address(address: str | None) -> str | None:
     if address is not None:
         host, _, port = address.rpartition(":")
-        if not (_HOST_PATTERN.fullmatch(host) and port.isdecimal() and 0 < int(port) < 65536):
-            raise typer.BadParameter(f"{address!r} is not HOST:PORT, such as clinic.example.org:7402")
+        is_ipv6 = host.startswith("[") and host.endswith("]") and _is_ipv6_address(host[1:-1])
+        if not ((is_ipv6 or _NAME_PATTERN.fullmatch(host)) and port.isdecimal() and 0 < int(port) < 65536):
+            raise typer.BadParameter(
+                f"{address!r} is not HOST:PORT, such as clinic.example.org:7402 or [fd00::1]:7402"
+            )
     return address
 
 
@@ -51,7 +73,13 @@ def create_network(
     host: Annotated[list[str], typer.Option(help="The coordinator's DNS name or IP. Repeat for standbys.")],
     name: Annotated[str, typer.Option(help="The network's name.")] = "peermoe",
     witnesses: Annotated[int, typer.Option(help="5, or 3 in a network of under 5 clinics.")] = 5,
-    listen_host: Annotated[str, typer.Option(help="The local IP address to listen on.")] = _ANY_HOST,
+    listen_host: Annotated[
+        str | None,
+        typer.Option(
+            help="The local IP address to listen on. :: is all of IPv4 and IPv6.",
+            show_default="0.0.0.0, or :: if a host is an IPv6 address",
+        ),
+    ] = None,
     port: PortOption = 7400,
     enrolment_port: PortOption = 7401,
     api_port: PortOption = 7410,
@@ -80,11 +108,10 @@ def create_network(
     """Create a network: its authority, genesis record and coordinator."""
     if witnesses not in (3, 5):
         raise InputError(f"--witnesses is {witnesses}; expected 5, or 3 in a network of under 5 clinics")
-    for value in (*host, listen_host):
-        if not _HOST_PATTERN.fullmatch(value):
-            raise InputError(f"the host is {value!r}; expected a DNS name or an IPv4 address, without a port")
-    if _ANY_HOST in host:
-        raise InputError(f"clinics cannot dial --host {_ANY_HOST}; give the coordinator's DNS name or IP")
+    host = [_parse_host(value) for value in host]
+    listen_host = _choose_listen_host(host) if listen_host is None else _parse_host(listen_host)
+    if wildcards := [value for value in host if value in _ANY_HOSTS]:
+        raise InputError(f"clinics cannot dial --host {wildcards[0]}; give the coordinator's DNS name or IP")
     if len({port, enrolment_port, api_port}) < 3:
         raise InputError(f"the ports {port}, {enrolment_port} and {api_port} must differ")
     rounds = RoundConfig(
@@ -266,14 +293,17 @@ def join_as_clinic(
 ) -> None:
     """Make this clinic's key, enrol it, and write its configuration."""
     advertised_address = address or listen
-    if advertised_address and split_address(advertised_address)[0] == _ANY_HOST:
+    if advertised_address and split_address(advertised_address)[0] in _ANY_HOSTS:
         raise InputError(f"peers cannot dial {advertised_address}; give this site's name or IP in --address")
+    if address and not listen:
+        host, port = split_address(address)
+        listen = format_address(_choose_listen_host([host]), port)
     site = SiteOptions(
         api_port=api_port,
         link=LinkConfig(uplink_mbps=uplink_mbps, downlink_mbps=downlink_mbps, enforce=cap_bandwidth),
         notes=options.create_note_format(text_column, label_column, file_encoding),
         data_directory=data.absolute() if data else None,
-        listen_address=listen or (address and f"{_ANY_HOST}:{split_address(address)[1]}"),
+        listen_address=listen,
         advertised_address=address,
         disk_limit_mb=disk_limit_mb,
         model=model and resolve_factory(model, Path.cwd()),

@@ -14,7 +14,7 @@ from aiohttp.typedefs import Handler
 from cryptography import x509
 from cryptography.hazmat.primitives.asymmetric.ec import EllipticCurvePublicKey
 
-from peermoe.config import split_address
+from peermoe.config import format_address
 from peermoe.coordinator.service import CoordinatorService
 from peermoe.enrolment import authority, messages
 from peermoe.enrolment.registrar import Registrar
@@ -26,6 +26,7 @@ from peermoe.runtime.timeouts import limit_running_time
 from peermoe.transport import tls
 from peermoe.transport.api_server import create_json_response, create_runner, decode_body
 from peermoe.transport.connection import PROTOCOL_VERSION
+from peermoe.transport.dial import connect_socket, create_listener
 
 logger = logging.getLogger(__name__)
 
@@ -104,8 +105,8 @@ class EnrolmentListener:
         application.router.add_post("/v1/probes", self._probe_port)
         runner = await create_runner(application)
         try:
-            listener = socket.create_server(split_address(self._config.listen_address), backlog=1024)
-        except (OSError, OverflowError) as error:
+            listener = create_listener(self._config.listen_address, 1024)
+        except OSError as error:
             raise InputError(f"cannot listen on {self._config.listen_address}: {error}") from error
         listener.setblocking(False)
         tasks.start_service(self._accept_connections(listener, runner, tasks))
@@ -207,7 +208,7 @@ class EnrolmentListener:
             coordinator_addresses=self._config.coordinator_addresses,
             enrolment_addresses=self._config.enrolment_addresses,
             time=time.time(),
-            observed_host=request.remote or "",
+            observed_host=_get_remote_host(request),
         )
         return create_json_response(description)
 
@@ -223,10 +224,13 @@ class EnrolmentListener:
         self._authenticate_node(request)
         port = (await decode_body(request, messages.ProbeRequest)).port
         try:
-            _, writer = await asyncio.wait_for(
-                asyncio.open_connection(request.remote, port), _PROBE_TIMEOUT_S
-            )
+            async with limit_running_time(_PROBE_TIMEOUT_S):
+                (await connect_socket(format_address(_get_remote_host(request), port))).close()
         except OSError:
             return create_json_response(messages.ProbeReply(is_reachable=False))
-        writer.close()
         return create_json_response(messages.ProbeReply(is_reachable=True))
+
+
+def _get_remote_host(request: web.Request) -> str:
+    """A listener for both families reports an IPv4 client by its IPv4-mapped IPv6 address."""
+    return (request.remote or "").removeprefix("::ffff:")

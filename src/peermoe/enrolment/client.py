@@ -13,6 +13,7 @@ from peermoe.enrolment.messages import ErrorReply, NetworkDescription, NetworkQu
 from peermoe.errors import RefusalError
 from peermoe.transport import tls
 from peermoe.transport.connection import PROTOCOL_VERSION
+from peermoe.transport.dial import connect_blocking_socket
 
 T = TypeVar("T")
 
@@ -40,19 +41,17 @@ def connect_coordinator(
     address: str, context: ssl.SSLContext, source_host: str | None
 ) -> http.client.HTTPSConnection:
     """Raises OSError, with advice, unless the node at `address` proves that it is a coordinator."""
-    source_address = (source_host, 0) if source_host else None
-    connection = http.client.HTTPSConnection(
-        *split_address(address), timeout=_CONNECT_TIMEOUT_S, source_address=source_address, context=context
-    )
+    connection = http.client.HTTPSConnection(*split_address(address), context=context)
     try:
-        connection.connect()
+        with connect_blocking_socket(address, source_host, _CONNECT_TIMEOUT_S) as plain:
+            connection.sock = context.wrap_socket(plain)
         certificate: Any = connection.sock.getpeercert()
     except ssl.SSLCertVerificationError as error:
         raise ConnectionError(
             f"its certificate is not valid for this network ({error.verify_message}); check this machine's "
             "clock, and that no proxy intercepts TLS"
         ) from error
-    except (OSError, OverflowError, UnicodeError) as error:
+    except OSError as error:
         connection.close()
         raise ConnectionError(
             f"{error}; check that the coordinator runs and that no firewall blocks the port"

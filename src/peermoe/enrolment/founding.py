@@ -8,7 +8,15 @@ from typing import Final
 
 import msgspec
 
-from peermoe.config import ApiConfig, CoordinatorConfig, Credentials, EnrolmentConfig, LinkConfig, RoundConfig
+from peermoe.config import (
+    ApiConfig,
+    CoordinatorConfig,
+    Credentials,
+    EnrolmentConfig,
+    LinkConfig,
+    RoundConfig,
+    format_address,
+)
 from peermoe.enrolment.authority import (
     COORDINATOR_NAME,
     compute_fingerprint,
@@ -62,14 +70,14 @@ def _create_config(directory: Path, options: NetworkOptions) -> CoordinatorConfi
         credentials=create_credentials(directory, COORDINATOR_NAME),
         api=ApiConfig(port=options.api_port, token_file=directory / "api.token"),
         link=LinkConfig(uplink_mbps=options.server_mbps, downlink_mbps=options.server_mbps),
-        listen_address=f"{options.listen_host}:{options.port}",
+        listen_address=format_address(options.listen_host, options.port),
         rounds=options.rounds,
         enrolment=EnrolmentConfig(
-            listen_address=f"{options.listen_host}:{options.enrolment_port}",
+            listen_address=format_address(options.listen_host, options.enrolment_port),
             ca_key_file=directory / "ca.key",
             certificate_lifetime_days=options.certificate_lifetime_days,
-            coordinator_addresses=[f"{host}:{options.port}" for host in options.hosts],
-            enrolment_addresses=[f"{host}:{options.enrolment_port}" for host in options.hosts],
+            coordinator_addresses=[format_address(host, options.port) for host in options.hosts],
+            enrolment_addresses=[format_address(host, options.enrolment_port) for host in options.hosts],
         ),
     )
 

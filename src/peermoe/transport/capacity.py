@@ -15,7 +15,8 @@ _DRAIN_RATIO: Final = 0.85
 _CRUISE_RATIO: Final = 0.99
 # A queue in the other direction delays acknowledgements too. This floor bounds what that mistake can cost.
 _MIN_PEAK_RATIO: Final = 0.75
-_FIRST_INCREASE: Final = 0.02
+_FIRST_INCREASE: Final = 0.03
+_MAX_LAG_SHARE: Final = 0.1
 _INCREASE_GROWTH: Final = 1.4
 _HISTORY_LENGTH: Final = 100
 _MIN_BYTES_PER_S: Final = 8_000.0
@@ -41,6 +42,7 @@ class CapacityEstimator:
         self._saturated_rate: float | None = None
         # Until the first congestion the rate doubles, since the configured one may be far too low.
         self._increase = 1.0
+        self._has_saturated = False
 
     def end_burst(self) -> None:
         self.is_congested, self._last_rate, self._last_delay_s = False, None, 0.0
@@ -63,23 +65,29 @@ class CapacityEstimator:
             if trend_s > _TARGET_DELAY_S / 6 or not is_limiting or all(flow.has_loss for flow in flows):
                 self._saturated_rate = max(rate, _MIN_PEAK_RATIO * peak / _DRAIN_RATIO)
                 self._set_rate(min(self.bytes_per_s, _DRAIN_RATIO * self._saturated_rate))
-                self._increase = _FIRST_INCREASE
+                self._increase, self._has_saturated = _FIRST_INCREASE, True
             elif trend_s > -_TARGET_DELAY_S / 6:
                 # A queue that a lower rate does not drain is not this uplink's.
-                self._increase_rate()
+                self._increase_rate(delivered_rate)
         elif self._saturated_rate:
             self._resume_rate()
         elif is_limiting and (delay_s < _TARGET_DELAY_S / 3 or trend_s <= 0):
-            self._increase_rate()
+            self._increase_rate(delivered_rate)
 
     def _resume_rate(self) -> None:
         if self._saturated_rate:
             self._set_rate(max(self.bytes_per_s, _CRUISE_RATIO * self._saturated_rate))
             self._saturated_rate = None
 
-    def _increase_rate(self) -> None:
-        self._set_rate(self.bytes_per_s * (1 + self._increase))
-        self._increase = min(self._increase * _INCREASE_GROWTH, 1.0)
+    def _increase_rate(self, delivered_rate: float) -> None:
+        """Short flows end before their round trips show a queue, so only delivered bytes justify more."""
+        if delivered_rate >= self.bytes_per_s * (1 - min(self._increase, _MAX_LAG_SHARE)):
+            self._set_rate(
+                max(self.bytes_per_s, min(self.bytes_per_s, delivered_rate) * (1 + self._increase))
+            )
+            self._increase = min(self._increase * _INCREASE_GROWTH, 1.0)
+        elif self._has_saturated:
+            self._increase = max(self._increase / _INCREASE_GROWTH, _FIRST_INCREASE)
 
     def _set_rate(self, bytes_per_s: float) -> None:
         self.bytes_per_s = min(max(bytes_per_s, _MIN_BYTES_PER_S), _MAX_BYTES_PER_S)

@@ -247,6 +247,7 @@ class Connection:
             data, self._buffer = memoryview(self._buffer), bytearray()
         if (offset := self._split_frames(data)) < len(data):
             self._buffer += data[offset:]
+        self._stream.expects_bulk_data = bool(self._inflows.flows)
 
     def _split_frames(self, data: memoryview) -> int:
         """Dispatch the complete frames and all bulk data in `data`, and return their total length."""

@@ -31,6 +31,8 @@ _OVERLOAD_FACTOR: Final = 6
 _STALLED_TICK_S: Final = 20 * TICK_S
 # TCP backs off exponentially in a partition, so after this long a new connection recovers sooner.
 _DEFAULT_CLOSE_S: Final = 10 * _STALLED_TICK_S
+# A peer that was busy in one round is given the same time in the next few.
+_DELAY_MEMORY_S: Final = 3 * _DEFAULT_CLOSE_S
 
 
 class Policy(NamedTuple):
@@ -83,8 +85,8 @@ class Lease:
         self.probed_at: float | None = None
         self.silence_s = 0.0
         self.round_trip_s = 0.0
-        # The longest recent delay of an answer beyond the round trip.
-        self.excess_delay_s = 0.0
+        # The longest recent delay of an answer beyond the round trip, and when it occurred.
+        self.longest_delay = (0.0, 0.0)
         # Whether the peer's kernel has acknowledged the outstanding probe.
         self.is_probe_delivered = False
         self._detector = detector
@@ -110,6 +112,10 @@ class Lease:
             self._awaited_since = self._detector.loop.time()
         self._probe_backoff = 1
         self._detector.schedule_lease(self)
+
+    def compute_excess_delay(self, now: float) -> float:
+        delay_s, measured_at = self.longest_delay
+        return delay_s * math.exp((measured_at - now) / _DELAY_MEMORY_S) if delay_s else 0.0
 
     def compute_probe_time(self) -> float:
         if self.target.count_awaited():
@@ -188,9 +194,11 @@ class FailureDetector:
         assert lease.probed_at is not None
         delay_s = max(min(lease.heard_at - lease.probed_at, lease.silence_s + TICK_S) - lease.round_trip_s, 0)
         if delay_s < _MAX_SAMPLE_RATIO * self._policy.margin_s:
-            lease.excess_delay_s = max(delay_s, 0.9 * lease.excess_delay_s)
-            self._samples.append(delay_s)
-            self._common_delay_s = None
+            if delay_s > lease.compute_excess_delay(lease.heard_at):
+                lease.longest_delay = (delay_s, lease.heard_at)
+            if not lease.is_stalled:
+                self._samples.append(delay_s)
+                self._common_delay_s = None
         self._probed.pop(lease, None)
         lease.probed_at, lease.silence_s = None, 0.0
         self.schedule_lease(lease)
@@ -206,9 +214,8 @@ class FailureDetector:
             self._common_delay_s = samples[(len(samples) - 1) * 9 // 10]
         if lease is None:
             return 2 * (self._policy.margin_s + self._common_delay_s)
-        return (
-            self._policy.margin_s + lease.round_trip_s + 2 * max(self._common_delay_s, lease.excess_delay_s)
-        )
+        delay_s = max(2 * self._common_delay_s, lease.compute_excess_delay(self.loop.time()))
+        return self._policy.margin_s + lease.round_trip_s + delay_s
 
     def _push_lease(self, lease: Lease, due_at: float) -> None:
         if due_at < lease.due_at:

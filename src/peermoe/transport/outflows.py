@@ -88,7 +88,7 @@ class Outflows:
         self._available: dict[int, BulkData] = {}
         self._next_flow: BulkData | None = None
         self._priority_limit = LOWEST_PRIORITY
-        self._chunk_bytes = 2 * MAX_RECORD_BYTES
+        self._chunk_bytes = MAX_RECORD_BYTES
         self._is_blocked = False
         self._peer_bytes_per_s: float | None = None
         self._peer_busy_until = 0.0
@@ -144,15 +144,12 @@ class Outflows:
     def set_peer_cap(self, bytes_per_s: float | None) -> None:
         self._peer_bytes_per_s = bytes_per_s
         if bytes_per_s:
-            self._chunk_bytes = int(
-                min(max(2 * CHUNK_S * bytes_per_s, MAX_RECORD_BYTES / 4), MAX_CHUNK_BYTES)
-            )
+            self._chunk_bytes = int(min(max(CHUNK_S * bytes_per_s, MAX_RECORD_BYTES / 4), MAX_CHUNK_BYTES))
 
     def adapt_chunk_size(self, path_bytes_per_s: float) -> None:
         """A control frame waits behind one chunk in the kernel and at most one in the stream."""
         record_count = (
-            min(max(int(2 * CHUNK_S * path_bytes_per_s), MAX_RECORD_BYTES), MAX_CHUNK_BYTES)
-            // MAX_RECORD_BYTES
+            min(max(int(CHUNK_S * path_bytes_per_s), MAX_RECORD_BYTES), MAX_CHUNK_BYTES) // MAX_RECORD_BYTES
         )
         if not self._peer_bytes_per_s and record_count * MAX_RECORD_BYTES != self._chunk_bytes:
             self._chunk_bytes = record_count * MAX_RECORD_BYTES
@@ -221,7 +218,7 @@ class Outflows:
 
     def _observe_peer_cap(self, duration_s: float) -> None:
         now = self._loop.time()
-        self._peer_busy_until = max(self._peer_busy_until, now - 2 * CHUNK_S) + duration_s
+        self._peer_busy_until = max(self._peer_busy_until, now - CHUNK_S) + duration_s
         if self._peer_busy_until > now:
             self._block_bulk()
             self._loop.call_at(self._peer_busy_until, self._unblock_bulk)

@@ -12,10 +12,13 @@ from collections import deque
 from collections.abc import Callable
 from typing import Any
 
+from peermoe.transport.liveness import TICK_S
 from peermoe.transport.meter import ByteMeter, TcpStatistics, is_established, read_statistics
 
 READ_BUFFER_BYTES = 272 << 10
 MAX_RECORD_BYTES = 16 << 10
+
+_POLL_S = 0.4 * TICK_S
 
 
 class TlsStream:
@@ -31,6 +34,8 @@ class TlsStream:
             self._socket = context.wrap_socket(plain, is_server, do_handshake_on_connect=False)
         self.is_closed = False
         self.unsent_bytes = 0
+        # While true, a slow sender's data is read in batches, which delays it by up to `_POLL_S`.
+        self.expects_bulk_data = False
         # Called when the kernel has taken data that had to wait.
         self.on_drained: Callable[[], None] = lambda: None
         self._descriptor = self._socket.fileno()
@@ -63,7 +68,8 @@ class TlsStream:
         self, buffer: memoryview, on_data: Callable[[memoryview], None], on_lost: Callable[[str], None]
     ) -> None:
         """Streams may share `buffer`: the view passed to `on_data` is valid only in that call."""
-        self._loop.add_reader(self._descriptor, self._read_records, buffer, on_data, on_lost)
+        self._buffer, self._on_data, self._on_lost = buffer, on_data, on_lost
+        self._loop.add_reader(self._descriptor, self._read_records)
 
     def limit_unsent_bytes(self, byte_count: int) -> None:
         """The kernel takes no more data while `byte_count` wait in it, where nothing can overtake them."""
@@ -92,18 +98,29 @@ class TlsStream:
         with contextlib.suppress(OSError):
             self._socket.close()
 
-    def _read_records(
-        self, buffer: memoryview, on_data: Callable[[memoryview], None], on_lost: Callable[[str], None]
-    ) -> None:
+    def _read_records(self) -> None:
         # After a reset uvloop calls a reader only once more, so that call must read to the end.
-        while self._fill_buffer(buffer, on_data, on_lost) and not is_established(self._socket):
+        while (count := self._fill_buffer()) and not self.is_closed and not is_established(self._socket):
             pass
+        if not count and self.expects_bulk_data and not self.is_closed:
+            # Part of a record has arrived. On a slow link, each further packet would wake the process.
+            self._loop.remove_reader(self._descriptor)
+            self._loop.call_at(_get_poll_time(self._loop), self._poll_records)
 
-    def _fill_buffer(
-        self, buffer: memoryview, on_data: Callable[[memoryview], None], on_lost: Callable[[str], None]
-    ) -> bool:
-        """Return whether more data may follow."""
-        filled, reason = 0, None
+    def _poll_records(self) -> None:
+        if self.is_closed:
+            return
+        count = self._fill_buffer(is_polling=True)
+        if self.is_closed:
+            return
+        if self.expects_bulk_data and 0 < count <= len(self._buffer) // 2:
+            self._loop.call_at(_get_poll_time(self._loop), self._poll_records)
+        else:
+            self._loop.add_reader(self._descriptor, self._read_records)
+
+    def _fill_buffer(self, *, is_polling: bool = False) -> int:
+        """Return the number of bytes passed on."""
+        buffer, filled, reason = self._buffer, 0, None
         # Every read has room for a whole record, so OpenSSL never keeps data that the poller cannot see.
         while len(buffer) - filled >= MAX_RECORD_BYTES:
             try:
@@ -115,14 +132,14 @@ class TlsStream:
                 break
             filled += count
             # A short record ends a write, so another read would most likely find nothing.
-            if count < MAX_RECORD_BYTES:
+            if not count or (count < MAX_RECORD_BYTES and not is_polling):
                 reason = None if count else "closed by the peer"
                 break
         if filled:
-            on_data(buffer[:filled])
+            self._on_data(buffer[:filled])
         if reason:
-            on_lost(reason)
-        return filled > 0 and not reason and not self.is_closed
+            self._on_lost(reason)
+        return filled
 
     def _resume_writing(self) -> None:
         if self._send_queued():
@@ -145,3 +162,8 @@ class TlsStream:
             else:
                 self._unsent[0] = self._unsent[0][count:]
         return True
+
+
+def _get_poll_time(loop: asyncio.AbstractEventLoop) -> float:
+    """All streams are polled at the same times, so that they share the wake-ups."""
+    return (loop.time() // _POLL_S + 1.1) * _POLL_S

@@ -17,7 +17,7 @@ if TYPE_CHECKING:
     from peermoe.transport.outflows import Outflows
 
 # The transfer time of one chunk, which is how long bulk data can delay a control frame in this process.
-CHUNK_S: Final = TICK_S / 5
+CHUNK_S: Final = 0.4 * TICK_S
 MAX_CHUNK_BYTES: Final = 256 << 10
 
 _MIN_CHUNK_BYTES: Final = 4 << 10
@@ -65,7 +65,7 @@ class Uplink:
     def _flush_frames(self) -> None:
         self._is_flush_scheduled = False
         dirty, self._dirty = self._dirty, {}
-        self._add_credit(CHUNK_S)
+        self._add_credit(CHUNK_S / 2)
         for outflows in dirty:
             if outflows not in self._ready:
                 self._charge_bytes(outflows.write_frames(0))
