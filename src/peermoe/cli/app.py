@@ -21,6 +21,7 @@ _COMMANDS: Final = {
     "status": "peermoe.cli.operation:show_status",
     "doctor": "peermoe.cli.doctor:diagnose_node",
     "predict": "peermoe.cli.prediction:predict_notes",
+    "evaluate": "peermoe.cli.evaluation:evaluate_model",
     "export": "peermoe.cli.prediction:export_model",
     "serve": "peermoe.cli.serve:serve_model",
     "rollback": "peermoe.cli.operation:roll_back_model",

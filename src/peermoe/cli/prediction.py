@@ -2,9 +2,9 @@
 
 import io
 import sys
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 from pathlib import Path
-from typing import Annotated, Any, Final
+from typing import Annotated, Final
 
 import msgspec
 import typer
@@ -14,34 +14,19 @@ from peermoe.cli.node_api import (
     ClinicOption,
     ClusterOption,
     ConfigOption,
-    NodeApi,
     find_clinic,
-    load_node_config,
 )
-from peermoe.config import ClinicConfig, NoteFormat
+from peermoe.cli.predictor import FactoryOption, ModelFileOption, TextColumnOption, open_predictor
+from peermoe.config import NoteFormat
 from peermoe.data.notes import join_cells
 from peermoe.data.table import iterate_rows
 from peermoe.data.workbook import read_table_text
 from peermoe.errors import InputError
-from peermoe.model.export import load_offline_model
-from peermoe.model.registry import resolve_factory
 from peermoe.storage.files import replace_file
 from peermoe.testing.cluster.manifest import load_manifest
 from peermoe.text_files import decode_text
 
-_BATCH_LENGTH: Final = 512
 _EXPORT_TIMEOUT_S: Final = 3600.0
-
-Predictor = Callable[[Sequence[str]], list[dict[str, Any]]]
-
-
-def _create_offline_predictor(model_file: Path, factory: str | None) -> Predictor:
-    model = load_offline_model(model_file, factory and resolve_factory(factory, Path.cwd()))
-    return lambda texts: model.predict_texts(texts).format_rows(model.spec.labels)
-
-
-def _create_online_predictor(api: NodeApi) -> Predictor:
-    return lambda texts: api.request_json("POST", "/v1/predict", {"texts": texts})["predictions"]
 
 
 def _read_rows(
@@ -67,43 +52,26 @@ def predict_notes(
     input_file: Annotated[
         Path | None, typer.Option("--input", help="A CSV, TSV or .xlsx file of notes.")
     ] = None,
-    model_file: Annotated[
-        Path | None, typer.Option("--model-file", "--model", help="Predict offline from this export.")
-    ] = None,
-    factory: Annotated[str | None, typer.Option(help="With --model-file, a custom model's factory.")] = None,
+    model_file: ModelFileOption = None,
+    factory: FactoryOption = None,
     config: ConfigOption = None,
     cluster: ClusterOption = None,
     clinic: ClinicOption = None,
-    text_column: Annotated[
-        list[str] | None, typer.Option(help="Repeat to join several.", show_default="as in --config, or text")
-    ] = None,
+    text_column: TextColumnOption = None,
     file_encoding: Annotated[
         str | None,
         typer.Option(
-            help="The encoding of --input or stdin.", show_default="utf-8, or for --input as in --config"
+            help="The encoding of --input or stdin.", show_default="utf-8, or for --input the clinic's"
         ),
     ] = None,
 ) -> None:
     """Print one JSON line per note: its row, label and probabilities, or why the model abstains."""
-    if bool(model_file) == bool(config or cluster):
-        raise InputError(
-            "give either --model-file, or a running clinic with --config or --cluster and --clinic"
-        )
-    if model_file:
-        predict_labels = _create_offline_predictor(model_file, factory)
-    else:
-        predict_labels = _create_online_predictor(find_clinic(config, cluster, clinic))
-    node_config = config and load_node_config(config)
-    default = node_config.notes if isinstance(node_config, ClinicConfig) else NoteFormat()
-    encoding = file_encoding or (default.encoding if input_file else "utf-8")
-    note_format = NoteFormat(tuple(text_column or default.text_columns), encoding=encoding)
-    rows = _read_rows(texts or [], input_file, note_format)
-    for start in range(0, len(rows), _BATCH_LENGTH):
-        numbers, batch = zip(*rows[start : start + _BATCH_LENGTH], strict=True)
-        lines = [
-            {"row": number, **prediction}
-            for number, prediction in zip(numbers, predict_labels(batch), strict=True)
-        ]
+    predictor = open_predictor(model_file, factory, config, cluster, clinic)
+    encoding = file_encoding or (None if input_file else "utf-8")
+    rows = _read_rows(texts or [], input_file, predictor.create_note_format(text_column, None, encoding))
+    numbers = iter([number for number, _ in rows])
+    for batch in predictor.iterate_batches([text for _, text in rows]):
+        lines = [{"row": next(numbers), **prediction} for prediction in batch]
         typer.echo(msgspec.json.Encoder().encode_lines(lines), nl=False)
 
 

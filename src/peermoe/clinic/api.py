@@ -54,12 +54,12 @@ class ClinicApi:
         self._predictor = Predictor(
             model.load_version, node.training.trainer, spec.labels, node.context.environment
         )
-        prediction = PredictionApi(spec, self._predictor, model.wait_until_readable)
+        prediction = PredictionApi(spec, self._predictor, model.wait_until_readable, node.config.notes)
         self.server = ApiServer(node.config, node.endpoint, self._get_metrics)
         self.server.application.add_routes(
             [
                 web.get("/v1/status", self._get_status),
-                web.post("/v1/predict", prediction.answer_request),
+                *prediction.list_routes(),
                 web.get("/v1/experts", self._list_experts),
                 web.get("/v1/experts/{expert}", self._get_expert),
                 web.get("/v1/experts/{expert}/weights", self._get_weights),

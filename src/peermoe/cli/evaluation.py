@@ -1,0 +1,133 @@
+"""`peermoe evaluate`: scores a running clinic or an export on labelled notes."""
+
+from collections.abc import Sequence
+from pathlib import Path
+from typing import Annotated
+
+import msgspec
+import numpy as np
+import typer
+
+from peermoe.cli import options
+from peermoe.cli.node_api import ClinicOption, ClusterOption, ConfigOption, load_node_config
+from peermoe.cli.predictor import FactoryOption, ModelFileOption, Predictor, TextColumnOption, open_predictor
+from peermoe.config import ClinicConfig, NoteFormat
+from peermoe.data.exports import check_exports
+from peermoe.data.notes import DEFAULT_LABELS, Notes, read_notes
+from peermoe.errors import InputError
+from peermoe.model.evaluation import Evaluation, evaluate_predictions
+from peermoe.model.prediction import Predictions
+from peermoe.testing.cluster.manifest import load_manifest
+
+# A wider confusion matrix does not fit a terminal, so only its largest entries are printed.
+_MAX_MATRIX_LABEL_COUNT = 12
+
+
+def _read_test_notes(
+    config: Path | None,
+    cluster: Path | None,
+    clinic: str | None,
+    labels: Sequence[str],
+    note_format: NoteFormat,
+) -> Notes:
+    if cluster:
+        config = next(
+            Path(node.config_file) for node in load_manifest(cluster).clinics if node.name == clinic
+        )
+    node_config = load_node_config(config) if config else None
+    if not isinstance(node_config, ClinicConfig) or node_config.data_directory is None:
+        raise InputError("give the labelled notes in --input FILE")
+    if (notes := check_exports(node_config.data_directory, labels, note_format).test) is None:
+        raise InputError(f"{node_config.data_directory} has no test.csv; give labelled notes in --input FILE")
+    return notes
+
+
+def _find_urgent_indices(text: str | None, labels: Sequence[str]) -> list[int]:
+    if text is None:
+        is_acuity = len(labels) > 2 and tuple(labels) == DEFAULT_LABELS[: len(labels)]
+        return [0, 1] if is_acuity else []
+    urgent_labels = options.parse_labels(text)
+    if not set(urgent_labels) <= set(labels):
+        raise InputError(f"--urgent-labels is {text!r}; expected some of: {', '.join(labels)}")
+    return [labels.index(label) for label in urgent_labels]
+
+
+def _collect_predictions(predictor: Predictor, texts: Sequence[str]) -> Predictions:
+    rows = [row for batch in predictor.iterate_batches(texts) for row in batch]
+    probabilities = [[row["probabilities"][label] for label in predictor.labels] for row in rows]
+    return Predictions(np.array(probabilities, np.float32), [row.get("abstain_reason") for row in rows])
+
+
+def _format_confusions(matrix: list[list[int]], labels: Sequence[str]) -> list[str]:
+    names = [*labels, "abstained"]
+    if len(labels) > _MAX_MATRIX_LABEL_COUNT:
+        errors = [
+            (count, i, j) for i, row in enumerate(matrix) for j, count in enumerate(row) if count and i != j
+        ]
+        largest = sorted(errors, reverse=True)[:_MAX_MATRIX_LABEL_COUNT]
+        return [
+            "Commonest errors (--json has all):",
+            *(f"{n:6}  {names[i]} -> {names[j]}" for n, i, j in largest),
+        ]
+    cells = [["", *names], *([label, *map(str, row)] for label, row in zip(labels, matrix, strict=True))]
+    widths = [max(map(len, column)) + 2 for column in zip(*cells, strict=True)]
+    return ["True labels (rows) and predictions:", *("".join(map(str.rjust, row, widths)) for row in cells)]
+
+
+def _format_evaluation(result: Evaluation, labels: Sequence[str], urgent_indices: Sequence[int]) -> str:
+    reasons = "".join(f", {count} {reason}" for reason, count in result.abstain_reasons.items())
+    lines = [
+        f"Notes              {result.note_count}",
+        f"Accuracy           {result.accuracy:.1%}",
+        f"Abstentions        {result.abstention_rate:.1%}{reasons}",
+    ]
+    if result.under_triage_rate is not None:
+        urgent = " or ".join(labels[index] for index in urgent_indices)
+        lines.append(f"Under-triage       {result.under_triage_rate:.1%} of the notes labelled {urgent}")
+    if result.calibration_error is not None:
+        lines += [f"Calibration error  {result.calibration_error:.3f}", "", "Probability  Accuracy  Notes"]
+        lines += [
+            f"{b.mean_probability:11.0%}  {b.accuracy:8.0%}  {b.note_count:5}" for b in result.calibration
+        ]
+    return "\n".join([*lines, "", *_format_confusions(result.confusion_matrix, labels)])
+
+
+def evaluate_model(
+    input_file: Annotated[
+        Path | None, typer.Option("--input", help="Labelled notes.", show_default="the clinic's test.csv")
+    ] = None,
+    model_file: ModelFileOption = None,
+    factory: FactoryOption = None,
+    config: ConfigOption = None,
+    cluster: ClusterOption = None,
+    clinic: ClinicOption = None,
+    text_column: TextColumnOption = None,
+    label_column: Annotated[str | None, typer.Option(show_default="the clinic's, or label")] = None,
+    file_encoding: Annotated[str | None, typer.Option(show_default="the clinic's, or utf-8")] = None,
+    urgent_labels: Annotated[
+        str | None, typer.Option(help="Comma-separated, for under-triage.", show_default="1,2 of acuity")
+    ] = None,
+    as_json: Annotated[bool, typer.Option("--json", help="Print one JSON object.")] = False,
+) -> None:
+    """Print accuracy, under-triage, calibration, abstentions and the confusion matrix."""
+    predictor = open_predictor(model_file, factory, config, cluster, clinic)
+    labels, note_format = (
+        predictor.labels,
+        predictor.create_note_format(text_column, label_column, file_encoding),
+    )
+    urgent_indices = _find_urgent_indices(urgent_labels, labels)
+    if input_file:
+        notes = read_notes(input_file, labels, note_format)
+    else:
+        notes = _read_test_notes(config, cluster, clinic, labels, note_format)
+    if not notes.texts:
+        raise InputError(f"{input_file or 'test.csv'} has no row with both a text and a label")
+    if notes.skipped_row_count:
+        typer.echo(f"Skipped {notes.skipped_row_count} rows without a text or a valid label.", err=True)
+    result = evaluate_predictions(
+        _collect_predictions(predictor, notes.texts), notes.label_indices, urgent_indices
+    )
+    if as_json:
+        typer.echo(msgspec.json.encode({"labels": labels, **msgspec.structs.asdict(result)}))
+    else:
+        typer.echo(_format_evaluation(result, labels, urgent_indices))

@@ -1,0 +1,83 @@
+"""The model that `predict` and `evaluate` query: an export, or a running clinic."""
+
+from collections.abc import Callable, Iterator, Sequence
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Annotated, Any, Final
+
+import typer
+
+from peermoe.cli.node_api import find_clinic
+from peermoe.config import NoteFormat
+from peermoe.data.schema import bind_columns
+from peermoe.errors import InputError
+from peermoe.model.export import load_offline_model
+from peermoe.model.registry import resolve_factory
+
+_BATCH_LENGTH: Final = 512
+
+Row = dict[str, Any]
+
+ModelFileOption = Annotated[
+    Path | None, typer.Option("--model-file", "--model", help="Use this export, without a network.")
+]
+FactoryOption = Annotated[str | None, typer.Option(help="With --model-file, a custom model's factory.")]
+TextColumnOption = Annotated[
+    list[str] | None, typer.Option(help="Repeat for several columns.", show_default="the model's")
+]
+
+
+@dataclass(frozen=True)
+class Predictor:
+    labels: Sequence[str]
+    # The network's columns, or none if it reads free text.
+    columns: Sequence[str]
+    # How the clinic reads its own exports.
+    note_format: NoteFormat
+    predict_batch: Callable[[Sequence[str]], list[Row]]
+
+    def create_note_format(
+        self, text_columns: Sequence[str] | None, label_column: str | None, encoding: str | None
+    ) -> NoteFormat:
+        """Raises InputError if `text_columns` differ from the network's."""
+        default = self.note_format
+        note_format = NoteFormat(
+            tuple(text_columns or default.text_columns),
+            label_column or default.label_column,
+            encoding or default.encoding,
+        )
+        return bind_columns(note_format, self.columns)
+
+    def iterate_batches(self, texts: Sequence[str]) -> Iterator[list[Row]]:
+        for start in range(0, len(texts), _BATCH_LENGTH):
+            yield self.predict_batch(texts[start : start + _BATCH_LENGTH])
+
+
+def open_predictor(
+    model_file: Path | None,
+    factory: str | None,
+    config: Path | None,
+    cluster: Path | None,
+    clinic: str | None,
+) -> Predictor:
+    if bool(model_file) == bool(config or cluster):
+        raise InputError(
+            "give either --model-file, or a running clinic with --config or --cluster and --clinic"
+        )
+    if model_file:
+        model = load_offline_model(model_file, factory and resolve_factory(factory, Path.cwd()))
+        labels = model.spec.labels
+        return Predictor(
+            labels,
+            model.spec.columns or (),
+            NoteFormat(),
+            lambda texts: model.predict_texts(texts).format_rows(labels),
+        )
+    api = find_clinic(config, cluster, clinic)
+    schema = api.request_json("GET", "/v1/schema")
+    return Predictor(
+        schema["labels"],
+        schema["columns"],
+        NoteFormat(tuple(schema["text_columns"]), schema["label_column"], schema["encoding"]),
+        lambda texts: api.request_json("POST", "/v1/predict", {"texts": texts})["predictions"],
+    )

@@ -1,0 +1,81 @@
+"""Structured columns and `peermoe evaluate`, on one cluster."""
+
+import csv
+import json
+
+import pytest
+
+from benchmarks.short_rows import COLUMNS, write_data_directory
+from tests.support.cluster import LocalCluster
+from tests.support.commands import run_peermoe
+
+CLINIC = "site-0000"
+RECORD = dict(zip(COLUMNS, ["cough", 50, "walk in", 98.1, 80, 17, 98, 134, 76, 3], strict=True))
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("columns")
+    write_data_directory(5, 1000, 0, directory / "data")
+    columns = [argument for column in COLUMNS for argument in ("--text-column", column)]
+    with LocalCluster(
+        directory, "--rounds", 6, "--keep-running", *columns, data_directory=directory / "data"
+    ) as cluster:
+        cluster.wait_for_report()
+        run_peermoe("export", "--personal", *list_clinic_options(cluster), "--output", directory / "model")
+        yield cluster
+
+
+def list_clinic_options(cluster):
+    return "--cluster", cluster.manifest_file, "--clinic", CLINIC
+
+
+def predict_urgency(cluster, **body):
+    predictions = cluster.post_json(CLINIC, "/v1/predict", body)["predictions"]
+    return [row["probabilities"]["1"] + row["probabilities"]["2"] for row in predictions]
+
+
+def test_abnormal_vital_signs_raise_the_urgency_of_a_record(cluster):
+    abnormal = RECORD | {"o2sat": 86, "heartrate": 135, "sbp": 80, "resprate": 28}
+    normal_urgency, abnormal_urgency = predict_urgency(cluster, records=[RECORD, abnormal])
+    assert abnormal_urgency > normal_urgency + 0.25
+
+
+def test_every_spelling_of_a_record_gets_the_same_answer(cluster):
+    respelled = {name.upper(): f" {value} " for name, value in reversed(RECORD.items())} | {"label": 1}
+    text = "cough" + "".join(f" {name} {value}" for name, value in list(RECORD.items())[1:])
+    urgencies = predict_urgency(cluster, records=[RECORD, respelled]) + predict_urgency(cluster, texts=[text])
+    assert urgencies == pytest.approx([urgencies[0]] * 3, abs=0.02)
+
+
+def test_another_layout_is_refused_online_and_offline(cluster, tmp_path):
+    response = cluster.send_request(
+        CLINIC, "POST", "/v1/predict", {"records": [RECORD, {"complaint": "cough"}]}
+    )
+    assert (response.status, b"records[1] has no column 'age'" in response.body) == (400, True)
+    (path := tmp_path / "notes.csv").write_text("complaint,age\ncough,50\n")
+    for arguments, message in [((), "'arrival'"), (("--text-column", "complaint"), "this network's are")]:
+        command = ("predict", "--model-file", cluster.directory / "model", "--input", path, *arguments)
+        result = run_peermoe(*command, expected_code=2)
+        assert message in result.stderr
+
+
+def test_evaluate_agrees_with_predict_for_a_clinic_and_its_export(cluster):
+    test_file = cluster.data_directory / CLINIC / "test.csv"
+    with test_file.open() as file:
+        rows = list(csv.DictReader(file))
+    predictions = cluster.post_json(CLINIC, "/v1/predict", {"records": rows})["predictions"]
+    pairs = [(row["label"], prediction["label"]) for row, prediction in zip(rows, predictions, strict=True)]
+    urgent = [predicted for label, predicted in pairs if label in "12"]
+    for arguments in (
+        list_clinic_options(cluster),
+        ("--model-file", cluster.directory / "model", "--input", test_file),
+    ):
+        result = json.loads(run_peermoe("evaluate", "--json", *arguments).stdout)
+        assert result["confusion_matrix"] == [
+            [pairs.count((a, b)) for b in (*"12345", None)] for a in "12345"
+        ]
+        assert result["under_triage_rate"] == pytest.approx(
+            1 - sum(p in ("1", "2") for p in urgent) / len(urgent)
+        )
+    assert f"Accuracy           {result['accuracy']:.1%}" in run_peermoe("evaluate", *arguments).stdout
