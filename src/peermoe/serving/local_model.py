@@ -78,6 +78,8 @@ class LocalModel:
         # (round, the heads' versions when it closed)
         self._closed_rounds: deque[tuple[int, dict[int, int]]] = deque(maxlen=len(self.experts))
         self._doubtful_heads: set[int] = set()
+        # Experts for which a reader has waited in vain since their last head. Further readers do not wait.
+        self._timed_out: set[int] = set()
         # The retries since downloads began to fail, or since the round began.
         self._attempt_count = 0
         self._is_advance_scheduled = False
@@ -107,6 +109,7 @@ class LocalModel:
         for head in heads:
             if self._planner.handle_head(head):
                 self._doubtful_heads.discard(head.expert)
+                self._timed_out.discard(head.expert)
             else:
                 self._doubtful_heads.add(head.expert)
                 self._has_failure.notify_waiters()
@@ -152,9 +155,9 @@ class LocalModel:
         def list_missing() -> list[int]:
             return [e for e, version in min_versions.items() if self.get_version(e) < max(version, 0)]
 
-        def find_unknown() -> int | None:
+        def list_unknown() -> list[int]:
             heads = self.heads
-            return next((e for e in missing if e not in heads or heads[e].version < min_versions[e]), None)
+            return [e for e in missing if e not in heads or heads[e].version < min_versions[e]]
 
         def find_failed() -> int | None:
             counts = self._planner.failure_counts
@@ -166,9 +169,8 @@ class LocalModel:
         self._waiter_counts += waiters
         try:
             self._hasten_downloads(waiters)
-            await self._changed.wait_until(lambda: find_unknown() is None, _HEAD_TIMEOUT_S)
-            if (expert := find_unknown()) is not None:
-                raise self._describe_missing(expert, min_versions[expert])
+            if unknown := await self._wait_briefly(list_unknown):
+                raise self._describe_missing(unknown[0], min_versions[unknown[0]])
             await self._changed.wait_until(lambda: not list_missing() or find_failed() is not None)
             if (expert := find_failed()) is not None:
                 subject = f"version {self.heads[expert].version} of expert {format_expert(expert)}"
@@ -195,9 +197,9 @@ class LocalModel:
             )
 
     def check_caught_up(self) -> None:
-        if not self.is_caught_up:
-            self.check_joined()
-            missing = [format_expert(expert) for expert in self.experts if self.get_version(expert) < 0]
+        self.check_joined()
+        experts = () if self.is_caught_up else self.experts
+        if missing := [format_expert(expert) for expert in experts if self.get_version(expert) < 0]:
             raise RefusalError("catching_up", f"this clinic is still fetching the experts {missing}")
 
     async def wait_until_readable(self, min_versions: Mapping[int, int]) -> None:
@@ -205,15 +207,14 @@ class LocalModel:
         if min_versions or not self.is_caught_up:
             self.check_joined()
 
-            def find_missing() -> int | None:
-                return next((e for e, version in min_versions.items() if self.get_version(e) < version), None)
+            def list_missing() -> list[int]:
+                required = dict.fromkeys(() if self.is_caught_up else self.experts, 0) | dict(min_versions)
+                return [e for e, version in required.items() if self.get_version(e) < max(version, 0)]
 
-            await self._changed.wait_until(
-                lambda: self.is_caught_up and find_missing() is None, _HEAD_TIMEOUT_S
-            )
+            missing = await self._wait_briefly(list_missing)
             self.check_caught_up()
-            if (expert := find_missing()) is not None:
-                raise self._describe_missing(expert, min_versions[expert])
+            if missing:
+                raise self._describe_missing(missing[0], min_versions.get(missing[0], 0))
 
     def get_version(self, expert: int) -> int:
         """Return the number of the served version, or -1 if there is none."""
@@ -266,6 +267,12 @@ class LocalModel:
         if served and served.digest == digest:
             return served.weights
         return await self._worker.run_function(self._store.read_blob, expert, digest)
+
+    async def _wait_briefly(self, list_missing: Callable[[], list[int]]) -> list[int]:
+        if self._timed_out.isdisjoint(list_missing()):
+            await self._changed.wait_until(lambda: not list_missing(), _HEAD_TIMEOUT_S)
+        self._timed_out.update(missing := list_missing())
+        return missing
 
     def _describe_missing(self, expert: int, min_version: int) -> RefusalError:
         subject, version = f"expert {format_expert(expert)}", self.get_version(expert)
