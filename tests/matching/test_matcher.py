@@ -3,7 +3,8 @@ import pytest
 
 from peermoe.errors import InputError
 from peermoe.matching import STRATEGIES, create_matcher
-from peermoe.matching.protocol import Cohorts, MatchReport, Move, Split
+from peermoe.matching.profiles import create_signature_report
+from peermoe.matching.protocol import Cohorts, MatchReport, Move, SignatureRequest, Split
 from peermoe.matching.reconcile import reconcile_partition
 from peermoe.model.builtin import create_spec
 from peermoe.model.protocol import HeldOutScore, Signature
@@ -55,6 +56,33 @@ def test_only_the_conflicting_experts_split_and_the_majority_keeps_the_root(fiel
 @pytest.mark.parametrize("strategy", ["usage", "proxy"])
 def test_other_strategies_do_not_see_a_conflict_in_labelling(strategy):
     assert create_matcher(strategy, SPEC).decide_changes(6, create_cohorts(), create_reports(0.6)) == []
+
+
+def create_residuals(note_counts, value):
+    residual = np.array([value, 0], "<f2").tobytes()
+    return {expert: Signature(count, b"proxy!", residual) for expert, count in note_counts.items()}
+
+
+def test_a_clinic_with_one_note_per_expert_finds_its_group_without_sending_a_signature():
+    matcher, reports = create_matcher("residual", SPEC), create_reports(0.6)
+    matcher.decide_changes(6, create_cohorts(), reports)
+    request = matcher.create_requests(10, create_cohorts(MINORITY), USAGE)[CLINICS[0]].signature_request
+    for clinic, value in (("like-minority", 0.6), ("like-majority", 0.0)):
+        reports[clinic] = create_signature_report(create_residuals({1: 1, 2: 1, 3: 2}, value), request, SPEC)
+        assert not reports[clinic].signatures
+    assert create_signature_report(create_residuals({1: 1, 2: 1}, 0.6), request, SPEC) == MatchReport()
+    changes = matcher.decide_changes(10, create_cohorts(MINORITY), reports)
+    assert changes == [Move(expert, 100 + expert, ["like-minority"]) for expert in CONFLICTING_EXPERTS]
+
+
+def test_a_report_has_only_the_requested_field_of_at_least_three_notes():
+    signatures = create_residuals({1: 2, 2: 3}, 0.5)
+    assert create_signature_report(signatures, SignatureRequest("residual"), SPEC).signatures == {
+        2: Signature(3, b"", signatures[2].residual)
+    }
+    assert create_signature_report(signatures, SignatureRequest("proxy"), SPEC).signatures == {
+        2: Signature(3, b"proxy!", b"")
+    }
 
 
 def test_random_cohorts_have_the_same_sizes_and_other_members():

@@ -147,9 +147,9 @@ def test_no_frame_between_nodes_has_an_identifier(planted_run):
 def test_signatures_carry_no_proxy_under_residual_matching(planted_run):
     cluster, _ = planted_run
     frames = b"".join(read_files(cluster.directory / "frames").values())
-    # A signature is the MessagePack array [note count, proxy, residual]. A proxy has 48 bytes, a residual 10.
-    assert re.search(rb"\x93.\xc4\x00\xc4\x0a", frames, re.DOTALL)
-    assert not re.search(rb"\x93.\xc4\x30.{48}\xc4\x0a", frames, re.DOTALL)
+    # A signature is the MessagePack array [note count, proxy, residual]. A proxy has 48 bytes.
+    assert re.search(rb"\x93.\xc4\x00\xc4[\x02\x08]", frames, re.DOTALL)
+    assert not re.search(rb"\x93.\xc4\x30.{48}\xc4[\x02\x08]", frames, re.DOTALL)
 
 
 def test_no_answer_metric_export_or_ledger_record_has_an_identifier(planted_run):

@@ -25,6 +25,7 @@ from peermoe.clinic.training import Training
 from peermoe.clinic.witness_link import WitnessLink
 from peermoe.config import ClinicConfig
 from peermoe.data.exports import ExportDirectory
+from peermoe.data.schema import bind_columns
 from peermoe.environment import HOST_ENVIRONMENT, Environment
 from peermoe.errors import InputError, RefusalError
 from peermoe.ledger.records import NetworkCreated
@@ -110,7 +111,11 @@ class ClinicNode:
         exports = (
             None
             if config.data_directory is None
-            else ExportDirectory(config.data_directory, genesis.model.labels, config.notes)
+            else ExportDirectory(
+                config.data_directory,
+                genesis.model.labels,
+                bind_columns(config.notes, genesis.model.columns or ()),
+            )
         )
         self.training = Training(
             context, self.model, self._definition.create_trainer(name), exports, config.train

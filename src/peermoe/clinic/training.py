@@ -8,6 +8,7 @@ from collections.abc import Callable, Collection, Sequence
 from functools import partial
 from typing import NamedTuple, TypeVar
 
+import msgspec
 import numpy as np
 
 from peermoe.blobs.store import compute_digest
@@ -16,7 +17,8 @@ from peermoe.clinic.watchdog import TrainerWatchdog
 from peermoe.data.exports import ExportDirectory
 from peermoe.data.notes import Notes
 from peermoe.errors import RefusalError
-from peermoe.matching.protocol import MatchReport, restrict_signatures
+from peermoe.matching.profiles import create_signature_report
+from peermoe.matching.protocol import MatchReport
 from peermoe.model.prediction import compute_predictions
 from peermoe.model.protocol import (
     SHARED,
@@ -169,15 +171,17 @@ class Training:
         def finish() -> tuple[Tensors, float | None, MatchReport]:
             self._poll_exports()
             snapshot = Snapshot(model.load_version) if closing.refreshes_all else self._create_snapshot()
-            shared, load_expert, signatures = snapshot[SHARED].tensors, _create_loader(snapshot), {}
+            shared, load_expert, report = snapshot[SHARED].tensors, _create_loader(snapshot), MatchReport()
             self.trainer.personalise_model(closing.round, shared, load_expert)
-            if closing.signature_field:
+            if closing.signature_request:
                 signatures = self.trainer.compute_signatures(shared, load_expert)
-                signatures = restrict_signatures(signatures, closing.signature_field)
+                report = create_signature_report(
+                    signatures, closing.signature_request, self._context.genesis.model
+                )
             return (
                 shared,
                 self._evaluate_accuracy(snapshot) if is_caught_up else None,
-                MatchReport(signatures),
+                report,
             )
 
         shared, accuracy, report = await self.run_trainer(finish)
@@ -189,7 +193,9 @@ class Training:
                 scores[head.expert][head.lineage] = await self.run_trainer(score)
             except RefusalError as error:
                 self._context.link.report_problem(error.code, str(error))
-        return accuracy, MatchReport(report.signatures, {expert: s for expert, s in scores.items() if s})
+        return accuracy, msgspec.structs.replace(
+            report, scores={expert: s for expert, s in scores.items() if s}
+        )
 
     async def _wait_for_used_experts(self) -> None:
         """After a restart. The trainer's loader never waits for the network."""

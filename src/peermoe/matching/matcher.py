@@ -11,10 +11,20 @@ from numpy.typing import NDArray
 from peermoe.errors import InputError
 from peermoe.matching.confirmation import SplitConfirmation
 from peermoe.matching.mixture import Mixture, partition_groups
-from peermoe.matching.protocol import Cohorts, Matcher, MatchReport, MatchRequest, Move, SignatureField, Split
+from peermoe.matching.profiles import encode_profiles, stack_group_scores
+from peermoe.matching.protocol import (
+    Cohorts,
+    Matcher,
+    MatchReport,
+    MatchRequest,
+    Move,
+    SignatureField,
+    SignatureRequest,
+    Split,
+)
 from peermoe.matching.reconcile import reconcile_partition
 from peermoe.matching.signatures import SignatureTable, stack_signatures
-from peermoe.model.protocol import ModelSpec
+from peermoe.model.protocol import ModelSpec, Vector
 
 _FIRST_SIGNATURE_ROUND: Final = 6
 _INTERVAL: Final = 4
@@ -59,6 +69,9 @@ class SignatureMatcher:
         self._expert_count = expert_count
         self._confirmation = SplitConfirmation()
         self._live_clinic_count = 0
+        # The last fit: the request that publishes it, and each clinic's group.
+        self._request = SignatureRequest(strategy.field) if strategy.field else None
+        self._groups: dict[str, int] = {}
 
     def create_requests(
         self, round_number: int, cohorts: Cohorts, usage: Mapping[str, Mapping[int, int]]
@@ -68,7 +81,7 @@ class SignatureMatcher:
             return {}
         phase = (round_number - _FIRST_SIGNATURE_ROUND) % _INTERVAL
         if phase == 0:
-            return dict.fromkeys(usage, MatchRequest(self._strategy.field))
+            return dict.fromkeys(usage, MatchRequest(self._request))
         if phase == _INTERVAL - 1 and self._strategy.confirms_splits:
             candidates = self._confirmation.select_candidates(round_number, cohorts, usage)
             return {clinic: MatchRequest(candidates=values) for clinic, values in candidates.items()}
@@ -84,10 +97,10 @@ class SignatureMatcher:
         table = stack_signatures(reports, self._strategy.field, self._expert_count)
         if table is None or len(table.clinics) < _MIN_REPORTING_FRACTION * self._live_clinic_count:
             return []
-        return self._regroup_clinics(round_number, cohorts, table)
+        return self._regroup_clinics(round_number, cohorts, table, reports)
 
     def _regroup_clinics(
-        self, round_number: int, cohorts: Cohorts, table: SignatureTable
+        self, round_number: int, cohorts: Cohorts, table: SignatureTable, reports: Mapping[str, MatchReport]
     ) -> list[Split | Move]:
         mixture = Mixture(table)
         ages = [
@@ -96,8 +109,14 @@ class SignatureMatcher:
             for lineage, created_round in lineages.items()
             if lineage != expert
         ]
-        groups = mixture.find_groups(is_established=max(ages, default=0) >= _ESTABLISHED_AGE)
+        probabilities = mixture.fit_groups(is_established=max(ages, default=0) >= _ESTABLISHED_AGE)
+        groups = self._assign_groups(table, probabilities, reports)
         memberships = np.eye(groups.max() + 1, dtype=np.float32)[groups]
+        assert self._request
+        self._request = SignatureRequest(
+            self._request.field, memberships.shape[1], encode_profiles(table, memberships)
+        )
+        self._groups = dict(zip(table.clinics, groups.tolist(), strict=True))
         sums, totals = mixture.compute_group_sums(memberships)
         user_counts = memberships.T @ (table.weights > 0)
         clinics = table.clinics
@@ -117,6 +136,20 @@ class SignatureMatcher:
             members = [[clinic for clinic in part if clinic not in barred] for part in members]
             changes += reconcile_partition(expert, members, lineages)
         return changes
+
+    def _assign_groups(
+        self, table: SignatureTable, probabilities: Vector, reports: Mapping[str, MatchReport]
+    ) -> NDArray[np.intp]:
+        """Add the clinics' scores of the previous groups to the new groups that have the same members."""
+        scores = np.log(probabilities + 1e-20)
+        if self._request and self._request.profiles:
+            previous = np.array([self._groups.get(clinic, -1) for clinic in table.clinics])
+            overlaps = probabilities.T @ (previous[:, None] == np.arange(self._request.group_count))
+            scores += stack_group_scores(reports, table.clinics, self._request.group_count)[
+                :, overlaps.argmax(axis=1)
+            ]
+        # A group that lost all its members gets no number.
+        return np.unique(scores.argmax(axis=1), return_inverse=True)[1]
 
 
 def _compute_thresholds(memberships: NDArray[np.float32], lineages: NDArray[np.intp]) -> NDArray[np.float32]:

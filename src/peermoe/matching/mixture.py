@@ -8,7 +8,6 @@ from dataclasses import dataclass
 from typing import Final
 
 import numpy as np
-from numpy.typing import NDArray
 
 from peermoe.matching.signatures import SignatureTable
 from peermoe.model.protocol import Vector
@@ -47,8 +46,11 @@ class Mixture:
         self.dimensions = total_squares / np.maximum(is_present.sum(axis=0), 1)
         self._signature_dimensions = is_present * self.dimensions
 
-    def find_groups(self, is_established: bool) -> NDArray[np.intp]:
-        """Return each clinic's group. Groups are bisected while that predicts left-out clinics better."""
+    def fit_groups(self, is_established: bool) -> Vector:
+        """Return each clinic's probability of each group.
+
+        Groups are bisected while that predicts left-out clinics better.
+        """
         clinic_count = len(self._weights)
         min_gain = (
             _MIN_ESTABLISHED_GAIN if is_established else _MIN_GAIN
@@ -66,8 +68,7 @@ class Mixture:
             if gain < min_gain or sizes.min() < _MIN_GROUP_SIZE:
                 break
             best = trial
-        groups: NDArray[np.intp] = best.responsibilities.argmax(axis=1)
-        return groups
+        return best.responsibilities
 
     def compute_group_sums(self, responsibilities: Vector) -> tuple[Vector, Vector]:
         """Return the weighted sums (groups, experts, dimensions) and total weights (groups, experts)."""

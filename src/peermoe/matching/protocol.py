@@ -26,12 +26,19 @@ class Cohorts:
         return self.assignments.get(clinic, {}).get(expert, expert)
 
 
+class SignatureRequest(msgspec.Struct, frozen=True, array_like=True):
+    # The part of its signatures that the matcher reads. No other part may leave the clinic.
+    field: SignatureField
+    # The groups of the matcher's previous fit; see `peermoe.matching.profiles`.
+    group_count: int = 0
+    profiles: bytes = b""
+
+
 @dataclass(frozen=True)
 class MatchRequest:
     """What a clinic reports after the round's merges."""
 
-    # The part of its signatures that the matcher reads. No other part may leave the clinic.
-    signature_field: SignatureField | None = None
+    signature_request: SignatureRequest | None = None
     # expert -> lineages whose heads the clinic fetches and scores on held-out notes
     candidates: Mapping[int, Sequence[int]] | None = None
 
@@ -40,16 +47,8 @@ class MatchReport(msgspec.Struct, frozen=True, array_like=True):
     signatures: dict[int, Signature] = {}
     # expert -> lineage -> score. A head that could not be fetched is absent.
     scores: dict[int, dict[int, HeldOutScore]] = {}
-
-
-def restrict_signatures(signatures: Mapping[int, Signature], field: SignatureField) -> dict[int, Signature]:
-    """Return the signatures that have `field`, with the other field emptied."""
-    other_field = "proxy" if field == "residual" else "residual"
-    return {
-        expert: msgspec.structs.replace(signature, **{other_field: b""})
-        for expert, signature in signatures.items()
-        if getattr(signature, field)
-    }
+    # The log-likelihood of the notes without a signature under each of the request's groups.
+    group_scores: list[float] = []
 
 
 @dataclass(frozen=True)

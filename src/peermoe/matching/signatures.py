@@ -6,6 +6,7 @@ from dataclasses import dataclass
 from typing import Final
 
 import numpy as np
+from numpy.typing import NDArray
 
 from peermoe.matching.protocol import MatchReport, SignatureField
 from peermoe.model.protocol import Vector
@@ -23,13 +24,20 @@ class SignatureTable:
     values: Vector
     # (clinics, experts), zero where a clinic has no signature
     weights: Vector
+    # `values` as the clinics reported them
+    raw_values: Vector
+
+
+def compute_weights(note_counts: NDArray[np.intp]) -> NDArray[np.float64]:
+    """Return the precision of signatures, in notes."""
+    return 1 / (1 / note_counts + 1 / _SATURATION_NOTE_COUNT)
 
 
 def stack_signatures(
     reports: Mapping[str, MatchReport], field: SignatureField, expert_count: int
 ) -> SignatureTable | None:
     """Ignores malformed signatures. Returns None if no valid one remains."""
-    clinics = sorted(clinic for clinic, report in reports.items() if report.signatures)
+    clinics = sorted(clinic for clinic, report in reports.items() if report.signatures or report.group_scores)
     entries = [
         (row, expert, min(signature.note_count, 1 << 20), getattr(signature, field))
         for row, clinic in enumerate(clinics)
@@ -46,10 +54,10 @@ def stack_signatures(
     # Residuals and proxies are means of vectors no longer than the square root of 2.
     vectors = np.where(is_finite[:, None], vectors, 0).clip(-2, 2)
     weights = np.zeros((len(clinics), expert_count), np.float32)
-    weights[rows, experts] = is_finite / (1 / np.array(counts) + 1 / _SATURATION_NOTE_COUNT)
+    weights[rows, experts] = is_finite * compute_weights(np.array(counts))
     values = np.zeros((*weights.shape, vectors.shape[1]), np.float32)
     values[rows, experts] = vectors
-    return SignatureTable(clinics, _whiten_values(values, weights), weights)
+    return SignatureTable(clinics, _whiten_values(values, weights), weights, values)
 
 
 def _whiten_values(values: Vector, weights: Vector) -> Vector:

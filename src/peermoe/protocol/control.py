@@ -13,7 +13,7 @@ from peermoe.blobs.messages import Count
 from peermoe.blobs.plan import MergePlan, Term
 from peermoe.blobs.store import Digest, Pin
 from peermoe.config import Address
-from peermoe.matching.protocol import MatchReport, SignatureField
+from peermoe.matching.protocol import MatchReport, SignatureRequest
 from peermoe.model.aggregation import MAX_SCALAR_COUNT
 from peermoe.model.masking import Envelope, PublicKey, SumTerms
 from peermoe.model.protocol import ModelSpec
@@ -347,7 +347,7 @@ class RoundClosing(_Message, frozen=True):
     round: int
     # True if no training round follows at once, so that every served expert can be refreshed.
     refreshes_all: bool
-    signature_field: SignatureField | None = None
+    signature_request: SignatureRequest | None = None
     candidates: list[Head] = []
 
 

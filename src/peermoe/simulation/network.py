@@ -5,6 +5,7 @@ from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import Final
 
+import msgspec
 import numpy as np
 
 from peermoe.blobs.codec import DEFAULT_ENCODING, ENCODINGS, Buffer
@@ -20,6 +21,7 @@ from peermoe.blobs.merge_rule import (
 )
 from peermoe.blobs.step import apply_steps, encode_step
 from peermoe.blobs.update_codec import UpdateCodec
+from peermoe.matching.profiles import create_signature_report
 from peermoe.matching.protocol import (
     Cohorts,
     Matcher,
@@ -27,7 +29,6 @@ from peermoe.matching.protocol import (
     MatchRequest,
     Move,
     Split,
-    restrict_signatures,
 )
 from peermoe.model.aggregation import aggregate_updates
 from peermoe.model.filtering import filter_model
@@ -261,10 +262,10 @@ class SimulatedNetwork:
     def _create_report(self, clinic: str, request: MatchRequest) -> MatchReport:
         trainer = self.trainers[clinic]
         loader = self._create_loader(clinic)
-        field = request.signature_field
-        signatures = (
-            restrict_signatures(trainer.compute_signatures(self.shared, loader), field) if field else {}
-        )
+        report = MatchReport()
+        if request.signature_request:
+            signatures = trainer.compute_signatures(self.shared, loader)
+            report = create_signature_report(signatures, request.signature_request, self.model.spec)
         scores: dict[int, dict[int, HeldOutScore]] = defaultdict(dict)
         for expert, lineages in (request.candidates or {}).items():
             for lineage in lineages:
@@ -272,7 +273,7 @@ class SimulatedNetwork:
                 scores[expert][lineage] = trainer.score_expert(expert, self.shared, head.tensors)
                 if head is not self._served[clinic].get(expert):
                     self.peer_bytes += self._layout.expert.file_size
-        return MatchReport(signatures, dict(scores))
+        return msgspec.structs.replace(report, scores=dict(scores))
 
     def _apply_change(self, change: Split | Move) -> None:
         """Raises ValueError on a change that the ledger would refuse."""

@@ -302,7 +302,7 @@ class Scheduler:
                 for lineages in (request.candidates or {}).values()
                 for lineage in lineages
             ]
-            message = RoundClosing(current.number, refreshes_all, request.signature_field, candidates)
+            message = RoundClosing(current.number, refreshes_all, request.signature_request, candidates)
             self._context.outbox.send_message(clinic, message)
         self._closing = _Closing(
             self._fleet.now + self.deadline_s / 2, current.create_closing_timer(), connected

@@ -115,7 +115,7 @@ class BuiltinTrainer:
             self._offsets = personal.fit_offsets(logits.sum(axis=0), notes.labels[rows], routes)
 
     def compute_signatures(self, shared: Tensors, load_expert: ExpertLoader) -> dict[int, Signature]:
-        """Residuals leave out the experts, so that they are comparable between cohorts.
+        """Residuals leave out the routed experts, so that they are comparable between cohorts.
 
         Held-out notes are left out too, because they must confirm what the signatures propose. The general
         expert has no signature and is never split, so that an exported model has no cohort's bias.
@@ -126,12 +126,13 @@ class BuiltinTrainer:
             return {}
         routes = routed.routes[rows]
         logits = layers.compute_shared_logits(routed.terms, shared)[:, rows]
+        logits += self._compute_expert_logits(rows, shared, load_expert(GENERAL_EXPERT))
         variances = get_label_variances(shared)
         basis = get_label_basis(len(logits))[:, : len(variances)] * np.sqrt(variances)
         residuals = compute_residuals(compute_probabilities(logits), notes.labels[rows]).T @ basis
         residuals = gate.sum_by_route(residuals, routes)
         proxies = gate.sum_by_route(gate.compute_gate_inputs(notes.features.words, shared)[rows], routes)
-        counts = _filter_counts(count_routes(routes), self._options.min_signature_note_count)
+        counts = _filter_counts(count_routes(routes), 1)
         return {
             expert: Signature(
                 count,
