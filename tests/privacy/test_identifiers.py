@@ -7,15 +7,15 @@ import socket
 import subprocess
 from dataclasses import replace
 from pathlib import Path
-from types import SimpleNamespace
-from unittest.mock import AsyncMock, Mock
+from unittest.mock import Mock
 from urllib.parse import urlsplit
 
 import pytest
-from peermoe.clinic.prediction import Predictor
 
 from peermoe.data.generate import generate_clinics, write_data_directory
+from peermoe.environment import HOST_ENVIRONMENT
 from peermoe.errors import RefusalError
+from peermoe.serving.prediction import Predictor
 from tests.support.cluster import LocalCluster
 from tests.support.commands import PEERMOE
 
@@ -178,8 +178,8 @@ def test_doctor_names_bad_exports_without_an_identifier(planted_run):
 @pytest.mark.parametrize("method", ["route_texts", "predict_batch"])
 async def test_trainer_exception_that_quotes_a_note_is_redacted(method, caplog):
     trainer = Mock(**{"route_texts.return_value.experts": [], f"{method}.side_effect": KeyError(NOTE)})
-    predictor = Predictor(SimpleNamespace(load_version=AsyncMock(), versions={}), trainer, ["1", "2"])
+    predictor = Predictor(Mock(), trainer, ["1", "2"], HOST_ENVIRONMENT)
     with pytest.raises(RefusalError, match="the trainer raised KeyError") as raised:
-        await predictor.predict_texts([NOTE], {})
+        await predictor.predict_texts([NOTE])
     assert "KeyError" in caplog.text
     assert find_identifiers({"log": caplog.text.encode(), "error": str(raised.value).encode()}) == {}
