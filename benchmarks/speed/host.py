@@ -258,6 +258,8 @@ def run_host(
             uvloop.run(_HostRun(plan, running, record, state_directory).run_until_stopped(timeout_s))
         finally:
             record.updated_at = record.updated_at or time.time()
+            for node in nodes:
+                record.nodes[node.name].state_bytes = monitor.measure_directory(Path(node.state_directory))
             record.merges = _read_merges(state_directory / "history.jsonl")
             write_record(record, output_directory)
             with (output_directory / f"{host}.log").open("wb") as log:

@@ -1,4 +1,4 @@
-"""Samples this machine's nodes from outside: CPU time, memory, link counters and served versions."""
+"""Samples this machine's nodes from outside: CPU time, memory, disk, link counters and served versions."""
 
 import asyncio
 import time
@@ -40,7 +40,19 @@ def _sample_node(pid: int, record: NodeRecord) -> None:
     kibibytes = sum(int(status.partition(f"\n{field}:")[2].split()[0]) for field in ("RssAnon", "RssShmem"))
     record.peak_anonymous_bytes = max(record.peak_anonymous_bytes, 1024 * kibibytes)
     counters = Path(f"/proc/{pid}/net/dev").read_text().partition(" eth0:")[2].split() or ["0"] * 9
-    record.usage.append(UsageSample(time.time(), _read_cpu_ms(pid), int(counters[8]), int(counters[0])))
+    write_bytes = psutil.Process(pid).io_counters().write_bytes
+    record.usage.append(
+        UsageSample(time.time(), _read_cpu_ms(pid), int(counters[8]), int(counters[0]), write_bytes)
+    )
+
+
+def measure_directory(directory: Path) -> int:
+    """Return the bytes on disk, of a directory that may be changing."""
+    byte_count = 0
+    for path in directory.rglob("*"):
+        with suppress(OSError):
+            byte_count += 512 * path.stat().st_blocks
+    return byte_count
 
 
 async def sample_usage(running: OpenCluster, record: HostRecord) -> None:

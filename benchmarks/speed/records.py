@@ -18,6 +18,7 @@ class UsageSample(NamedTuple):
     # On the node's link, if it is emulated.
     sent_bytes: int
     received_bytes: int
+    disk_write_bytes: int
 
 
 class VersionSample(NamedTuple):
@@ -31,6 +32,7 @@ class NodeRecord(msgspec.Struct):
     peak_anonymous_bytes: int = 0
     usage: list[UsageSample] = []
     served: list[VersionSample] = []
+    state_bytes: int = 0
     exit_code: int | None = None
 
 

@@ -80,9 +80,8 @@ def describe_tiers(run: Run) -> Iterator[str]:
     faulted_names = {item.round: find_faulted_nodes(run.report.faults, item) for item in results}
     current_times = [run.compute_current_times(item.round) for item in results]
     interval = run.get_measured_interval()
-    rows: list[list[object]] = [
-        ["tier", "trained", "saved", "served", "all current", "CPU %", "up Mbps", "down Mbps", "anonymous MB"]
-    ]
+    columns = "tier,trained,saved,served,all current,CPU %,up Mbps,down Mbps,write MB/s,anonymous MB,disk GB"
+    rows: list[list[object]] = [[*columns.split(",")]]
     servers = {name: [name] for name in run.nodes if name not in run.workload.links}
     for tier, names in (_group_tiers(run) | servers).items():
         clinics = [
@@ -95,18 +94,41 @@ def describe_tiers(run: Run) -> Iterator[str]:
             [
                 tier,
                 *(
-                    _format_spread(getattr(clinic, field, None) for clinic in clinics)
+                    _format_spread(getattr(clinic, field) for clinic in clinics)
                     for field in ("trained_s", "saved_s", "done_s")
                 ),
                 _format_spread(times.get(name) for times in current_times for name in names),
                 *(
                     _format_spread((compute_rate(node.usage, column, *interval) / unit for node in nodes), 0)
-                    for column, unit in ((1, 10), (2, 125_000), (3, 125_000))
+                    for column, unit in ((1, 10), (2, 125_000), (3, 125_000), (4, 1e6))
                 ),
                 _format_spread((node.peak_anonymous_bytes / 1e6 for node in nodes), 0),
+                _format_spread(node.state_bytes / 1e9 for node in nodes),
             ]
         )
     return _format_table(rows)
+
+
+def describe_stragglers(run: Run) -> Iterator[str]:
+    """Name each measured round's last clinic to save and last to serve, which set the round's tail."""
+    for result in (item for item in run.report.round_results or () if run.is_measured(item.round)):
+        faulted_names = find_faulted_nodes(run.report.faults, result)
+        names = [
+            name
+            for name, item in result.clinics.items()
+            if item.contribution_count and name not in faulted_names
+        ]
+        parts = []
+        for label, field in (("saved", "saved_s"), ("served", "done_s")) if names else ():
+            time_s, name = max(
+                (getattr(result.clinics[name], field) or result.duration_s, name) for name in names
+            )
+            cpu_percent = (
+                compute_rate(run.nodes[name].usage, 1, result.opened_at, result.opened_at + time_s) / 10
+            )
+            uplink_mbps = run.workload.links[name].uplink_mbps
+            parts.append(f"{label} last {time_s:.1f} ({name}, {uplink_mbps:g} Mbps, CPU {cpu_percent:.0f}%)")
+        yield f"round {result.round}: {'; '.join(parts)}"
 
 
 def describe_machines(run: Run) -> Iterator[str]:
@@ -210,7 +232,7 @@ def describe_run(run: Run) -> Iterator[str]:
         f"{run.report.links} {preset.link_profile} links"
     )
     yield "Times are seconds since the round opened; a/b/c is median/p99/maximum; (n) is not measured.\n"
-    for section in (describe_rounds, describe_tiers, describe_machines):
+    for section in (describe_rounds, describe_tiers, describe_stragglers, describe_machines):
         yield from section(run)
         yield ""
     for name, value, limit in list_figures(run):
