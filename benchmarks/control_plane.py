@@ -202,7 +202,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("--clinics", type=int, nargs="+", default=[100, 1200, 12000])
     parser.add_argument("--rounds", type=int, default=3, help="measured rounds, after one that is not")
-    parser.add_argument("--spread", type=float, default=18.0, help="seconds that the slowest uploads take")
+    parser.add_argument("--spread", type=float, default=1.2, help="seconds that the slowest uploads take")
     parser.add_argument("--timeout", type=float, default=900.0, help="seconds for each clinic count")
     parser.add_argument("--state", type=Path, help="the parent of the temporary state directory")
     arguments = parser.parse_args()

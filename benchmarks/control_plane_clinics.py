@@ -3,7 +3,7 @@
 import asyncio
 import random
 import zlib
-from collections.abc import Callable, Coroutine, Sequence
+from collections.abc import Callable, Coroutine
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -15,6 +15,7 @@ from peermoe.blobs.plan import MergePlan, compute_plan_hash
 from peermoe.blobs.store import Pin, compute_digest
 from peermoe.clinic.coordinator_dialer import CoordinatorDialer
 from peermoe.clinic.coordinator_link import CoordinatorLink
+from peermoe.clinic.core import author
 from peermoe.clinic.dial_debt import DialDebt
 from peermoe.clinic.witness_link import WitnessLink
 from peermoe.config import LinkConfig
@@ -28,12 +29,13 @@ from peermoe.protocol import control
 from peermoe.runtime.tasks import TaskOwner
 from peermoe.testing.cluster.network import NetworkFiles
 from peermoe.transport.connection import BulkData, Connection, Response
-from peermoe.transport.endpoint import Endpoint, Peer
+from peermoe.transport.endpoint import Endpoint
 from peermoe.transport.tls import COORDINATOR_ROLE
 
 _REQUEST_DECODER = msgspec.msgpack.Decoder(WitnessRequest)
 _STORE_DECODER = msgspec.json.Decoder(tuple[str, Pin])
-_RECEIPT_TIMEOUT_S = 1.0 + control.MAX_RECEIPT_DELAY_S
+_TRAINING_S = 0.1
+_CONTRIBUTION_BYTES = 182_000
 _MERGE_S = 0.5
 _DOWNLOAD_S = 0.3
 
@@ -77,8 +79,8 @@ class SimulatedClinic:
         self._heads: dict[int, control.Head] = {}
         self._served: dict[int, int] = {}
         self._unreported: dict[int, int] = {}
-        self._unsaved: dict[Pin, control.Declaration] = {}
-        self._upload_order: list[int] = []
+        self._author = author.AuthorCore()
+        self._uplink_free_at = 0.0
         self._has_sent_usage = False
         endpoint = Endpoint(setup.genesis.network, setup.files.get_credentials(name), LinkConfig(), tasks)
         endpoint.handlers = {COORDINATOR_ROLE: self}
@@ -90,7 +92,7 @@ class SimulatedClinic:
 
     def hold_pin(self, pin: Pin) -> None:
         self._pins.add(pin)
-        self._link.send_message(control.Held(pin, 1.0))
+        self._link.send_message(self._describe_pin(pin), 0.005)
 
     def handle_request(self, connection: Connection, body: bytes) -> Response:
         """With a shared sample of 0, the coordinator asks only for the initial shared parts."""
@@ -101,20 +103,14 @@ class SimulatedClinic:
     def handle_notification(self, connection: Connection, body: bytes) -> None:
         for message in self._link.receive_frame(connection, body):
             match message:
-                case control.Receipt():
-                    self._unsaved.pop(message.pin, None)
+                case control.Assignment() | control.Receipt() | control.Holders() | control.Refusal():
+                    self._step_author(message)
                 case control.Release():
                     self._pins.difference_update(message.pins)
                 case control.Heads():
                     self._download_heads(message.heads)
                 case control.RoundOpen():
                     self._send_intent(message)
-                case control.Assignment():
-                    self._schedule_contributions(message)
-                case control.Holders():
-                    self._finish_upload(message.declaration, message.candidates)
-                case control.Refusal():
-                    self._unsaved.pop(message.declaration.get_pin(self._name), None)
                 case control.Merge():
                     self._loop.call_later(_MERGE_S, self._finish_merge, message.plan)
                 case control.Replicate():
@@ -127,6 +123,11 @@ class SimulatedClinic:
                 case control.Welcome():
                     self._resume_session(message)
 
+    def _describe_pin(self, pin: Pin) -> control.Held:
+        if not pin.clinic:
+            return control.Held(pin)
+        return control.Held(pin, 1.0, bytes.fromhex(pin.digest)[:8], _CONTRIBUTION_BYTES)
+
     def _create_hello(self) -> control.Hello:
         link = self._setup.links[self._name]
         return control.Hello(
@@ -137,55 +138,53 @@ class SimulatedClinic:
             link.downlink_mbps,
             self._setup.genesis.model,
             True,
-            [control.Held(pin, 1.0) for pin in self._pins],
+            list(map(self._describe_pin, self._pins)),
         )
 
     def _resume_session(self, welcome: control.Welcome) -> None:
         self._link.handle_welcome(welcome)
         self._has_sent_usage = False
         self._link.send_message(control.Served(dict(self._served)))
-        for pin, declaration in self._unsaved.items():
-            if pin in self._pins:
-                self._link.send_message(control.Declare(declaration, True, False))
+        self._step_author(welcome)
 
     def _send_intent(self, opening: control.RoundOpen) -> None:
         contributed = self._experts.contributed if opening.is_training else {}
-        self._upload_order = [expert for expert in opening.upload_order if expert in contributed]
+        order = [expert for expert in opening.upload_order if expert in contributed]
         usage = None if self._has_sent_usage else self._experts.used
         self._has_sent_usage = True
         self._link.send_message(control.Intent(opening.round, contributed, [], usage), 0.0)
+        uploads = {expert: (self._heads[expert].version, 0) for expert in order}
+        self._step_author(author.RoundStarted(opening.round, uploads))
+        training_s = self._random.uniform(0.5, 1.5) * _TRAINING_S
+        for rank, expert in enumerate(filter(self._author.untrained_experts.__contains__, order), 1):
+            self._loop.call_later(rank * training_s, self._submit_contribution, opening.round, expert)
 
-    def _schedule_contributions(self, assignment: control.Assignment) -> None:
-        started_s = self._random.uniform(0, self._setup.spread_s / 18)
-        for rank, expert in enumerate(filter(assignment.holders.__contains__, self._upload_order)):
-            head = self._heads[expert]
-            digest = compute_digest(f"{self._name}:{expert}:{head.version}".encode())
-            count = self._experts.contributed[expert]
-            declaration = control.Declaration(expert, head.version, head.digest, digest, count)
-            if declaration.get_pin(self._name) in self._unsaved:
-                continue
-            self._unsaved[declaration.get_pin(self._name)] = declaration
-            self._loop.call_later(started_s + rank * self._upload_s, self._declare_contribution, declaration)
-            finished_s = started_s + (rank + 1) * self._upload_s
-            self._loop.call_later(finished_s, self._finish_upload, declaration, assignment.holders[expert])
+    def _submit_contribution(self, round_number: int, expert: int) -> None:
+        head, count = self._heads[expert], self._experts.contributed[expert]
+        digest = compute_digest(f"{self._name}:{expert}:{head.version}".encode())
+        declaration = control.Declaration(expert, head.version, head.digest, digest, count)
+        submission = author.Submission(declaration, declaration.get_pin(self._name), 0, round_number)
+        self._step_author(author.Submitted(submission))
 
-    def _declare_contribution(self, declaration: control.Declaration) -> None:
-        self._pins.add(declaration.get_pin(self._name))
-        self._link.send_message(control.Declare(declaration, True, False), 0.02)
+    def _step_author(self, event: author.Event) -> None:
+        now = self._loop.time()
+        for effect in self._author.step(event, now):
+            match effect:
+                case author.Send(message, delay_s):
+                    self._link.send_message(message, delay_s)
+                case author.Fsync(submission):
+                    self._pins.add(submission.pin)
+                    self._loop.call_soon(self._step_author, author.Fsynced(submission, None))
+                case author.Upload(submission):
+                    self._uplink_free_at = max(self._uplink_free_at, now) + self._upload_s
+                    self._loop.call_at(self._uplink_free_at, self._finish_upload, submission)
 
-    def _finish_upload(self, declaration: control.Declaration, candidates: Sequence[Peer]) -> None:
-        if (pin := declaration.get_pin(self._name)) in self._unsaved:
-            for peer in candidates[:2]:
-                self._store_pin(peer.name, pin)
-            self._loop.call_later(_RECEIPT_TIMEOUT_S, self._ask_for_holders, declaration)
-
-    def _ask_for_holders(self, declaration: control.Declaration) -> None:
-        if declaration.get_pin(self._name) not in self._unsaved:
-            return
-        if self._link.is_welcomed:
-            self._link.send_message(control.Declare(declaration, True, True), 0.0)
-        else:
-            self._loop.call_later(_RECEIPT_TIMEOUT_S, self._ask_for_holders, declaration)
+    def _finish_upload(self, submission: author.Submission) -> None:
+        for peer in submission.candidates[:2]:
+            self._store_pin(peer.name, submission.pin)
+        self._step_author(author.Uploaded(submission, 2))
+        if submission.outcome is None:
+            self._loop.call_at(submission.due_at, self._step_author, author.Tick(submission.due_at))
 
     def _finish_merge(self, plan: MergePlan) -> None:
         plan_hash = compute_plan_hash(plan)

@@ -21,8 +21,6 @@ from peermoe.runtime.crash_points import reach_crash_point
 from peermoe.runtime.tasks import Signal
 
 _MAX_SUBMISSION_COUNT = 256
-# Early declarations let the largest cohorts seal while their members still train other experts.
-_DECLARE_DELAY_S = 0.4
 # A request is answered with 503 once neither its upload nor its commit has progressed for this long.
 _REQUEST_TIMEOUT_S = 8.0
 
@@ -96,8 +94,8 @@ class Author:
         context = self._context
         for effect in self.core.step(event, self._loop.time()):
             match effect:
-                case core.Send(message, is_urgent):
-                    context.link.send_message(message, 0.0 if is_urgent else _DECLARE_DELAY_S)
+                case core.Send(message, delay_s):
+                    context.link.send_message(message, delay_s)
                 case core.Fsync(submission):
                     context.tasks.start_task(self._fsync_copy(submission, self._blobs[submission].offer))
                 case core.Upload(submission):

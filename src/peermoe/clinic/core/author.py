@@ -26,6 +26,8 @@ from peermoe.transport.endpoint import Peer
 # The wait for a receipt, and the unit of the back-off after a failed upload.
 _RETRY_S = 1.0
 _MAX_BACKOFF_EXPONENT = 3
+# Early declarations let the largest cohorts seal while their members still train other experts.
+_DECLARE_DELAY_S = _RETRY_S / 2
 # After this many passes over the candidates without two holders, the round stops waiting.
 _BLOCKED_ATTEMPT_COUNT = 2
 
@@ -116,8 +118,8 @@ Event = (
 
 class Send(NamedTuple):
     message: ClinicMessage
-    # Otherwise it waits for a frame that leaves anyway.
-    is_urgent: bool
+    # It may wait this long for another message to share its frame.
+    delay_s: float = 0.0
 
 
 class Fsync(NamedTuple):
@@ -247,7 +249,7 @@ class AuthorCore:
         expected = self.untrained_experts | self._round_saves
         expected.update(item.pin.expert for item in self._list_round_submissions() if not item.is_blocked)
         for expert in sorted(self._assignment.holders.keys() - expected if self._assignment else ()):
-            self._effects.append(Send(Withdraw(self._round_number, expert), True))
+            self._effects.append(Send(Withdraw(self._round_number, expert)))
 
     def _list_round_submissions(self) -> list[Submission]:
         return [item for item in self.submissions if item.round_number == self._round_number]
@@ -325,7 +327,7 @@ class AuthorCore:
 
     def _withdraw_from_round(self, submission: Submission) -> None:
         if submission.round_number is not None:
-            self._effects.append(Send(Withdraw(submission.round_number, submission.pin.expert), True))
+            self._effects.append(Send(Withdraw(submission.round_number, submission.pin.expert)))
 
     def _send_declaration(self, submission: Submission, *, is_urgent: bool) -> None:
         message = Declare(
@@ -334,4 +336,4 @@ class AuthorCore:
             submission.stage == Stage.ASKING,
             submission.overridden_sequence,
         )
-        self._effects.append(Send(message, is_urgent))
+        self._effects.append(Send(message, 0.0 if is_urgent else _DECLARE_DELAY_S))
