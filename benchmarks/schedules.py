@@ -15,6 +15,7 @@ from collections.abc import Callable, Iterator
 from functools import partial
 from typing import Any
 
+from tests.deterministic import server_bytes
 from tests.deterministic.ledger_schedule import run_ledger_schedule
 from tests.deterministic.mutations import MUTATIONS, apply_mutation
 from tests.deterministic.system_schedule import FAULT_NAMES, run_system_schedule
@@ -67,7 +68,13 @@ def main() -> None:
     parser.add_argument("--ledger", type=int, default=0, help="the number of ledger schedules")
     parser.add_argument("--system", type=int, default=0, help="the number of whole-system schedules")
     parser.add_argument("--first-seed", type=int, default=0)
-    parser.add_argument("--faults", nargs="+", choices=FAULT_NAMES, default=(), help="default: some per seed")
+    parser.add_argument(
+        "--faults",
+        nargs="+",
+        choices=[*FAULT_NAMES, *server_bytes.ACTIONS],
+        default=(),
+        help="default: some per seed",
+    )
     parser.add_argument("--jobs", type=int, default=len(os.sched_getaffinity(0)))
     parser.add_argument(
         "--mutations", nargs="+", choices=["all", *MUTATIONS], help="bugs to introduce in turn"

@@ -29,7 +29,7 @@ def create_debt(world, disk=None):
     process = Process(world, "clinic")
     process.disk = disk or Disk()
     tasks = process.run_function(TaskOwner)
-    return process, DialDebt(Path(), tasks, SimulatedEnvironment(process))
+    return process, DialDebt(Path(), tasks, SimulatedEnvironment(process), 10_000)
 
 
 def list_dial_times(errors, duration_s):
@@ -85,12 +85,12 @@ def test_dialers_back_off_and_spread_out_after_a_timeout():
 def test_debt_survives_a_restart_and_expires():
     world, disk = World(0), Disk()
     process, debt = create_debt(world, disk)
-    process.run_function(debt.apply_settlement, Settlement(False, 10_000, 100.0))
+    process.run_function(debt.apply_settlement, Settlement(False, 100.0))
     process.run_function(debt.add_debt, "primary", 15_000)
     world.run_until(10)
     process, debt = create_debt(world, disk)
     assert (debt.compute_delay("primary"), debt.compute_delay("standby")) == (pytest.approx(40), 0)
-    process.run_function(debt.apply_settlement, Settlement(True, 10_000, 100.0))
+    process.run_function(debt.apply_settlement, Settlement(True, 100.0))
     assert debt.compute_delay("primary") == 0
     process.kill()
 

@@ -45,6 +45,10 @@ def _ignore_last_epoch(original, recovery, witness, request, reply):
     original(recovery, witness, request, replace(reply, position=replace(reply.position, last_epoch=1 << 30)))
 
 
+def _vote_while_empty(original, witness, request):
+    return replace(original(witness, request), is_voter=True)
+
+
 def _skip_parent_check(original, tracker, clinic, message):
     """Commit a merge that a rollback has overtaken. That takes bypassing the ledger's own checks too."""
     attempt = tracker._attempts.get(message.plan_hash)
@@ -109,6 +113,27 @@ MUTATIONS = {
         "ledger", "peermoe.ledger.replication.Replication.__init__", _lower_commit_quorum
     ),
     "no-fencing": Mutation("ledger", "peermoe.ledger.witness.Witness.handle_request", _accept_lower_epoch),
+    "empty-witness-votes": Mutation(
+        "system", "peermoe.ledger.witness.Witness.handle_request", _vote_while_empty, ("wipe_witnesses",)
+    ),
+    "no-request-limit": Mutation(
+        "system",
+        "peermoe.clinic.request_limit.RequestLimit._estimate_bytes",
+        lambda *_: 0,
+        ("reset_peers_and_retry",),
+    ),
+    "no-redial-limit": Mutation(
+        "system",
+        "peermoe.clinic.dial_debt.DialDebt.compute_delay",
+        lambda *_: 0,
+        ("loop_coordinator_crashes",),
+    ),
+    "restart-renews-allowance": Mutation(
+        "system",
+        "peermoe.coordinator.allowance.Allowance.__init__",
+        lambda original, *arguments: original(*arguments[:4]),
+        ("loop_coordinator_crashes",),
+    ),
     "longest-log-wins": Mutation(
         "ledger", "peermoe.ledger.recovery.Recovery.handle_reply", _ignore_last_epoch
     ),

@@ -77,7 +77,12 @@ class Coordinator(Node):
 
     def _create_service(self):
         service = CoordinatorService(
-            self.config, self.genesis, self._matcher, self.tasks, SimulatedEnvironment(self.process)
+            self.config,
+            self.genesis,
+            self._matcher,
+            self.tasks,
+            SimulatedEnvironment(self.process),
+            min_tail_bytes=0,
         )
         add_batch = service.archive.add_batch
 

@@ -8,6 +8,8 @@ import random
 from collections import deque
 
 _serial_numbers = itertools.count()
+# IP-level bytes of SYN and RST; of one side's handshake; and of a frame's headers and its ACK.
+_REFUSAL_BYTES, _HANDSHAKE_BYTES, _FRAME_BYTES = 114, 2200, 126
 
 
 def _get_serial_hash(instance):
@@ -37,6 +39,10 @@ class World:
         self.listeners = {}
         # (sending node, receiving node) -> when the partition between them heals
         self.blocked_until = {}
+        # Listeners that answer every connection with a reset
+        self.refused_addresses = set()
+        # Called with the two nodes' names and the IP-level bytes of each transmission
+        self.count_bytes = lambda *_: None
         self.errors = []
         self._events = []
         self._order = itertools.count()
@@ -151,7 +157,11 @@ class Process(asyncio.AbstractEventLoop):
     async def connect_stream(self, stream, address):
         world = self.world
         await asyncio.sleep(world.draw_delay(0.005))
-        while (server := world.listeners.get(address)) and server.is_alive:
+        while (
+            (server := world.listeners.get(address))
+            and server.is_alive
+            and address not in world.refused_addresses
+        ):
             directions = [(self.node, server.node), (server.node, self.node)]
             if all(world.blocked_until.get(direction, 0) <= world.now for direction in directions):
                 stream.peer = Stream(server, server.identity)
@@ -159,6 +169,7 @@ class Process(asyncio.AbstractEventLoop):
                 stream.deliver_event(server.accept_stream, stream.peer)
                 return
             await asyncio.sleep(1.0)
+        world.count_bytes((self.node, address[0]), _REFUSAL_BYTES)
         raise ConnectionRefusedError(f"nothing listens on {address}")
 
 
@@ -187,6 +198,7 @@ class Stream:
         receiver.call_at(self._last_arrival, callback, *arguments)
 
     async def complete_handshake(self):
+        self._count_bytes(_HANDSHAKE_BYTES)
         self.deliver_event(self.peer.receive_identity, self.identity)
         if (identity := await asyncio.shield(self._handshake)) is None:
             raise ConnectionResetError("the peer closed the connection during the handshake")
@@ -209,7 +221,11 @@ class Stream:
 
     def write_data(self, data):
         if not self.is_closed:
+            self._count_bytes(len(data) + _FRAME_BYTES)
             self.deliver_event(self.peer.receive_data, bytes(data))
+
+    def _count_bytes(self, byte_count):
+        self.process.world.count_bytes((self.process.node, self.peer.process.node), byte_count)
 
     def receive_data(self, data):
         if data is None:

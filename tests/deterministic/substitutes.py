@@ -147,13 +147,8 @@ class SimulatedEnvironment(Environment):
 
 
 @contextlib.contextmanager
-def substitute_environment(world, max_staleness):
-    replacements = {
-        # The next three let a tiny model and a short run reach fast probes, snapshots and pruned versions.
-        "peermoe.coordinator.budget.ALLOWANCE_SHARE": 10_000,
-        "peermoe.coordinator.ledger_driver._MIN_TAIL_BYTES": 0,
-        "peermoe.ledger.state.MAX_STALENESS": max_staleness,
-    }
+def substitute_environment(world):
+    replacements = {}
     logger = logging.getLogger("peermoe")
     random.seed(world.random.random())
     with contextlib.ExitStack() as stack:

@@ -20,7 +20,7 @@ from peermoe.model.layout import ModelLayout
 from peermoe.model.registry import load_model
 from peermoe.protocol.control import Declaration, Release
 from peermoe.serving.local_model import LocalModel
-from tests.deterministic import durability
+from tests.deterministic import durability, server_bytes, witness_faults
 from tests.deterministic.masking import observe_unmasking
 from tests.deterministic.nodes import COORDINATOR_NAMES, Clinic, Coordinator
 from tests.deterministic.oracle import Oracle
@@ -40,6 +40,7 @@ FAULT_NAMES = (
     "roll_back_model",
     "revoke_clinic",
     "read_replica_count",
+    "wipe_witnesses",
 )
 # A message that a clinic receives, or the start of a write to its blob store.
 STEP_NAMES = (None, None, "put_blobs", "put_blobs", "Merge", "Merge", "Assignment", "Heads", "RoundClosing")
@@ -48,7 +49,7 @@ SETTLE_TIMEOUT_S = 120.0
 
 
 class SystemSchedule:
-    def __init__(self, seed, directory):
+    def __init__(self, seed, directory, has_real_allowance=False):
         self.world = world = World(seed)
         self.random = generator = world.random
         names = [f"clinic-{index}" for index in range(generator.choice((5, 6, 7)))]
@@ -64,10 +65,14 @@ class SystemSchedule:
             },
             seed=seed,
         )
-        self.max_staleness = generator.choice((1, 2, 8))
+        max_staleness = generator.choice((1, 2, 8))
+        # By default the allowance lets a tiny model have a large one's fast probes.
+        clinic_bytes = server_bytes.ALLOWANCE_BYTES_PER_CLINIC if has_real_allowance else 10**7
         self.genesis = msgspec.structs.replace(
             create_genesis("simulation", settings, {name: f"key-{name}" for name in witnesses}),
-            retained_versions=generator.randint(0, self.max_staleness),
+            retained_versions=generator.randint(0, max_staleness),
+            max_staleness=max_staleness,
+            allowance_share=clinic_bytes / (2 * ModelLayout(settings.create_spec()).model_bytes),
         )
         self.matcher = RandomMatcher(generator, names, generator.choice((0.0, 0.5)))
         hosts = dict(zip(generator.sample(names, len(witnesses)), witnesses, strict=True))
@@ -82,7 +87,7 @@ class SystemSchedule:
         }
         self.oracle = Oracle(self.genesis, self.clinics, self.blobs)
         rounds = RoundConfig(
-            interval_s=1.0,
+            interval_s=server_bytes.ROUND_INTERVAL_S if has_real_allowance else 1.0,
             deadline_s=generator.choice((2.0, 8.0)),
             minimum_clinics=len(names),
             start_timeout_s=10,
@@ -91,6 +96,8 @@ class SystemSchedule:
             Coordinator(world, name, directory, self.genesis, rounds, self.matcher, self.oracle)
             for name in COORDINATOR_NAMES
         ]
+        period_s = rounds.interval_s + 2 * rounds.deadline_s
+        world.count_bytes = server_bytes.ServerTraffic(self, clinic_bytes * len(names), period_s).count_bytes
         self.trace = []
         self._submissions = []
         self._last_steps = {}
@@ -156,7 +163,8 @@ class SystemSchedule:
             node = generator.choice(self.list_nodes())
             node.old_images.append(node.copy_disk())
             name = generator.choice(fault_names)
-            if (detail := getattr(self, name)()) is not None:
+            action = server_bytes.ACTIONS.get(name) or getattr(SystemSchedule, name)
+            if (detail := action(self)) is not None:
                 self.oracle.counts[name] += 1
                 self.trace.append(f"{world.now:.3f} s, sequence {len(self.oracle.records)}: {name} {detail}")
         world.slow_share = 0.0
@@ -316,6 +324,9 @@ class SystemSchedule:
         )
         return f"to round {round_number}" if records else None
 
+    def wipe_witnesses(self):
+        return witness_faults.wipe_witnesses(self)
+
     def read_replica_count(self):
         return durability.read_replica_count(self)
 
@@ -355,11 +366,11 @@ class SystemSchedule:
 
 
 @contextlib.contextmanager
-def open_schedule(seed):
+def open_schedule(seed, has_real_allowance=False):
     """Start the nodes of `seed`. An exception gets the faults so far as a note."""
     with tempfile.TemporaryDirectory() as directory:
-        schedule = SystemSchedule(seed, Path(directory))
-        with substitute_environment(schedule.world, schedule.max_staleness):
+        schedule = SystemSchedule(seed, Path(directory), has_real_allowance)
+        with substitute_environment(schedule.world):
             try:
                 for node in (schedule.coordinators[0], *schedule.clinics.values()):
                     node.start_process({})
@@ -376,8 +387,9 @@ def open_schedule(seed):
 
 def run_system_schedule(seed: int, fault_names: tuple[str, ...] = ()) -> Counter[str]:
     """Return event counts. Any exception is a violation."""
+    has_real_allowance = not server_bytes.ACTIONS.keys().isdisjoint(fault_names)
     with (
-        open_schedule(seed) as schedule,
+        open_schedule(seed, has_real_allowance) as schedule,
         schedule.observe_nodes(),
         durability.observe_rollbacks(schedule),
         observe_unmasking(schedule.oracle),

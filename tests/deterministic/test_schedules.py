@@ -7,6 +7,7 @@ from pathlib import Path
 
 import pytest
 
+from tests.deterministic import server_bytes
 from tests.deterministic.mutations import MUTATIONS
 from tests.deterministic.system_schedule import FAULT_NAMES
 
@@ -38,6 +39,13 @@ def test_system_schedules_keep_the_promises():
         assert not result["failures"], next(iter(result["failures"].values()))
     event_names = {name for result in results for name in result["counts"]}
     assert event_names >= {*FAULT_NAMES, "lineage_split", "holders_changed", "fenced"}
+
+
+@pytest.mark.parametrize("action", server_bytes.ACTIONS)
+def test_server_bytes_stay_within_a_small_allowance(action):
+    (result,) = run_schedules(f"--system 2 --faults {action}")
+    assert not result["failures"], next(iter(result["failures"].values()))
+    assert result["counts"][action] >= 2
 
 
 def test_seed_determines_a_schedule():

@@ -1,5 +1,6 @@
 """The coordinator's byte meter, against the kernel's packet counters."""
 
+import re
 import shutil
 import subprocess
 import time
@@ -8,6 +9,7 @@ import pytest
 
 from peermoe.testing.checker.byte_counter import open_byte_counter
 from tests.support.cluster import COORDINATOR
+from tests.support.commands import wait_until
 
 
 def can_use_nftables():
@@ -101,3 +103,25 @@ def test_polling_for_a_future_version_does_not_throttle_other_clients(start_trac
     assert statuses == {503}
     # One query costs the coordinator about 190 bytes.
     assert cluster.get_status()["server_bytes"] - before < 2000 * 190 / 2
+
+
+def test_coordinator_crash_loop_stays_within_the_allowance(start_tracer_cluster):
+    """Every process reports its own meter, so their sum lacks only the refused connections between them."""
+    cluster = start_tracer_cluster("--round-interval", 3600, expert_bytes=16 << 10)
+    cluster.allow_round()
+    cluster.wait_for_json(COORDINATOR, "/v1/status", lambda status: status["phase"] == "waiting")
+    allowance_bytes, total_bytes, restart_count = cluster.get_status()["allowance_bytes"], 0, 0
+    # Each restart costs more than 60,000 bytes while every node reconnects.
+    while restart_count < allowance_bytes // 60_000:
+        cluster.kill_nodes(COORDINATOR)
+        cluster.start_node(COORDINATOR, wait=False)
+        restart_count += 1
+        wait_until(lambda: cluster.send_request(COORDINATOR, "GET", "/metrics").status == 200)
+        time.sleep(0.7)
+        metrics = cluster.send_request(COORDINATOR, "GET", "/metrics").body.decode()
+        byte_count = float(re.search(r"^peermoe_server_bytes_total (\S+)", metrics, re.MULTILINE)[1])
+        total_bytes += byte_count
+        if restart_count > 3 and byte_count < 10_000:
+            break
+    assert total_bytes < allowance_bytes
+    assert "used up the coordinator's byte allowance" in "".join(map(cluster.read_log, cluster.clinic_names))

@@ -26,7 +26,12 @@ _PROBE_RATIO, _KEEPALIVE_RATIO = 1.25, 1 / 3
 # OpenSSL's reasons. Under TLS 1.3 the coordinator's alert arrives as the loss of an open connection.
 _REJECTED_CERTIFICATE_PATTERN = re.compile("CERTIFICATE_VERIFY_FAILED|_ALERT_")
 # IP-level bytes of SYN and RST; of an attempt that ends within the handshake; and of a whole handshake.
-_REFUSED_BYTES, _INTERRUPTED_BYTES, _HANDSHAKE_BYTES = 120, 800, 5000
+_REFUSED_BYTES, _INTERRUPTED_BYTES, HANDSHAKE_BYTES = 120, 800, 5000
+
+
+def format_account(address: str, witness: Credentials | None) -> str:
+    """A witness has a debt of its own, so that neither of its host's connections can delay the other."""
+    return f"witness {address}" if witness else address
 
 
 class CoordinatorDialer:
@@ -56,15 +61,15 @@ class CoordinatorDialer:
     ) -> None:
         """Dial `address` for as long as the process runs. `serve` returns once its connection has closed."""
         closed_at, rejection_count, logged_message = self._loop.time(), 0, ""
-        has_expired = False
+        account, has_expired = format_account(address, credentials), False
         while True:
-            if (delay_s := self.debt.compute_delay(address)) > self.probe_interval_s:
+            if (delay_s := self.debt.compute_delay(account)) > self.probe_interval_s:
                 self.last_error = (
                     f"{address}: repeated reconnections have used up the coordinator's byte allowance; "
                     f"the next attempt follows in {delay_s:.0f} s"
                 )
                 logger.warning("no coordinator at %s", self.last_error)
-            while (delay_s := self.debt.compute_delay(address)) > 0:
+            while (delay_s := self.debt.compute_delay(account)) > 0:
                 await self.changed.wait_for_change(max(delay_s, _MIN_REDIAL_S))
             dialled_at = self._loop.time()
             result = await self.dial_coordinator(address, credentials)
@@ -98,10 +103,12 @@ class CoordinatorDialer:
             if not isinstance(error, RefusalError) and not _REJECTED_CERTIFICATE_PATTERN.search(str(error)):
                 is_refused = isinstance(error, ConnectionRefusedError)
                 self.debt.add_debt(
-                    address, _REFUSED_BYTES if is_refused else _INTERRUPTED_BYTES, is_stored=False
+                    format_account(address, credentials),
+                    _REFUSED_BYTES if is_refused else _INTERRUPTED_BYTES,
+                    is_stored=False,
                 )
             return error
-        self.debt.add_debt(address, _HANDSHAKE_BYTES)
+        self.debt.add_debt(format_account(address, credentials), HANDSHAKE_BYTES)
         if connection.identity.role == tls.COORDINATOR_ROLE:
             return connection
         connection.abort()

@@ -13,7 +13,7 @@ from typing import TypeVar
 import msgspec
 import zstandard
 
-from peermoe.clinic.coordinator_dialer import CoordinatorDialer
+from peermoe.clinic.coordinator_dialer import HANDSHAKE_BYTES, CoordinatorDialer
 from peermoe.clinic.request_limit import RequestLimit
 from peermoe.errors import RefusalError
 from peermoe.protocol import link
@@ -90,8 +90,9 @@ class CoordinatorLink:
         self.joined_sequence, self.is_welcomed = welcome.joined_sequence, True
         self.dialer.probe_interval_s = welcome.probe_interval_s
         self.changed.notify_waiters()
+        unmetered_bytes = max(self.dialer.debt.count_debt_bytes() - HANDSHAKE_BYTES, 0)
+        self.connection.send_notification(link.RequestSettlement(unmetered_bytes))
         self._charge_session()
-        self.connection.send_notification(link.RequestSettlement())
         # The first drop turns keepalives on. Each connection that was open by then may add another.
         if self.dialer.idle_drop_count > 2 * len(self._addresses):
             message = "a NAT, firewall or proxy drops idle connections despite keepalives; raise its timeout"

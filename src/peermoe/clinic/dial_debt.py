@@ -11,15 +11,14 @@ from pathlib import Path
 import msgspec
 
 from peermoe.environment import Environment
-from peermoe.protocol.link import Settlement
+from peermoe.protocol.link import DEBT_BYTES, Settlement
 from peermoe.runtime.tasks import TaskOwner
 
 _SCHEMA = "CREATE TABLE debt (state BLOB); INSERT INTO debt VALUES (NULL)"
 
 
 class _State(msgspec.Struct):
-    # These two apply until a coordinator has stated the network's values.
-    max_debt_bytes: int = 64 << 10
+    # This applies until a coordinator has stated the network's period.
     period_s: float = 60.0
     # Unix time
     updated_at: float = 0.0
@@ -27,10 +26,13 @@ class _State(msgspec.Struct):
 
 
 class DialDebt:
-    def __init__(self, directory: Path, tasks: TaskOwner, environment: Environment) -> None:
+    def __init__(
+        self, directory: Path, tasks: TaskOwner, environment: Environment, max_debt_bytes: int = DEBT_BYTES
+    ) -> None:
         self._database = environment.open_database(directory / "dials.sqlite", _SCHEMA, is_durable=False)
         (stored,) = self._database.execute("SELECT state FROM debt").fetchone()
         self._state = msgspec.msgpack.decode(stored, type=_State) if stored else _State()
+        self._max_debt_bytes = max_debt_bytes
         self._tasks = tasks
         self._get_time = environment.get_wall_time
         self._worker = environment.create_worker("dials")
@@ -38,29 +40,32 @@ class DialDebt:
     def compute_delay(self, address: str) -> float:
         """Return the seconds until `address` may be dialled."""
         state = self._expire_debts()
-        return max(state.debt_bytes.get(address, 0) / state.max_debt_bytes - 1, 0) * state.period_s
+        return max(state.debt_bytes.get(address, 0) / self._max_debt_bytes - 1, 0) * state.period_s
+
+    def count_debt_bytes(self) -> int:
+        return int(sum(self._expire_debts().debt_bytes.values()))
 
     def add_debt(self, address: str, byte_count: int, *, is_stored: bool = True) -> None:
         """The cap keeps the delay within one period, in which the node then has at most one connection."""
         state = self._expire_debts()
         state.debt_bytes[address] = min(
-            state.debt_bytes.get(address, 0) + byte_count, 2 * state.max_debt_bytes
+            state.debt_bytes.get(address, 0) + byte_count, 2 * self._max_debt_bytes
         )
         if is_stored:
             self._store_state()
 
     def apply_settlement(self, settlement: Settlement) -> None:
         state = self._expire_debts()
-        state.max_debt_bytes, state.period_s = settlement.max_debt_bytes, settlement.period_s
+        state.period_s = settlement.period_s
         if settlement.is_settled:
             state.debt_bytes.clear()
         self._store_state()
 
     def _expire_debts(self) -> _State:
         state, now = self._state, self._get_time()
-        expired_bytes = max(now - state.updated_at, 0) / state.period_s * state.max_debt_bytes
+        expired_bytes = max(now - state.updated_at, 0) / state.period_s * self._max_debt_bytes
         state.debt_bytes = {
-            address: min(byte_count - expired_bytes, 2 * state.max_debt_bytes)
+            address: min(byte_count - expired_bytes, 2 * self._max_debt_bytes)
             for address, byte_count in state.debt_bytes.items()
             if byte_count > expired_bytes
         }

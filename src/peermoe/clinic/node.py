@@ -34,6 +34,7 @@ from peermoe.model.layout import ModelLayout
 from peermoe.model.protocol import SHARED
 from peermoe.model.registry import load_model
 from peermoe.protocol import control
+from peermoe.protocol.link import compute_max_debt_bytes
 from peermoe.runtime.tasks import TaskOwner
 from peermoe.serving.local_model import LocalModel
 from peermoe.serving.weights import WeightStore
@@ -90,7 +91,8 @@ class ClinicNode:
             else 0,
             slot_count=config.upload_slots,
         )
-        dialer = CoordinatorDialer(self.endpoint, DialDebt(config.state_directory, tasks, environment))
+        debt = DialDebt(config.state_directory, tasks, environment, compute_max_debt_bytes(genesis))
+        dialer = CoordinatorDialer(self.endpoint, debt)
         link = CoordinatorLink(dialer, config.coordinator_addresses)
         self.context = context = ClinicContext(
             name, genesis, layout, codec, tasks, worker, store, exchange, link, environment

@@ -3,7 +3,7 @@
 from functools import partial
 from pathlib import Path
 
-from peermoe.clinic.coordinator_dialer import CoordinatorDialer
+from peermoe.clinic.coordinator_dialer import CoordinatorDialer, format_account
 from peermoe.clinic.witness_store import WitnessStore
 from peermoe.config import Credentials
 from peermoe.environment import Environment
@@ -27,6 +27,7 @@ class WitnessLink:
         environment: Environment,
     ) -> None:
         self._store = WitnessStore(directory, tasks, environment)
+        self._credentials = credentials
         self._dialer = dialer
         self._addresses: dict[Connection, str] = {}
         self._leader: tuple[Connection, int] | None = None
@@ -47,7 +48,7 @@ class WitnessLink:
         if reply.batches and isinstance(request, ReadBatches) and not request.is_backward:
             # A recovery's reads precede the first commit, which records the allowance's use.
             byte_count = sum(len(batch.payload) for batch in reply.batches)
-            self._dialer.debt.add_debt(address, byte_count)
+            self._dialer.debt.add_debt(format_account(address, self._credentials), byte_count)
         return reply
 
     async def _serve_coordinator(self, address: str, connection: Connection) -> None:

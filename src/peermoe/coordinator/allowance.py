@@ -37,8 +37,11 @@ class Allowance:
         """Return how many more bytes optional traffic may use."""
         return self.get_budget().optional_bytes - self.used_bytes - self._unmetered_bytes
 
-    def can_settle_reconnections(self) -> bool:
-        return self.count_optional_bytes() + self.get_budget().settlement_bytes > 0
+    def settle_reconnection(self, unmetered_bytes: int) -> bool:
+        """Return whether the reconnection fits, and count it in any case."""
+        budget = self.get_budget()
+        self._period_start_bytes -= min(unmetered_bytes, 4 * budget.max_debt_bytes)
+        return self.count_optional_bytes() + budget.settlement_bytes > 0
 
     def grant_credit(self, clinic: str, expected_bytes: int) -> int:
         """Return the bytes that `clinic` may spend on requests. `expected_bytes` are not metered yet.

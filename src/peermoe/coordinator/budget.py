@@ -7,8 +7,7 @@ from peermoe.config import RoundConfig
 from peermoe.errors import InputError
 from peermoe.ledger.records import NetworkCreated
 from peermoe.model.layout import ModelLayout
-
-ALLOWANCE_SHARE = 0.1
+from peermoe.protocol.link import compute_max_debt_bytes
 
 # Upper estimates of IP-level bytes, ledger replication included; see journal/byte-allowance.md.
 _CLINIC_BYTES = 10_000
@@ -34,9 +33,8 @@ _CREDIT_SHARE = 0.025
 _MARGIN_SHARE = 0.03
 # Reconnections that still fit once other optional traffic has stopped.
 _SETTLEMENT_SHARE = 0.06
-# Reconnections that no coordinator has metered: the limit, and as much again that expires in a period.
-_DEBT_SHARE = 0.04
-_MIN_DEBT_BYTES = 16 << 10
+# Reconnections that no coordinator has metered.
+_MAX_DEBT_SHARE = 0.3
 
 
 class Budget(NamedTuple):
@@ -74,7 +72,7 @@ def compute_budget(
 ) -> Budget:
     layout = ModelLayout(genesis.model)
     full_exchange_bytes = 2 * clinic_count * layout.model_bytes
-    allowance = int(ALLOWANCE_SHARE * full_exchange_bytes)
+    allowance = int(genesis.allowance_share * full_exchange_bytes)
     contribution_count = clinic_count * min(genesis.model.experts_per_round, genesis.model.expert_count)
     reserved = (
         clinic_count * _CLINIC_BYTES
@@ -88,7 +86,10 @@ def compute_budget(
     full_rate_bytes = (
         clinic_count * _PROBE_BYTES * (deadline_s / _MIN_URGENT_PROBE_S + period_s / _MIN_IDLE_PROBE_S)
     )
-    usable_bytes = (1 - 2 * _CREDIT_SHARE - _MARGIN_SHARE - _SETTLEMENT_SHARE - 2 * _DEBT_SHARE) * spare
+    max_debt_bytes = compute_max_debt_bytes(genesis)
+    # The limit, as much again that expires in a period, and the connection that exceeds it.
+    debt_bytes = min(3 * clinic_count * max_debt_bytes, _MAX_DEBT_SHARE * spare)
+    usable_bytes = (1 - 2 * _CREDIT_SHARE - _MARGIN_SHARE - _SETTLEMENT_SHARE) * spare - debt_bytes
     # In the smallest networks, probes slow down to make room for one masked aggregation.
     left_bytes = max(
         usable_bytes - _MIN_SHARED_TRANSFER_COUNT * layout.shared.file_size,
@@ -111,7 +112,7 @@ def compute_budget(
         optional_bytes=optional_bytes,
         settlement_bytes=int(_SETTLEMENT_SHARE * spare),
         credit_bytes=max(int(_CREDIT_SHARE * spare / clinic_count), 1),
-        max_debt_bytes=max(int(_DEBT_SHARE * spare / clinic_count), _MIN_DEBT_BYTES),
+        max_debt_bytes=max_debt_bytes,
         period_s=interval_s + 2 * deadline_s,
     )
 
@@ -133,5 +134,5 @@ def check_budget(genesis: NetworkCreated, clinic_count: int, rounds: RoundConfig
         return
     raise InputError(
         f"{cause} do not fit in the coordinator's allowance of {budget.allowance_bytes} bytes a round "
-        f"({ALLOWANCE_SHARE:.0%} of full-model exchange for {clinic_count} clinics); use {remedy}"
+        f"({genesis.allowance_share:.0%} of full-model exchange for {clinic_count} clinics); use {remedy}"
     )

@@ -23,8 +23,8 @@ class ClinicLinks:
         self._sessions: Sessions | None = None
         self._epoch = 0
         self._denied: dict[Connection, None] = {}
-        # connection -> whether it has been told that its reconnection does not fit
-        self._unsettled: dict[Connection, bool] = {}
+        # connection -> its unmetered bytes, and whether it has been told that they do not fit
+        self._unsettled: dict[Connection, tuple[int, bool]] = {}
 
     def start_epoch(self, epoch: int, sessions: Sessions) -> None:
         self._epoch, self._sessions = epoch, sessions
@@ -54,8 +54,8 @@ class ClinicLinks:
                 if not self._grant_credit(connection):
                     self._denied[connection] = None
                     connection.send_notification(link.Credit(0))
-            case link.RequestSettlement() if connection in self._connections:
-                self._unsettled[connection] = False
+            case link.RequestSettlement(unmetered_bytes) if connection in self._connections:
+                self._unsettled[connection] = (unmetered_bytes, False)
 
     def retry_denied_credit(self) -> None:
         self._denied = {connection: None for connection in self._denied if not self._grant_credit(connection)}
@@ -63,13 +63,15 @@ class ClinicLinks:
     def take_settlements(self) -> list[tuple[Connection, link.Settlement]]:
         """Return the answers to send once the allowance's current use is in the ledger."""
         allowance = self._get_sessions().allowance
-        budget, is_settled = allowance.get_budget(), allowance.can_settle_reconnections()
-        settlement = link.Settlement(is_settled, budget.max_debt_bytes, budget.period_s)
-        connections = [
-            connection for connection, is_told in self._unsettled.items() if is_settled or not is_told
-        ]
-        self._unsettled = {} if is_settled else dict.fromkeys(self._unsettled, True)
-        return [(connection, settlement) for connection in connections]
+        budget, answers = allowance.get_budget(), []
+        for connection, (unmetered_bytes, is_told) in list(self._unsettled.items()):
+            if is_settled := allowance.settle_reconnection(unmetered_bytes):
+                del self._unsettled[connection]
+            else:
+                self._unsettled[connection] = (0, True)
+            if is_settled or not is_told:
+                answers.append((connection, link.Settlement(is_settled, budget.period_s)))
+        return answers
 
     def _get_sessions(self) -> Sessions:
         if self._sessions is None:

@@ -29,7 +29,7 @@ ACKNOWLEDGEMENT_LIFETIME_S = 10.0
 
 # A snapshot is taken once the batches since the last one are this many times its size.
 _SNAPSHOT_RATIO = 4
-_MIN_TAIL_BYTES = 64 << 10
+MIN_TAIL_BYTES = 64 << 10
 _HISTORY_PAGE_BYTES = 256 << 10
 _HISTORY_POLL_S = 0.25
 
@@ -46,11 +46,12 @@ class LedgerDriver:
         endpoint: Endpoint,
         tasks: TaskOwner,
         get_time: Callable[[], float] = time.monotonic,
+        min_tail_bytes: int = MIN_TAIL_BYTES,
     ) -> None:
         # Stored with each batch. After `start_epoch` it is the value that the previous epoch stored last.
         self.used_allowance_bytes = 0
         self._get_time = get_time
-        self._min_tail_bytes = _MIN_TAIL_BYTES
+        self._min_tail_bytes = min_tail_bytes
         self._unarchived_snapshot: Batch | None = None
         self.connections: dict[str, Connection] = {}
         self._witnesses = list(genesis.witnesses)

@@ -13,7 +13,7 @@ from peermoe.coordinator.clinic_links import ClinicLinks
 from peermoe.coordinator.core.cohorts import describe_cohorts
 from peermoe.coordinator.core.machine import CoordinatorMachine
 from peermoe.coordinator.core.outbox import Output
-from peermoe.coordinator.ledger_driver import LedgerDriver
+from peermoe.coordinator.ledger_driver import MIN_TAIL_BYTES, LedgerDriver
 from peermoe.coordinator.sessions import Sessions
 from peermoe.environment import HOST_ENVIRONMENT, Environment
 from peermoe.errors import InputError, RefusalError
@@ -70,6 +70,7 @@ class CoordinatorService:
         matcher: Matcher,
         tasks: TaskOwner,
         environment: Environment = HOST_ENVIRONMENT,
+        min_tail_bytes: int = MIN_TAIL_BYTES,
     ) -> None:
         self.config = config
         self.genesis = genesis
@@ -83,7 +84,7 @@ class CoordinatorService:
         self.meter = ByteMeter()
         self.archive = Archive(config.state_directory, create_genesis_batch(self.genesis), tasks, environment)
         self.ledger = LedgerDriver(
-            self.genesis, self.archive, self.endpoint, tasks, environment.get_precise_time
+            self.genesis, self.archive, self.endpoint, tasks, environment.get_precise_time, min_tail_bytes
         )
         self.results: deque[RoundResult] = deque(maxlen=_RESULT_COUNT)
         self.progress = Progress()

@@ -28,8 +28,11 @@ class NetworkCreated(_Record, frozen=True, kw_only=True, tag="network_created"):
     witnesses: dict[str, str]
     # expert (or SHARED) -> digest of version 0
     initial_digests: dict[int, str]
-    # How many merges behind each head stay held for rollback, at most MAX_STALENESS.
+    # How many merges behind each head stay held for rollback, at most `max_staleness`.
     retained_versions: int = MAX_STALENESS
+    max_staleness: int = MAX_STALENESS
+    # The coordinator's bytes in a round, as a share of a full-model exchange.
+    allowance_share: float = 0.1
 
 
 class EpochStarted(_Record, frozen=True, kw_only=True, tag="epoch_started"):

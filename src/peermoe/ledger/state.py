@@ -9,7 +9,7 @@ from peermoe.blobs import merge_rule
 from peermoe.errors import RefusalError
 from peermoe.ledger import records
 from peermoe.ledger.deltas import DeltaIndex
-from peermoe.ledger.records import MAX_STALENESS, Record, format_contribution_id
+from peermoe.ledger.records import Record, format_contribution_id
 from peermoe.model.protocol import SHARED
 
 
@@ -49,7 +49,7 @@ class Pending(msgspec.Struct, gc=False):
 
 class Lineage(msgspec.Struct, kw_only=True):
     expert: int
-    # Version numbers, oldest first, back to MAX_STALENESS merges behind the head.
+    # Version numbers, oldest first, back to `max_staleness` merges behind the head.
     ancestry: list[int]
     created_round: int = 0
     # No lower version is a valid base. Raised by a rollback.
@@ -303,7 +303,7 @@ class LedgerState(msgspec.Struct, kw_only=True):
         chain.ancestry = [
             number
             for number in (*chain.ancestry, record.version)
-            if versions[number].merge_count >= merge_count - MAX_STALENESS
+            if versions[number].merge_count >= merge_count - self.genesis.max_staleness
         ]
         self._prune_versions(record.expert)
         return version
