@@ -1,15 +1,13 @@
 """A clinic's notes with their embeddings, and the cached logits of the dense networks on them."""
 
-import contextlib
 import dataclasses
 import re
 import weakref
 import zlib
-from collections.abc import Iterator, Sequence
+from collections.abc import Sequence
 from typing import Final, NamedTuple
 
 import numpy as np
-from numpy.typing import NDArray
 
 from peermoe.model.builtin.features import HashRows, Indices
 from peermoe.model.builtin.notes import Notes, RoutedNotes, Texts
@@ -57,8 +55,7 @@ class _Routing(NamedTuple):
     shared: Tensors
     by_words: RoutedNotes
     notes: EmbeddedNotes
-    # Every note's terms, followed by every note's terms without its first phrase.
-    term_variants: HashRows
+    shortened_terms: HashRows
     dense_logits: dict[int, _DenseLogits]
 
 
@@ -86,16 +83,9 @@ class NeuralNotes(Notes):
             cached = routing.dense_logits[expert] = _DenseLogits(weights, self.count)
         return cached.get_logits(rows, routing.notes.inputs, weights)
 
-    @contextlib.contextmanager
-    def drop_first_phrases(self, is_dropped: NDArray[np.bool_], shared: Tensors) -> Iterator[None]:
-        """Inside the block, these notes lack their first phrase's terms, but keep route and embedding."""
-        routing = self._get_routing(shared)
-        terms = routing.term_variants.select_rows(np.arange(self.count) + self.count * is_dropped)
-        self._routing = routing._replace(notes=dataclasses.replace(routing.notes, terms=terms))
-        try:
-            yield
-        finally:
-            self._routing = routing
+    def get_shortened_terms(self, shared: Tensors) -> HashRows:
+        """Return each note's terms without those of its first phrase."""
+        return self._get_routing(shared).shortened_terms
 
     def _get_routing(self, shared: Tensors) -> _Routing:
         routing, by_words = self._routing, super().get_routed(shared)
@@ -104,11 +94,6 @@ class NeuralNotes(Notes):
         if routing and routing.by_words is by_words and gate.is_unchanged(routing.shared, shared):
             self._routing = routing._replace(shared=shared)
             return self._routing
-        terms, shortened = by_words.terms, self._shortened.route_notes(shared).terms
-        variants = HashRows(
-            np.append(terms.hashes, shortened.hashes),
-            np.append(terms.offsets, shortened.offsets[1:] + len(terms.hashes)),
-        )
         notes = route_embedded_notes(by_words, self.embeddings, shared)
-        self._routing = _Routing(shared, by_words, notes, variants, {})
+        self._routing = _Routing(shared, by_words, notes, self._shortened.route_notes(shared).terms, {})
         return self._routing

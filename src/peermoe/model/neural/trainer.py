@@ -6,7 +6,7 @@ from typing import Final
 import numpy as np
 
 from peermoe.model.builtin.features import Indices
-from peermoe.model.builtin.layers import GENERAL_LAYER, ROUTED_LAYER
+from peermoe.model.builtin.layers import GENERAL_LAYER, ROUTED_LAYER, compute_layer_logits
 from peermoe.model.builtin.local_update import TrainingBatch, compute_prior_scale
 from peermoe.model.builtin.measurements import split_measurements
 from peermoe.model.builtin.notes import RoutedNotes, Texts
@@ -18,7 +18,7 @@ from peermoe.model.neural.dense import compute_dense_deltas, compute_dense_logit
 from peermoe.model.neural.embeddings import Embedder
 from peermoe.model.neural.notes import EmbeddedNotes, NeuralNotes, route_embedded_notes
 from peermoe.model.neural.spec import read_options
-from peermoe.model.protocol import ExpertLoader, ModelSpec, RoutedBatch, SharedUpdate, Tensors, Vector
+from peermoe.model.protocol import SHARED, ExpertLoader, ModelSpec, RoutedBatch, SharedUpdate, Tensors, Vector
 
 # For each expert and round. The step's time and memory grow with it.
 _MAX_DENSE_NOTE_COUNT: Final = 192
@@ -28,7 +28,7 @@ _GENERAL_PROXIMAL: Final = 0.01
 _ROUTED_PROXIMAL: Final = 0.03
 # The first phrase usually words the complaint. Training some notes without its terms moves the complaint's
 # effect from those words to the experts, which an unseen wording still reaches through its embedding.
-_PHRASE_DROPOUT_RATE: Final = 0.2
+_PHRASE_DROPOUT_RATE: Final = 1.0
 
 
 def _iterate_readers(routes: Indices) -> Iterator[tuple[int, int, Indices]]:
@@ -72,10 +72,22 @@ class NeuralTrainer(BuiltinTrainer):
     def _solve_round(
         self, round_number: int, shared: Tensors, experts: Sequence[int], load_expert: ExpertLoader
     ) -> _Solution:
-        draws = self._create_generator(round_number, "dropout").random(self._notes.count)
-        is_dropped = (draws < _PHRASE_DROPOUT_RATE) & ~self._notes.get_validation_mask(shared)
-        with self._notes.drop_first_phrases(is_dropped, shared):
-            return super()._solve_round(round_number, shared, experts, load_expert)
+        solution = super()._solve_round(round_number, shared, experts, load_expert)
+        batch = solution.batch
+        draws = self._create_generator(round_number, "dropout").random(len(batch.rows))
+        positions = np.flatnonzero(draws < _PHRASE_DROPOUT_RATE)
+        if experts and len(positions):
+            rows, routes = batch.rows[positions], batch.routes[positions]
+
+            def load_linear(expert: int) -> Tensors:
+                linear = (shared if expert == SHARED else load_expert(expert))["linear"]
+                return {"linear": linear + solution.deltas[expert] if expert in solution.deltas else linear}
+
+            terms = self._notes.get_shortened_terms(shared).select_rows(rows)
+            logits = compute_layer_logits(terms, routes, load_linear(SHARED), load_linear)
+            self._add_dense_logits(logits, rows, shared, load_expert)
+            batch.logits[:, positions] = logits.sum(axis=0)
+        return solution
 
     def _compute_batch_logits(self, batch: RoutedNotes, shared: Tensors, load_expert: ExpertLoader) -> Vector:
         assert isinstance(batch, EmbeddedNotes)
@@ -86,10 +98,13 @@ class NeuralTrainer(BuiltinTrainer):
 
     def _compute_training_logits(self, rows: Indices, shared: Tensors, load_expert: ExpertLoader) -> Vector:
         logits = super()._compute_training_logits(rows, shared, load_expert)
+        self._add_dense_logits(logits, rows, shared, load_expert)
+        return logits
+
+    def _add_dense_logits(self, logits: Vector, rows: Indices, shared: Tensors, load_expert: ExpertLoader) -> None:
         for layer, expert, positions in _iterate_readers(self._notes.get_routed(shared).routes[rows]):
             dense_logits = self._notes.get_dense_logits(rows[positions], shared, expert, load_expert(expert))
             logits[layer][:, positions] += dense_logits
-        return logits
 
     def _compute_expert_logits(self, rows: Indices, shared: Tensors, weights: Tensors) -> Vector:
         dense_logits = compute_dense_logits(self._notes.get_routed(shared).inputs[rows], weights)

@@ -1,0 +1,30 @@
+import numpy as np
+
+from peermoe.model.builtin.solver import compute_losses
+from peermoe.model.neural.dense import compute_dense_deltas, compute_dense_logits
+
+SHARED = {"linear": np.zeros((2, 1), np.float32), "label_order": np.zeros(1, np.float32)}
+
+
+def test_blocked_forward_pass_equals_the_definition():
+    generator = np.random.default_rng(0)
+    inputs, hidden, output = (generator.normal(size=s).astype("f") for s in ((600, 8), (700, 8), (3, 700)))
+    expected = output @ np.maximum(hidden @ inputs.T, 0) * (6 / 700) ** 0.5
+    actual = compute_dense_logits(inputs, {"hidden": hidden, "output": output})
+    np.testing.assert_allclose(actual, expected, atol=1e-3)
+
+
+def test_steps_learn_a_function_that_no_linear_model_has():
+    generator = np.random.default_rng(0)
+    inputs = generator.normal(size=(150, 4)).astype("f") / 2
+    labels = (inputs[:, 0] * inputs[:, 1] > 0).astype(np.intp)
+    weights = {"hidden": generator.uniform(-1, 1, (300, 4)).astype("f"), "output": np.zeros((2, 300), "f")}
+    for _ in range(20):
+        logits = compute_dense_logits(inputs, weights)
+        deltas = compute_dense_deltas(inputs, labels, logits, weights, SHARED, 1e-6, 0.003)
+        hidden_delta = deltas["hidden"].left @ deltas["hidden"].right
+        weights = {"hidden": weights["hidden"] + hidden_delta, "output": weights["output"] + deltas["output"]}
+    actual = compute_dense_logits(inputs, weights)
+    # The step's own estimate of its effect, which the next expert builds on.
+    np.testing.assert_allclose(logits, actual, atol=0.1)
+    assert compute_losses(actual, labels).mean() < 0.15

@@ -1,0 +1,145 @@
+"""These tests download the default encoder from the model hub, once."""
+
+import shutil
+
+import msgspec
+import numpy as np
+import pytest
+
+from peermoe.data.generate import LABELS
+from peermoe.errors import InputError
+from peermoe.matching import DEFAULT_STRATEGY, create_matcher
+from peermoe.model import registry
+from peermoe.model.export import load_offline_model, write_model_file
+from peermoe.model.layout import ModelLayout
+from peermoe.model.neural import encoder
+from peermoe.model.neural.embeddings import Embedder
+from peermoe.simulation.network import SimulatedNetwork
+
+TOPICS = {
+    "breathing": ("short of breath", "difficulty breathing", "wheezing", "gasping for air"),
+    "skin": ("itchy rash", "red spots on skin", "eczema flare", "blistering dermatitis"),
+    "limb": ("twisted ankle", "sprained wrist", "broken foot", "fractured elbow"),
+}
+ASIDES = ("since morning", "for two days", "after work", "overnight", "getting worse")
+# No training note has a word of these.
+UNSEEN_TEXTS = [f"{wordings[-1]}. overnight" for wordings in TOPICS.values()]
+
+
+def train_network(**options):
+    spec = registry.create_spec("neural", list(TOPICS), 400_000, options=options)
+    matcher = create_matcher(DEFAULT_STRATEGY, spec)
+    network = SimulatedNetwork(registry.load_model(spec), registry.create_aggregator(spec), matcher)
+    notes = [
+        (f"{wording}. {aside}", label)
+        for label, wordings in enumerate(TOPICS.values())
+        for wording in wordings[:-1]
+        for aside in ASIDES
+    ]
+    for index in range(3):
+        network.add_clinic(f"clinic-{index}", *zip(*notes[index:], *notes[:index], strict=True))
+    for _ in range(9):
+        network.run_round()
+    return network
+
+
+@pytest.fixture(scope="module")
+def network():
+    return train_network()
+
+
+@pytest.fixture(scope="module")
+def files():
+    return encoder.find_encoder_files("Xenova/all-MiniLM-L6-v2")
+
+
+@pytest.fixture
+def encoder_directory(files, tmp_path):
+    directory = tmp_path / "encoder"
+    directory.mkdir()
+    for path in (files.model, files.tokenizer):
+        shutil.copyfile(path, directory / path.name)
+    return directory
+
+
+def test_default_expert_has_20_megabytes_of_mostly_dense_weights():
+    spec = registry.create_spec("neural", LABELS)
+    assert 19_990_000 < 4 * ModelLayout(spec).expert.element_count <= 20_000_000
+    assert 4 * np.prod(spec.expert_shapes["hidden"]) > 19_000_000
+
+
+def test_unseen_wordings_get_their_topic(network):
+    probabilities = network.predict_texts("clinic-0", UNSEEN_TEXTS)
+    assert probabilities.diagonal().min() > 0.5
+
+
+def test_both_dense_layers_are_trained_unless_frozen(network):
+    for trained, is_changed in ((network, True), (train_network(train_dense=False), False)):
+        initial, final = trained.model.create_initial_weights(0), trained.export_experts()[0]
+        assert [(final[name] != initial[name]).any() for name in ("hidden", "output")] == [is_changed] * 2
+
+
+def test_prediction_does_not_depend_on_the_batch_or_on_names(network):
+    alone = network.predict_texts("clinic-0", UNSEEN_TEXTS[:1])
+    texts = ["cough " * 2000, f"Zebulon Quarrington MRN 4815162 {UNSEEN_TEXTS[0]}", ""]
+    np.testing.assert_allclose(network.predict_texts("clinic-0", texts)[1:2], alone, atol=1e-5)
+
+
+def test_export_predicts_with_a_local_copy_of_the_encoder(network, encoder_directory, tmp_path):
+    spec, path = network.model.spec, tmp_path / "model.safetensors"
+    spec = msgspec.structs.replace(spec, options=spec.options | {"encoder": "/absent"})
+    personal = network.trainers["clinic-0"].export_personal()
+    path.write_bytes(write_model_file(spec, network.shared, network.export_experts(), personal))
+    with pytest.raises(InputError, match="'/absent' is neither a directory nor a hub name"):
+        load_offline_model(path)
+    predictions = load_offline_model(path, encoder_directory=encoder_directory).predict_texts(UNSEEN_TEXTS)
+    expected = network.predict_texts("clinic-0", UNSEEN_TEXTS)
+    np.testing.assert_allclose(predictions.probabilities, expected, atol=1e-5)
+
+
+def test_encoder_with_another_digest_is_refused(network, encoder_directory):
+    with (encoder_directory / "tokenizer.json").open("a") as file:
+        file.write("\n")
+    with pytest.raises(InputError, match=f"expected {network.model.spec.options['encoder_digest']}"):
+        registry.load_model(network.model.spec, encoder_directory=encoder_directory)
+
+
+def test_unusable_encoder_directory_is_refused(encoder_directory):
+    options = {"encoder": str(encoder_directory)}
+    (encoder_directory / "model_quantized.onnx").write_text("version https://git-lfs.github.com/spec/v1")
+    with pytest.raises(InputError, match="cannot run the encoder"):
+        registry.create_spec("neural", LABELS, options=options)
+    (encoder_directory / "tokenizer.json").unlink()
+    with pytest.raises(InputError, match=r"must have tokenizer\.json"):
+        registry.create_spec("neural", LABELS, options=options)
+
+
+class CountingEncoder:
+    def __init__(self):
+        self.texts = []
+
+    def encode_text(self, text):
+        self.texts.append(text)
+        return np.full(4, len(text), np.float16)
+
+    encode_cached_text = encode_text
+
+
+def test_disk_cache_holds_training_notes_only_and_survives_damage(tmp_path):
+    path = tmp_path / "cache"
+
+    def list_encoded_texts(notes, digest="digest"):
+        counter = CountingEncoder()
+        embedder = Embedder(counter, digest, 4, path)
+        assert embedder.embed_notes(notes)[:, 0].tolist() == list(map(len, notes))
+        embedder.embed_requests(["request"])
+        return counter.texts[:-1]
+
+    assert list_encoded_texts(["cough", "rash", "cough"]) == ["cough", "rash"]
+    assert list_encoded_texts(["rash", "request"]) == ["request"]
+    assert list_encoded_texts(["rash", "cough"]) == ["cough"]
+    assert b"cough" not in path.read_bytes()
+    assert list_encoded_texts(["rash"], "other digest") == ["rash"]
+    for damage in (lambda content: content[:20], lambda content: content[:-1] + bytes([content[-1] ^ 1])):
+        path.write_bytes(damage(path.read_bytes()))
+        assert list_encoded_texts(["rash"], "other digest") == ["rash"]
