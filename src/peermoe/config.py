@@ -110,6 +110,8 @@ class ClinicConfig(NodeConfig, frozen=True, kw_only=True):
     model_factory: str | None = None
     # A file of words that this clinic keeps besides the network's, or "none" to turn its filter off.
     vocabulary: Path | None = None
+    # The neural model's encoder, for a clinic without access to the model hub.
+    encoder_directory: Path | None = None
     upload_slots: Annotated[int, Meta(ge=2)] = 64
     # For expert weights. Experts that do not fit are served from files.
     expert_memory_mb: Positive = 170.0

@@ -25,7 +25,7 @@ from peermoe.enrolment.messages import ProbeReply, ProbeRequest
 from peermoe.errors import InputError, RefusalError
 from peermoe.ledger.records import load_genesis
 from peermoe.model.layout import ModelLayout
-from peermoe.model.registry import describe_spec_mismatch, load_model
+from peermoe.model.registry import describe_spec_mismatch, load_clinic_model
 from peermoe.text import TextFilter, Vocabulary
 from peermoe.transport.dial import create_listener, resolve_host
 
@@ -79,7 +79,7 @@ def _check_state_directory(config: NodeConfig) -> str:
 
 
 def _check_model(config: ClinicConfig) -> str:
-    spec = load_model(load_genesis(config.genesis_file).model, config.model_factory).spec
+    spec = load_clinic_model(load_genesis(config.genesis_file).model, config).spec
     return f"{spec.name}, {spec.expert_count} experts"
 
 
@@ -87,7 +87,7 @@ def _check_exports(config: ClinicConfig, data_directory: Path) -> str:
     spec = load_genesis(config.genesis_file).model
     snapshot = check_exports(data_directory, spec.labels, bind_columns(config.notes, spec.columns or ()))
     summary = f"{len(snapshot.train.texts)} training notes, {snapshot.train.skipped_row_count} rows skipped"
-    spec = load_model(spec, config.model_factory, config.vocabulary).spec
+    spec = load_clinic_model(spec, config).spec
     kept_share = TextFilter(spec.vocabulary or Vocabulary()).measure_kept_share(snapshot.train.texts)
     summary += f"; the vocabulary keeps {kept_share:.0%} of their words"
     return ". ".join([summary, *snapshot.errors, *snapshot.notices])

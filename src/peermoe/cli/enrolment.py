@@ -286,6 +286,7 @@ def join_as_clinic(
     disk_limit_mb: options.DiskLimitOption = None,
     api_port: PortOption = 7411,
     model: Annotated[str | None, typer.Option(help="The local factory of a custom model.")] = None,
+    encoder: options.EncoderOption = None,
     labels: Annotated[str | None, typer.Option(help="Refuse a network with other labels.")] = None,
     text_column: options.TextColumnOption = None,
     label_column: options.LabelColumnOption = "label",
@@ -307,6 +308,7 @@ def join_as_clinic(
         advertised_address=address,
         disk_limit_mb=disk_limit_mb,
         model=model and resolve_factory(model, Path.cwd()),
+        encoder_directory=encoder and encoder.absolute(),
         labels=None if labels is None else options.parse_labels(labels),
     )
     if token == "-":

@@ -49,7 +49,8 @@ def check_output_file(path: Path | None) -> Path | None:
 ModelOption = Annotated[
     str | None,
     typer.Option(
-        help="builtin, synthetic, package.module:function or file.py:function.", show_default="builtin"
+        help="builtin, neural, synthetic, package.module:function or file.py:function.",
+        show_default="builtin",
     ),
 ]
 ModelOptionsOption = Annotated[
@@ -60,6 +61,10 @@ LabelsOption = Annotated[
 ]
 ExpertSizeOption = Annotated[
     str | None, typer.Option(metavar="SIZE", help="One expert in float32, such as 64KiB or 20MB.")
+]
+EncoderOption = Annotated[
+    Path | None,
+    typer.Option(help="A local copy of the neural model's encoder.", show_default="the model hub"),
 ]
 VocabularyOption = Annotated[
     str | None,

@@ -25,6 +25,7 @@ _COMMENTS: Final = {
     "train": "With false, the node holds replicas and answers predictions, but does not train.",
     "model_factory": "The local code of a custom model: package.module:function or file.py:function.",
     "vocabulary": 'A file of words to keep besides the network\'s. With "none", names reach the model.',
+    "encoder_directory": "A local copy of the neural model's encoder, which then needs no model hub.",
     "upload_slots": "The most concurrent uploads to peers.",
     "disk_limit_mb": "Above this size of stored blobs the node refuses new replicas.",
     "credentials": "The node's identity. Keep the key private, and outside state_directory.",
@@ -42,6 +43,7 @@ _EXAMPLES: Final = {
     "data_directory": "/srv/exports",
     "model_factory": "model.py:create_model",
     "vocabulary": "words.txt",
+    "encoder_directory": "encoder",
     "disk_limit_mb": 20000,
 }
 

@@ -21,7 +21,7 @@ from peermoe.enrolment.messages import EnrolmentReply, EnrolmentRequest, Network
 from peermoe.errors import InputError, RefusalError
 from peermoe.ledger.witness import create_founding_witness
 from peermoe.model.protocol import ModelSpec
-from peermoe.model.registry import PACKAGED_MODELS, load_model
+from peermoe.model.registry import PACKAGED_MODELS, load_clinic_model
 from peermoe.storage.files import read_file, replace_file
 from peermoe.transport.tls import load_identity
 
@@ -40,6 +40,7 @@ class SiteOptions:
     advertised_address: str | None = None
     disk_limit_mb: float | None = None
     model: str | None = None
+    encoder_directory: Path | None = None
     labels: Sequence[str] | None = None
 
 
@@ -66,6 +67,7 @@ def _create_config(directory: Path, site: SiteOptions, network: NetworkDescripti
         notes=site.notes,
         train=site.data_directory is not None,
         model_factory=None if site.model in PACKAGED_MODELS else site.model,
+        encoder_directory=site.encoder_directory,
         disk_limit_mb=site.disk_limit_mb,
     )
 
@@ -76,7 +78,7 @@ def _check_site(site: SiteOptions, config: ClinicConfig, spec: ModelSpec) -> Non
         raise InputError(f"the labels are {list(site.labels)}, but this network's are {list(spec.labels)}")
     if site.model in PACKAGED_MODELS and site.model != spec.name:
         raise InputError(f"the model is {site.model!r}, but this network's is {spec.name!r}")
-    load_model(spec, config.model_factory)
+    load_clinic_model(spec, config)
     note_format = bind_columns(config.notes, spec.columns or ())
     if config.data_directory:
         check_exports(config.data_directory, spec.labels, note_format)

@@ -11,6 +11,7 @@ from typing import Final
 
 import msgspec
 
+from peermoe.config import ClinicConfig
 from peermoe.errors import InputError
 from peermoe.model import builtin, neural, synthetic
 from peermoe.model.filtering import FilteredModel
@@ -72,6 +73,13 @@ def load_model(
     if spec.name == neural.MODEL_NAME and not factory:
         return FilteredModel(neural.NeuralModel(spec, encoder_directory, cache_directory), spec)
     return FilteredModel(_create_model(spec, factory), spec)
+
+
+def load_clinic_model(spec: ModelSpec, config: ClinicConfig) -> Model:
+    cache_directory = config.state_directory / "embeddings"
+    return load_model(
+        spec, config.model_factory, config.vocabulary, config.encoder_directory, cache_directory
+    )
 
 
 def _create_model(spec: ModelSpec, factory: str | None) -> Model:

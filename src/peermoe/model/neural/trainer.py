@@ -101,7 +101,9 @@ class NeuralTrainer(BuiltinTrainer):
         self._add_dense_logits(logits, rows, shared, load_expert)
         return logits
 
-    def _add_dense_logits(self, logits: Vector, rows: Indices, shared: Tensors, load_expert: ExpertLoader) -> None:
+    def _add_dense_logits(
+        self, logits: Vector, rows: Indices, shared: Tensors, load_expert: ExpertLoader
+    ) -> None:
         for layer, expert, positions in _iterate_readers(self._notes.get_routed(shared).routes[rows]):
             dense_logits = self._notes.get_dense_logits(rows[positions], shared, expert, load_expert(expert))
             logits[layer][:, positions] += dense_logits
