@@ -17,7 +17,7 @@ RULE_PATTERNS = [
     *(f"ledger/{name}.py" for name in ("batch", "recovery", "replication", "state")),
     *(f"blobs/{name}.py" for name in ("codec", "merge_rule", "plan", "step")),
     "serving/refresh.py",
-    "transport/liveness.py",
+    "transport/capacity.py",
 ]
 # Files, sockets, threads and clocks.
 IO_MODULES = {

@@ -20,6 +20,11 @@ class NotificationRecorder:
         self.bodies.append(body)
 
 
+def send_at_once(connection, content):
+    connection.send_notification(content)
+    connection._outflows.write_frames(0)
+
+
 def wait_for_event(connection, event):
     """Blocks the event loop, so that it reads nothing in the meantime."""
     poller = select.poll()
@@ -38,9 +43,9 @@ def test_reset_delivers_the_queued_frames_and_closes_the_connection(tmp_path, ru
             (accepted,) = server.connections
             await accepted.greeted
             for number in range(3):
-                dialled.send_notification(number)
+                send_at_once(dialled, number)
             # Closing a socket with unread data resets its connection.
-            accepted.send_notification(None)
+            send_at_once(accepted, None)
             wait_for_event(dialled, select.POLLIN)
             dialled.abort()
             wait_for_event(accepted, select.POLLERR)

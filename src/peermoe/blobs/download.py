@@ -138,7 +138,7 @@ class Transfer:
             tried: list[Source] = []
             while source := next((source for source in self._sources if source not in tried), None):
                 tried.append(source)
-                if len(self.data) != self.size:
+                if self.data.readonly:
                     self.data = allocate_buffer(self.size)
                 if (error := await self._pull_data(endpoint, source)) is None:
                     if await self._verify_data(worker):
