@@ -27,6 +27,7 @@ from blake3 import blake3
 
 from benchmarks.star_sites import create_parser, create_sites
 from peermoe.blobs.codec import DEFAULT_ENCODING
+from peermoe.blobs.factors import BASE_RANK
 from peermoe.blobs.update_codec import UpdateCodec
 from peermoe.cli.options import parse_size
 from peermoe.enrolment.genesis import ModelSettings
@@ -40,6 +41,7 @@ _HEADER: Final = struct.Struct("<HI")  # expert, length
 _CLINICS_PER_PROCESS: Final = 125
 # Enough downloads at once to fill the server's link, and few enough for TCP to run without much loss.
 _DOWNLOAD_SLOT_COUNT: Final = 48
+_MERGE_PROCESS_COUNT: Final = 16
 _READ_BUFFER_BYTES: Final = 1 << 20
 
 
@@ -54,10 +56,15 @@ class Workload:
     def count_contributors(self, expert: int) -> int:
         return sum(expert in experts for experts in self.clinic_experts.values())
 
-    def merge_contributions(self, expert: int, blobs: Sequence[bytes]) -> bytes:
-        total = self.codec.create_sum()
-        self.codec.add_contributions(total, [(blob, 1 / len(blobs)) for blob in blobs])
-        return bytes(self.codec.extract_step(total, None, bytes([expert])))
+
+# The worker processes inherit these through the fork, because neither can be pickled.
+_inherited: tuple[Workload, LinkEmulator]
+
+
+def merge_contributions(expert: int, blobs: Sequence[bytes]) -> bytes:
+    codec = _inherited[0].codec
+    codec.add_contributions(total := codec.create_sum(), [(blob, 1 / len(blobs)) for blob in blobs])
+    return bytes(codec.extract_step(total, None, bytes([expert])))
 
 
 class Download(NamedTuple):
@@ -77,8 +84,8 @@ def create_workload(settings: ModelSettings, clinics: Sequence[str]) -> Workload
 
     def create_tensor(shape: tuple[int, ...]) -> np.ndarray:
         """Like a trained update, a matrix has low rank."""
-        left = generator.standard_normal((shape[0], 8), np.float32)
-        return (left @ generator.standard_normal((8, int(np.prod(shape[1:]))), np.float32)).reshape(
+        left = generator.standard_normal((shape[0], BASE_RANK), np.float32)
+        return (left @ generator.standard_normal((BASE_RANK, int(np.prod(shape[1:]))), np.float32)).reshape(
             shape
         ) / 1000
 
@@ -105,7 +112,7 @@ def combine_digests(digests: dict[int, bytes]) -> bytes:
     return blake3(b"".join(digests[expert] for expert in sorted(digests))).digest()
 
 
-async def serve_round(workload: Workload, listener: socket.socket) -> bytes:
+async def serve_round(workload: Workload, listener: socket.socket, mergers: ProcessPoolExecutor) -> bytes:
     """Return the digest of all steps."""
     loop, clinic_count = asyncio.get_running_loop(), len(workload.clinic_experts)
     uploads, cohort_sizes = (
@@ -117,7 +124,7 @@ async def serve_round(workload: Workload, listener: socket.socket) -> bytes:
 
     async def merge_expert(expert: int) -> None:
         steps[expert].set_result(
-            await asyncio.to_thread(workload.merge_contributions, expert, uploads.pop(expert))
+            await loop.run_in_executor(mergers, merge_contributions, expert, uploads.pop(expert))
         )
 
     async def receive_uploads(reader: asyncio.StreamReader, count: int) -> None:
@@ -167,10 +174,6 @@ async def run_clinic(workload: Workload, name: str, connection: socket.socket, s
     return Download(own_s, max(times.values()), combine_digests(digests))
 
 
-# The worker processes inherit these through the fork, because neither can be pickled.
-_inherited: tuple[Workload, LinkEmulator]
-
-
 def run_clinic_group(server: Site, names: Sequence[str]) -> list[Download]:
     workload, emulator = _inherited
     connections = {name: emulator.namespaces[name].create_socket() for name in names}
@@ -211,12 +214,14 @@ def main() -> None:
         listener.setblocking(False)
         process_count, results = -(-len(names) // _CLINICS_PER_PROCESS), []
         for run in range(1, options.runs + 1):
-            with ProcessPoolExecutor(process_count, multiprocessing.get_context("fork")) as executor:
+            with ProcessPoolExecutor(
+                process_count + _MERGE_PROCESS_COUNT, multiprocessing.get_context("fork")
+            ) as executor:
                 groups = [
                     executor.submit(run_clinic_group, server, names[index::process_count])
                     for index in range(process_count)
                 ]
-                expected_digest = uvloop.run(serve_round(workload, listener))
+                expected_digest = uvloop.run(serve_round(workload, listener, executor))
                 downloads = [download for group in groups for download in group.result()]
             if any(download.digest != expected_digest for download in downloads):
                 raise SystemExit("a clinic received wrong bytes")

@@ -24,7 +24,7 @@ class Preset(msgspec.Struct, frozen=True, kw_only=True):
     paused_fraction: float = 0.05
     # This many clinics also have notes of one fixed wording, which the gate routes to one expert.
     hot_clinic_count: int = 0
-    # This many clinics have no notes, and only keep the model current.
+    # This many clinics have no notes, and only keep the model current. The rest then have only that wording.
     reader_count: int = 0
     # One fault in every third round.
     role_faults: list[RoleFault] = []
@@ -42,9 +42,7 @@ PRESETS: Final = {
     "full-size": _FULL_SIZE,
     "firewalled": Preset(clinic_count=200, link_profile="firewalled", targets={"round_time_p99_s": 8}),
     "hot-expert": Preset(hot_clinic_count=700),
-    "hot-expert-readers": Preset(
-        clinic_count=750, hot_clinic_count=50, reader_count=700, model_options=["experts_per_round=1"]
-    ),
+    "hot-expert-readers": Preset(clinic_count=750, hot_clinic_count=50, reader_count=700),
     "failure-at-peak": Preset(
         clinic_count=200,
         round_count=16,
