@@ -152,11 +152,14 @@ class _HostRun:
     async def _inject_role_fault(self, round_number: int) -> None:
         preset, opened_at = self._plan.preset, self._record.round_openings[round_number]
         index, remainder = divmod(round_number - preset.warm_up_round_count, FAULT_ROUND_INTERVAL)
-        if remainder == 0 and 1 <= index <= len(preset.role_faults):
-            fleet = await self._fetch_json("/v1/fleet")
+        if not preset.role_faults:
+            return
+        if (index, remainder) == (0, FAULT_ROUND_INTERVAL - 1):
             page = await self._fetch_json(f"/v1/rounds?after={round_number - 2}")
-            previous = msgspec.convert(page["rounds"][0], RoundResult)
-            faults = select_faults(preset.role_faults[index - 1], fleet, previous, self._servers[0].name)
+            self._ordinary_round = msgspec.convert(page["rounds"][0], RoundResult)
+        elif remainder == 0 and 1 <= index <= len(preset.role_faults):
+            fleet, kind = await self._fetch_json("/v1/fleet"), preset.role_faults[index - 1]
+            faults = select_faults(kind, fleet, self._ordinary_round, self._servers[0].name)
             await self._injector.run_schedule(faults, opened_at, self._state_directory)
 
     async def _fetch_results(self) -> None:

@@ -45,7 +45,7 @@ PRESETS: Final = {
     "hot-expert-readers": Preset(clinic_count=750, hot_clinic_count=50, reader_count=700),
     "failure-at-peak": Preset(
         clinic_count=200,
-        round_count=16,
+        round_count=17,
         paused_fraction=0,
         role_faults=["kill root", "pause holders", "cut off clinic", "kill coordinator", "pause coordinator"],
     ),

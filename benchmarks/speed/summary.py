@@ -162,18 +162,24 @@ def describe_machines(run: Run) -> Iterator[str]:
 
 
 def _list_fault_figures(run: Run) -> Iterator[tuple[str, float, float | None]]:
-    """Compare each fault's round with the median of the rounds just before the faults, seen from outside."""
-    preset, openings = run.plan.preset, run.server.round_openings
-    numbers = [
-        preset.warm_up_round_count + FAULT_ROUND_INTERVAL * (index + 1)
-        for index in range(len(preset.role_faults))
-    ]
-    times = {number: compute_p99(run.compute_done_times(number).values()) for number in openings}
-    ordinary_times = [time for number in numbers if (time := times.get(number - 1))]
-    for kind, number in zip(preset.role_faults, numbers, strict=True):
-        if ordinary_times and (time := times.get(number)):
-            added_s = time - statistics.median(ordinary_times)
-            yield f"{kind}, round {number}, added s", added_s, 5 if "coordinator" in kind else 2
+    """Compare the worst round of each fault and its recovery with the rounds before all faults."""
+
+    def list_times(first_round: int) -> list[float]:
+        numbers = (
+            set(range(first_round, first_round + FAULT_ROUND_INTERVAL)) & run.server.round_openings.keys()
+        )
+        return [time for number in numbers if (time := compute_p99(run.compute_done_times(number).values()))]
+
+    preset = run.plan.preset
+    ordinary_s = statistics.median(list_times(preset.warm_up_round_count))
+    for index, kind in enumerate(preset.role_faults, 1):
+        number = preset.warm_up_round_count + FAULT_ROUND_INTERVAL * index
+        if times := list_times(number):
+            yield (
+                f"{kind} in round {number}, added s",
+                max(times) - ordinary_s,
+                5 if "coordinator" in kind else 2,
+            )
 
 
 def list_figures(run: Run) -> Iterator[tuple[str, float, float | None]]:
