@@ -38,7 +38,7 @@ def source_path(tmp_path, monkeypatch):
 
 @pytest.mark.parametrize("name", registry.PACKAGED_MODELS)
 def test_packaged_model_loads_from_a_transmitted_spec(name):
-    spec = registry.create_spec(name, LABELS, 4096, 7, {})
+    spec = registry.create_spec(name, LABELS, 100_000, 7, {})
     received = msgspec.msgpack.decode(msgspec.msgpack.encode(spec), type=ModelSpec)
     model = registry.load_model(received, None)
     assert (model.spec, spec.name, spec.seed) == (spec, name, 7)

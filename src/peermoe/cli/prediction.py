@@ -54,6 +54,7 @@ def predict_notes(
     ] = None,
     model_file: ModelFileOption = None,
     factory: FactoryOption = None,
+    encoder: options.EncoderOption = None,
     config: ConfigOption = None,
     cluster: ClusterOption = None,
     clinic: ClinicOption = None,
@@ -66,7 +67,7 @@ def predict_notes(
     ] = None,
 ) -> None:
     """Print one JSON line per note: its row, label and probabilities, or why the model abstains."""
-    predictor = open_predictor(model_file, factory, config, cluster, clinic)
+    predictor = open_predictor(model_file, factory, config, cluster, clinic, encoder)
     encoding = file_encoding or (None if input_file else "utf-8")
     rows = _read_rows(texts or [], input_file, predictor.create_note_format(text_column, None, encoding))
     numbers = iter([number for number, _ in rows])

@@ -59,13 +59,14 @@ def open_predictor(
     config: Path | None,
     cluster: Path | None,
     clinic: str | None,
+    encoder: Path | None = None,
 ) -> Predictor:
     if bool(model_file) == bool(config or cluster):
         raise InputError(
             "give either --model-file, or a running clinic with --config or --cluster and --clinic"
         )
     if model_file:
-        model = load_offline_model(model_file, factory and resolve_factory(factory, Path.cwd()))
+        model = load_offline_model(model_file, factory and resolve_factory(factory, Path.cwd()), encoder)
         labels = model.spec.labels
         return Predictor(
             labels,

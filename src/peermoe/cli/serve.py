@@ -6,6 +6,7 @@ from typing import Annotated, Final
 import msgspec
 import typer
 
+from peermoe.cli import options
 from peermoe.config import ApiConfig, ClinicConfig, load_config
 from peermoe.enrolment.founding import write_api_token
 from peermoe.model.registry import resolve_factory
@@ -32,6 +33,7 @@ def serve_model(
         ),
     ] = None,
     factory: Annotated[str | None, typer.Option(help="A custom model's factory.")] = None,
+    encoder: options.EncoderOption = None,
 ) -> None:
     """Answer POST /v1/predict from an exported model, until SIGTERM or SIGINT."""
     clinic = load_config(config, ClinicConfig) if config else None
@@ -40,7 +42,7 @@ def serve_model(
         api, port=port or api.port, token_file=(token_file or api.token_file).absolute()
     )
     factory = resolve_factory(factory, Path.cwd()) if factory else clinic.model_factory if clinic else None
-    server = OfflineServer(model_file, factory)
+    server = OfflineServer(model_file, factory, encoder or (clinic.encoder_directory if clinic else None))
     if not api.token_file.exists():
         write_api_token(api.token_file)
     run_and_exit(lambda: server.serve_until_stopped(api))

@@ -26,8 +26,8 @@ logger = logging.getLogger(__name__)
 class OfflineServer:
     """It reads the whole file at start: a damaged one is refused then, and later changes have no effect."""
 
-    def __init__(self, model_file: Path, factory: str | None) -> None:
-        self._model = model = OfflineModel(model_file, factory)
+    def __init__(self, model_file: Path, factory: str | None, encoder_directory: Path | None = None) -> None:
+        self._model = model = OfflineModel(model_file, factory, encoder_directory)
         self._versions = {
             expert: ServedVersion(
                 expert, model.versions.get(expert, UNCONFIRMED), "", b"", model.load_weights(expert)

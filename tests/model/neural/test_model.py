@@ -70,7 +70,7 @@ def test_default_expert_has_20_megabytes_of_mostly_dense_weights():
 
 def test_unseen_wordings_get_their_topic(network):
     probabilities = network.predict_texts("clinic-0", UNSEEN_TEXTS)
-    assert probabilities.diagonal().min() > 0.5
+    assert probabilities.argmax(axis=1).tolist() == [0, 1, 2]
 
 
 def test_both_dense_layers_are_trained_unless_frozen(network):

@@ -6,7 +6,6 @@ from typing import Final
 import numpy as np
 
 from peermoe.model.builtin.features import Indices
-from peermoe.model.builtin.label_order import get_label_basis, get_label_variances
 from peermoe.model.builtin.solver import compute_probabilities, compute_residuals, solve_logistic
 from peermoe.model.factors import Factors
 from peermoe.model.protocol import Tensors, Vector
@@ -58,7 +57,7 @@ def compute_dense_deltas(
     labels: Indices,
     logits: Vector,
     weights: Tensors,
-    shared: Tensors,
+    basis: Vector,
     prior: float,
     proximal: float,
 ) -> dict[str, Vector | Factors]:
@@ -66,8 +65,6 @@ def compute_dense_deltas(
     scale, output = _get_scale(weights), weights["output"]
     activations = weights["hidden"] @ inputs.T
     np.maximum(activations, 0, out=activations)
-    variances = get_label_variances(shared)
-    basis = get_label_basis(len(logits))[:, : len(variances)] * np.sqrt(variances)
     decay = np.float32(prior / (3 * prior + proximal))
     logits -= decay * scale * (output @ activations)
     precision = np.float32(len(labels) * (3 * prior + proximal))

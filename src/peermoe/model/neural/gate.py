@@ -35,7 +35,8 @@ def is_unchanged(previous: Tensors, shared: Tensors) -> bool:
 def compute_inputs(embeddings: Embeddings | Vector, shared: Tensors) -> Vector:
     """Centre, shrink every axis to the least of their variances, and scale to unit length."""
     inputs = embeddings - shared["centroids"][GENERAL_EXPERT]
-    variances = shared["axis_variances"] + 1e-12
+    # The floor keeps a few distinct notes, whose least variance is zero, from losing every axis.
+    variances = shared["axis_variances"] + np.float32(1 / inputs.shape[1])
     inputs -= (inputs @ shared["axes"].T * (1 - np.sqrt(variances.min() / variances))) @ shared["axes"]
     return normalise_rows(inputs)
 

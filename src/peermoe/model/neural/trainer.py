@@ -6,6 +6,7 @@ from typing import Final
 import numpy as np
 
 from peermoe.model.builtin.features import Indices
+from peermoe.model.builtin.label_order import get_label_basis, get_label_variances
 from peermoe.model.builtin.layers import GENERAL_LAYER, ROUTED_LAYER, compute_layer_logits
 from peermoe.model.builtin.local_update import TrainingBatch, compute_prior_scale
 from peermoe.model.builtin.measurements import split_measurements
@@ -118,13 +119,13 @@ class NeuralTrainer(BuiltinTrainer):
         positions = np.flatnonzero(batch.get_expert_mask(expert))[:_MAX_DENSE_NOTE_COUNT]
         if not (self._is_dense_trained and len(positions) and gate.is_centred(shared)):
             return create_zero_deltas(weights)
-        logits = batch.logits[:, positions]
+        logits, variances = batch.logits[:, positions], get_label_variances(shared)
         deltas = compute_dense_deltas(
             self._notes.get_routed(shared).inputs[batch.rows[positions]],
             batch.labels[positions],
             logits,
             weights,
-            shared,
+            get_label_basis(len(logits))[:, : len(variances)] * np.sqrt(variances),
             _PRIOR_PRECISION * compute_prior_scale(expert, shared),
             _GENERAL_PROXIMAL if expert == GENERAL_EXPERT else _ROUTED_PROXIMAL,
         )
