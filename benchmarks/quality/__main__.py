@@ -1,4 +1,4 @@
-"""Runs the missing parts of the quality benchmark, then writes its tables and plots."""
+"""Runs the missing parts of the quality benchmark, then prints its tables."""
 
 import argparse
 import multiprocessing
@@ -6,8 +6,7 @@ import os
 from concurrent.futures import ProcessPoolExecutor, as_completed
 from pathlib import Path
 
-from benchmarks.quality.plots import plot_curves
-from benchmarks.quality.runs import SEEDS, list_suites
+from benchmarks.quality.runs import SEEDS, Run, list_suites
 from benchmarks.quality.tables import Tables
 
 
@@ -16,32 +15,48 @@ def main() -> None:
     parser.add_argument("--output", type=Path, default=Path("build/quality"), help="results are cached here")
     parser.add_argument("--banking77", type=Path, help="a directory with BANKING77's train.csv and test.csv")
     parser.add_argument("--suites", nargs="*", choices=list_suites(SEEDS), help="default: all")
+    parser.add_argument(
+        "--cells",
+        nargs="+",
+        type=Run.parse_name,
+        help="instead, single runs such as cluster,first,conflict,200,103",
+    )
     parser.add_argument("--seeds", nargs="+", type=int, default=SEEDS)
     parser.add_argument("--jobs", type=int, default=len(os.sched_getaffinity(0)), help="worker processes")
     arguments = parser.parse_args()
 
     arguments.output.mkdir(parents=True, exist_ok=True)
-    suites = list_suites(tuple(arguments.seeds))
+    suites = list_suites(arguments.seeds)
+    names = suites if arguments.suites is None else arguments.suites
     runs = [
         run
-        for name in (suites if arguments.suites is None else arguments.suites)
-        for run in suites[name]
-        if not run.get_path(arguments.output).exists() and (arguments.banking77 or name != "banking77")
+        for run in arguments.cells or (run for name in names for run in suites[name])
+        if not run.get_path(arguments.output).exists()
+        and (arguments.banking77 or run.generator != "banking77")
     ]
-    with ProcessPoolExecutor(arguments.jobs, multiprocessing.get_context("spawn")) as pool:
-        simulated = [run for run in runs if run.method != "cluster"]
-        futures = [pool.submit(run.execute, arguments.output, arguments.banking77) for run in simulated]
-        for count, future in enumerate(as_completed(futures), 1):
-            print(f"{count}/{len(runs)} {future.result().get_path(arguments.output)}", flush=True)
     # A cluster needs the whole machine, so clusters run one at a time.
-    for run in runs:
-        if run.method == "cluster":
-            print(run.execute(arguments.output, None).get_path(arguments.output), flush=True)
-    tables = Tables(arguments.output, arguments.seeds)
-    (arguments.output / "tables.md").write_text(tables.format_all(), encoding="utf-8")
-    plot_curves(tables, arguments.output / "quality-rounds.png", by_bytes=False)
-    plot_curves(tables, arguments.output / "quality-bytes.png", by_bytes=True)
-    print(tables.format_all())
+    clusters = [run for run in runs if run.method.startswith("cluster")]
+    with ProcessPoolExecutor(arguments.jobs, multiprocessing.get_context("spawn")) as pool:
+        futures = [
+            pool.submit(run.execute, arguments.output, arguments.banking77)
+            for run in runs
+            if run not in clusters
+        ]
+        for future in as_completed(futures):
+            _print_result(future.result(), arguments.output)
+    for run in clusters:
+        _print_result(run.execute(arguments.output, arguments.banking77), arguments.output)
+    if not arguments.cells:
+        print(Tables(arguments.output, arguments.seeds).format_all())
+
+
+def _print_result(run: Run, directory: Path) -> None:
+    figures = {
+        name: round(value, 3)
+        for name, value in run.read_result(directory).items()
+        if isinstance(value, float)
+    }
+    print(run.get_path(directory), figures, flush=True)
 
 
 if __name__ == "__main__":

@@ -8,13 +8,13 @@ import tempfile
 import time
 from pathlib import Path
 
-import numpy as np
-
 from benchmarks.quality.datasets import Clinic, Dataset
 from benchmarks.quality.federated import ROUND_COUNT
 from benchmarks.quality.metrics import score_clinics
 from peermoe.cli.node_api import NodeApi
+from peermoe.model.columns import split_columns
 from peermoe.model.export import load_offline_model
+from peermoe.model.prediction import Predictions, parse_rows
 
 _COMMAND = (sys.executable, "-m", "peermoe")
 _TIMEOUT_S = 3600
@@ -26,7 +26,9 @@ def _write_training_notes(dataset: Dataset, directory: Path) -> None:
         (directory / clinic.name).mkdir(parents=True)
         with (directory / clinic.name / "train.csv").open("w", encoding="utf-8", newline="") as file:
             labels = [dataset.labels[index] for index in clinic.train_labels]
-            csv.writer(file).writerows([("text", "label"), *zip(clinic.train_texts, labels, strict=True)])
+            cells = (split_columns(dataset.columns, note) for note in clinic.train_texts)
+            rows = ([text, *values, label] for (text, values), label in zip(cells, labels, strict=True))
+            csv.writer(file).writerows([[*(dataset.columns or ["text"]), "label"], *rows])
 
 
 def _wait_for_report(process: subprocess.Popen, path: Path, round_count: int, log_path: Path) -> None:
@@ -43,11 +45,13 @@ def _score_cluster(dataset: Dataset, manifest_path: Path) -> dict:
     manifest = json.loads(manifest_path.read_text())
     nodes = {node["name"]: NodeApi(node["api_url"], manifest["token"], False) for node in manifest["clinics"]}
 
-    def predict_online(clinic: Clinic) -> np.ndarray:
+    def predict_online(clinic: Clinic) -> Predictions:
         answer = nodes[clinic.name].request_json("POST", "/v1/predict", {"texts": clinic.test_texts})
-        return np.array([dataset.labels.index(prediction["label"]) for prediction in answer["predictions"]])
+        return parse_rows(answer["predictions"], dataset.labels)
 
     score = score_clinics(dataset.scored_clinics, predict_online)
+    if not dataset.unseen_clinics:
+        return score
     model_path = manifest_path.with_name("shared.safetensors")
     arguments = [
         "export",
@@ -60,19 +64,19 @@ def _score_cluster(dataset: Dataset, manifest_path: Path) -> dict:
     ]
     subprocess.run([*_COMMAND, *arguments], check=True, stdout=subprocess.DEVNULL)
     model = load_offline_model(model_path)
-    shared = score_clinics(
-        dataset.unseen_clinics, lambda c: model.predict_probabilities(c.test_texts).argmax(axis=1)
-    )
+    shared = score_clinics(dataset.unseen_clinics, lambda c: model.predict_texts(c.test_texts))
     return score | {"shared": shared}
 
 
-def run_cluster(dataset: Dataset, round_count: int = ROUND_COUNT) -> dict:
+def run_cluster(dataset: Dataset, round_count: int = ROUND_COUNT, paused_fraction: float = 0.0) -> dict:
     with tempfile.TemporaryDirectory() as directory_name:
         directory = Path(directory_name)
         _write_training_notes(dataset, directory / "data")
         report_path, log_path = directory / "report.json", directory / "cluster.log"
         arguments = ["cluster", "up", "--data", directory / "data", "--state", directory / "state"]
         arguments += ["--rounds", str(round_count), "--keep-running", "--report", report_path]
+        arguments += ["--labels", ",".join(dataset.labels), "--paused-fraction", str(paused_fraction)]
+        arguments += [f"--text-column={column}" for column in dataset.columns]
         with (
             log_path.open("w") as log,
             subprocess.Popen([*_COMMAND, *arguments], stdout=log, stderr=log) as process,

@@ -3,17 +3,26 @@
 import csv
 import json
 import tempfile
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 
 import numpy as np
 
-from benchmarks import second_generator
+from benchmarks import second_generator, short_rows
 from peermoe.config import NoteFormat
 from peermoe.data.generate import LABELS, generate_clinics, write_data_directory
 from peermoe.data.notes import read_notes
+from peermoe.model.columns import join_columns
 
 UNSEEN_CLINIC_COUNT = 50
+SHORT_ROW_COUNT = 1000
+_CORRUPTED_FRACTION = 0.05
+# name -> a function of a clinic's label indices. The scenario `garbage` is the generators' own random labels.
+CORRUPTIONS = {
+    "random": lambda labels: np.random.default_rng(len(labels)).integers(len(LABELS), size=len(labels)),
+    "reversed": lambda labels: len(LABELS) - 1 - labels,
+    "constant": lambda labels: np.full_like(labels, len(LABELS) // 2),
+}
 # Each label's notes are divided among the clinics by a Dirichlet draw with this concentration.
 _BANKING_CONCENTRATION = 0.1
 
@@ -34,6 +43,9 @@ class Dataset:
     labels: list[str]
     clinics: list[Clinic]
     unseen_clinics: list[Clinic]
+    generator: str = ""
+    # The network's columns. The texts are then in the form of `peermoe.model.columns`.
+    columns: tuple[str, ...] = ()
 
     @property
     def scored_clinics(self) -> list[Clinic]:
@@ -68,7 +80,33 @@ def generate_dataset(generator: str, scenario: str, clinic_count: int, seed: int
             for name, truth in truths.items()
         ]
     unseen_clinics = [clinic for clinic in clinics[clinic_count:] if not clinic.is_garbage]
-    return Dataset(list(LABELS), clinics[:clinic_count], unseen_clinics)
+    return Dataset(list(LABELS), clinics[:clinic_count], unseen_clinics, generator)
+
+
+def corrupt_labels(dataset: Dataset, corruption: str) -> Dataset:
+    """The generators draw clinics independently, so the first ones are a random sample."""
+    count = max(1, round(_CORRUPTED_FRACTION * len(dataset.clinics)))
+    corrupted = [
+        replace(clinic, train_labels=CORRUPTIONS[corruption](clinic.train_labels), is_garbage=True)
+        for clinic in dataset.clinics[:count]
+    ]
+    return replace(dataset, clinics=corrupted + dataset.clinics[count:])
+
+
+def generate_short_dataset(
+    clinic_count: int, seed: int, has_columns: bool, row_count: int = SHORT_ROW_COUNT
+) -> Dataset:
+    columns = short_rows.COLUMNS if has_columns else ()
+
+    def split_rows(rows: list[short_rows.Row]) -> tuple[list[str], np.ndarray]:
+        texts = [join_columns(columns, values) if columns else values[0] for values, _ in rows]
+        return texts, np.array([label - 1 for _, label in rows])
+
+    clinics = [
+        Clinic(f"site-{index:04d}", *split_rows(train), *split_rows(test))
+        for index, (train, test) in enumerate(short_rows.generate_rows(clinic_count, row_count, seed))
+    ]
+    return Dataset(list(LABELS), clinics, [], "short", columns)
 
 
 def partition_banking77(directory: Path, clinic_count: int, seed: int) -> Dataset:

@@ -2,7 +2,7 @@
 
 import functools
 import time
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 
 import msgspec
 import numpy as np
@@ -14,11 +14,13 @@ from peermoe.blobs.merge_rule import compute_coefficients
 from peermoe.matching import DEFAULT_STRATEGY, create_matcher
 from peermoe.model.builtin import create_aggregator, create_model, create_spec
 from peermoe.model.layout import ModelLayout
+from peermoe.model.prediction import Predictions, compute_predictions
 from peermoe.model.protocol import ModelSpec, Tensors, Trainer
 from peermoe.simulation.network import Settings, SimulatedNetwork
 
 ROUND_COUNT = 40
-_EARLY_CURVE_ROUNDS = (1, 2, 3, 4, 6, 8, 12, 16)
+_EARLY_CURVE_ROUNDS = (2, 4, 8)
+_POOLED_SHARD_COUNT = 3
 # Every note trains, every used expert is sent, and every clinic sends the shared parts.
 FULL_PARTICIPATION = {"min_note_count": 1, "held_out_fraction": 0.0, "sample_size": 65536}
 _FEDAVG_SETTINGS = ({"momentum": 0.85},)
@@ -31,7 +33,7 @@ def is_curve_round(round_number: int, round_count: int) -> bool:
 
 
 def create_network(
-    spec: ModelSpec, clinics: list[Clinic], strategy: str, settings: Settings
+    spec: ModelSpec, clinics: Sequence[Clinic], strategy: str, settings: Settings
 ) -> SimulatedNetwork:
     matcher = create_matcher(strategy, spec)
     network = SimulatedNetwork(create_model(spec), create_aggregator(spec), matcher, settings)
@@ -42,10 +44,13 @@ def create_network(
 
 def predict_labels(
     trainer: Trainer, shared: Tensors, experts: Mapping[int, Tensors], clinic: Clinic
-) -> np.ndarray:
-    return trainer.predict_batch(trainer.route_texts(clinic.test_texts, shared), shared, experts).argmax(
-        axis=1
-    )
+) -> Predictions:
+    texts = clinic.test_texts
+    return compute_predictions(trainer, texts, trainer.route_texts(texts, shared), shared, experts, {})
+
+
+def score_network(network: SimulatedNetwork, clinics: Sequence[Clinic]) -> dict:
+    return score_clinics(clinics, lambda clinic: network.answer_texts(clinic.name, clinic.test_texts))
 
 
 def _create_shared_predictor(network: SimulatedNetwork) -> functools.partial:
@@ -60,15 +65,14 @@ def _train_network(network: SimulatedNetwork, dataset: Dataset, round_count: int
         network.run_round(is_last=round_number == round_count)
         cpu_seconds += time.process_time() - start_time
         if is_curve_round(round_number, round_count):
-            score = score_clinics(
-                dataset.scored_clinics, lambda c: network.predict_texts(c.name, c.test_texts).argmax(axis=1)
-            )
+            score = score_network(network, dataset.scored_clinics)
             curve.append([round_number, score["accuracy"], network.peer_bytes, network.server_bytes])
     usage = sum(np.bincount(list(u), list(u.values()), 64) for u in _count_usage(network))[1:]
     shares = usage[usage > 0] / usage.sum()
     return score | {
         "curve": curve,
-        "shared": score_clinics(dataset.unseen_clinics, _create_shared_predictor(network)),
+        "shared": dataset.unseen_clinics
+        and score_clinics(dataset.unseen_clinics, _create_shared_predictor(network)),
         "lineage_count": sum(map(len, network.lineages.values())),
         "change_counts": dict(network.change_counts),
         "clip_counts": dict(+network.clip_counts),
@@ -92,7 +96,7 @@ def run_product(
     expert_bytes: int | None = None,
     paused_fraction: float = 0.0,
     hundredfold_fraction: float = 0.0,
-    max_scale: float = 2.0,
+    trains_experts: bool = True,
     **options: object,
 ) -> dict:
     """`hundredfold_fraction` of the clinics multiply all their updates by 100."""
@@ -101,34 +105,30 @@ def run_product(
         encoding,
         paused_fraction=paused_fraction,
         delta_scales={clinic.name: 100.0 for clinic in faulty_clinics},
-        merge_rule=functools.partial(compute_coefficients, max_scale=max_scale),
     )
-    spec = create_spec(dataset.labels, expert_bytes, options=options)
+    spec = create_spec(dataset.labels, expert_bytes, options=options, columns=dataset.columns)
+    if not trains_experts:
+        spec = msgspec.structs.replace(spec, experts_per_round=0)
     return _train_network(create_network(spec, dataset.clinics, strategy, settings), dataset, round_count)
 
 
 def _create_full_spec(dataset: Dataset, **options: object) -> ModelSpec:
-    spec = create_spec(dataset.labels, options=FULL_PARTICIPATION | options)
+    spec = create_spec(dataset.labels, options=FULL_PARTICIPATION | options, columns=dataset.columns)
     return msgspec.structs.replace(spec, experts_per_round=spec.expert_count)
 
 
 def run_pooled_moe(dataset: Dataset, round_count: int = 30) -> dict:
-    """The product's model with all notes in one clinic."""
-    spec = _create_full_spec(
-        dataset, max_training_note_count=65536, proximal_strength=0.03, shared_momentum=0.3, iteration_count=4
-    )
+    """The product's model with all notes in one place. A shared update needs three shards."""
+    spec = _create_full_spec(dataset, max_training_note_count=65536)
     texts = [text for clinic in dataset.clinics for text in clinic.train_texts]
     labels = np.concatenate([clinic.train_labels for clinic in dataset.clinics])
-    network = create_network(
-        spec, [Clinic("pooled", texts, labels, [], labels[:0])], "usage", Settings("float32")
-    )
-    scores = []
+    count = _POOLED_SHARD_COUNT
+    shards = [Clinic(f"shard-{i}", texts[i::count], labels[i::count], [], labels[:0]) for i in range(count)]
+    network, scores = create_network(spec, shards, "usage", Settings("float32")), []
     for round_number in range(1, round_count + 1):
         network.run_round()
-        if round_number % 5 == 0:
-            predict = _create_shared_predictor(network)
-            shared = score_clinics(dataset.unseen_clinics, predict)
-            scores.append(score_clinics(dataset.scored_clinics, predict) | {"shared": shared})
+        if round_number % 10 == 0:
+            scores.append(score_clinics(dataset.scored_clinics, _create_shared_predictor(network)))
     return select_best(scores)
 
 
@@ -161,7 +161,7 @@ def _run_fedavg_setting(dataset: Dataset, momentum: float, **options: object) ->
 
 def _predict_fine_tuned(
     network: SimulatedNetwork, experts: Mapping[int, Tensors], factor: float, clinic: Clinic
-) -> np.ndarray:
+) -> Predictions:
     """Add `factor` x one local update to every expert, then fit the personal offsets."""
     trainer = network.model.create_trainer(clinic.name)
     trainer.set_notes(clinic.train_texts, clinic.train_labels.tolist())

@@ -3,9 +3,8 @@ import itertools
 import numpy as np
 import pytest
 
-from benchmarks.quality.datasets import Clinic, generate_dataset
+from benchmarks.quality.datasets import generate_dataset, generate_short_dataset
 from benchmarks.quality.federated import create_network
-from benchmarks.short_rows import generate_rows
 from peermoe.model import registry
 from peermoe.model.export import load_offline_model, write_model_file
 from peermoe.model.prediction import ABSTAINED, compute_predictions
@@ -23,16 +22,6 @@ BANKING_QUERIES = [
 ]
 
 
-def create_short_clinics():
-    def split_rows(rows):
-        return [values[0] for values, _ in rows], np.array([label - 1 for _, label in rows])
-
-    return [
-        Clinic(f"site-{index}", *split_rows(train), *split_rows(test))
-        for index, (train, test) in enumerate(generate_rows(3, 200, 0))
-    ]
-
-
 def export_model(directory, clinics, round_count):
     spec = registry.create_spec("builtin", LABELS)
     network = create_network(spec, clinics, "usage", Settings())
@@ -45,12 +34,18 @@ def export_model(directory, clinics, round_count):
 
 @pytest.mark.parametrize("source", ["first", "second", "short"])
 def test_a_small_network_answers_its_own_notes_and_abstains_on_other_topics(tmp_path, source):
-    clinics = create_short_clinics() if source == "short" else generate_dataset(source, "skew", 4, 0).clinics
+    is_short = source == "short"
+    clinics = (
+        generate_short_dataset(3, 0, False, 200) if is_short else generate_dataset(source, "skew", 4, 0)
+    ).clinics
     model = export_model(tmp_path, clinics, 2)
     own = model.predict_texts([text for clinic in clinics for text in clinic.test_texts])
     assert np.mean(own.label_indices == ABSTAINED) <= 0.01
     assert model.predict_texts(BANKING_QUERIES).abstain_reasons.count("unfamiliar_text") >= 44
-    assert model.predict_texts(["", " ?! "]).abstain_reasons == ["empty_text"] * 2
+    assert (
+        model.predict_texts(["", " ?! ", "asdf qwer zxcv", "боль в груди"]).abstain_reasons
+        == ["empty_text"] * 4
+    )
 
 
 def test_an_untrained_network_abstains(tmp_path):

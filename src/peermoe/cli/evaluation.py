@@ -5,18 +5,17 @@ from pathlib import Path
 from typing import Annotated
 
 import msgspec
-import numpy as np
 import typer
 
 from peermoe.cli import options
 from peermoe.cli.node_api import ClinicOption, ClusterOption, ConfigOption, load_node_config
-from peermoe.cli.predictor import FactoryOption, ModelFileOption, Predictor, TextColumnOption, open_predictor
+from peermoe.cli.predictor import FactoryOption, ModelFileOption, TextColumnOption, open_predictor
 from peermoe.config import ClinicConfig, NoteFormat
 from peermoe.data.exports import check_exports
 from peermoe.data.notes import DEFAULT_LABELS, Notes, read_notes
 from peermoe.errors import InputError
 from peermoe.model.evaluation import Evaluation, evaluate_predictions
-from peermoe.model.prediction import Predictions
+from peermoe.model.prediction import parse_rows
 from peermoe.testing.cluster.manifest import load_manifest
 
 # A wider confusion matrix does not fit a terminal, so only its largest entries are printed.
@@ -50,12 +49,6 @@ def _find_urgent_indices(text: str | None, labels: Sequence[str]) -> list[int]:
     if not set(urgent_labels) <= set(labels):
         raise InputError(f"--urgent-labels is {text!r}; expected some of: {', '.join(labels)}")
     return [labels.index(label) for label in urgent_labels]
-
-
-def _collect_predictions(predictor: Predictor, texts: Sequence[str]) -> Predictions:
-    rows = [row for batch in predictor.iterate_batches(texts) for row in batch]
-    probabilities = [[row["probabilities"][label] for label in predictor.labels] for row in rows]
-    return Predictions(np.array(probabilities, np.float32), [row.get("abstain_reason") for row in rows])
 
 
 def _format_confusions(matrix: list[list[int]], labels: Sequence[str]) -> list[str]:
@@ -124,9 +117,8 @@ def evaluate_model(
         raise InputError(f"{input_file or 'test.csv'} has no row with both a text and a label")
     if notes.skipped_row_count:
         typer.echo(f"Skipped {notes.skipped_row_count} rows without a text or a valid label.", err=True)
-    result = evaluate_predictions(
-        _collect_predictions(predictor, notes.texts), notes.label_indices, urgent_indices
-    )
+    rows = [row for batch in predictor.iterate_batches(notes.texts) for row in batch]
+    result = evaluate_predictions(parse_rows(rows, labels), notes.label_indices, urgent_indices)
     if as_json:
         typer.echo(msgspec.json.encode({"labels": labels, **msgspec.structs.asdict(result)}))
     else:

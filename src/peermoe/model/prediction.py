@@ -45,6 +45,12 @@ class Predictions:
         return rows
 
 
+def parse_rows(rows: Sequence[Mapping[str, Any]], labels: Sequence[str]) -> Predictions:
+    """The inverse of `Predictions.format_rows`."""
+    probabilities = np.array([[row["probabilities"][label] for label in labels] for row in rows], np.float32)
+    return Predictions(probabilities.reshape(-1, len(labels)), [row.get("abstain_reason") for row in rows])
+
+
 def is_empty_text(text: str) -> bool:
     return _ALPHANUMERIC_PATTERN.search(text) is None
 

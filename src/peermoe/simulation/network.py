@@ -34,6 +34,7 @@ from peermoe.model.aggregation import aggregate_updates
 from peermoe.model.filtering import filter_model
 from peermoe.model.frozen import InlineModel
 from peermoe.model.layout import ModelLayout
+from peermoe.model.prediction import Predictions, compute_predictions
 from peermoe.model.protocol import (
     SHARED,
     ExpertLoader,
@@ -146,11 +147,16 @@ class SimulatedNetwork:
             self._apply_change(change)
 
     def predict_texts(self, clinic: str, texts: Sequence[str]) -> Vector:
-        """Return the probabilities that `clinic` serves now. Does not alter the network."""
+        """Return the probabilities that `clinic` serves now."""
+        return self.answer_texts(clinic, texts).probabilities
+
+    def answer_texts(self, clinic: str, texts: Sequence[str]) -> Predictions:
+        """Return the answers and abstentions that `clinic` serves now. Does not alter the network."""
         served, assignments = self._served[clinic], self.assignments[clinic]
         experts = {e: (served.get(e) or self._heads[assignments.get(e, e)]).tensors for e in self.lineages}
         trainer = self.trainers[clinic]
-        return trainer.predict_batch(trainer.route_texts(texts, self.shared), self.shared, experts)
+        batch = trainer.route_texts(texts, self.shared)
+        return compute_predictions(trainer, texts, batch, self.shared, experts, {})
 
     def export_experts(self) -> dict[int, Tensors]:
         """Return the head of each expert's largest lineage, by members that use the expert."""
