@@ -7,6 +7,7 @@ import subprocess
 from contextlib import ExitStack
 
 from peermoe.cli.node_api import create_api, load_node_config
+from peermoe.config import format_address
 from peermoe.testing.cluster.addresses import list_addresses, reserve_blocks
 from tests.support.cluster import COORDINATOR, NodeApis, write_test_data
 from tests.support.commands import PEERMOE, run_peermoe, send_request
@@ -18,13 +19,15 @@ SMALL_MODEL = ("--model", "synthetic", "--expert-size", "64KiB", "--model-option
 class Deployment(NodeApis):
     """A context manager. Each node has the directory `directory / name`."""
 
-    def __init__(self, directory, *init_arguments, clinic_count=6):
+    def __init__(self, directory, *init_arguments, clinic_count=6, host=None):
         self.directory = directory
         self.clinic_names = [f"clinic-{index:04d}" for index in range(clinic_count)]
         self.processes = {}
         self._resources = ExitStack()
         self._addresses = iter(list_addresses(reserve_blocks(1, [], self._resources)))
         self.coordinator_host, self.port = next(self._addresses)
+        # With `host`, every node listens on it.
+        self._host, self.coordinator_host = host, host or self.coordinator_host
         self.standby_host, self.enrolment_port = next(self._addresses)
         write_test_data(directory / "data", clinic_count, note_limit=100)
         run_peermoe(
@@ -69,7 +72,7 @@ class Deployment(NodeApis):
         return run_peermoe(
             *("join", "-", "--directory", self.directory / name, "--api-port", port),
             *(("--data", data_directory) if data_directory.exists() else ()),
-            *(("--listen", f"{host}:{port}") if inbound else ()),
+            *(("--listen", format_address(self._host or host, port)) if inbound else ()),
             *arguments,
             input=token,
             expected_code=expected_code,

@@ -8,7 +8,6 @@ import asyncio
 import heapq
 import itertools
 import math
-from collections import deque
 from collections.abc import Callable
 from typing import Final, NamedTuple, Protocol
 
@@ -71,8 +70,9 @@ class Target(Protocol):
 class Lease:
     """One connection's liveness. Any received byte renews it."""
 
-    def __init__(self, detector: "FailureDetector", target: Target) -> None:
+    def __init__(self, detector: "FailureDetector", target: Target, number: int) -> None:
         self.target = target
+        self.number = number
         self.is_stalled = False
         self.has_expired = False
         self.heard_at = detector.loop.time()
@@ -164,14 +164,15 @@ class FailureDetector:
         self._probed: dict[Lease, None] = {}
         self._heap: list[tuple[float, int, Lease]] = []
         self._order = itertools.count()
-        self._samples: deque[float] = deque(maxlen=policy.sample_count)
+        # The latest delay of the leases that answered last. One busy peer must not delay all verdicts.
+        self._samples: dict[int, float] = {}
         self._common_delay_s: float | None = None
         self._overloaded_until = -math.inf
         self._timer: asyncio.TimerHandle | None = None
         self._timer_due_at = math.inf
 
     def create_lease(self, target: Target) -> Lease:
-        self.leases[lease := Lease(self, target)] = None
+        self.leases[lease := Lease(self, target, next(self._order))] = None
         return lease
 
     def remove_lease(self, lease: Lease) -> None:
@@ -197,7 +198,10 @@ class FailureDetector:
             if delay_s > lease.compute_excess_delay(lease.heard_at):
                 lease.longest_delay = (delay_s, lease.heard_at)
             if not lease.is_stalled:
-                self._samples.append(delay_s)
+                self._samples.pop(lease.number, None)
+                self._samples[lease.number] = delay_s
+                if len(self._samples) > self._policy.sample_count:
+                    del self._samples[next(iter(self._samples))]
                 self._common_delay_s = None
         self._probed.pop(lease, None)
         lease.probed_at, lease.silence_s = None, 0.0
@@ -210,7 +214,7 @@ class FailureDetector:
     def compute_timeout(self, lease: Lease | None = None) -> float:
         """Return how long the answer to a delivered probe may take; without `lease`, on a typical path."""
         if self._common_delay_s is None:
-            samples = sorted(self._samples) or [0.0]
+            samples = sorted([0.0, *self._samples.values()])
             self._common_delay_s = samples[(len(samples) - 1) * 9 // 10]
         if lease is None:
             return 2 * (self._policy.margin_s + self._common_delay_s)

@@ -1,0 +1,170 @@
+"""The failure detector and the peer pool on a virtual clock."""
+
+import asyncio
+from unittest import mock
+
+import pytest
+
+from peermoe.runtime.tasks import TaskOwner
+from peermoe.transport.liveness import CLINIC_POLICY, COORDINATOR_POLICY, FailureDetector
+from peermoe.transport.meter import TcpStatistics
+from peermoe.transport.pool import Peer, PeerPool
+from tests.deterministic.runtime import Process, World
+
+ROUND_TRIP_S = 0.05
+
+
+class Target:
+    """A connection whose peer answers each probe after `answer_delay_s`, or with None never."""
+
+    is_partitioned = False
+
+    def __init__(self, detector, answer_delay_s=None, awaited_count=1):
+        self.statistics = TcpStatistics(*[0] * 14)._replace(round_trip_us=int(ROUND_TRIP_S * 1e6))
+        self.answer_delay_s, self.awaited_count = answer_delay_s, awaited_count
+        self.is_acknowledging = True
+        self.probe_count, self.stall_times, self.is_closed = 0, [], False
+        self._detector = detector
+        self.lease = detector.create_lease(self)
+        self.lease.expect_answer()
+
+    def add_counts(self, **counts):
+        fields = {name: getattr(self.statistics, name) + count for name, count in counts.items()}
+        self.statistics = self.statistics._replace(**fields)
+
+    def count_awaited(self):
+        return self.awaited_count
+
+    def count_uploads(self):
+        return 0
+
+    def send_probe(self):
+        self.probe_count += 1
+        self.add_counts(sent_bytes=32, acked_bytes=32 * self.is_acknowledging)
+        if self.answer_delay_s is not None:
+            self._detector.loop.call_later(self.answer_delay_s, self.lease.renew)
+
+    def read_statistics(self):
+        return self.statistics
+
+    def handle_stall(self):
+        self.stall_times.append(self._detector.loop.time())
+
+    def abort(self):
+        self.is_closed = True
+        self._detector.remove_lease(self.lease)
+
+
+class Node:
+    def __init__(self, policy=CLINIC_POLICY):
+        self.world = World(0)
+        self.process = Process(self.world, "node")
+        self.detector = self.process.run_function(FailureDetector, policy, lambda: False)
+
+    def add_target(self, *arguments):
+        return self.process.run_function(Target, self.detector, *arguments)
+
+
+def test_paused_peer_stalls_within_a_second_and_keeps_its_connection():
+    node = Node()
+    paused, unreachable = node.add_target(), node.add_target()
+    unreachable.is_acknowledging = False
+    node.world.run_until(60)
+    assert paused.stall_times[0] <= 0.8 < unreachable.stall_times[0] <= 1.1
+    assert (paused.is_closed, unreachable.is_closed) == (False, True)
+
+
+@pytest.mark.parametrize("counter", ["acked_bytes", "data_segments_in"])
+def test_byte_progress_postpones_the_verdict(counter):
+    node = Node()
+    target = node.add_target()
+    if counter == "acked_bytes":
+        target.add_counts(sent_bytes=1 << 20)
+    for step in range(1, 30):
+        node.world.run_until(0.3 * step)
+        target.add_counts(**{counter: 1000})
+    assert not target.stall_times
+    node.world.run_until(12)
+    assert len(target.stall_times) == 1
+
+
+def test_busy_peer_is_suspected_once_and_does_not_delay_other_verdicts():
+    node = Node()
+    busy = node.add_target(0.9)
+    node.world.run_until(20)
+    paused = node.add_target()
+    node.world.run_until(20.8)
+    assert len(busy.stall_times) == len(paused.stall_times) == 1
+
+
+def test_own_pause_blames_no_peer():
+    node = Node()
+    target = node.add_target(0.2)
+    node.world.run_until(0.26)
+    assert target.lease.probed_at
+    node.process.pause(30)
+    node.world.run_until(40)
+    assert not target.stall_times
+
+
+def test_coordinator_withholds_verdicts_while_nobody_answers():
+    node, changes = Node(COORDINATOR_POLICY), []
+    targets = [node.add_target(None, 0) for _ in range(100)]
+    for target in targets:
+        target.lease.close_after_s, target.lease.on_change = 120, changes.append
+    targets[0].lease.probe_after_s, targets[0].is_acknowledging = 0.4, False
+    node.process.run_function(node.detector.schedule_lease, targets[0].lease)
+    node.world.run_until(10)
+    assert not changes
+    node.process.run_function(targets[1].lease.renew)
+    node.world.run_until(10.1)
+    assert targets[0].stall_times
+    assert not targets[1].stall_times
+
+
+def run_pool(dial_node, use_pool):
+    node = Node()
+
+    async def run():
+        return await use_pool(PeerPool(dial_node, node.detector, TaskOwner()), node.process)
+
+    task = node.process.run_function(node.process.create_task, run())
+    node.world.run_until(100)
+    return task.result()
+
+
+async def time_failure(pool, loop, name):
+    started_at = loop.time()
+    with pytest.raises(ConnectionError):
+        await pool.connect_peer(Peer(name, name))
+    return loop.time() - started_at
+
+
+def test_clinic_that_reaches_no_peer_fails_at_once_until_one_is_heard():
+    async def hang(address, on_connect):
+        await asyncio.Event().wait()
+
+    async def use_pool(pool, loop):
+        times = [await time_failure(pool, loop, name) for name in "aabcd"]
+        assert pool.is_isolated
+        await asyncio.sleep(1)
+        pool.add_connection(mock.Mock(**{"lease.heard_at": loop.time(), "closed.done.return_value": False}))
+        assert not pool.is_isolated
+        return [0 < value < 1 for value in times], sum(times)
+
+    is_awaited, total_s = run_pool(hang, use_pool)
+    assert is_awaited == [True, False, True, True, False]
+    assert total_s < 3
+
+
+def test_refused_peer_is_dialled_with_back_off():
+    dial_node = mock.AsyncMock(side_effect=ConnectionRefusedError())
+
+    async def use_pool(pool, loop):
+        while loop.time() < 20:
+            await time_failure(pool, loop, "a")
+            await asyncio.sleep(0.01)
+        assert not pool.is_isolated
+
+    run_pool(dial_node, use_pool)
+    assert 10 <= dial_node.call_count <= 16
