@@ -20,6 +20,7 @@ from pathlib import Path
 from types import SimpleNamespace
 from typing import Any
 
+import msgspec
 import numpy as np
 
 from peermoe.clinic.witness_store import WitnessStore
@@ -29,6 +30,7 @@ from peermoe.enrolment.genesis import ModelSettings, create_genesis, list_witnes
 from peermoe.environment import HOST_ENVIRONMENT
 from peermoe.ledger import records
 from peermoe.ledger.batch import create_genesis_batch, replay_batches
+from peermoe.ledger.lease import LeaseView
 from peermoe.ledger.log import LOG_SCHEMA, SEGMENT_BYTES, BatchLog
 from peermoe.ledger.segment import encode_segment
 from peermoe.ledger.state import LedgerState
@@ -162,7 +164,9 @@ async def run_benchmark(directory: Path, arguments: argparse.Namespace) -> dict[
     for name in names:
         (directory / name).mkdir()
         databases.append(open_database(directory / name / DATABASE_NAME, LOG_SCHEMA, is_durable=False))
-        driver.handle_notification(WitnessConnection(name, Witness(databases[-1]), totals), b"\xc0")
+        driver.handle_notification(
+            WitnessConnection(name, Witness(databases[-1]), totals), msgspec.msgpack.encode(LeaseView())
+        )
     state = await driver.start_epoch()
     workload = Workload(state, arguments.clinics, arguments.batches)
 

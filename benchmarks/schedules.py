@@ -15,10 +15,9 @@ from collections.abc import Callable, Iterator
 from functools import partial
 from typing import Any
 
-from tests.deterministic import server_bytes
 from tests.deterministic.ledger_schedule import run_ledger_schedule
 from tests.deterministic.mutations import MUTATIONS, apply_mutation
-from tests.deterministic.system_schedule import FAULT_NAMES, run_system_schedule
+from tests.deterministic.system_schedule import EXCLUSIVE_ACTIONS, FAULT_NAMES, run_system_schedule
 
 Outcome = tuple[int, Counter[str], str | None]
 
@@ -71,7 +70,7 @@ def main() -> None:
     parser.add_argument(
         "--faults",
         nargs="+",
-        choices=[*FAULT_NAMES, *server_bytes.ACTIONS],
+        choices=[*FAULT_NAMES, *EXCLUSIVE_ACTIONS],
         default=(),
         help="default: some per seed",
     )

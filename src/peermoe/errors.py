@@ -14,4 +14,4 @@ class RefusalError(Exception):
 
 
 class FencedError(Exception):
-    """Another coordinator has taken over the ledger, so this process must stop."""
+    """Another coordinator has taken over the ledger, so this one's epoch ends."""

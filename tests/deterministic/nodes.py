@@ -5,7 +5,6 @@ from pathlib import Path
 from peermoe.clinic.node import ClinicNode
 from peermoe.config import ApiConfig, ClinicConfig, CoordinatorConfig, Credentials, LinkConfig
 from peermoe.coordinator.service import CoordinatorService
-from peermoe.errors import FencedError
 from peermoe.ledger.witness import Promise, Witness
 from peermoe.runtime.tasks import TaskOwner
 from tests.deterministic.runtime import Process
@@ -62,7 +61,7 @@ class Node:
         self.service = self.process.run_function(self._create_service)
 
     def _handle_stop(self, stopped):
-        if not stopped.cancelled() and not isinstance(stopped.exception(), FencedError):
+        if not stopped.cancelled():
             stopped.get_loop().report_error(stopped.exception())
 
 

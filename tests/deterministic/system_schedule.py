@@ -20,7 +20,7 @@ from peermoe.model.layout import ModelLayout
 from peermoe.model.registry import load_model
 from peermoe.protocol.control import Declaration, Release
 from peermoe.serving.local_model import LocalModel
-from tests.deterministic import durability, server_bytes, witness_faults
+from tests.deterministic import durability, failover, server_bytes, witness_faults
 from tests.deterministic.masking import observe_unmasking
 from tests.deterministic.nodes import COORDINATOR_NAMES, Clinic, Coordinator
 from tests.deterministic.oracle import Oracle
@@ -42,6 +42,8 @@ FAULT_NAMES = (
     "read_replica_count",
     "wipe_witnesses",
 )
+# These have rules that other faults would break, so no seed draws them by itself.
+EXCLUSIVE_ACTIONS = server_bytes.ACTIONS | failover.ACTIONS
 # A message that a clinic receives, or the start of a write to its blob store.
 STEP_NAMES = (None, None, "put_blobs", "put_blobs", "Merge", "Merge", "Assignment", "Heads", "RoundClosing")
 # Virtual seconds in which the network must settle after the last fault. A refused node redials within 45 s.
@@ -101,7 +103,7 @@ class SystemSchedule:
         self.trace = []
         self._submissions = []
         self._last_steps = {}
-        self._active_clinic = None
+        self._active_clinic = self._active_coordinator = None
         # The clinic whose loss is not yet repaired, and a predicate that tells when the ledger knows of it.
         self._loss = None
 
@@ -156,6 +158,8 @@ class SystemSchedule:
         fault_names = fault_names or generator.sample(FAULT_NAMES, generator.randint(2, 6))
         world.slow_share = generator.choice((0.0, 0.02, 0.1))
         mean_gap_s, duration_s = generator.choice((0.3, 0.8)), generator.uniform(6, 16)
+        if generator.random() < 0.5 and set(fault_names) <= set(FAULT_NAMES):
+            self.start_rival()
         self.advance_time(0.5)
         while world.now < duration_s:
             self.advance_time(generator.expovariate(1 / mean_gap_s))
@@ -163,7 +167,7 @@ class SystemSchedule:
             node = generator.choice(self.list_nodes())
             node.old_images.append(node.copy_disk())
             name = generator.choice(fault_names)
-            action = server_bytes.ACTIONS.get(name) or getattr(SystemSchedule, name)
+            action = EXCLUSIVE_ACTIONS.get(name) or getattr(SystemSchedule, name)
             if (detail := action(self)) is not None:
                 self.oracle.counts[name] += 1
                 self.trace.append(f"{world.now:.3f} s, sequence {len(self.oracle.records)}: {name} {detail}")
@@ -185,10 +189,9 @@ class SystemSchedule:
     def advance_time(self, duration_s):
         """Also acts as the service manager, which starts a coordinator if none is left."""
         self.world.run_until(self.world.now + duration_s)
-        for node in self.coordinators:
-            if node.process and node.process.is_alive and node.tasks.stopped.done():
-                self.oracle.counts["fenced"] += 1
-                node.stop_process()
+        if (active := failover.find_active(self)) and active is not self._active_coordinator:
+            self.oracle.counts["takeovers"] += self._active_coordinator is not None
+            self._active_coordinator = active
         if not any(node.process and node.process.is_alive for node in self.coordinators):
             self.coordinators[0].start_process(self.coordinators[0].copy_disk())
         if self._loss and self._loss[1]() and durability.is_fully_replicated(self):

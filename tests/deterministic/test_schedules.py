@@ -7,9 +7,8 @@ from pathlib import Path
 
 import pytest
 
-from tests.deterministic import server_bytes
 from tests.deterministic.mutations import MUTATIONS
-from tests.deterministic.system_schedule import FAULT_NAMES
+from tests.deterministic.system_schedule import EXCLUSIVE_ACTIONS, FAULT_NAMES
 
 
 def run_schedules(arguments):
@@ -38,11 +37,11 @@ def test_system_schedules_keep_the_promises():
     for result in results:
         assert not result["failures"], next(iter(result["failures"].values()))
     event_names = {name for result in results for name in result["counts"]}
-    assert event_names >= {*FAULT_NAMES, "lineage_split", "holders_changed", "fenced"}
+    assert event_names >= {*FAULT_NAMES, "lineage_split", "holders_changed", "takeovers"}
 
 
-@pytest.mark.parametrize("action", server_bytes.ACTIONS)
-def test_server_bytes_stay_within_a_small_allowance(action):
+@pytest.mark.parametrize("action", EXCLUSIVE_ACTIONS)
+def test_allowance_and_failover_rules_hold(action):
     (result,) = run_schedules(f"--system 2 --faults {action}")
     assert not result["failures"], next(iter(result["failures"].values()))
     assert result["counts"][action] >= 2

@@ -6,7 +6,6 @@ import msgspec
 
 from peermoe.config import CoordinatorConfig, load_config, split_address
 from peermoe.enrolment.config_file import write_config
-from peermoe.testing.cluster.exit_codes import FENCED_EXIT_CODE
 from tests.faults.cluster import TIMEOUT_S
 from tests.faults.promises import check_promises
 from tests.support.cluster import COORDINATOR
@@ -48,13 +47,13 @@ def test_paused_coordinator_wakes_after_a_takeover(start_tracer_cluster):
     author, expert = cluster.outbound_names[0], cluster.allocate_expert()
     cluster.commit_version(author, expert)
     tracer = cluster.save_contribution(author, expert)
-    old_epoch, old_pid = cluster.get_status()["epoch"], cluster.get_pid(COORDINATOR)
+    old_epoch = cluster.get_status()["epoch"]
     round_number = cluster.get_status()["round"]
 
     # The clinics' intents wait in the old process's sockets, so on waking it plans a merge of its own.
     cluster.pause_node(COORDINATOR)
     cluster.update_script(last_allowed_round=round_number)
-    standby = cluster.start_node(STANDBY)
+    cluster.start_node(STANDBY)
     cluster.coordinator = STANDBY
     cluster.wait_for_clinics()
     assert cluster.get_status()["epoch"] > old_epoch
@@ -66,20 +65,19 @@ def test_paused_coordinator_wakes_after_a_takeover(start_tracer_cluster):
 
     cluster.resume_node(COORDINATOR)
 
-    def has_exited():
+    def has_stepped_down():
         assert {cluster.read_weights(name, expert)[0] for name in cluster.clinic_names} == {3}
-        return f"{COORDINATOR} exited with code {FENCED_EXIT_CODE}" in cluster.output_file.read_text()
+        response = cluster.send_request(COORDINATOR, "GET", "/v1/status")
+        return response.status == 503 and response.parse_json()["error"] == "standby"
 
-    wait_until(has_exited, TIMEOUT_S, f"the exit of the fenced process {old_pid}")
-    assert "another coordinator took over" in cluster.read_log(COORDINATOR)
+    wait_until(has_stepped_down, TIMEOUT_S, "the step-down of the fenced process")
     assert cluster.list_records() == records
     tracer = cluster.save_contribution(author, expert)
 
-    # The old coordinator takes over again from the running standby. Its ledger now comes from the witnesses,
-    # so a record that either process had slipped in would show.
-    cluster.start_node(COORDINATOR)
+    # The old coordinator takes over again. Its ledger now comes from the standby and the witnesses, so a
+    # record that either process had slipped in would show.
+    cluster.kill_nodes(STANDBY)
     cluster.coordinator = COORDINATOR
-    assert standby.wait(TIMEOUT_S) == FENCED_EXIT_CODE
     cluster.wait_for_clinics()
     assert cluster.save_tracer(tracer) == 200
     check_promises(cluster, expert)

@@ -10,6 +10,7 @@ import pytest
 from peermoe.coordinator import ledger_driver
 from peermoe.coordinator.archive import Archive
 from peermoe.ledger.batch import create_genesis_batch, encode_payload, replay_batches
+from peermoe.ledger.lease import LeaseView
 from peermoe.ledger.log import LOG_SCHEMA
 from peermoe.ledger.records import ClinicJoined, EpochStarted
 from peermoe.ledger.recovery import Recovery
@@ -18,6 +19,7 @@ from peermoe.ledger.witness import Admit, Append, PrependHistory, Promise, ReadB
 from peermoe.runtime.tasks import TaskOwner
 from tests.ledger.builders import create_genesis
 
+VACANT = msgspec.msgpack.encode(LeaseView())
 NAMES = ("a", "b", "c", "d", "e")
 GENESIS = create_genesis_batch(create_genesis(NAMES))
 
@@ -272,12 +274,12 @@ async def test_recovery_completes_when_its_source_reconnects(tmp_path, witnesses
     for name in "abcd":
         connection = StallingConnection(name)
         connection.witness = witnesses[name]
-        driver.handle_notification(connection, b"")
+        driver.handle_notification(connection, VACANT)
     start = tasks.start_task(driver.start_epoch())
     await asyncio.wait_for(is_reading.wait(), 10)
-    driver.handle_notification(WitnessConnection("e"), b"")
+    driver.handle_notification(WitnessConnection("e"), VACANT)
     await asyncio.sleep(0.05)
-    driver.handle_notification(WitnessConnection("a"), b"")
+    driver.handle_notification(WitnessConnection("a"), VACANT)
     assert (await asyncio.wait_for(start, 10)).sequence == 2
     await tasks.cancel_tasks()
 
@@ -288,7 +290,7 @@ async def test_old_acknowledgement_does_not_count_towards_a_majority(tmp_path):
     driver = create_driver(tmp_path, create_genesis("abc"), tasks := TaskOwner(), lambda: clock.now)
     first, second, third = connections = [WitnessConnection(name) for name in "abc"]
     for connection in connections:
-        driver.handle_notification(connection, b"")
+        driver.handle_notification(connection, VACANT)
     state = await driver.start_epoch()
     second.is_open.clear()
     third.is_open.clear()

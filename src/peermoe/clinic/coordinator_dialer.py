@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import math
 import random
 import re
 from collections.abc import Awaitable, Callable
@@ -114,11 +115,20 @@ class CoordinatorDialer:
         connection.abort()
         return RefusalError("forbidden", "the node there is not a coordinator")
 
-    async def wait_for_disconnect(self, connection: Connection, timeout_s: float) -> None:
+    async def wait_for_disconnect(
+        self,
+        connection: Connection,
+        timeout_s: float,
+        get_max_interval: Callable[[], float] = lambda: math.inf,
+        on_change: Callable[[bool], None] | None = None,
+    ) -> None:
+        """`get_max_interval` bounds the probe interval, and is read again after each `changed`."""
         connection.closed.add_done_callback(lambda _: self.changed.notify_waiters())
         while not connection.closed.done():
             ratio = _KEEPALIVE_RATIO if self.idle_drop_count else _PROBE_RATIO
-            connection.watch_liveness(ratio * self.probe_interval_s, timeout_s)
+            connection.watch_liveness(
+                min(ratio * self.probe_interval_s, get_max_interval()), timeout_s, on_change
+            )
             await self.changed.wait_for_change()
 
     async def _wait_to_redial(self, closed_at: float, min_delay_s: float, rejection_count: int) -> None:

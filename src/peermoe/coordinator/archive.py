@@ -59,6 +59,11 @@ class Archive:
         await self._write_batches()
         return await self._worker.run_function(self._read_tail)
 
+    async def read_first_index(self) -> int:
+        if self._has_unwritten_snapshot():
+            await self._write_batches()
+        return self.first_index
+
     def add_batch(self, batch: Batch, records: NumberedRecords, *, starts_at_snapshot: bool = False) -> None:
         self._unwritten.append((batch, records, starts_at_snapshot))
 
@@ -84,8 +89,7 @@ class Archive:
 
     def lookup_identity(self, contribution_id: str, horizon: int) -> tuple[int, ContributionSaved] | None:
         # Read before the query, so that a concurrent write cannot make an absence look certain.
-        # Before this process's first write, `first_index` does not show a gap behind an adopted snapshot.
-        has_history = self._written_sequence > 0 and self.first_index == 1
+        has_history = not self._has_unwritten_snapshot() and self.first_index == 1
         last_sequence = self._unwritten[-1][0].last_sequence if self._unwritten else self._written_sequence
         log, expert = BatchLog(self._lookup_database), int(contribution_id.rsplit(":", 2)[1])
 
@@ -105,6 +109,10 @@ class Archive:
         if not has_history or last_sequence < horizon:
             raise _create_incomplete_error()
         return None
+
+    def _has_unwritten_snapshot(self) -> bool:
+        """Until it is written, `first_index` does not show the gap behind it."""
+        return any(starts_at_snapshot for _, _, starts_at_snapshot in self._unwritten)
 
     def _decode_stored_batch(self, index: int) -> dict[int, Record]:
         (batch,) = BatchLog(self._lookup_database).read_batches(index, 0)

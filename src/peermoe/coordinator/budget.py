@@ -27,6 +27,8 @@ _MIN_SHARED_TRANSFER_COUNT = 7.25
 # Shares of the spare bytes.
 _MIN_PROBE_SHARE, _MAX_PROBE_SHARE = 0.1, 0.3
 _BACKFILL_SHARE = 0.1
+# Metered like optional traffic. Most of it comes with the round, whose own probes rarely use their share.
+_LEASE_SHARE = 0.05
 # Each clinic's first credit of a period; as much again may be left over from the previous period.
 _CREDIT_SHARE = 0.025
 # The bytes that pass between two readings of the meter.
@@ -53,6 +55,8 @@ class Budget(NamedTuple):
     # These two are for each clinic.
     credit_bytes: int
     max_debt_bytes: int
+    # Of each witness in a period, while a standby is connected.
+    lease_probe_count: float
     # An allowance lasts until a round closes, or else this long.
     period_s: float
 
@@ -113,6 +117,7 @@ def compute_budget(
         settlement_bytes=int(_SETTLEMENT_SHARE * spare),
         credit_bytes=max(int(_CREDIT_SHARE * spare / clinic_count), 1),
         max_debt_bytes=max_debt_bytes,
+        lease_probe_count=_LEASE_SHARE * spare / _PROBE_BYTES / max(len(genesis.witnesses), 1),
         period_s=interval_s + 2 * deadline_s,
     )
 

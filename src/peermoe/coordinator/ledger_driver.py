@@ -1,23 +1,26 @@
-"""Runs ledger recovery and replication over the witnesses' connections."""
+"""Runs the election, recovery and replication over the witnesses' connections."""
 
 import asyncio
 import contextlib
 import logging
+import random
 import secrets
 import time
 from collections.abc import Callable
 
 import msgspec
 
-from peermoe.coordinator.archive import Archive
+from peermoe.coordinator.archive import Archive, NumberedRecords
+from peermoe.coordinator.replica import Replica
 from peermoe.errors import FencedError, RefusalError
-from peermoe.ledger.batch import BATCH_OVERHEAD_BYTES, Batch, compress_content, encode_payload, replay_batches
+from peermoe.ledger.batch import BATCH_OVERHEAD_BYTES, Batch, compress_content, encode_payload
+from peermoe.ledger.lease import LeaseView, LeaseVotes
 from peermoe.ledger.records import EpochStarted, NetworkCreated, Record, RoundOpened
 from peermoe.ledger.recovery import Recovery, count_majority
 from peermoe.ledger.replication import Replication
 from peermoe.ledger.state import LedgerState
-from peermoe.ledger.witness import PrependHistory, ReadBatches, WitnessReply
-from peermoe.runtime.tasks import Signal, TaskOwner
+from peermoe.ledger.witness import ReadBatches, ReleaseLease, RenewLease, WitnessReply
+from peermoe.runtime.tasks import Signal, TaskOwner, discard_futures
 from peermoe.transport.connection import Connection
 from peermoe.transport.endpoint import Endpoint
 
@@ -30,8 +33,8 @@ ACKNOWLEDGEMENT_LIFETIME_S = 10.0
 # A snapshot is taken once the batches since the last one are this many times its size.
 _SNAPSHOT_RATIO = 4
 MIN_TAIL_BYTES = 64 << 10
-_HISTORY_PAGE_BYTES = 256 << 10
-_HISTORY_POLL_S = 0.25
+# The head start of a coordinator that precedes another in the witnesses' configuration.
+_CANDIDATE_DELAY_S = 1.0
 
 
 class LedgerDriver:
@@ -52,16 +55,20 @@ class LedgerDriver:
         self.used_allowance_bytes = 0
         self._get_time = get_time
         self._min_tail_bytes = min_tail_bytes
-        self._unarchived_snapshot: Batch | None = None
+        # Batches of the log that are not yet known to be committed, with the arguments for the archive.
+        self._unarchived: list[tuple[Batch, NumberedRecords, bool]] = []
+        self._votes = LeaseVotes(len(genesis.witnesses))
+        self._terms: RenewLease | None = None
+        self.has_followed = False
         self.connections: dict[str, Connection] = {}
         self._witnesses = list(genesis.witnesses)
         self._archive = archive
         self._endpoint = endpoint
         self._tasks = tasks
         self._machine: Recovery | Replication | None = None
-        self._changed = Signal()
+        self.changed = Signal()
         self._sent_times: dict[str, float] = {}
-        self._first_indices: dict[str, int] = {}
+        self.first_indices: dict[str, int] = {}
         self._tail_bytes = self._snapshot_bytes = 0
         self._recovery_keys: set[str] = set()
         self._non_voters: set[str] = set()
@@ -71,12 +78,14 @@ class LedgerDriver:
         """A failed rival left some witness with a higher promise, so only a new epoch can use it again."""
         return isinstance(self._machine, Replication) and self._machine.superseded_count > 0
 
+    def find_leader(self) -> str | None:
+        """Return the active coordinator's address if this one is its standby."""
+        return None if self._machine else self._votes.find_leader()
+
     def describe_wait(self) -> str:
-        needed = (
-            self._machine.quorum
-            if isinstance(self._machine, Recovery)
-            else count_majority(len(self._witnesses))
-        )
+        if address := self.find_leader():
+            return f"this coordinator is a standby; the active one is at {address}"
+        needed = count_majority(len(self._witnesses)) + (not isinstance(self._machine, Replication))
         connected = ", ".join(sorted(self.connections)) or "none"
         wait = f"waiting for {needed} of {len(self._witnesses)} witnesses to answer (connected: {connected})"
         if empty := ", ".join(sorted(self._non_voters & self.connections.keys())):
@@ -87,49 +96,68 @@ class LedgerDriver:
         raise RefusalError("forbidden", "a witness may not call the coordinator")
 
     def handle_notification(self, connection: Connection, body: bytes) -> None:
-        """A witness announces itself with one notification."""
+        """A witness announces itself with its view of the lease, and sends each change of it."""
         name = connection.identity.name
         if name not in self._witnesses:
             raise RefusalError("forbidden", f"{name} is not one of this network's witnesses")
-        previous = self.connections.get(name)
-        if previous is connection:
+        self._votes.views[name] = msgspec.msgpack.decode(body, type=LeaseView)
+        self.changed.notify_waiters()
+        if (previous := self.connections.get(name)) is connection:
             return
+        if self._terms:
+            _send_lease_request(connection, self._terms)
         if previous:
             previous.abort()
         self.connections[name] = connection
         if self._machine:
             self._machine.handle_failure(name)
-            self._changed.notify_waiters()
+            self.changed.notify_waiters()
         task = self._tasks.start_task(self._serve_witness(name, connection))
         connection.closed.add_done_callback(lambda _: self._forget_witness(name, connection, task))
 
     async def start_epoch(self) -> LedgerState:
-        """Win an epoch, adopt the log, and return its state once the epoch's first record is committed."""
+        """Be a standby until the lease is vacant. Then win an epoch, adopt the log, and return its state once
+        the epoch's first record is committed."""
         while True:
-            self._recovery_keys = set()
-            recovery = Recovery(self._witnesses, await self._archive.read_tail(), secrets.token_hex(16))
-            self._set_machine(recovery)
-            while recovery.adopted is None:
-                await self._changed.wait_for_change()
-            state = replay_batches(recovery.adopted)
+            self._set_machine(None)
+            replica = Replica(self._archive, await self._archive.read_tail())
+            recovery = await self._win_epoch(replica)
+            assert recovery.adopted
+            unarchived, state = replica.adopt_log(recovery.adopted), replica.state
             self._endpoint.revoke_keys(state.revoked_keys)
             # Only the adopted log can tell that a witness which took part had been replaced.
-            if self._recovery_keys.isdisjoint(state.revoked_keys):
-                break
-        self._set_machine(Replication(self._witnesses, recovery.epoch, recovery.nonce, recovery.adopted))
-        self.used_allowance_bytes = recovery.adopted[-1].used_allowance_bytes
-        self._unarchived_snapshot = None
-        self._snapshot_bytes = len(recovery.adopted[0].payload)
-        self._tail_bytes = sum(len(batch.payload) + BATCH_OVERHEAD_BYTES for batch in recovery.adopted[1:])
-        record = EpochStarted(epoch=recovery.epoch)
-        state.apply_record(record)
-        await self.commit_records([record], state, recovery.adopted)
-        return state
+            if not self._recovery_keys.isdisjoint(state.revoked_keys):
+                continue
+            self._set_machine(Replication(self._witnesses, recovery.epoch, recovery.nonce, recovery.adopted))
+            self.used_allowance_bytes = recovery.adopted[-1].used_allowance_bytes
+            self._unarchived, self._snapshot_bytes = unarchived, len(recovery.adopted[0].payload)
+            self._tail_bytes = sum(
+                len(batch.payload) + BATCH_OVERHEAD_BYTES for batch in recovery.adopted[1:]
+            )
+            record = EpochStarted(epoch=recovery.epoch)
+            state.apply_record(record)
+            with contextlib.suppress(FencedError):
+                await self.commit_records([record], state)
+                return state
 
-    async def commit_records(
-        self, records: list[Record], state: LedgerState, adopted: list[Batch] | None = None
-    ) -> None:
-        """Return once a majority has fsynced `records`, which must be the last ones applied to `state`."""
+    async def wait_until_fenced(self) -> None:
+        await self.changed.wait_until(self._is_fenced)
+
+    def renew_lease(self, terms: RenewLease) -> None:
+        if terms != self._terms:
+            self._terms = terms
+            for connection in self.connections.values():
+                _send_lease_request(connection, terms)
+
+    def list_committed(self, after_index: int, after_hash: bytes) -> tuple[list[Batch], bool]:
+        assert isinstance(self._machine, Replication)
+        return self._machine.list_committed(after_index, after_hash)
+
+    async def commit_records(self, records: list[Record], state: LedgerState) -> None:
+        """Return once a majority has fsynced `records`, which must be the last ones applied to `state`.
+
+        Raises FencedError.
+        """
         replication = self._machine
         assert isinstance(replication, Replication)
         numbered = list(enumerate(records, state.sequence - len(records) + 1))
@@ -139,71 +167,89 @@ class LedgerDriver:
         # The ledger is idle while the clinics train, so a snapshot follows the opening of a round.
         is_due = is_tail_long and any(isinstance(record, RoundOpened) for record in records)
         snapshot_content = msgspec.msgpack.encode(state) if is_due else None
-        await self._changed.wait_until(lambda: replication.committed_index >= batch.index)
-        for index, earlier in enumerate(adopted or ()):
-            self._archive.add_batch(earlier, earlier.decode_records(), starts_at_snapshot=index == 0)
-        if self._unarchived_snapshot:
-            self._archive.add_batch(self._unarchived_snapshot, ())
+        await self.changed.wait_until(lambda: replication.committed_index >= batch.index or self._is_fenced())
+        if replication.committed_index < batch.index:
+            raise FencedError(f"another coordinator took over from epoch {replication.epoch}")
+        for earlier, earlier_records, starts_at_snapshot in self._unarchived:
+            self._archive.add_batch(earlier, earlier_records, starts_at_snapshot=starts_at_snapshot)
         self._archive.add_batch(batch, numbered)
-        self._unarchived_snapshot = None
+        self._unarchived = []
         if snapshot_content:
             # Nothing waits for it; it is known to be committed once the next batch is.
             payload = compress_content(snapshot_content)
-            self._unarchived_snapshot = self._append_batch(replication, payload, batch.last_sequence, True)
+            self._unarchived = [
+                (self._append_batch(replication, payload, batch.last_sequence, True), (), False)
+            ]
             self._tail_bytes, self._snapshot_bytes = 0, len(payload)
+
+    def _is_fenced(self) -> bool:
+        return isinstance(self._machine, Replication) and (self._machine.is_fenced or self._votes.is_lost)
+
+    async def _win_epoch(self, replica: Replica) -> Recovery:
+        """Recovery's first question changes nothing. So a candidate disturbs the active coordinator only if a
+        quorum answers it while a majority hears no other."""
+        while True:
+            await self._wait_for_vacancy(replica)
+            self._recovery_keys = set()
+            self._set_machine(recovery := Recovery(self._witnesses, replica.tail, secrets.token_hex(16)))
+
+            def is_decided() -> bool:
+                return recovery.adopted is not None or not self._votes.is_vacant
+
+            # A candidate that has some promises, but no quorum, must not keep the lease from a better one.
+            was_collecting = False
+            while not await self.changed.wait_until(is_decided, ACKNOWLEDGEMENT_LIFETIME_S / 2):
+                if was_collecting and recovery.is_collecting_promises:
+                    break
+                was_collecting = recovery.is_collecting_promises
+            if recovery.adopted is not None:
+                return recovery
+            self._set_machine(None)
+            if recovery.epoch:
+                self._release_lease()
+                await asyncio.sleep(random.uniform(0, _CANDIDATE_DELAY_S))
+
+    async def _wait_for_vacancy(self, replica: Replica) -> None:
+        votes = self._votes
+        while True:
+            if votes.is_vacant:
+                delay_s = votes.rank * _CANDIDATE_DELAY_S
+                if not delay_s or not await self.changed.wait_until(lambda: not votes.is_vacant, delay_s):
+                    return
+            self._release_lease()
+            if address := votes.find_leader():
+                logger.info("this coordinator is a standby of the one at %s", address)
+                self.has_followed = True
+            following = address and self._tasks.start_task(replica.follow_leader(address, self._endpoint))
+            await self.changed.wait_until(lambda: votes.is_vacant or votes.find_leader() != address)
+            if following:
+                following.cancel()
+
+    def _release_lease(self) -> None:
+        if self._terms or any(view.is_held for view in self._votes.views.values()):
+            self._terms = None
+            for connection in self.connections.values():
+                _send_lease_request(connection, ReleaseLease())
 
     def _append_batch(
         self, replication: Replication, payload: bytes, last_sequence: int, is_snapshot: bool = False
     ) -> Batch:
-        self._changed.notify_waiters()
+        self.changed.notify_waiters()
         return replication.append_batch(
             payload, last_sequence, is_snapshot=is_snapshot, used_allowance_bytes=self.used_allowance_bytes
         )
 
-    async def copy_history(self, get_quota: Callable[[], tuple[object, int]]) -> None:
-        """Fill the gaps behind snapshots, here and on witnesses. `get_quota` returns (period, bytes)."""
-        period, used_bytes = None, 0
-        while True:
-            current_period, quota = get_quota()
-            if current_period != period:
-                period, used_bytes = current_period, 0
-            copied_bytes = 0
-            for name, connection in list(self.connections.items()):
-                page_bytes = min(_HISTORY_PAGE_BYTES, quota - used_bytes - copied_bytes)
-                if page_bytes > 0:
-                    with contextlib.suppress(ConnectionError, RefusalError):
-                        copied_bytes += await self._copy_history_page(name, connection, page_bytes)
-            used_bytes += copied_bytes
-            if not copied_bytes:
-                await asyncio.sleep(_HISTORY_POLL_S)
-
-    async def _copy_history_page(self, name: str, connection: Connection, page_bytes: int) -> int:
-        first_index = self._first_indices.get(name, 1)
-        if self._archive.first_index > 1:
-            missing_index = self._archive.first_index - 1
-            reply = await connection.call_peer(ReadBatches(missing_index, page_bytes, True), WitnessReply)
-            await self._archive.prepend_history(batches := reply.batches)
-            if self._archive.first_index > missing_index:
-                await asyncio.sleep(_HISTORY_POLL_S)
-        elif first_index > 1:
-            batches = await self._archive.read_batches(first_index - 1, page_bytes, is_backward=True)
-            reply = await connection.call_peer(PrependHistory(batches), WitnessReply)
-            self._first_indices[name] = reply.position.first_index
-        else:
-            return 0
-        return sum(len(batch.payload) + BATCH_OVERHEAD_BYTES for batch in batches)
-
-    def _set_machine(self, machine: Recovery | Replication) -> None:
+    def _set_machine(self, machine: Recovery | Replication | None) -> None:
         self._machine = machine
-        self._changed.notify_waiters()
+        self.changed.notify_waiters()
 
     def _forget_witness(self, name: str, connection: Connection, task: asyncio.Task[None]) -> None:
         task.cancel()
         if self.connections.get(name) is connection:
-            del self.connections[name]
+            del self.connections[name], self._votes.views[name]
             if self._machine:
                 self._machine.handle_failure(name)
-                self._changed.notify_waiters()
+            self.changed.notify_waiters()
 
     def _expire_acknowledgements(self, replication: Replication, name: str, sent_at: float) -> bool:
         """Return whether the reply to the request that was sent to `name` at `sent_at` still counts."""
@@ -212,7 +258,7 @@ class LedgerDriver:
         for witness in {name, *replication.list_uncommitted_acknowledgers()}:
             if self._sent_times[witness] < oldest:
                 replication.handle_failure(witness)
-        self._changed.notify_waiters()
+        self.changed.notify_waiters()
         return sent_at >= oldest
 
     async def _serve_witness(self, name: str, connection: Connection) -> None:
@@ -220,7 +266,7 @@ class LedgerDriver:
             machine = self._machine
             request = machine.get_request(name) if machine else None
             if machine is None or request is None:
-                await self._changed.wait_for_change()
+                await self.changed.wait_for_change()
                 continue
             sent_at = self._get_time()
             try:
@@ -231,8 +277,8 @@ class LedgerDriver:
             except (ConnectionError, RefusalError) as error:
                 logger.warning("witness %s failed: %s", name, error)
                 machine.handle_failure(name)
-                self._changed.notify_waiters()
-                await asyncio.sleep(1.0)
+                self.changed.notify_waiters()
+                await asyncio.sleep(_CANDIDATE_DELAY_S)
                 continue
             if self.connections.get(name) is not connection:
                 return
@@ -240,11 +286,14 @@ class LedgerDriver:
                 self._recovery_keys.add(connection.identity.key)
             elif not self._expire_acknowledgements(machine, name, sent_at):
                 continue
-            self._first_indices[name] = reply.position.first_index
+            self.first_indices[name] = reply.position.first_index
             (self._non_voters.discard if reply.is_voter else self._non_voters.add)(name)
             machine.handle_reply(name, request, reply)
-            if isinstance(machine, Replication) and machine.is_fenced and machine is self._machine:
-                self._tasks.stop_node(
-                    FencedError(f"another coordinator took over from epoch {machine.epoch}")
-                )
-            self._changed.notify_waiters()
+            self.changed.notify_waiters()
+
+
+def _send_lease_request(connection: Connection, request: RenewLease | ReleaseLease) -> None:
+    if not connection.closed.done():
+        connection.start_call(request, is_watched=False).add_done_callback(
+            lambda call: discard_futures([call])
+        )

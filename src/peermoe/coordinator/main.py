@@ -15,7 +15,7 @@ from peermoe.runtime.tasks import TaskOwner
 
 
 def run_coordinator(config_path: Path) -> None:
-    """Run until SIGTERM or SIGINT. Raises InputError, or FencedError if a standby takes over."""
+    """Run until SIGTERM or SIGINT. Raises InputError."""
     config = load_config(config_path, CoordinatorConfig)
     # A round allocates many small objects without cycles; the default threshold would rescan them often.
     gc.set_threshold(20_000)

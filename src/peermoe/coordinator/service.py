@@ -1,23 +1,27 @@
 """The coordinator process: it commits the state machine's records, and only then sends its messages."""
 
 import asyncio
+import contextlib
 import logging
 import time
 from collections import deque
 from typing import NamedTuple
 
-from peermoe.config import CoordinatorConfig
+from peermoe.config import CoordinatorConfig, split_address
 from peermoe.coordinator.allowance import Allowance
 from peermoe.coordinator.archive import Archive
 from peermoe.coordinator.clinic_links import ClinicLinks
 from peermoe.coordinator.core.cohorts import describe_cohorts
 from peermoe.coordinator.core.machine import CoordinatorMachine
 from peermoe.coordinator.core.outbox import Output
+from peermoe.coordinator.history_copier import HistoryCopier
 from peermoe.coordinator.ledger_driver import MIN_TAIL_BYTES, LedgerDriver
 from peermoe.coordinator.sessions import Sessions
+from peermoe.coordinator.standby_feed import StandbyFeed
 from peermoe.environment import HOST_ENVIRONMENT, Environment
-from peermoe.errors import InputError, RefusalError
+from peermoe.errors import FencedError, InputError, RefusalError
 from peermoe.ledger.batch import create_genesis_batch
+from peermoe.ledger.lease import STALL_SAMPLE_S, LeaseTerms
 from peermoe.ledger.records import (
     ContributionSaved,
     NetworkCreated,
@@ -76,8 +80,11 @@ class CoordinatorService:
         self.genesis = genesis
         self._matcher = matcher
         self._environment = environment
+        # A standby dials the active coordinator from the address that it listens on.
+        listen_host = split_address(config.listen_address)[0]
+        source_host = None if listen_host in ("0.0.0.0", "::") else listen_host
         self.endpoint = Endpoint(
-            self.genesis.network, config.credentials, config.link, tasks, None, environment.network
+            self.genesis.network, config.credentials, config.link, tasks, source_host, environment.network
         )
         if self.endpoint.identity.role != tls.COORDINATOR_ROLE:
             raise InputError(f"{config.credentials.certificate_file} is not a coordinator's certificate")
@@ -100,14 +107,21 @@ class CoordinatorService:
         self._reported_bytes, self._reported_cpu_s = 0, 0.0
         self._taken_count = self._committed_count = 0
         self._committed = Signal()
-        self.endpoint.handlers = {tls.CLINIC_ROLE: self._clinic_links, tls.WITNESS_ROLE: self.ledger}
+        self._copier = HistoryCopier(self.ledger, self.archive, self._get_history_quota)
+        self.endpoint.handlers = {
+            tls.CLINIC_ROLE: self._clinic_links,
+            tls.WITNESS_ROLE: self.ledger,
+            tls.COORDINATOR_ROLE: StandbyFeed(self.ledger, self._copier),
+        }
         self.endpoint.start_listening(config.listen_address, self.meter)
         tasks.start_service(self._run_epochs())
 
     def get_machine(self) -> CoordinatorMachine:
         """Its state runs ahead of the ledger: call `wait_for_commit` before showing anything read from it."""
         if self._epoch is None:
-            raise RefusalError("catching_up", self.ledger.describe_wait())
+            raise RefusalError(
+                "standby" if self.ledger.find_leader() else "catching_up", self.ledger.describe_wait()
+            )
         self._epoch[0].set_time(self._loop.time())
         return self._epoch[0]
 
@@ -144,9 +158,11 @@ class CoordinatorService:
                 self._environment.get_wall_time() - now,
             )
             epoch_tasks = TaskOwner()
-            allowance = Allowance(
-                machine.get_budget, self._reported_bytes, now, self.ledger.used_allowance_bytes
-            )
+            # The period's bytes so far are in the ledger. Only a new process has added its handshakes.
+            start_bytes = self.meter.count_bytes() if self.ledger.has_followed or self._taken_count else 0
+            self._reported_bytes = start_bytes - self.ledger.used_allowance_bytes
+            self._reported_cpu_s = time.process_time()
+            allowance = Allowance(machine.get_budget, start_bytes, now, self.ledger.used_allowance_bytes)
             sessions = Sessions(machine, allowance, self.endpoint, epoch_tasks, self._worker)
             self._epoch, self._closed_result = (machine, sessions), None
             self.progress = _describe_progress(machine)
@@ -154,13 +170,35 @@ class CoordinatorService:
             epoch_tasks.start_service(self._flush_outputs(machine, sessions, epoch_tasks))
             epoch_tasks.start_service(self._close_rounds(machine, sessions))
             epoch_tasks.start_service(self._meter_allowance(machine, sessions))
-            epoch_tasks.start_service(self.ledger.copy_history(self._get_history_quota))
+            epoch_tasks.start_service(self._copier.copy_history())
+            epoch_tasks.start_service(self._renew_lease(machine))
+            epoch_tasks.start_service(self._stop_when_fenced(epoch_tasks))
             try:
-                await epoch_tasks.stopped
+                with contextlib.suppress(FencedError):
+                    await epoch_tasks.stopped
             finally:
-                self._epoch = None
+                self._epoch = self.commit_started_at = None
                 await epoch_tasks.cancel_tasks()
                 self._clinic_links.end_epoch()
+            logger.warning("epoch %d has ended, because a witness has promised a higher one", state.epoch)
+
+    async def _stop_when_fenced(self, epoch_tasks: TaskOwner) -> None:
+        await self.ledger.wait_until_fenced()
+        epoch_tasks.stop_node()
+
+    async def _renew_lease(self, machine: CoordinatorMachine) -> None:
+        state = machine.state
+        terms = LeaseTerms(len(state.joined_sequences))
+        round_number, opened_at = state.round_number, self._loop.time()
+        while True:
+            if state.round_number != round_number:
+                round_number, opened_at = state.round_number, self._loop.time()
+            now, probe_count = self._loop.time(), machine.get_budget().lease_probe_count
+            self.ledger.renew_lease(
+                terms.create_renewal(len(state.joined_sequences), now - opened_at, probe_count)
+            )
+            await asyncio.sleep(STALL_SAMPLE_S)
+            terms.add_stall(self._loop.time() - now - STALL_SAMPLE_S)
 
     async def _flush_outputs(
         self, machine: CoordinatorMachine, sessions: Sessions, epoch_tasks: TaskOwner

@@ -46,6 +46,10 @@ class Recovery:
         self._source: str | None = None
         self._read: list[Batch] = []
 
+    @property
+    def is_collecting_promises(self) -> bool:
+        return self.epoch > 0 and self._source is None
+
     def get_request(self, witness: str) -> WitnessRequest | None:
         if self.adopted is not None:
             return None

@@ -130,6 +130,12 @@ class Replication:
             if progress.acknowledged_index > self.committed_index
         ]
 
+    def list_committed(self, after_index: int, after_hash: bytes) -> tuple[list[Batch], bool]:
+        """Return the next page for a standby, and whether it starts at a snapshot instead of continuing."""
+        is_continued = self._contains_position(LogPosition(last_index=after_index, last_hash=after_hash))
+        page = self._slice_tail(after_index + 1 if is_continued else self._snapshot_index)
+        return [batch for batch in page if batch.index <= self.committed_index], not is_continued
+
     def _can_admit(self, progress: _Progress) -> bool:
         """The witness may have forgotten a promise to a newer epoch, or a batch that it acknowledged. So it
         needs the log as of its return, and the others must confirm this epoch after its return."""

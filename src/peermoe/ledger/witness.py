@@ -49,7 +49,19 @@ class Admit(_Request, frozen=True):
     epoch: int
 
 
-WitnessRequest = Promise | Append | Admit | ReadBatches | PrependHistory
+class RenewLease(_Request, frozen=True):
+    """The witness probes after this much silence, and the lease lapses `grace_s` after a probe has failed."""
+
+    probe_after_s: float
+    grace_s: float
+
+
+class ReleaseLease(_Request, frozen=True):
+    pass
+
+
+# The last two concern only the witness's memory, and are answered with None.
+WitnessRequest = Promise | Append | Admit | ReadBatches | PrependHistory | RenewLease | ReleaseLease
 
 
 class WitnessReply(msgspec.Struct, frozen=True, array_like=True):

@@ -7,11 +7,10 @@ from collections.abc import Callable
 from contextlib import suppress
 from typing import Final, NoReturn
 
-from peermoe.errors import FencedError, InputError, RefusalError
+from peermoe.errors import InputError, RefusalError
 
 REFUSED_EXIT_CODE: Final = 1
 INPUT_ERROR_EXIT_CODE: Final = 2
-FENCED_EXIT_CODE: Final = 3
 
 
 def run_for_exit_code(function: Callable[[], object]) -> int:
@@ -21,8 +20,6 @@ def run_for_exit_code(function: Callable[[], object]) -> int:
         message, exit_code = str(error), INPUT_ERROR_EXIT_CODE
     except RefusalError as error:
         message, exit_code = f"{error} ({error.code})", REFUSED_EXIT_CODE
-    except FencedError as error:
-        message, exit_code = str(error), FENCED_EXIT_CODE
     else:
         return 0
     print(f"Error: {message}", file=sys.stderr, flush=True)

@@ -1,0 +1,40 @@
+"""The connection handler for the coordinator role: it sends committed batches to standbys."""
+
+import msgspec
+
+from peermoe.coordinator.history_copier import HistoryCopier
+from peermoe.coordinator.ledger_driver import LedgerDriver
+from peermoe.coordinator.replica import Follow, Followed
+from peermoe.errors import RefusalError
+from peermoe.ledger.batch import Batch
+from peermoe.transport.connection import Connection
+
+# Below the time after which an idle connection is closed.
+_KEEPALIVE_S = 100.0
+
+
+class StandbyFeed:
+    max_frame_bytes = 128 << 20
+
+    def __init__(self, ledger: LedgerDriver, copier: HistoryCopier) -> None:
+        self._ledger = ledger
+        self._copier = copier
+
+    async def handle_request(self, connection: Connection, body: bytes) -> Followed:
+        connection.watch_liveness(_KEEPALIVE_S)
+        request = msgspec.msgpack.decode(body, type=Follow)
+        while True:
+            # This raises a RefusalError while this coordinator is not the active one.
+            has_quota = self._copier.count_page_bytes() > 0
+            history: list[Batch] = await self._copier.read_page(request.first_index - 1)
+            batches, starts_at_snapshot = self._ledger.list_committed(request.last_index, request.last_hash)
+            if starts_at_snapshot and has_quota:
+                self._copier.charge_batches(batches)
+            elif starts_at_snapshot:
+                batches, starts_at_snapshot = [], False
+            if batches or history:
+                return Followed(batches, starts_at_snapshot, history)
+            await self._ledger.changed.wait_for_change(_KEEPALIVE_S)
+
+    def handle_notification(self, connection: Connection, body: bytes) -> None:
+        raise RefusalError("forbidden", "a standby may not send notifications")
