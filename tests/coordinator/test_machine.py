@@ -177,8 +177,9 @@ def test_live_but_silent_roots_are_joined_by_another(driver):
     driver.machine.set_time(1.0)
     driver.send_messages(first)
     assert len(driver.list_messages(control.Merge)) == 3
-    driver.machine.set_time(3.0)
-    driver.send_messages(first)
+    for now in (3.0, 6.0):
+        driver.machine.set_time(now)
+        driver.send_messages(first)
     (replacement,) = {name for name, _ in driver.list_messages(control.Merge)} - {first, *silent}
     driver.report_merge(replacement, plan, "correct")
     assert [record.holders for record in driver.list_records(VersionCommitted)] == [(first, replacement)]

@@ -104,10 +104,9 @@ def test_leaf_reducer_crash(cluster, point):
     # A holder sends a partial sum in place of four or more contributions, and only to a root that does not
     # hold them. A root never holds its own contributions, and it can make one on each of four bases.
     for _ in range(3):
-        head = cluster.commit_version(cluster.outbound_names[0], expert)
-    author = head["holders"][0]
+        cluster.commit_version(cluster.outbound_names[0], expert)
+    author, victim = cluster.list_records("contribution_saved", expert=expert)[-1]["holders"]
     tracers = [cluster.save_contribution(author, expert, base) for base in cluster.list_versions(expert)]
-    victim = max(tracers[0].receipt["holders"])
     crash = Crash(cluster, victim, point)
     cluster.merge_contributions()
     crash.wait_for_exit()

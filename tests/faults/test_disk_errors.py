@@ -108,7 +108,8 @@ def test_writes_fail_on_the_coordinator(cluster):
 def test_holder_with_a_hung_disk_is_hedged(cluster):
     """Its event loop still answers every probe."""
     author, expert = cluster.outbound_names[0], cluster.allocate_expert()
-    victim = cluster.commit_version(author, expert)["holders"][0]
+    cluster.commit_version(author, expert)
+    victim = cluster.list_records("contribution_saved", expert=expert)[-1]["holders"][0]
     tracer = cluster.create_tracer(author, expert)
     digest = compute_digest(get_encoding(cluster.encoding).encode_vector(tracer.delta))
     # Opening a named pipe for writing blocks until it has a reader.

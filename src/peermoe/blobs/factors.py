@@ -113,7 +113,12 @@ def approximate_delta(delta: Vector | Factors, max_rank: int, is_adaptive: bool)
         kept_count = int(np.searchsorted(kept_sums, (1 - _DROPPED_SHARE) * square_sum)) + 1
         if not is_adaptive or kept_sums[-1] >= _MIN_KEPT_SHARE * square_sum:
             basis = basis if outer_basis is None else basis @ outer_basis.T
-            return _quantise_factors(basis[:kept_count].astype(np.float64), long[:kept_count], 1.0)
+            quantised = _quantise_factors(basis[:kept_count].astype(np.float64), long[:kept_count], 1.0)
+            if not is_adaptive:
+                return quantised
+            # A projection is shorter than the delta, which would act as a lower learning rate.
+            gain = square_sum / max(quantised.measure_square_sum(long.shape[1]), square_sum / 2)
+            return quantised._replace(scales=quantised.scales * np.float32(gain))
         rank *= 2
     return None
 

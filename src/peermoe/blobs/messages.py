@@ -21,6 +21,7 @@ class Priority(enum.IntEnum):
     MERGE = 1
     FOREGROUND = 2
     UPLOAD = 10
+    SPARE_MERGE = 90
     SHARED_UPDATE = 100
     REPAIR = BACKGROUND_PRIORITY
     BACKLOG = 180

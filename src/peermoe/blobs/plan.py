@@ -11,6 +11,9 @@ from peermoe.blobs.access import PUBLIC, AccessKey
 from peermoe.blobs.store import Digest
 from peermoe.transport.endpoint import Peer
 
+# A root that is still training defers a merge for at most this long.
+MAX_ROOT_DELAY_S = 2.0
+
 # Only a spare root has to download what the other roots hold, so that may be larger than a partial sum.
 _OWN_BYTES_RATIO = 3
 # A prepared partial sum spares the roots its products, which take about as long as its transfer.
@@ -96,7 +99,8 @@ def build_reduction(
     direct_prepared, nodes = NOT_PREPARED, []
     for reducer, held in sorted(terms_by_reducer.items(), key=lambda item: -len(item[1])):
         unprepared = [term for term in held if term.contribution_id not in prepared_reducers]
-        limit = sum_size * (_OWN_BYTES_RATIO if reducer.name in roots else 1)
+        is_own = all(holder.name in roots for term in held for holder in term.holders)
+        limit = sum_size * (_OWN_BYTES_RATIO if is_own else 1)
         if reducer.name in roots and reducer in prepared and not direct_prepared.batches:
             direct_prepared = prepared[reducer]
             direct_terms += unprepared

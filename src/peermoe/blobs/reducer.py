@@ -69,7 +69,7 @@ class Reducer:
         self.running_sums = RunningSums(
             max(_MIN_LEAF_SLOT_COUNT, _MAX_RUNNING_BYTES // self._vector_bytes),
             codec.create_sum,
-            self._fetch_term,
+            lambda term: self._fetch_term(term, Priority.SPARE_MERGE),
             self._add_blobs,
         )
 
@@ -83,14 +83,14 @@ class Reducer:
         self._tasks.start_task(_withdraw_idle_offer(offer, registration))
         return PartialSum(transfer.digest, transfer.size, contribution_ids)
 
-    async def sum_node(self, node: SumNode) -> Sum:
-        sums = [asyncio.ensure_future(self._obtain_partial_sum(child)) for child in node.children]
+    async def sum_node(self, node: SumNode, priority: int = Priority.MERGE) -> Sum:
+        sums = [asyncio.ensure_future(self._obtain_partial_sum(child, priority)) for child in node.children]
         try:
             total, added_count = await self.running_sums.take_sum(node.prepared.batches)
-            await self._add_batches(total, node.prepared.batches[added_count:])
+            await self._add_batches(total, node.prepared.batches[added_count:], priority)
             if node.prepared.batches:
                 await self._run_pass(1, self._codec.scale_sum, total, node.prepared.scale)
-            await self._add_batches(total, _split_batches(node.terms))
+            await self._add_batches(total, _split_batches(node.terms), priority)
             contribution_ids = [term.contribution_id for term in (*node.prepared.list_terms(), *node.terms)]
             while sums:
                 result = await sums.pop(0)
@@ -100,13 +100,13 @@ class Reducer:
         finally:
             discard_futures(sums)
 
-    async def _add_batches(self, total: UpdateSum, batches: Sequence[Sequence[Term]]) -> None:
+    async def _add_batches(self, total: UpdateSum, batches: Sequence[Sequence[Term]], priority: int) -> None:
         unread = chain.from_iterable(batches)
         reads: deque[asyncio.Future[memoryview]] = deque()
         try:
             for batch, next_batch in pairwise([*batches, ()]):
                 reads.extend(
-                    asyncio.ensure_future(self._fetch_term(term))
+                    asyncio.ensure_future(self._fetch_term(term, priority))
                     for term in islice(unread, len(batch) + len(next_batch) - len(reads))
                 )
                 await self._add_blobs(total, [(await reads.popleft(), term.coefficient) for term in batch])
@@ -122,24 +122,24 @@ class Reducer:
         except ValueError as error:
             raise RefusalError("bad_partial_sum", str(error)) from error
 
-    async def _fetch_term(self, term: Term) -> memoryview:
+    async def _fetch_term(self, term: Term, priority: int) -> memoryview:
         try:
             return await self._exchange.fetch_blob(
                 term.digest,
                 term.size,
                 Sources(holders=term.holders),
-                Priority.MERGE,
+                priority,
                 access_key=term.access_key,
             )
         except RefusalError as error:
             raise RefusalError(UNAVAILABLE_CODE, term.contribution_id) from error
 
-    async def _obtain_partial_sum(self, node: SumNode) -> _EncodedSum:
+    async def _obtain_partial_sum(self, node: SumNode, priority: int) -> _EncodedSum:
         is_own = any(peer.name == self._exchange.endpoint.identity.name for peer in node.reducers)
-        result = None if is_own else await self._ask_reducers(node)
+        result = None if is_own else await self._ask_reducers(node, priority)
         return result or await self._encode_node(node)
 
-    async def _ask_reducers(self, node: SumNode) -> _EncodedSum | None:
+    async def _ask_reducers(self, node: SumNode, priority: int) -> _EncodedSum | None:
         # A small sum is cheaper to compute twice than to wait for a stall to be detected.
         is_small = self._codec.typical_sum_size <= _MAX_HEDGED_BYTES
         requests: list[asyncio.Future[_EncodedSum]] = []
@@ -147,7 +147,9 @@ class Reducer:
         try:
             while requests or unasked:
                 if unasked:
-                    requests.append(asyncio.ensure_future(self._request_partial_sum(unasked.popleft(), node)))
+                    requests.append(
+                        asyncio.ensure_future(self._request_partial_sum(unasked.popleft(), node, priority))
+                    )
                 timeout_s = _HEDGE_AFTER_S if unasked and is_small else None
                 done, _ = await asyncio.wait(requests, timeout=timeout_s, return_when=asyncio.FIRST_COMPLETED)
                 for request in [request for request in requests if request in done]:
@@ -160,12 +162,12 @@ class Reducer:
             discard_futures(requests)
         return None
 
-    async def _request_partial_sum(self, peer: Peer, node: SumNode) -> _EncodedSum:
+    async def _request_partial_sum(self, peer: Peer, node: SumNode, priority: int) -> _EncodedSum:
         connection = await self._exchange.endpoint.connect_peer(peer)
         reply = await connection.call_peer(Reduce(node), PartialSum)
         check_coverage(node, reply.contribution_ids)
         transfer = self._exchange.start_transfer(
-            reply.digest, reply.size, [Source(connection, None)], Priority.MERGE
+            reply.digest, reply.size, [Source(connection, None)], priority
         )
         await transfer.wait_for_data()
         return _EncodedSum(transfer, reply.contribution_ids)

@@ -1,57 +1,98 @@
 """Executes merge plans. Several peers do so independently, and a result commits only if two agree."""
 
 import asyncio
+from dataclasses import dataclass
 
 from peermoe.blobs.download import Transfer, list_sources
 from peermoe.blobs.messages import Priority, Sources
-from peermoe.blobs.plan import MergePlan, compute_plan_hash
+from peermoe.blobs.plan import MAX_ROOT_DELAY_S, MergePlan, compute_plan_hash
 from peermoe.blobs.reducer import UNAVAILABLE_CODE, Reducer, check_coverage
 from peermoe.blobs.step import apply_steps, encode_step
 from peermoe.blobs.store import Entry, Pin, compute_digest
 from peermoe.clinic.context import ClinicContext
 from peermoe.clinic.holder import Holder
+from peermoe.clinic.training import Training
 from peermoe.errors import RefusalError
-from peermoe.protocol.control import Held, Merge, Merged, MergeFailed, MergeResult
+from peermoe.protocol.control import Held, Merge, Merged, MergeFailed, MergeResult, Prepare
 from peermoe.runtime.crash_points import reach_crash_point
 from peermoe.runtime.tasks import Signal
 
 # A merge needs about five times the expert's size. With two at once, one computes while the other waits.
 _MAX_CONCURRENT_EXPERT_BYTES, _MIN_SLOT_COUNT = 40 << 20, 2
+# Up to this size, a merge takes too little CPU time and memory to wait for either.
+_MAX_QUICK_EXPERT_BYTES = 256 << 10
+
+
+@dataclass(eq=False)
+class _Job:
+    plan: MergePlan
+    plan_hash: bytes
+    is_spare: bool
+    is_superseded: bool = False
 
 
 class MergeRoot:
-    def __init__(self, context: ClinicContext, reducer: Reducer, holder: Holder) -> None:
+    """Shares a core with the trainer, whose updates have more stages ahead of them than a merge has."""
+
+    def __init__(self, context: ClinicContext, reducer: Reducer, holder: Holder, training: Training) -> None:
         self._context = context
         self._reducer = reducer
         self._holder = holder
-        self._free_slot_count = max(
+        self._training = training
+        self._slot_count = max(
             _MIN_SLOT_COUNT, _MAX_CONCURRENT_EXPERT_BYTES // context.layout.expert.file_size
         )
         # In order of arrival.
-        self._waiting: list[Merge] = []
+        self._waiting: list[_Job] = []
+        self._running: list[_Job] = []
         self._changed = Signal()
 
+    async def prepare_sum(self, message: Prepare) -> None:
+        await self._reducer.running_sums.add_batch(
+            message.round, message.first_digest, message.index, message.terms, self._training.wait_for_updates
+        )
+
     async def run_merge(self, message: Merge) -> None:
-        """Wait for a slot, for which a spare merge yields to those that a commit is waiting for."""
-
-        def is_next() -> bool:
-            return self._free_slot_count > 0 and min(self._waiting, key=lambda item: item.is_spare) is message
-
-        self._waiting.append(message)
-        await self._changed.wait_until(is_next)
-        self._waiting = [item for item in self._waiting if item is not message]
-        self._free_slot_count -= 1
+        """A repeated plan only changes whether the merge is a spare one."""
+        job = _Job(message.plan, compute_plan_hash(message.plan), message.is_spare)
+        for other in (*self._running, *self._waiting):
+            if other.plan_hash == job.plan_hash and not other.is_superseded:
+                other.is_spare = job.is_spare
+                self._changed.notify_waiters()
+                return
+            other.is_superseded |= other.plan.lineage == job.plan.lineage
+        self._waiting.append(job)
         self._changed.notify_waiters()
         try:
-            await self._execute_plan(message.plan)
+            if self._context.layout.expert.file_size > _MAX_QUICK_EXPERT_BYTES:
+                await self._training.wait_for_updates(MAX_ROOT_DELAY_S)
+                await self._changed.wait_until(lambda: job.is_superseded or self._can_start(job))
         finally:
-            self._free_slot_count += 1
+            self._waiting.remove(job)
+            self._changed.notify_waiters()
+        if job.is_superseded:
+            self._context.link.send_message(MergeFailed(job.plan_hash, "a later plan has arrived", None))
+            return
+        self._running.append(job)
+        try:
+            await self._execute_job(job)
+        finally:
+            self._running.remove(job)
             self._changed.notify_waiters()
 
-    async def _execute_plan(self, plan: MergePlan) -> None:
-        context, plan_hash = self._context, compute_plan_hash(plan)
+    def _can_start(self, job: _Job) -> bool:
+        """Spare merges run one at a time, when no other does, and never take another's slot."""
+        if min(self._waiting, key=lambda other: other.is_spare) is not job:
+            return False
+        running_count = sum(job.is_spare or not other.is_spare for other in self._running)
+        return running_count < (1 if job.is_spare else self._slot_count)
+
+    async def _execute_job(self, job: _Job) -> None:
+        context, plan, plan_hash = self._context, job.plan, job.plan_hash
         try:
-            results = await self._compute_version(plan)
+            results = await self._compute_version(
+                plan, Priority.SPARE_MERGE if job.is_spare else Priority.MERGE
+            )
             entries = [
                 Entry(Pin(plan.expert, plan.parent_version, result.digest, lineage=plan.lineage), result.data)
                 for result in results
@@ -75,7 +116,7 @@ class MergeRoot:
         context.link.send_message(Merged(plan_hash, result), 0.0)
         context.link.reach_point_after_send("root.after_report")
 
-    async def _compute_version(self, plan: MergePlan) -> list[Transfer]:
+    async def _compute_version(self, plan: MergePlan, priority: int) -> list[Transfer]:
         """Return the new weights, the step, and under a lossy encoding its remainder."""
         context, codec = self._context, self._context.codec
         sources = list_sources(Sources(holders=plan.parent_holders), context.name)
@@ -83,10 +124,9 @@ class MergeRoot:
         if plan.remainder_digest:
             sizes[plan.remainder_digest] = plan.remainder_size
         transfers = [
-            context.exchange.start_transfer(digest, size, sources, Priority.MERGE)
-            for digest, size in sizes.items()
+            context.exchange.start_transfer(digest, size, sources, priority) for digest, size in sizes.items()
         ]
-        total, contribution_ids = await self._reducer.sum_node(plan.root)
+        total, contribution_ids = await self._reducer.sum_node(plan.root, priority)
         check_coverage(plan.root, contribution_ids)
         parent, *remainders = await asyncio.gather(*(transfer.wait_for_data() for transfer in transfers))
 

@@ -109,7 +109,6 @@ class ClinicNode:
         self.holder = Holder(context)
         self.author = Author(context, self.holder)
         self.reducer = Reducer(exchange, codec, tasks, worker)
-        self._merge_root = MergeRoot(context, self.reducer, self.holder)
         exports = (
             None
             if config.data_directory is None
@@ -122,6 +121,7 @@ class ClinicNode:
         self.training = Training(
             context, self.model, self._definition.create_trainer(name), exports, config.train
         )
+        self._merge_root = MergeRoot(context, self.reducer, self.holder, self.training)
         self.rounds = RoundRunner(context, self.model, self.training, self.author)
         self.witness = config.witness and WitnessLink(
             config.state_directory,
@@ -154,15 +154,7 @@ class ClinicNode:
             case control.RoundOpen() | control.RoundClosing():
                 self.rounds.handle_message(message)
             case control.Prepare():
-                context.tasks.start_task(
-                    self.reducer.running_sums.add_batch(
-                        message.round,
-                        message.first_digest,
-                        message.index,
-                        message.terms,
-                        self.training.wait_until_idle,
-                    )
-                )
+                context.tasks.start_task(self._merge_root.prepare_sum(message))
             case control.Merge():
                 context.tasks.start_task(self._merge_root.run_merge(message))
             case control.Relays():

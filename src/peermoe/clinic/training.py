@@ -30,6 +30,7 @@ from peermoe.model.protocol import (
     Trainer,
 )
 from peermoe.protocol.control import MAX_EXAMPLE_COUNT, Declaration, RoundClosing
+from peermoe.runtime.tasks import Signal
 from peermoe.serving.local_model import LocalModel
 from peermoe.serving.prediction import Snapshot, redact_trainer_errors
 
@@ -70,6 +71,8 @@ class Training:
         self._exports = exports
         self._test_notes: Notes | None = None
         self._used_experts: Collection[int] = model.experts
+        self._update_job_count = 0
+        self._updates_done = Signal()
         self._loop = asyncio.get_running_loop()
         self._worker = context.environment.create_worker("trainer", niceness=_TRAINER_NICENESS)
 
@@ -82,9 +85,9 @@ class Training:
             raise RefusalError("trainer_overdue", "the trainer does not return; restart the clinic")
         return await self.watchdog.run_job(self._worker.run_function(run_job))
 
-    async def wait_until_idle(self) -> None:
-        """Return when the trainer has finished the jobs that it has now."""
-        await self._worker.run_function(lambda: None)
+    async def wait_for_updates(self, timeout_s: float | None = None) -> None:
+        """Return once no expert is being trained, or after `timeout_s`."""
+        await self._updates_done.wait_until(lambda: not self._update_job_count, timeout_s)
 
     async def reload_notes(self) -> None:
         await self.run_trainer(self._poll_exports)
@@ -139,11 +142,14 @@ class Training:
             for update in self.trainer.train_experts(round_number, shared, experts, _create_loader(bases)):
                 self._loop.call_soon_threadsafe(add_update, self._encode_update(update, bases))
 
+        self._update_job_count += 1
         try:
             with self._model.suspend_compaction():
                 await self.run_trainer(train)
         finally:
             flush_updates()
+            self._update_job_count -= 1
+            self._updates_done.notify_waiters()
 
     async def train_shared(self, round_number: int, shared: Tensors) -> SharedUpdate | None:
         def train() -> SharedUpdate | None:

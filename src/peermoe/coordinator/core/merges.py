@@ -8,7 +8,7 @@ from dataclasses import dataclass, field
 import numpy as np
 
 from peermoe.blobs.merge_rule import NormHistory, advance_history, compute_coefficients
-from peermoe.blobs.plan import MergePlan, Term, build_reduction, compute_plan_hash
+from peermoe.blobs.plan import MAX_ROOT_DELAY_S, MergePlan, Term, build_reduction, compute_plan_hash
 from peermoe.coordinator.core.context import Context
 from peermoe.coordinator.core.placement import BYTES_PER_MEGABIT
 from peermoe.coordinator.core.preparation import Preparation
@@ -24,7 +24,9 @@ _MAX_ROOTS = 6
 _MAX_PLANS = 4
 _MIN_COEFFICIENT = 1e-30
 # A live root is joined by another once it has reported nothing for this many times the usual duration.
-_SILENCE_RATIO, _MIN_SILENCE_S = 3, 2.0
+_SILENCE_RATIO = 3
+# After a commit, a spare root gets this many times longer, because it yields to other work.
+_SPARE_SILENCE_RATIO = 10
 
 
 @dataclass(eq=False)
@@ -41,6 +43,8 @@ class _Attempt:
     input_bytes: int
     # root -> when it was given the plan
     roots: dict[str, float] = field(default_factory=dict)
+    # The root that yields to other work, until the commit depends on it.
+    spare: str | None = None
     failed_roots: dict[str, str] = field(default_factory=dict)
     results: dict[str, MergeResult] = field(default_factory=dict)
     unavailable_counts: Counter[str] = field(default_factory=Counter)
@@ -139,6 +143,8 @@ class MergeTracker:
                 plan, terms, clipped, norm_history, saved_share, set(excluded), plan_count, input_bytes
             )
             self._attempts[compute_plan_hash(plan)] = attempt
+            # A new holder has to download the remainder, so the previous spare takes its place this once.
+            roots.sort(key=lambda name: name not in parent_holders)
             self._add_roots(attempt, roots[:2])
             self._add_roots(attempt, roots[2:], is_spare=True)
             return
@@ -191,7 +197,8 @@ class MergeTracker:
     def release_spare_inputs(self) -> None:
         """Release the inputs of each committed merge that no root is working on any longer."""
         for plan_hash, attempt in list(self._committed.items()):
-            if all(self._is_silent(attempt, root) for root in self._list_working_roots(attempt)):
+            working = self._list_working_roots(attempt)
+            if all(self._is_silent(attempt, root, _SPARE_SILENCE_RATIO) for root in working):
                 del self._committed[plan_hash], self._context.holdings.spare_inputs[plan_hash]
                 self._context.holdings.release_obsolete_pins(attempt.plan.expert)
 
@@ -233,6 +240,7 @@ class MergeTracker:
     def _add_roots(self, attempt: _Attempt, roots: list[str], is_spare: bool = False) -> None:
         for root in roots:
             attempt.roots[root] = self._context.fleet.now
+            attempt.spare = root if is_spare else attempt.spare
             self._context.outbox.send_message(root, Merge(attempt.plan, is_spare))
 
     def _list_working_roots(self, attempt: _Attempt) -> list[str]:
@@ -251,9 +259,9 @@ class MergeTracker:
     def _estimate_duration_s(self, attempt: _Attempt, root: str) -> float:
         return attempt.input_bytes / BYTES_PER_MEGABIT / self._context.fleet.members[root].downlink_mbps
 
-    def _is_silent(self, attempt: _Attempt, root: str) -> bool:
-        silence_s = self._get_silence_s(attempt, root)
-        if silence_s < _MIN_SILENCE_S:
+    def _is_silent(self, attempt: _Attempt, root: str, ratio: float = 1.0) -> bool:
+        silence_s = self._get_silence_s(attempt, root) / ratio - MAX_ROOT_DELAY_S
+        if silence_s <= 0:
             return False
         slowdown = max(statistics.median_high(self._slowdowns), 1.0)
         return silence_s > _SILENCE_RATIO * slowdown * self._estimate_duration_s(attempt, root)
@@ -271,7 +279,16 @@ class MergeTracker:
                     self._commit_merge(plan_hash, result, agreeing[result])
                     return
         working = self._list_working_roots(attempt)
-        missing_count = 2 - bool(agreeing) - sum(not self._is_silent(attempt, root) for root in working)
+        missing_count = (
+            2
+            - bool(agreeing)
+            - sum(not self._is_silent(attempt, root) for root in working if root != attempt.spare)
+        )
+        if missing_count > 0 and attempt.spare:
+            spare, attempt.spare = attempt.spare, None
+            if spare in working:
+                self._add_roots(attempt, [spare])
+                missing_count -= 1
         if missing_count <= 0:
             return
         replacements = self._context.placement.choose_peers(missing_count, attempt.roots)
