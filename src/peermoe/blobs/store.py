@@ -44,7 +44,7 @@ _MIN_SCRUB_PERIOD_S = 30.0
 _SCRUB_BYTES_PER_S = 2 << 20
 
 
-class Pin(msgspec.Struct, frozen=True, array_like=True, gc=False):
+class Pin(msgspec.Struct, frozen=True, array_like=True, gc=False, cache_hash=True):
     """Why a blob is held: as a contribution of `clinic`, or as a part of a version on `lineage`.
 
     A version's `base_version` is the head at the time of pinning: the merge's parent, or the repaired head.

@@ -20,7 +20,7 @@ _MAX_BACKOFF_TICKS: Final = 40
 _MIN_ISOLATION_COUNT: Final = 3
 
 
-class Peer(msgspec.Struct, frozen=True, array_like=True, gc=False):
+class Peer(msgspec.Struct, frozen=True, array_like=True, gc=False, cache_hash=True):
     name: str
     address: str
 

@@ -102,7 +102,7 @@ class HeadPublisher:
         self._log.append(self.describe_head(lineage))
         self._broadcast_at = min(self._broadcast_at, self._fleet.now + self._get_broadcast_period_s())
         self._update_history(lineage)
-        self._holdings.release_obsolete_pins(expert)
+        self._holdings.changed_experts.add(expert)
 
     def send_pending(self, clinic: str) -> None:
         """Call this before a message that presumes the current heads."""

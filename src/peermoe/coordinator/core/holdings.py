@@ -30,6 +30,8 @@ class Holdings:
         self.spare_inputs: dict[bytes, tuple[int, set[str | None]]] = {}
         # Clinics that may have lost a pin since repair last checked them.
         self.unchecked_clinics: set[str] = set()
+        # Experts that may have obsolete pins.
+        self.changed_experts: set[int] = set()
         self.pins_by_clinic: dict[str, set[Pin]] = defaultdict(set)
 
     def add_report(self, clinic: str, pin: Pin, norm: float, access_key: bytes = b"", size: int = 0) -> None:
@@ -89,11 +91,22 @@ class Holdings:
         live = [name for name in names if members[name].is_live and members[name].peer]
         return sorted(live, key=lambda name: (name not in head.holders, name))
 
+    def release_changed_pins(self) -> None:
+        for expert in sorted(self.changed_experts):
+            self.release_obsolete_pins(expert)
+        self.changed_experts.clear()
+
     def release_obsolete_pins(self, expert: int) -> None:
         released: dict[str, list[Pin]] = defaultdict(list)
+        retained = self._list_retained_digests(expert)
         in_use = set().union(*(digests for other, digests in self.spare_inputs.values() if other == expert))
         for table in (self._contributions[expert], self._versions[expert]):
-            for pin in [pin for pin in table if pin.digest not in in_use and self._is_obsolete(pin)]:
+            candidates = [
+                pin
+                for pin in table
+                if pin.digest not in in_use and (pin.clinic or pin.digest not in retained)
+            ]
+            for pin in filter(self._is_obsolete, candidates):
                 self.access_keys.pop(pin, None)
                 self.sizes.pop(pin, None)
                 for clinic in table.pop(pin):
@@ -136,11 +149,12 @@ class Holdings:
                 return False
             pending = state.find_pending(pin.clinic, pin.expert, pin.base_version)
             return pending is None or pending.record.digest != pin.digest
-        return not self._may_commit(pin) and not any(
-            pin.digest == state.get_head(lineage).remainder_digest
-            or any(
-                pin.digest in (version.digest, version.step_digest)
-                for version in state.list_retained(lineage)
-            )
-            for lineage in state.list_lineages(pin.expert)
-        )
+        return not self._may_commit(pin) and pin.digest not in self._list_retained_digests(pin.expert)
+
+    def _list_retained_digests(self, expert: int) -> set[str | None]:
+        state, digests = self._state, set[str | None]()
+        for lineage in state.list_lineages(expert):
+            digests.add(state.get_head(lineage).remainder_digest)
+            for version in state.list_retained(lineage):
+                digests |= {version.digest, version.step_digest}
+        return digests

@@ -59,6 +59,9 @@ class CoordinatorMachine:
     def take_output(self) -> Output:
         """Advance the timers, and return what to commit and then send. Call again only after that commit."""
         self.scheduler.advance_round()
+        # Nobody waits for a release, so it must not delay the round's remaining merges.
+        if not self.scheduler.merges.list_merging_lineages():
+            self.context.holdings.release_changed_pins()
         if self.fleet.now - self._repaired_at >= _REPAIR_PERIOD_S:
             self._repaired_at = self.fleet.now
             self.repairer.repair_holdings(self.scheduler.merges.list_merging_lineages())

@@ -200,7 +200,7 @@ class MergeTracker:
             working = self._list_working_roots(attempt)
             if all(self._is_silent(attempt, root, _SPARE_SILENCE_RATIO) for root in working):
                 del self._committed[plan_hash], self._context.holdings.spare_inputs[plan_hash]
-                self._context.holdings.release_obsolete_pins(attempt.plan.expert)
+                self._context.holdings.changed_experts.add(attempt.plan.expert)
 
     def abandon_merges(self, reason: str) -> None:
         attempts, self._attempts = self._attempts, {}
