@@ -30,6 +30,7 @@ _MAX_BACKOFF_EXPONENT = 3
 _DECLARE_DELAY_S = _RETRY_S / 2
 # After this many passes over the candidates without two holders, the round stops waiting.
 _BLOCKED_ATTEMPT_COUNT = 2
+_ATTEMPTS_PER_QUERY = 16
 
 
 class Stage(enum.Enum):
@@ -203,7 +204,7 @@ class AuthorCore:
                         self._send_declaration(submission, is_urgent=True)
             case Tick(due_at):
                 for submission in [item for item in self.submissions if item.due_at <= due_at]:
-                    self._ask_for_holders(submission)
+                    self._retry_submission(submission)
         return self._effects
 
     def _start_round(self, event: RoundStarted) -> None:
@@ -293,6 +294,7 @@ class AuthorCore:
     def _handle_upload(self, submission: Submission, holder_count: int) -> None:
         submission.stage = Stage.WAITING
         if holder_count >= 2:
+            submission.failed_attempt_count = 0
             receipt_delay_s = 0.0 if submission.declaration.is_external else MAX_RECEIPT_DELAY_S
             submission.due_at = self._now + _RETRY_S + receipt_delay_s
             return
@@ -307,6 +309,13 @@ class AuthorCore:
         if submission.failed_attempt_count and submission.stage == Stage.WAITING:
             self._ask_for_holders(submission)
         submission.failed_attempt_count = 0
+
+    def _retry_submission(self, submission: Submission) -> None:
+        """A clinic that is cut off from its peers for hours must not use up the coordinator's allowance."""
+        if submission.is_blocked and submission.failed_attempt_count % _ATTEMPTS_PER_QUERY:
+            self._start_upload(submission, submission.candidates)
+        else:
+            self._ask_for_holders(submission)
 
     def _ask_for_holders(self, submission: Submission) -> None:
         submission.stage, submission.due_at = Stage.ASKING, math.inf
