@@ -60,6 +60,8 @@ class RoundConfig(Section, frozen=True, kw_only=True):
     minimum_clinics: Annotated[int, Meta(ge=3)] = 3
     start_timeout_s: NonNegative = 120.0
     matching: str | None = None
+    # How many daily checkpoints stay held besides the latest. With 0 there are none.
+    checkpoint_days: Annotated[int, Meta(ge=0, le=366)] = 30
 
 
 class EnrolmentConfig(Section, frozen=True, kw_only=True):
@@ -112,6 +114,8 @@ class ClinicConfig(NodeConfig, frozen=True, kw_only=True):
     vocabulary: Path | None = None
     # The neural model's encoder, for a clinic without access to the model hub.
     encoder_directory: Path | None = None
+    # The export that the network was created from, at a clinic that supplies its version 0.
+    initial_model_file: Path | None = None
     upload_slots: Annotated[int, Meta(ge=2)] = 64
     # For expert weights. Experts that do not fit are served from files.
     expert_memory_mb: Positive = 170.0

@@ -1,10 +1,12 @@
-"""The schedule's action and rules for `under_replicated_count`, retained versions and rollbacks."""
+"""The schedule's actions and rules for `under_replicated_count`, repair, releases and rollbacks."""
 
 import contextlib
 from unittest import mock
 
 import numpy as np
 
+from peermoe.coordinator.core.releases import create_release, delete_release
+from peermoe.coordinator.core.rollbacks import roll_back_to_release
 from peermoe.errors import RefusalError
 from peermoe.ledger import records
 from peermoe.model.mean_aggregator import MeanAggregator
@@ -26,7 +28,62 @@ def _list_retained(schedule):
                 merge_count += version.digest != (chain[index - 1].digest if index else initial_digest)
             else:
                 merge_count += bool(version.contributions) or lineage == SHARED
-    return retained
+    released = (head for heads, _ in _list_releases(schedule.oracle).values() for head in heads.values())
+    return [*retained, *filter(None, released)]
+
+
+def _list_releases(oracle):
+    """Return the heads' records and the clinics' lineages of each release that exists."""
+    releases, heads, assignments = {}, {}, {}
+    for record in oracle.records.values():
+        match record:
+            case records.VersionCommitted() | records.VersionRolledBack():
+                heads[record.lineage] = record
+            case records.LineageClosed():
+                del heads[record.lineage]
+            case records.ClinicsMoved():
+                assignments |= {(clinic, record.expert): record.lineage for clinic in record.clinics}
+            case records.ReleaseCreated():
+                releases[record.name] = dict(heads), dict(assignments)
+            case records.ReleaseDeleted():
+                del releases[record.name]
+    return releases
+
+
+def control_releases(schedule):
+    """Create or delete a release, or roll back to one."""
+    generator, name = schedule.random, schedule.random.choice(("first", "second"))
+
+    def change_releases(machine):
+        if name not in machine.state.releases.by_name:
+            create_release(machine.context, name, 0.0)
+            return f"create {name}"
+        if generator.random() < 0.15:
+            delete_release(machine.context, name)
+            return f"delete {name}"
+        if roll_back_to_release(machine.context, machine.repairer, name):
+            machine.scheduler.finish_rollback()
+            return f"roll back to {name}"
+        machine.scheduler.delay_rounds(1.0)
+        return None
+
+    return schedule.call_coordinator(change_releases)
+
+
+def _check_restored_release(schedule, name):
+    """Every clinic has the weights that it had in the release."""
+    oracle = schedule.oracle
+    if name not in (releases := _list_releases(oracle)):
+        return
+    heads, assignments = releases[name]
+    oracle.counts["restored_releases"] += 1
+    for clinic in schedule.clinics.keys() - oracle.revoked:
+        for expert, initial_digest in schedule.genesis.initial_digests.items():
+            head = heads.get(assignments.get((clinic, expert), expert))
+            digest = oracle.get_head(oracle.assignments.get((clinic, expert), expert))[1]
+            assert digest == (head.digest if head else initial_digest), (
+                f"{clinic} lacks expert {expert} of {name}"
+            )
 
 
 def _list_deficits(schedule, nodes):
@@ -114,7 +171,9 @@ def observe_rollbacks(schedule):
         new_records = [record for sequence, record in numbered_records if sequence not in oracle.records]
         earlier_ids = set(oracle.pending)
         acknowledge_records(numbered_records)
-        if any(isinstance(record, records.VersionRolledBack) for record in new_records):
+        if rollbacks := [record for record in new_records if isinstance(record, records.VersionRolledBack)]:
+            if not any(isinstance(record, records.VersionCommitted) for record in new_records):
+                _check_restored_release(schedule, rollbacks[-1].release)
             survivors = earlier_ids & oracle.pending.keys()
             assert not survivors, f"{sorted(survivors)} are still unmerged after a rollback"
 

@@ -104,6 +104,11 @@ def _skip_unchanged_rollback(original, outbox, record):
     return original(outbox, record)
 
 
+def _ignore_releases(original, holdings, pin):
+    with mock.patch.object(holdings._state.releases, "versions", {}):
+        return original(holdings, pin)
+
+
 _CORE = "peermoe.coordinator.core"
 MUTATIONS = {
     "majority-promise": Mutation(
@@ -168,6 +173,12 @@ MUTATIONS = {
         f"{_CORE}.repair.Repairer._list_held_versions",
         lambda original, *arguments: original(*arguments)[:1],
         ("read_replica_count", "lose_disk"),
+    ),
+    "release-not-pinned": Mutation(
+        "system",
+        f"{_CORE}.holdings.Holdings._is_obsolete",
+        _ignore_releases,
+        ("control_releases", "read_replica_count"),
     ),
     "rollback-skips-unchanged": Mutation(
         "system", f"{_CORE}.outbox.Outbox.append_record", _skip_unchanged_rollback, ("roll_back_model",)

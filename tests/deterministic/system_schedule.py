@@ -13,7 +13,7 @@ import numpy as np
 from peermoe.blobs.store import BlobStore, compute_digest
 from peermoe.clinic.node import ClinicNode
 from peermoe.config import RoundConfig
-from peermoe.coordinator.core.operations import roll_back_model
+from peermoe.coordinator.core.rollbacks import roll_back_model
 from peermoe.enrolment.genesis import ModelSettings, create_genesis
 from peermoe.errors import RefusalError
 from peermoe.model.layout import ModelLayout
@@ -40,6 +40,7 @@ FAULT_NAMES = (
     "roll_back_model",
     "revoke_clinic",
     "read_replica_count",
+    "control_releases",
     "wipe_witnesses",
 )
 # These have rules that other faults would break, so no seed draws them by itself.
@@ -332,6 +333,9 @@ class SystemSchedule:
 
     def read_replica_count(self):
         return durability.read_replica_count(self)
+
+    def control_releases(self):
+        return durability.control_releases(self)
 
     def revoke_clinic(self):
         """A revocation takes a holder away, so it counts as the one loss. Four inbound clinics remain."""

@@ -23,7 +23,7 @@ from peermoe.enrolment.genesis import ModelSettings
 from peermoe.enrolment.invitation import create_invitation, encode_token, format_time
 from peermoe.enrolment.joining import SiteOptions, join_network
 from peermoe.errors import InputError
-from peermoe.ledger.records import load_genesis
+from peermoe.ledger.records import NetworkCreated, load_genesis
 from peermoe.matching import create_matcher
 from peermoe.model.registry import resolve_factory
 from peermoe.storage.files import replace_file
@@ -104,6 +104,9 @@ def create_network(
     expert_size: options.ExpertSizeOption = None,
     encoding: options.EncodingOption = None,
     seed: options.SeedOption = None,
+    from_export: Annotated[
+        Path | None, typer.Option(metavar="FILE", help="Start from this exported model, with its settings.")
+    ] = None,
 ) -> None:
     """Create a network: its authority, genesis record and coordinator."""
     if witnesses not in (3, 5):
@@ -126,8 +129,19 @@ def create_network(
         ),
         columns=tuple(text_column or ()),
     )
-    if matching is not None:
-        create_matcher(matching, settings.create_spec())
+    if from_export and any(
+        value is not None for value in (labels, expert_size, seed, model_options or None, text_column or None)
+    ):
+        raise InputError(
+            "--from-export fixes the model; omit --labels, --expert-size, --seed, --text-column and "
+            "--model-option"
+        )
+
+    def check_genesis(genesis: NetworkCreated) -> None:
+        if matching is not None:
+            create_matcher(matching, genesis.model)
+        check_budget(genesis, rounds.minimum_clinics, rounds)
+
     network_options = NetworkOptions(
         name=name,
         hosts=host,
@@ -140,12 +154,9 @@ def create_network(
         server_mbps=server_mbps,
         rounds=rounds,
         settings=settings,
+        export_file=from_export,
     )
-    config_file = initialise_network(
-        directory.absolute(),
-        network_options,
-        lambda genesis: check_budget(genesis, rounds.minimum_clinics, rounds),
-    )
+    config_file = initialise_network(directory.absolute(), network_options, check_genesis)
     typer.echo(
         f"Created the network in {directory}. Back it up: ca.key cannot be replaced.\n"
         f"Start the coordinator: peermoe coordinator run --config {config_file}\n"
@@ -153,6 +164,11 @@ def create_network(
         "--witness witness-1=CLINIC ...\n"
         "A network needs 3 inbound clinics to start, and 5 to make progress through a failure."
     )
+    if from_export:
+        typer.echo(
+            "Expert weights never pass through the coordinator: give one clinic a copy of the export, and "
+            f"have it add --from-export {from_export.name} to `peermoe join`."
+        )
 
 
 def _read_roster(path: Path, encoding: str) -> list[str]:
@@ -291,6 +307,9 @@ def join_as_clinic(
     text_column: options.TextColumnOption = None,
     label_column: options.LabelColumnOption = "label",
     file_encoding: options.FileEncodingOption = "utf-8",
+    from_export: Annotated[
+        Path | None, typer.Option(metavar="FILE", help="The export given to `init`. One clinic supplies it.")
+    ] = None,
 ) -> None:
     """Make this clinic's key, enrol it, and write its configuration."""
     advertised_address = address or listen
@@ -307,6 +326,7 @@ def join_as_clinic(
         listen_address=listen,
         advertised_address=address,
         disk_limit_mb=disk_limit_mb,
+        initial_model_file=from_export.absolute() if from_export else None,
         model=model and resolve_factory(model, Path.cwd()),
         encoder_directory=encoder and encoder.absolute(),
         labels=None if labels is None else options.parse_labels(labels),

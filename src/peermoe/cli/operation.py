@@ -1,4 +1,4 @@
-"""`peermoe status`, `leave` and `rollback`: operate a running network."""
+"""`peermoe status` and `leave`: operate a running network."""
 
 import time
 from typing import Annotated, Any, Final
@@ -12,7 +12,6 @@ from peermoe.cli.node_api import (
     ClusterOption,
     ConfigOption,
     find_clinic,
-    find_coordinator,
     find_node,
 )
 from peermoe.protocol.reports import ClinicView, FleetView, Status
@@ -110,20 +109,3 @@ def leave_network(
         )
     else:
         typer.echo("The clinic has left the network. Stop its service, and delete its directory.")
-
-
-def roll_back_model(
-    round_number: Annotated[
-        int, typer.Option("--round", min=0, help="Restore the model as this round left it.")
-    ],
-    config: ConfigOption = None,
-    cluster: ClusterOption = None,
-) -> None:
-    """Republish an earlier model under new, higher version numbers."""
-    api = find_coordinator(config, cluster)
-    answer = api.request_json("POST", "/v1/rollbacks", {"round": round_number}, _TRANSFER_TIMEOUT_S)
-    retired_count = sum(len(record["retired_contributions"]) for record in answer["records"])
-    typer.echo(
-        f"Restored the model of round {round_number}: {len(answer['records'])} lineages have a new version, "
-        f"and {retired_count} unmerged contributions were retired."
-    )

@@ -30,8 +30,9 @@ from peermoe.environment import HOST_ENVIRONMENT, Environment
 from peermoe.errors import InputError, RefusalError
 from peermoe.ledger.records import NetworkCreated
 from peermoe.ledger.witness import WitnessRequest
+from peermoe.model.export import ModelFile
 from peermoe.model.layout import ModelLayout
-from peermoe.model.protocol import SHARED
+from peermoe.model.protocol import SHARED, Tensors
 from peermoe.model.registry import load_model
 from peermoe.protocol import control
 from peermoe.protocol.link import compute_max_debt_bytes
@@ -211,7 +212,12 @@ class ClinicNode:
         return data
 
     def _create_initial_weights(self, expert: int) -> memoryview | None:
-        tensors = self._definition.create_initial_weights(expert)
+        path = self.config.initial_model_file
+        # The operator may delete the file once peers hold its weights.
+        if path and path.exists():
+            tensors: Tensors | None = ModelFile(path).read_network_weights(self.spec, expert)
+        else:
+            tensors = self._definition.create_initial_weights(expert)
         weights = self.context.layout.get_layout(expert).build_file(tensors) if tensors is not None else None
         is_expected = weights and compute_digest(weights) == self.context.genesis.initial_digests[expert]
         return weights if is_expected else None

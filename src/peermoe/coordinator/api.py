@@ -7,9 +7,9 @@ from typing import Annotated
 import msgspec
 from aiohttp import web
 
-from peermoe.coordinator.core.operations import roll_back_model
 from peermoe.coordinator.core.views import describe_fleet
 from peermoe.coordinator.dashboard.routes import STATIC_FILES, Dashboard
+from peermoe.coordinator.release_api import ReleaseApi
 from peermoe.coordinator.service import CoordinatorService
 from peermoe.errors import RefusalError
 from peermoe.ledger.records import format_record
@@ -17,8 +17,6 @@ from peermoe.protocol.reports import FleetView, Status
 from peermoe.transport.api_server import ApiServer, create_json_response, decode_body, decode_query
 
 _PAGE_BYTES = 256 << 10
-_ROLLBACK_ATTEMPTS = 120
-_ROLLBACK_RETRY_S = 0.5
 # A commit that takes longer than this is reported as an outage.
 _SLOW_COMMIT_S = 2.0
 
@@ -37,10 +35,6 @@ class _Revocation(msgspec.Struct):
     keep_contributions: bool = False
 
 
-class _Rollback(msgspec.Struct):
-    round: int
-
-
 class CoordinatorApi:
     def __init__(self, service: CoordinatorService) -> None:
         self._service = service
@@ -53,7 +47,7 @@ class CoordinatorApi:
                 web.get("/v1/rounds", self._get_rounds),
                 web.get("/v1/fleet", self._get_fleet),
                 web.post("/v1/revocations", self._revoke_node),
-                web.post("/v1/rollbacks", self._roll_back_model),
+                *ReleaseApi(service).list_routes(),
                 *Dashboard(service.results, self._build_status, self._build_fleet).list_routes(),
             ]
         )
@@ -84,6 +78,7 @@ class CoordinatorApi:
             under_replicated_count=len(machine.repairer.list_under_replicated()),
             full_model_exchange_bytes=budget.full_exchange_bytes,
             allowance_bytes=budget.allowance_bytes,
+            is_paused=state.is_paused,
         )
 
     async def _confirm_status(self) -> Status:
@@ -153,19 +148,3 @@ class CoordinatorApi:
         record = machine.revoke_node(body.name, "revoked", keeps_contributions=body.keep_contributions)
         await self._service.wait_for_commit()
         return create_json_response(record)
-
-    async def _roll_back_model(self, request: web.Request) -> web.Response:
-        round_number = (await decode_body(request, _Rollback)).round
-        for _ in range(_ROLLBACK_ATTEMPTS):
-            machine = self._service.get_machine()
-            records = roll_back_model(machine.context, machine.repairer, round_number)
-            if records is not None:
-                first_sequence = machine.state.sequence - len(records) + 1
-                await self._service.wait_for_commit()
-                return create_json_response(
-                    {"records": [format_record(*pair) for pair in enumerate(records, first_sequence)]}
-                )
-            await asyncio.sleep(_ROLLBACK_RETRY_S)
-        raise RefusalError(
-            "peers_unreachable", f"a version of round {round_number} has fewer than two reachable holders"
-        )

@@ -33,7 +33,7 @@ class HolderConfirmation:
         self._refilled_at = 0.0
 
     async def list_under_replicated(self) -> list[str]:
-        """Empty only if every holder of record answers, in the session that reported its blobs, a request
+        """Empty only if every live holder answers, in the session that reported its blobs, a request
         sent after this call began. Only a result that would be empty costs any bytes."""
         repairer = self._machine.repairer
         if subjects := repairer.list_under_replicated():

@@ -26,6 +26,7 @@ _COMMENTS: Final = {
     "model_factory": "The local code of a custom model: package.module:function or file.py:function.",
     "vocabulary": 'A file of words to keep besides the network\'s. With "none", names reach the model.',
     "encoder_directory": "A local copy of the neural model's encoder, which then needs no model hub.",
+    "initial_model_file": "The export that the network was created from. Needed until its first round.",
     "upload_slots": "The most concurrent uploads to peers.",
     "disk_limit_mb": "Above this size of stored blobs the node refuses new replicas.",
     "credentials": "The node's identity. Keep the key private, and outside state_directory.",

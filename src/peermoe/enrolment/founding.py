@@ -27,6 +27,7 @@ from peermoe.enrolment.authority import (
 from peermoe.enrolment.claims import ClaimStore
 from peermoe.enrolment.config_file import check_config, write_config
 from peermoe.enrolment.genesis import ModelSettings, create_genesis, list_witness_names, write_genesis
+from peermoe.enrolment.restoration import create_restored_genesis
 from peermoe.errors import InputError
 from peermoe.ledger.records import NetworkCreated
 from peermoe.storage.files import replace_file
@@ -61,6 +62,8 @@ class NetworkOptions:
     server_mbps: float
     rounds: RoundConfig
     settings: ModelSettings
+    # An exported model that becomes version 0.
+    export_file: Path | None = None
 
 
 def _create_config(directory: Path, options: NetworkOptions) -> CoordinatorConfig:
@@ -94,7 +97,11 @@ def initialise_network(
         if path.exists():
             raise InputError(f"{path} exists, and `init` never replaces a network; name a new --directory")
     # Everything that can refuse the settings runs before the first file is written.
-    genesis = create_genesis(f"{options.name}-{secrets.token_hex(4)}", options.settings, {})
+    network = f"{options.name}-{secrets.token_hex(4)}"
+    if options.export_file:
+        genesis = create_restored_genesis(network, options.export_file, options.settings)
+    else:
+        genesis = create_genesis(network, options.settings, {})
     check_genesis(genesis)
 
     authority = create_authority(config.credentials.ca_file, config.enrolment.ca_key_file)

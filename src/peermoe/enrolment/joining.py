@@ -18,6 +18,7 @@ from peermoe.enrolment.founding import create_credentials, write_api_token
 from peermoe.enrolment.genesis import write_genesis
 from peermoe.enrolment.invitation import Invitation, decode_token
 from peermoe.enrolment.messages import EnrolmentReply, EnrolmentRequest, NetworkDescription
+from peermoe.enrolment.restoration import check_initial_model
 from peermoe.errors import InputError, RefusalError
 from peermoe.ledger.witness import create_founding_witness
 from peermoe.model.protocol import ModelSpec
@@ -42,6 +43,7 @@ class SiteOptions:
     model: str | None = None
     encoder_directory: Path | None = None
     labels: Sequence[str] | None = None
+    initial_model_file: Path | None = None
 
 
 @dataclass(frozen=True)
@@ -69,6 +71,7 @@ def _create_config(directory: Path, site: SiteOptions, network: NetworkDescripti
         model_factory=None if site.model in PACKAGED_MODELS else site.model,
         encoder_directory=site.encoder_directory,
         disk_limit_mb=site.disk_limit_mb,
+        initial_model_file=site.initial_model_file,
     )
 
 
@@ -156,6 +159,8 @@ def join_network(directory: Path, token: str, site: SiteOptions) -> JoinResult:
     ca_certificate = ssl.DER_cert_to_PEM_cert(invitation.ca_certificate).encode()
     _check_directory(config, invitation, ca_certificate)
     _check_site(site, config, network.genesis.model)
+    if config.initial_model_file:
+        check_initial_model(config.initial_model_file, network.genesis)
 
     witness = config.witness or create_credentials(directory, "witness")
     _enrol_keys(client, token, invitation, config, witness)

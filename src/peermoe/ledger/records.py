@@ -143,6 +143,8 @@ class VersionRolledBack(_Record, frozen=True, kw_only=True, tag="version_rolled_
     round: int
     holders: tuple[str, ...]
     retired_contributions: tuple[str, ...]
+    # Set if the restored version is that of a release, which need not be retained on this lineage.
+    release: str | None = None
 
 
 class HoldersChanged(_Record, frozen=True, kw_only=True, tag="holders_changed"):
@@ -176,6 +178,37 @@ class LineageClosed(_Record, frozen=True, kw_only=True, tag="lineage_closed"):
     lineage: int
 
 
+class TrainingPaused(_Record, frozen=True, kw_only=True, tag="training_paused"):
+    """No round opens after `round` until training is resumed."""
+
+    round: int
+
+
+class TrainingResumed(_Record, frozen=True, kw_only=True, tag="training_resumed"):
+    round: int
+
+
+class ReleaseCreated(_Record, frozen=True, kw_only=True, tag="release_created"):
+    """Names the heads and cohorts at this point of the ledger."""
+
+    name: str
+    round: int
+    created_at: float
+    is_daily: bool = False
+
+
+class ReleaseDeleted(_Record, frozen=True, kw_only=True, tag="release_deleted"):
+    name: str
+
+
+class ReleaseHoldersChanged(_Record, frozen=True, kw_only=True, tag="release_holders_changed"):
+    """New holders of weights that at least one release names."""
+
+    expert: int
+    digest: str
+    holders: tuple[str, ...]
+
+
 Record = (
     NetworkCreated
     | EpochStarted
@@ -192,6 +225,11 @@ Record = (
     | LineageSplit
     | ClinicsMoved
     | LineageClosed
+    | TrainingPaused
+    | TrainingResumed
+    | ReleaseCreated
+    | ReleaseDeleted
+    | ReleaseHoldersChanged
     | ContributionRefused
 )
 

@@ -10,6 +10,7 @@ from peermoe.errors import RefusalError
 from peermoe.ledger import records
 from peermoe.ledger.deltas import DeltaIndex
 from peermoe.ledger.records import Record, format_contribution_id
+from peermoe.ledger.releases import Release, ReleasedLineage, ReleasedVersion, ReleaseIndex
 from peermoe.model.protocol import SHARED
 
 
@@ -88,6 +89,8 @@ class LedgerState(msgspec.Struct, kw_only=True):
     # clinic -> experts that it has contributed to through the API
     followed: dict[str, set[int]] = {}
     deltas: DeltaIndex = msgspec.field(default_factory=DeltaIndex)
+    is_paused: bool = False
+    releases: ReleaseIndex = msgspec.field(default_factory=ReleaseIndex)
 
     @property
     def round_number(self) -> int:
@@ -169,6 +172,19 @@ class LedgerState(msgspec.Struct, kw_only=True):
                 self._move_clinics(record)
             case records.LineageClosed():
                 self._close_lineage(record)
+            case records.TrainingPaused() | records.TrainingResumed():
+                self.is_paused = isinstance(record, records.TrainingPaused)
+            case records.ReleaseCreated():
+                self._create_release(record)
+            case records.ReleaseDeleted():
+                _require(record.name in self.releases.by_name, "the release does not exist", record)
+                self.releases.delete_release(record.name)
+            case records.ReleaseHoldersChanged():
+                _require(
+                    bool(self.releases.find_version(record.expert, record.digest)), "not released", record
+                )
+                self._check_holders(record.holders, None, record)
+                self.releases.versions[record.expert][record.digest].holders = record.holders
             case records.ClinicJoined():
                 self._add_key("clinic", record.clinic, record.key)
                 self.joined_sequences[record.clinic] = self.sequence + 1
@@ -186,6 +202,7 @@ class LedgerState(msgspec.Struct, kw_only=True):
             case records.RoundOpened():
                 is_next = not self.is_round_open and record.round == self.round_number + 1
                 _require(is_next, "the round is out of order", record)
+                _require(not self.is_paused, "training is paused", record)
                 is_same_run = self.round is not None and self.round.run == record.run
                 self.run_round_count = self.run_round_count + 1 if is_same_run else 1
                 self.round, self.is_round_open = record, True
@@ -280,6 +297,9 @@ class LedgerState(msgspec.Struct, kw_only=True):
         parent = self._check_successor(record)
         chain = self.lineages[record.lineage]
         retained = {(version.number, version.digest) for version in self.list_retained(record.lineage)}
+        if record.release in self.releases.by_name:
+            released = self.releases.find_version(record.expert, record.digest)
+            retained = {(released.number, released.digest)} if released else set()
         _require((record.restored_version, record.digest) in retained, "the version is not retained", record)
         _require(set(record.retired_contributions) == chain.pending.keys(), "unlisted retirement", record)
         chain.pending.clear()
@@ -335,6 +355,24 @@ class LedgerState(msgspec.Struct, kw_only=True):
         version.holders = record.holders
         if record.remainder_lost:
             version.remainder_digest = None
+
+    def _create_release(self, record: records.ReleaseCreated) -> None:
+        _require(record.name not in self.releases.by_name, "the name is in use", record)
+        members: dict[int, list[str]] = {lineage: [] for lineage in self.lineages}
+        for clinic, assigned in self.assignments.items():
+            for lineage in assigned.values():
+                members[lineage].append(clinic)
+        lineages = []
+        for lineage, chain in self.lineages.items():
+            head = self.get_head(lineage)
+            lineages.append(
+                ReleasedLineage(chain.expert, lineage, head.digest, tuple(sorted(members[lineage])))
+            )
+            versions = self.releases.versions.setdefault(chain.expert, {})
+            versions[head.digest] = ReleasedVersion(head.number, head.digest, head.holders)
+        self.releases.by_name[record.name] = Release(
+            record.round, record.created_at, record.is_daily, lineages
+        )
 
     def _split_lineage(self, record: records.LineageSplit) -> None:
         source = self._get_chain(record.expert, record.source)

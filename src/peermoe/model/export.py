@@ -10,7 +10,7 @@ import numpy as np
 import safetensors
 
 from peermoe.errors import InputError
-from peermoe.model.frozen import inline_frozen_shapes, select_frozen
+from peermoe.model.frozen import format_frozen_name, inline_frozen_shapes, select_frozen
 from peermoe.model.layout import Layout
 from peermoe.model.prediction import Predictions, compute_predictions, concatenate_predictions
 from peermoe.model.protocol import FROZEN, SHARED, ModelSpec, Shapes, Tensors, Vector
@@ -69,10 +69,8 @@ def write_model_file(
     return b"".join(list_model_file_parts(spec, shared, experts, personal, versions))
 
 
-class OfflineModel:
-    """An exported model. An expert is read from the file when a text is first routed to it."""
-
-    def __init__(self, path: Path, factory: str | None = None, encoder_directory: Path | None = None) -> None:
+class ModelFile:
+    def __init__(self, path: Path) -> None:
         self._path = path
         try:
             self._file = cast(Any, safetensors.safe_open(path, "numpy"))
@@ -86,12 +84,57 @@ class OfflineModel:
             self.versions = msgspec.json.decode(metadata.get("versions", ""), type=dict[int, int])
         except (OSError, safetensors.SafetensorError, msgspec.DecodeError) as error:
             raise InputError(f"cannot read model file {path}: {error}") from None
+
+    def close(self) -> None:
+        self._file = None
+
+    def read_personal(self) -> Tensors:
+        return self._read_group(_PERSONAL_PREFIX)
+
+    def read_network_weights(self, spec: ModelSpec, expert: int) -> Tensors:
+        """Return `expert`, `SHARED` or `FROZEN` as a network with `spec` versions it."""
+        frozen_shapes = spec.frozen_shapes or {}
+        if expert == FROZEN:
+            return {
+                format_frozen_name(owner, name): self._file.get_tensor(_get_prefix(owner) + name)
+                for owner in range(SHARED, spec.expert_count)
+                for name in select_frozen(frozen_shapes, owner)
+            }
+        frozen = select_frozen(frozen_shapes, expert)
+        return {name: tensor for name, tensor in self.read_weights(expert).items() if name not in frozen}
+
+    def _read_group(self, prefix: str) -> dict[str, Vector]:
+        names = self._file.keys()
+        return {
+            name.removeprefix(prefix): self._file.get_tensor(name)
+            for name in names
+            if name.startswith(prefix)
+        }
+
+    def read_weights(self, expert: int) -> Tensors:
+        tensors = self._read_group(_get_prefix(expert))
+        shapes: Shapes = {name: tensor.shape for name, tensor in tensors.items()}
+        expected_shapes = self.spec.shared_shapes if expert == SHARED else self.spec.expert_shapes
+        if shapes != expected_shapes:
+            raise InputError(
+                f"model file {self._path} has the tensors {shapes} under {_get_prefix(expert)!r}, "
+                f"expected {expected_shapes}"
+            )
+        return tensors
+
+
+class OfflineModel:
+    """An exported model. An expert is read from the file when a text is first routed to it."""
+
+    def __init__(self, path: Path, factory: str | None = None, encoder_directory: Path | None = None) -> None:
+        self._file = file = ModelFile(path)
+        self.spec, self.versions = file.spec, file.versions
         self.trainer = load_model(self.spec, factory, encoder_directory=encoder_directory).create_trainer(
             "offline"
         )
-        if personal := self._read_group(_PERSONAL_PREFIX):
+        if personal := file.read_personal():
             self.trainer.import_personal(personal)
-        self.load_weights = functools.cache(self._read_weights)
+        self.load_weights = functools.cache(file.read_weights)
         self._shared = self.load_weights(SHARED)
 
     def predict_texts(self, texts: Sequence[str]) -> Predictions:
@@ -111,26 +154,7 @@ class OfflineModel:
 
     def close(self) -> None:
         """Unmap the file. Only the experts that have been loaded remain available."""
-        self._file = None
-
-    def _read_group(self, prefix: str) -> dict[str, Vector]:
-        names = self._file.keys()
-        return {
-            name.removeprefix(prefix): self._file.get_tensor(name)
-            for name in names
-            if name.startswith(prefix)
-        }
-
-    def _read_weights(self, expert: int) -> Tensors:
-        tensors = self._read_group(_get_prefix(expert))
-        shapes: Shapes = {name: tensor.shape for name, tensor in tensors.items()}
-        expected_shapes = self.spec.shared_shapes if expert == SHARED else self.spec.expert_shapes
-        if shapes != expected_shapes:
-            raise InputError(
-                f"model file {self._path} has the tensors {shapes} under {_get_prefix(expert)!r}, "
-                f"expected {expected_shapes}"
-            )
-        return tensors
+        self._file.close()
 
 
 def load_offline_model(

@@ -20,7 +20,14 @@ class FilteredBatch:
 
 
 class FilteredTrainer:
-    def __init__(self, trainer: Trainer, text_filter: TextFilter, columns: Sequence[str] = ()) -> None:
+    def __init__(
+        self,
+        trainer: Trainer,
+        text_filter: TextFilter,
+        columns: Sequence[str] = (),
+        is_restored: bool = False,
+    ) -> None:
+        self.is_restored = is_restored
         self._trainer = trainer
         self._columns = columns
         self._text_filter = text_filter
@@ -62,7 +69,12 @@ class FilteredModel:
     def create_trainer(self, clinic: str) -> Trainer:
         return cast(
             Trainer,
-            FilteredTrainer(self._model.create_trainer(clinic), self._text_filter, self.spec.columns or ()),
+            FilteredTrainer(
+                self._model.create_trainer(clinic),
+                self._text_filter,
+                self.spec.columns or (),
+                bool(self.spec.is_restored),
+            ),
         )
 
 

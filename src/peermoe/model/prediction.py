@@ -66,7 +66,8 @@ def compute_predictions(
     """`batch` is the routed `texts`. `versions` has the version numbers that are known, `SHARED`'s included.
 
     A trainer can define `find_abstain_reasons(batch, shared, experts)`, which returns a reason or None for
-    each text. Without it, a text is refused if it reads only version 0 of every part.
+    each text. Without it, a text is refused if it reads only version 0 of every part, unless the
+    network was restored from an export.
     """
     trainer_batch = batch
     if isinstance(batch, FilteredBatch):
@@ -74,7 +75,7 @@ def compute_predictions(
     reasons: Sequence[str | None]
     if find_reasons := getattr(trainer, "find_abstain_reasons", None):
         reasons = find_reasons(trainer_batch, shared, experts)
-    elif versions.get(SHARED) == 0:
+    elif versions.get(SHARED) == 0 and not getattr(trainer, "is_restored", False):
         initial_experts = {expert for expert, version in versions.items() if version == 0}
         reasons = [UNTRAINED_MODEL if initial_experts.issuperset(route) else None for route in batch.experts]
     else:

@@ -43,6 +43,8 @@ class ModelSpec(msgspec.Struct, frozen=True, kw_only=True):
     vocabulary: Vocabulary | msgspec.UnsetType = msgspec.UNSET
     # The free text's column, then the structured ones; see `peermoe.model.columns`. Unset means free text.
     columns: tuple[str, ...] | msgspec.UnsetType = msgspec.UNSET
+    # True if version 0 is the export of an earlier network, and therefore trained.
+    is_restored: bool | msgspec.UnsetType = msgspec.UNSET
     # True if every clinic can compute the initial weights; otherwise they spread through peers.
     seeded: bool = True
     seed: int = 0

@@ -110,6 +110,8 @@ def describe_spec_mismatch(expected: ModelSpec, actual: ModelSpec) -> str | None
         actual = inline_frozen_shapes(actual)
     if not expected.exact_tensors:
         actual = msgspec.structs.replace(actual, exact_tensors=msgspec.UNSET)
+    if expected.is_restored:
+        actual = msgspec.structs.replace(actual, is_restored=True, seeded=expected.seeded)
     # A clinic may override the vocabulary, and a custom model need not declare the network's columns.
     actual = msgspec.structs.replace(
         actual, vocabulary=expected.vocabulary, columns=actual.columns or expected.columns

@@ -59,7 +59,8 @@ class Status(msgspec.Struct, kw_only=True):
     round: int
     epoch: int
     server_bytes: int
-    # "waiting" (for clinics or the next round), "saving", "merging", "serving", "closing" or "finished"
+    # "waiting" (for clinics or the next round), "saving", "merging", "serving", "closing", "paused"
+    # or "finished"
     phase: str
     # Why no round is open, or why the ledger cannot commit; empty otherwise.
     detail: str
@@ -79,6 +80,7 @@ class Status(msgspec.Struct, kw_only=True):
     under_replicated_count: int
     full_model_exchange_bytes: int
     allowance_bytes: int
+    is_paused: bool = False
 
 
 class ClinicView(msgspec.Struct, kw_only=True):
@@ -105,6 +107,13 @@ class LineageView(msgspec.Struct, kw_only=True):
     unmerged_count: int
     # The earliest round that `rollback` can restore on this lineage.
     oldest_retained_round: int
+
+
+class ReleaseView(msgspec.Struct, kw_only=True):
+    name: str
+    round: int
+    created_at: float  # Unix time
+    is_daily: bool
 
 
 class FleetView(msgspec.Struct, kw_only=True):

@@ -37,6 +37,8 @@ _STATUS_BY_CODE = {
     "not_found": 404,
     "unknown_expert": 404,
     "unknown_node": 404,
+    "unknown_release": 404,
+    "name_in_use": 409,
     "unknown_base": 409,
     "forked_base": 409,
     "stale_base": 409,

@@ -152,7 +152,7 @@ class Holdings:
         return not self._may_commit(pin) and pin.digest not in self._list_retained_digests(pin.expert)
 
     def _list_retained_digests(self, expert: int) -> set[str | None]:
-        state, digests = self._state, set[str | None]()
+        state, digests = self._state, set[str | None](self._state.releases.versions.get(expert, ()))
         for lineage in state.list_lineages(expert):
             digests.add(state.get_head(lineage).remainder_digest)
             for version in state.list_retained(lineage):

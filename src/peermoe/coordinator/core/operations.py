@@ -1,11 +1,10 @@
-"""The operator's changes to the ledger: revocation and rollback."""
+"""Revokes a node's keys, at the operator's request or when a clinic leaves."""
 
 from peermoe.coordinator.core.context import Context
 from peermoe.coordinator.core.repair import Repairer
 from peermoe.errors import RefusalError
-from peermoe.ledger.records import NodeRevoked, VersionRolledBack, format_expert
+from peermoe.ledger.records import NodeRevoked
 from peermoe.ledger.state import LedgerState
-from peermoe.model.protocol import SHARED
 from peermoe.protocol.control import KeysRevoked
 
 
@@ -33,59 +32,9 @@ def commit_revocation(context: Context, record: NodeRevoked) -> None:
 
 
 def has_obligations(context: Context, repairer: Repairer, clinic: str) -> bool:
-    """Whether the clinic is a holder of record, or the author of an unmerged contribution."""
-    return clinic in repairer.list_holders() or any(
+    """Whether the clinic is still needed as a holder, or is the author of an unmerged contribution."""
+    return repairer.is_needed(clinic) or any(
         pending.record.clinic == clinic
         for chain in context.state.lineages.values()
         for pending in chain.pending.values()
     )
-
-
-def roll_back_model(
-    context: Context, repairer: Repairer, round_number: int
-) -> list[VersionRolledBack] | None:
-    """Republish every lineage's weights as of the end of `round_number`, all or nothing.
-
-    A lineage with unchanged weights gets a new version too: its saved and in-flight contributions were
-    trained together with the reverted parts. Returns None while a restored version still lacks two live
-    holders; call again later.
-    """
-    state = context.state
-    if not 0 <= round_number <= state.round_number:
-        raise RefusalError("bad_request", f"round {round_number} is not between 0 and {state.round_number}")
-    targets = {}
-    for lineage, chain in state.lineages.items():
-        retained = state.list_retained(lineage)
-        target = next((version for version in reversed(retained) if version.round <= round_number), None)
-        if target is None:
-            raise RefusalError(
-                "outside_retention",
-                f"round {round_number} is outside the retention window: the oldest retained version "
-                f"of expert {format_expert(chain.expert)} is from round {retained[0].round}",
-            )
-        if chain.expert >= SHARED:
-            targets[lineage] = target
-    holders = {
-        lineage: repairer.gather_holders(lineage, target, [target.digest])
-        for lineage, target in targets.items()
-    }
-    if None in holders.values():
-        return None
-    records = []
-    for lineage, target in targets.items():
-        chain = state.lineages[lineage]
-        record = VersionRolledBack(
-            expert=chain.expert,
-            lineage=lineage,
-            version=state.last_numbers[chain.expert] + 1,
-            parent_version=state.get_head(lineage).number,
-            restored_version=target.number,
-            digest=target.digest,
-            round=state.round_number,
-            holders=holders[lineage] or (),
-            retired_contributions=tuple(chain.pending),
-        )
-        context.outbox.append_record(record)
-        context.heads.publish_head(lineage, context.fleet.members)
-        records.append(record)
-    return records

@@ -30,6 +30,11 @@ class Outbox:
         self._needs_commit = True
         return sequence
 
+    def list_records(self, first_sequence: int) -> list[tuple[int, Record]]:
+        """Return the records of the next output from `first_sequence` on, each with its sequence."""
+        numbered = enumerate(self._records, self.state.sequence - len(self._records) + 1)
+        return [pair for pair in numbered if pair[0] >= first_sequence]
+
     def send_message(self, clinic: str, message: CoordinatorMessage) -> None:
         self._messages[clinic].append(message)
 

@@ -7,7 +7,8 @@ from typing import NamedTuple
 from peermoe.blobs.store import Pin
 from peermoe.coordinator.core.context import Context
 from peermoe.coordinator.core.saves import get_pending_pin
-from peermoe.ledger.records import HoldersChanged, format_expert
+from peermoe.ledger.records import HoldersChanged, ReleaseHoldersChanged, format_expert
+from peermoe.ledger.releases import ReleasedVersion
 from peermoe.ledger.state import Pending, Version
 from peermoe.protocol.control import Replicate
 
@@ -17,13 +18,17 @@ _HEAD_GRACE_S = 1.0
 _GRACE_S = 8.0
 # A request is repeated after half the grace period, and the delay doubles up to this many times.
 _MAX_BACKOFF_COUNT = 7
+_MAX_SILENT_HOLDERS = 2
+
+_Subject = Pending | Version | ReleasedVersion
 
 
 class _Deficit(NamedTuple):
-    """Something with a holder of record that is not live, or has not reported it in its current session."""
+    """Something without two holders of record that are live and have reported it in their current session."""
 
+    # For a released version, its expert's root lineage.
     lineage: int
-    subject: Pending | Version
+    subject: _Subject
 
 
 class _Request(NamedTuple):
@@ -42,8 +47,8 @@ class Repairer:
         self._deficits: list[_Deficit] = []
         self._holders: set[str] = set()
         self._scanned_sequence = 0
-        # lineage -> its head's number, and when a scan first saw that head
-        self._head_times: dict[int, tuple[int, float]] = {}
+        # (lineage, its head's number) -> when a scan first saw that head
+        self._head_times: dict[tuple[int, int], float] = {}
         # Keyed by the first pin of a repair.
         self._requests: dict[Pin, _Request] = {}
 
@@ -53,24 +58,29 @@ class Repairer:
         return [self._describe_deficit(deficit) for deficit in self._deficits if not self._is_lost(*deficit)]
 
     def list_holders(self) -> set[str]:
-        """Return every holder of record."""
+        """Return every holder of record that counts as live."""
         self._update_deficits()
-        return self._holders
+        return set(filter(self._is_eligible, self._holders))
+
+    def is_needed(self, holder: str) -> bool:
+        """Whether something that `holder` holds of record has fewer than two eligible holders."""
+        self._update_deficits()
+        return any(holder in item.subject.holders and not self._is_lost(*item) for item in self._deficits)
 
     def repair_holdings(self, merging_lineages: Collection[int]) -> None:
         self._update_deficits()
         for lineage, subject in self._deficits:
             if isinstance(subject, Pending):
                 self._repair_contribution(subject)
-            elif subject is not self._state.get_head(lineage):
-                self._repair_retained(lineage, subject)
+            elif isinstance(subject, ReleasedVersion) or subject is not self._state.get_head(lineage):
+                self._repair_earlier_version(lineage, subject)
             elif lineage not in merging_lineages:
                 self._repair_head(lineage, subject)
         oldest = self._fleet.now - _GRACE_S
         self._requests = {pin: request for pin, request in self._requests.items() if request.next_at > oldest}
 
     def gather_holders(
-        self, lineage: int, version: Version, digests: Sequence[str]
+        self, lineage: int, version: Version | ReleasedVersion, digests: Sequence[str]
     ) -> tuple[str, ...] | None:
         """Return two live holders of a version's blobs, or request copies and return None."""
         expert, holdings = self._state.lineages[lineage].expert, self._context.holdings
@@ -108,37 +118,47 @@ class Repairer:
     def _scan_ledger(self, unchecked: set[str]) -> Iterator[_Deficit]:
         """A record names only holders that have reported, so only a later change can invalidate one."""
         state, trusted = self._state, set(filter(self._is_eligible, self._fleet.members.keys() - unchecked))
-        self._holders, head_times, self._head_times = set(), self._head_times, {}
+        self._holders = set()
+        for lineage, subject in self._iterate_subjects():
+            self._holders.update(subject.holders)
+            if not (subject.holders and trusted.issuperset(subject.holders)):
+                yield _Deficit(lineage, subject)
+        heads = {lineage: chain.ancestry[-1] for lineage, chain in state.lineages.items()}
+        self._head_times = {head: self._head_times.get(head, self._fleet.now) for head in heads.items()}
+
+    def _iterate_subjects(self) -> Iterator[tuple[int, _Subject]]:
+        state = self._state
+        # Lineages share the versions from before their split. One that is a head must be repaired as a head.
+        owners = {(chain.expert, chain.ancestry[-1]): lineage for lineage, chain in state.lineages.items()}
         for lineage, chain in state.lineages.items():
-            number, seen_at = head_times.get(lineage, (-1, 0.0))
-            head_number = chain.ancestry[-1]
-            self._head_times[lineage] = head_number, seen_at if number == head_number else self._fleet.now
-            subjects: list[Pending | Version] = [*chain.pending.values(), *self._list_held_versions(lineage)]
-            for subject in subjects:
-                self._holders.update(subject.holders)
-                if not (subject.holders and trusted.issuperset(subject.holders)):
-                    yield _Deficit(lineage, subject)
+            yield from ((lineage, pending) for pending in chain.pending.values())
+            for version in self._list_held_versions(lineage):
+                if owners.setdefault((chain.expert, version.number), lineage) == lineage:
+                    yield lineage, version
+        for expert, versions in state.releases.versions.items():
+            is_seeded = state.genesis.model.seeded
+            yield from ((expert, version) for version in versions.values() if version.number or not is_seeded)
 
     def _list_held_versions(self, lineage: int) -> list[Version]:
         """Newest first. Every clinic can compute version 0 of a seeded model."""
         versions, is_seeded = self._state.list_retained(lineage), self._state.genesis.model.seeded
         return [version for version in reversed(versions) if version.number or not is_seeded]
 
-    def _find_reporters(self, lineage: int, subject: Pending | Version) -> Collection[str]:
+    def _find_reporters(self, lineage: int, subject: _Subject) -> Collection[str]:
         holdings = self._context.holdings
         if isinstance(subject, Pending):
             return holdings.get_reports(get_pending_pin(subject))
-        remainder_digest = subject.remainder_digest if subject is self._state.get_head(lineage) else None
+        head = self._state.get_head(lineage)
+        remainder_digest = head.remainder_digest if subject is head else None
         return holdings.find_version_holders(
             self._state.lineages[lineage].expert, subject.digest, remainder_digest
         )
 
-    def _is_replicated(self, lineage: int, subject: Pending | Version) -> bool:
-        if not (subject.holders and all(map(self._is_eligible, subject.holders))):
-            return False
-        return all(map(self._find_reporters(lineage, subject).__contains__, subject.holders))
+    def _is_replicated(self, lineage: int, subject: _Subject) -> bool:
+        eligible = set(filter(self._is_eligible, subject.holders))
+        return len(eligible) >= 2 and len(eligible.intersection(self._find_reporters(lineage, subject))) >= 2
 
-    def _is_lost(self, lineage: int, subject: Pending | Version) -> bool:
+    def _is_lost(self, lineage: int, subject: _Subject) -> bool:
         """An earlier version without any copy is no longer a rollback target, and no repair awaits it."""
         if isinstance(subject, Pending) or subject is self._state.get_head(lineage):
             return False
@@ -177,27 +197,40 @@ class Repairer:
             and all(self._is_destroyed(holder, confirmed) for holder in head.holders)
         )
         remainder = [head.remainder_digest] if head.remainder_digest and not is_remainder_lost else []
-        self._replace_holders(lineage, head, [head.digest, *remainder], is_remainder_lost)
+        if holders := self.gather_holders(lineage, head, [head.digest, *remainder]):
+            self._record_holders(lineage, head, holders, is_remainder_lost)
 
-    def _repair_retained(self, lineage: int, version: Version) -> None:
+    def _repair_earlier_version(self, lineage: int, version: Version | ReleasedVersion) -> None:
         # Where merges follow each other within the grace period, the version is about to leave the retention
         # window, and copying eight versions for every paused holder would compete with those merges.
-        is_expiring = self._fleet.now - self._head_times[lineage][1] < _GRACE_S
+        head_time = self._head_times[lineage, self._state.get_head(lineage).number]
+        is_expiring = isinstance(version, Version) and self._fleet.now - head_time < _GRACE_S
         grace_s, confirmed = math.inf if is_expiring else _GRACE_S, self._find_reporters(lineage, version)
-        if not (
-            version.holders and all(self._may_return(name, confirmed, grace_s) for name in version.holders)
-        ):
-            self._replace_holders(lineage, version, [version.digest], False)
+        if sum(self._may_return(name, confirmed, grace_s) for name in version.holders) >= 2:
+            return
+        if holders := self.gather_holders(lineage, version, [version.digest]):
+            # A silent holder stays on record, so that the next pause needs neither a copy nor a record.
+            silent = [
+                name
+                for name in version.holders
+                if name not in holders and self._may_return(name, confirmed, math.inf)
+            ]
+            self._record_holders(lineage, version, (*holders, *silent[:_MAX_SILENT_HOLDERS]), False)
 
-    def _replace_holders(
-        self, lineage: int, version: Version, digests: Sequence[str], is_remainder_lost: bool
+    def _record_holders(
+        self,
+        lineage: int,
+        version: Version | ReleasedVersion,
+        holders: tuple[str, ...],
+        is_remainder_lost: bool,
     ) -> None:
-        holders = self.gather_holders(lineage, version, digests)
-        # Lineages share the versions from before their split, so this pass may have recorded them already.
-        if holders and (holders != version.holders or is_remainder_lost):
-            self._context.outbox.append_record(
+        expert, outbox = self._state.lineages[lineage].expert, self._context.outbox
+        if isinstance(version, ReleasedVersion):
+            outbox.append_record(ReleaseHoldersChanged(expert=expert, digest=version.digest, holders=holders))
+        else:
+            outbox.append_record(
                 HoldersChanged(
-                    expert=self._state.lineages[lineage].expert,
+                    expert=expert,
                     lineage=lineage,
                     digest=version.digest,
                     holders=holders,

@@ -10,6 +10,7 @@ from peermoe.coordinator.core.cohorts import apply_changes, describe_cohorts
 from peermoe.coordinator.core.context import Context
 from peermoe.coordinator.core.fleet import Member
 from peermoe.coordinator.core.merges import MergeOutcome, MergeTracker
+from peermoe.coordinator.core.releases import rotate_checkpoints
 from peermoe.coordinator.core.round import Round
 from peermoe.coordinator.core.shared_sample import choose_sample
 from peermoe.coordinator.core.stragglers import StragglerTimer
@@ -61,6 +62,7 @@ class Scheduler:
         self._matcher = matcher
         self._wall_clock_offset = wall_clock_offset
         self._has_started = False
+        self._delayed_until = self._fleet.now
         self._closing: _Closing | None = None
         self._upload_order = list(range(self._state.genesis.model.expert_count))
         self._next_open_at = self._fleet.now
@@ -78,7 +80,23 @@ class Scheduler:
     def has_training_left(self) -> bool:
         return self._config.limit is None or self.count_run_rounds() < self._config.limit
 
+    def get_wall_time(self) -> float:
+        return self._fleet.now + self._wall_clock_offset
+
+    def delay_rounds(self, delay_s: float) -> None:
+        """Open no round for `delay_s`, while a rollback is prepared."""
+        self._delayed_until = self._fleet.now + delay_s
+
+    def finish_rollback(self) -> None:
+        """Between rounds, clinics refit their personal parts now, rather than after the next round."""
+        self.delay_rounds(0.0)
+        for member in self._fleet.list_live() if self.round is None else ():
+            self._context.heads.send_pending(member.name)
+            self.greet_member(member)
+
     def get_phase(self) -> str:
+        if self._state.is_paused and not self._state.is_round_open:
+            return "paused"
         if self._has_started and not self.has_training_left():
             return "finished"
         if self.round is None:
@@ -165,6 +183,7 @@ class Scheduler:
         result = self.round.build_result()
         apply_changes(self._context, changes)
         self._context.outbox.append_record(RoundClosed(round=self.round.number))
+        rotate_checkpoints(self._context, self.get_wall_time(), self._config.checkpoint_days)
         popularity = Counter(
             expert for member in self._fleet.members.values() for expert in member.example_counts
         )
@@ -207,6 +226,10 @@ class Scheduler:
         self._has_started = True
         if self._state.is_round_open:
             return ""
+        if self._state.is_paused:
+            return "training is paused until `peermoe resume`"
+        if self._fleet.now < self._delayed_until:
+            return "a rollback is in progress"
         if not self.has_training_left():
             is_due = self._fleet.now >= self._next_open_at
             if not (is_due and any(map(self.merges.list_mergeable, self._state.lineages))):
@@ -232,7 +255,10 @@ class Scheduler:
             self._state.get_head(lineage).holders or self._state.genesis.model.seeded
             for lineage in self._state.lineages
         ):
-            return "the initial weights are not on two holders yet; a clinic that has them must be running"
+            return (
+                "the initial weights are not on two holders yet; a clinic that has them, "
+                "from `join --from-export` or its model's checkpoint, must be running"
+            )
         is_quiet = connected and fleet.now - fleet.last_connected_at >= _RECONNECT_QUIET_S
         if len(connected) < len(self._state.joined_sequences) and not is_quiet and not is_expired:
             return f"{len(connected)} of {len(self._state.joined_sequences)} clinics have reconnected"
@@ -249,7 +275,7 @@ class Scheduler:
             self._context.outbox.append_record(
                 RoundOpened(
                     round=self._state.round_number + 1,
-                    opened_at=self._fleet.now + self._wall_clock_offset,
+                    opened_at=self.get_wall_time(),
                     run=self._config.run,
                     training=self.has_training_left(),
                 )

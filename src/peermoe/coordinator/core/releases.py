@@ -1,0 +1,83 @@
+"""Pauses training, and creates and deletes named releases and daily checkpoints."""
+
+import re
+
+import numpy as np
+
+from peermoe.coordinator.core.context import Context
+from peermoe.errors import RefusalError
+from peermoe.ledger.records import ReleaseCreated, ReleaseDeleted, TrainingPaused, TrainingResumed
+from peermoe.ledger.releases import Release
+from peermoe.ledger.state import LedgerState
+
+_DAILY_PREFIX = "daily-"
+_NAME_PATTERN = re.compile(r"[A-Za-z0-9][\w.+-]{0,63}", re.ASCII)
+# Every release is part of each ledger snapshot.
+_MAX_NAMED_COUNT = 100
+
+
+def set_training_paused(context: Context, is_paused: bool) -> None:
+    if context.state.is_paused != is_paused:
+        record_type = TrainingPaused if is_paused else TrainingResumed
+        context.outbox.append_record(record_type(round=context.state.round_number))
+    context.outbox.require_commit()
+
+
+def get_release(state: LedgerState, name: str) -> Release:
+    if (release := state.releases.by_name.get(name)) is None:
+        raise RefusalError(
+            "unknown_release", f"there is no release named {name[:80]!r}; see `peermoe release`"
+        )
+    return release
+
+
+def create_release(context: Context, name: str, wall_time: float) -> None:
+    """Keep the current heads and cohorts. A repeat is accepted while no head has changed."""
+    state = context.state
+    if not _NAME_PATTERN.fullmatch(name) or name.startswith(_DAILY_PREFIX):
+        raise RefusalError(
+            "bad_request",
+            f"the name is {name[:80]!r}; expected up to 64 letters, digits and . _ + -, starting with a "
+            f"letter or digit, and not with {_DAILY_PREFIX!r}",
+        )
+    if existing := state.releases.by_name.get(name):
+        heads = {lineage: state.get_head(lineage).digest for lineage in state.lineages}
+        if heads != {item.lineage: item.digest for item in existing.lineages}:
+            raise RefusalError(
+                "name_in_use", f"release {name!r} already names the model of round {existing.round}"
+            )
+    elif sum(not release.is_daily for release in state.releases.by_name.values()) >= _MAX_NAMED_COUNT:
+        raise RefusalError("bad_request", f"there are {_MAX_NAMED_COUNT} named releases; delete one first")
+    elif not all(state.get_head(lineage).holders or state.genesis.model.seeded for lineage in state.lineages):
+        raise RefusalError("peers_unreachable", "the initial weights are not on two holders yet")
+    else:
+        context.outbox.append_record(
+            ReleaseCreated(name=name, round=state.round_number, created_at=wall_time)
+        )
+
+
+def delete_release(context: Context, name: str) -> None:
+    release = get_release(context.state, name)
+    context.outbox.append_record(ReleaseDeleted(name=name))
+    for expert in {item.expert for item in release.lineages}:
+        context.holdings.release_obsolete_pins(expert)
+
+
+def rotate_checkpoints(context: Context, wall_time: float, retention_days: int) -> None:
+    """Call when a round closes. The first call of a UTC day creates that day's checkpoint.
+
+    Checkpoints expire by count, not by age, so that a wrong clock or a long pause cannot delete them all.
+    """
+    releases, name = (
+        context.state.releases.by_name,
+        f"{_DAILY_PREFIX}{np.datetime64(int(wall_time // 86_400), 'D')}",
+    )
+    if retention_days and name not in releases:
+        record = ReleaseCreated(
+            name=name, round=context.state.round_number, created_at=wall_time, is_daily=True
+        )
+        context.outbox.append_record(record)
+    daily_names = [name for name, release in releases.items() if release.is_daily]
+    # Today's checkpoint is kept besides those of `retention_days` earlier days.
+    for name in daily_names[: -retention_days - 1] if retention_days else daily_names:
+        delete_release(context, name)

@@ -1,0 +1,129 @@
+"""Republishes an earlier model on every lineage, all or nothing.
+
+A lineage with unchanged weights gets a new version too: its saved and in-flight contributions were trained
+together with the reverted parts. Both functions return None while they have to wait; call them again later.
+"""
+
+from collections.abc import Mapping, Sequence
+
+from peermoe.coordinator.core.context import Context
+from peermoe.coordinator.core.releases import get_release
+from peermoe.coordinator.core.repair import Repairer
+from peermoe.errors import RefusalError
+from peermoe.ledger.records import ClinicsMoved, LineageClosed, LineageSplit, VersionRolledBack, format_expert
+from peermoe.ledger.releases import ReleasedLineage, ReleasedVersion
+from peermoe.ledger.state import LedgerState, Version
+from peermoe.model.protocol import FROZEN
+
+
+def roll_back_model(
+    context: Context, repairer: Repairer, round_number: int
+) -> list[VersionRolledBack] | None:
+    """Restore each lineage's weights as of the end of `round_number`, once two live peers hold them."""
+    state = context.state
+    if not 0 <= round_number <= state.round_number:
+        raise RefusalError("bad_request", f"round {round_number} is not between 0 and {state.round_number}")
+    targets = {}
+    for lineage, chain in state.lineages.items():
+        retained = state.list_retained(lineage)
+        target = next((version for version in reversed(retained) if version.round <= round_number), None)
+        if target is None:
+            raise RefusalError(
+                "outside_retention",
+                f"round {round_number} is outside the retention window: the oldest retained version of "
+                f"expert {format_expert(chain.expert)} is from round {retained[0].round}; `peermoe release` "
+                "lists older checkpoints",
+            )
+        if chain.expert != FROZEN:
+            targets[lineage] = target
+    holders = {
+        lineage: repairer.gather_holders(lineage, target, [target.digest]) or ()
+        for lineage, target in targets.items()
+    }
+    if not all(holders.values()):
+        return None
+    records = [_restore_version(context, lineage, targets[lineage], holders[lineage]) for lineage in targets]
+    return _publish_versions(context, records)
+
+
+def roll_back_to_release(context: Context, repairer: Repairer, name: str) -> list[VersionRolledBack] | None:
+    """Give every clinic the weights that it had in the release. Cohorts change only between rounds."""
+    state = context.state
+    items = [item for item in get_release(state, name).lineages if item.expert != FROZEN]
+    members = _list_members(state, items)
+    items = [item for item in items if item.lineage in state.lineages or members[item.lineage]]
+    targets = {item.lineage: state.releases.versions[item.expert][item.digest] for item in items}
+    holders = {
+        item.lineage: repairer.gather_holders(item.expert, targets[item.lineage], [item.digest]) or ()
+        for item in items
+    }
+    later = {key: chain.expert for key, chain in state.lineages.items() if key >= 0 and key not in targets}
+    has_moves = any(
+        state.get_lineage(clinic, item.expert) != item.lineage
+        for item in items
+        for clinic in members[item.lineage]
+    )
+    if not all(holders.values()) or (state.is_round_open and (has_moves or later)):
+        return None
+    records = []
+    for item in items:
+        expert, lineage = item.expert, item.lineage
+        if lineage not in state.lineages:
+            lineage = state.next_lineage
+            split = LineageSplit(expert=expert, lineage=lineage, source=expert, round=state.round_number)
+            context.outbox.append_record(split)
+        records.append(_restore_version(context, lineage, targets[item.lineage], holders[item.lineage], name))
+        if moved := [
+            clinic for clinic in members[item.lineage] if state.get_lineage(clinic, expert) != lineage
+        ]:
+            for clinic in moved:
+                context.placement.leave_group(clinic, state.get_lineage(clinic, expert))
+            context.outbox.append_record(ClinicsMoved(expert=expert, lineage=lineage, clinics=tuple(moved)))
+    for lineage, expert in later.items():
+        # Only a rollback can retire the contributions that would keep this lineage open.
+        records.append(_restore_version(context, lineage, targets[expert], holders[expert], name))
+        context.outbox.append_record(LineageClosed(expert=expert, lineage=lineage))
+    return _publish_versions(context, records)
+
+
+def _list_members(state: LedgerState, items: Sequence[ReleasedLineage]) -> Mapping[int, list[str]]:
+    """Return each lineage's clinics. For a root, these are only the ones that must return to it."""
+    enrolled = state.keys.get("clinic", {})
+    members = {item.lineage: [clinic for clinic in item.clinics if clinic in enrolled] for item in items}
+    listed = {(clinic, item.expert) for item in items for clinic in members[item.lineage]}
+    for clinic, assigned in state.assignments.items():
+        for expert in assigned:
+            if (clinic, expert) not in listed:
+                members[expert].append(clinic)
+    return members
+
+
+def _restore_version(
+    context: Context,
+    lineage: int,
+    target: Version | ReleasedVersion,
+    holders: tuple[str, ...],
+    release: str | None = None,
+) -> VersionRolledBack:
+    state, chain = context.state, context.state.lineages[lineage]
+    record = VersionRolledBack(
+        expert=chain.expert,
+        lineage=lineage,
+        version=state.last_numbers[chain.expert] + 1,
+        parent_version=state.get_head(lineage).number,
+        restored_version=target.number,
+        digest=target.digest,
+        round=state.round_number,
+        holders=holders,
+        retired_contributions=tuple(chain.pending),
+        release=release,
+    )
+    context.outbox.append_record(record)
+    return record
+
+
+def _publish_versions(context: Context, records: list[VersionRolledBack]) -> list[VersionRolledBack]:
+    for record in records:
+        if record.lineage in context.state.lineages:
+            context.heads.publish_head(record.lineage, context.fleet.members)
+    return records

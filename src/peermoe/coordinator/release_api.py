@@ -1,0 +1,106 @@
+"""The coordinator's HTTP routes for pausing, releases and rollbacks."""
+
+import asyncio
+
+import msgspec
+from aiohttp import web
+
+from peermoe.coordinator.core import releases
+from peermoe.coordinator.core.rollbacks import roll_back_model, roll_back_to_release
+from peermoe.coordinator.service import CoordinatorService
+from peermoe.errors import RefusalError
+from peermoe.ledger.records import format_record
+from peermoe.ledger.releases import Release
+from peermoe.protocol.reports import ReleaseView
+from peermoe.transport.api_server import create_json_response, decode_body
+
+_ROLLBACK_RETRY_S = 0.5
+_HOLDER_ATTEMPTS = 120
+_MAX_ATTEMPTS = 1200
+
+
+class _NewRelease(msgspec.Struct):
+    name: str
+
+
+class _Rollback(msgspec.Struct):
+    round: int | None = None
+    release: str | None = None
+
+
+def _describe_release(name: str, release: Release) -> ReleaseView:
+    return ReleaseView(
+        name=name, round=release.round, created_at=release.created_at, is_daily=release.is_daily
+    )
+
+
+class ReleaseApi:
+    def __init__(self, service: CoordinatorService) -> None:
+        self._service = service
+
+    def list_routes(self) -> list[web.RouteDef]:
+        return [
+            web.post("/v1/pause", self._set_paused),
+            web.post("/v1/resume", self._set_paused),
+            web.get("/v1/releases", self._list_releases),
+            web.post("/v1/releases", self._create_release),
+            web.delete("/v1/releases/{name}", self._delete_release),
+            web.post("/v1/rollbacks", self._roll_back_model),
+        ]
+
+    async def _answer_after_commit(self, content: object) -> web.Response:
+        await self._service.wait_for_commit()
+        return create_json_response(content)
+
+    async def _set_paused(self, request: web.Request) -> web.Response:
+        machine = self._service.get_machine()
+        releases.set_training_paused(machine.context, request.path == "/v1/pause")
+        state = machine.state
+        answer = {
+            "is_paused": state.is_paused,
+            "round": state.round_number,
+            "is_round_open": state.is_round_open,
+        }
+        return await self._answer_after_commit(answer)
+
+    async def _list_releases(self, _: web.Request) -> web.Response:
+        items = self._service.get_machine().state.releases.by_name.items()
+        return await self._answer_after_commit({"releases": [_describe_release(*item) for item in items]})
+
+    async def _create_release(self, request: web.Request) -> web.Response:
+        name = (await decode_body(request, _NewRelease)).name
+        machine = self._service.get_machine()
+        releases.create_release(machine.context, name, machine.scheduler.get_wall_time())
+        return await self._answer_after_commit(_describe_release(name, machine.state.releases.by_name[name]))
+
+    async def _delete_release(self, request: web.Request) -> web.Response:
+        releases.delete_release(self._service.get_machine().context, request.match_info["name"])
+        return await self._answer_after_commit({})
+
+    async def _roll_back_model(self, request: web.Request) -> web.Response:
+        body = await decode_body(request, _Rollback)
+        if (body.round is None) == (body.release is None):
+            raise RefusalError("bad_request", "expected exactly one of `round` and `release`")
+        attempt_count = 0
+        for _ in range(_MAX_ATTEMPTS):
+            machine = self._service.get_machine()
+            first_sequence = machine.state.sequence + 1
+            if body.round is not None:
+                records = roll_back_model(machine.context, machine.repairer, body.round)
+            else:
+                records = roll_back_to_release(machine.context, machine.repairer, body.release or "")
+            if records is not None:
+                machine.scheduler.finish_rollback()
+                # A rollback to a release appends splits and moves between its versions.
+                numbered = machine.context.outbox.list_records(first_sequence)
+                answer = [format_record(*pair) for pair in numbered if pair[1] in records]
+                return await self._answer_after_commit({"records": answer})
+            # Further rounds could move the target out of the retention window, or never leave a gap.
+            machine.scheduler.delay_rounds(4 * _ROLLBACK_RETRY_S)
+            attempt_count += body.release is None or not machine.state.is_round_open
+            if attempt_count >= _HOLDER_ATTEMPTS:
+                raise RefusalError(
+                    "peers_unreachable", "a version of that model has no two reachable holders"
+                )
+            await asyncio.sleep(_ROLLBACK_RETRY_S)
+        raise RefusalError("peers_unreachable", "the open round has not closed; ask again later")

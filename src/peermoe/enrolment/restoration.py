@@ -1,0 +1,59 @@
+"""Starts a network from an exported model. Its weights spread from a clinic, not the coordinator."""
+
+from pathlib import Path
+
+import msgspec
+
+from peermoe.blobs.codec import get_encoding
+from peermoe.blobs.store import compute_digest
+from peermoe.enrolment.genesis import ModelSettings
+from peermoe.errors import InputError
+from peermoe.ledger.records import NetworkCreated, format_expert
+from peermoe.model.export import ModelFile
+from peermoe.model.layout import ModelLayout
+from peermoe.model.protocol import FROZEN, SHARED, ModelSpec
+from peermoe.model.registry import PACKAGED_MODELS, create_spec, describe_spec_mismatch
+
+
+def create_restored_genesis(network: str, export_file: Path, settings: ModelSettings) -> NetworkCreated:
+    """Of `settings`, only the encoding, the vocabulary and a custom model's factory apply."""
+    get_encoding(settings.encoding)
+    file = ModelFile(export_file)
+    spec = file.spec
+    if spec.name not in PACKAGED_MODELS:
+        if settings.factory is None:
+            raise InputError(
+                f"{export_file} holds the custom model {spec.name!r}; name its factory with --model"
+            )
+        # An export has its frozen tensors inline, and only the factory knows which they are.
+        spec = create_spec(settings.factory, spec.labels, columns=spec.columns or ())
+        if mismatch := describe_spec_mismatch(file.spec, spec):
+            raise InputError(f"model {settings.factory!r} is not the model of {export_file}: {mismatch}")
+    elif settings.factory:
+        raise InputError(f"{export_file} holds the model {spec.name!r}, not {settings.factory!r}")
+    vocabulary = settings.vocabulary or file.spec.vocabulary
+    spec = msgspec.structs.replace(
+        spec, seeded=False, is_restored=True, vocabulary=vocabulary, columns=file.spec.columns
+    )
+    digests = _compute_digests(file, spec)
+    return NetworkCreated(
+        network=network, model=spec, encoding=settings.encoding, witnesses={}, initial_digests=digests
+    )
+
+
+def check_initial_model(export_file: Path, genesis: NetworkCreated) -> None:
+    if not genesis.model.is_restored:
+        raise InputError(f"{export_file} is of no use: this network was not created with --from-export")
+    for expert, digest in _compute_digests(ModelFile(export_file), genesis.model).items():
+        if digest != genesis.initial_digests[expert]:
+            raise InputError(
+                f"{export_file} is not the file that `init` was given: expert {format_expert(expert)} differs"
+            )
+
+
+def _compute_digests(file: ModelFile, spec: ModelSpec) -> dict[int, str]:
+    layout = ModelLayout(spec)
+    return {
+        expert: compute_digest(layout.get_layout(expert).build_file(file.read_network_weights(spec, expert)))
+        for expert in range(FROZEN if spec.frozen_shapes else SHARED, spec.expert_count)
+    }

@@ -1,0 +1,45 @@
+"""The ledger's state about releases: models that stay held as rollback targets until they are deleted."""
+
+import msgspec
+
+
+class ReleasedVersion(msgspec.Struct, gc=False):
+    """Weights that at least one release names."""
+
+    number: int
+    digest: str
+    holders: tuple[str, ...]
+
+
+class ReleasedLineage(msgspec.Struct, frozen=True, array_like=True):
+    expert: int
+    lineage: int
+    digest: str
+    # Empty for a root lineage, whose members are all other clinics.
+    clinics: tuple[str, ...]
+
+
+class Release(msgspec.Struct, frozen=True):
+    round: int
+    created_at: float
+    is_daily: bool
+    lineages: list[ReleasedLineage]
+
+
+class ReleaseIndex(msgspec.Struct):
+    # Oldest first.
+    by_name: dict[str, Release] = {}
+    # expert -> digest -> version
+    versions: dict[int, dict[str, ReleasedVersion]] = {}
+
+    def find_version(self, expert: int, digest: str) -> ReleasedVersion | None:
+        versions = self.versions.get(expert)
+        return versions.get(digest) if versions else None
+
+    def delete_release(self, name: str) -> None:
+        del self.by_name[name]
+        in_use = {
+            (item.expert, item.digest) for release in self.by_name.values() for item in release.lineages
+        }
+        for expert, versions in self.versions.items():
+            self.versions[expert] = {key: item for key, item in versions.items() if (expert, key) in in_use}
