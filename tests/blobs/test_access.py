@@ -72,6 +72,7 @@ async def test_held_contribution_needs_its_access_key(start_tracer_cluster):  # 
             await (await endpoint.connect_peer(holder)).call_peer(request, PartialSum)
         # Pinned as a version, it would be public.
         offer = Offer(Transfer(digest, len(content), Priority.MERGE), Priority.MERGE)
+        offer.transfer.fail(RefusalError("not_found", "the member does not have the content"))
         assert (
             await place_blobs(
                 exchange, {Pin(tracer.expert, 0, digest, lineage=tracer.expert): offer}, [holder], 1

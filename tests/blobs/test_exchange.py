@@ -98,6 +98,19 @@ async def test_hedge_pulls_only_the_missing_bytes_and_the_slow_holder_gets_no_mo
         assert not offer.is_open_to(await author.endpoint.connect_peer(slow.peer))
 
 
+async def test_download_resumes_at_the_byte_at_which_its_source_died(tmp_path):
+    async with open_network(tmp_path) as network:
+        reader, first, second = (ExchangeNode(network, name) for name in ("reader", "first", "second"))
+        second.blobs[DIGEST] = CONTENT
+        with first.exchange.offer_blob(Offer(create_arriving_transfer(), Priority.UPLOAD)):
+            sources = [Source(first.peer, None), Source(second.peer, Sources())]
+            transfer = reader.exchange.start_transfer(DIGEST, len(CONTENT), sources, Priority.FOREGROUND)
+            await wait_until(lambda: transfer.received == 30_000)
+            first.endpoint.close()
+        assert await transfer.wait_for_data() == CONTENT
+        assert 70_000 < second.endpoint.count_peer_bytes() < 70_200
+
+
 async def test_corrupt_source_is_replaced_and_a_missing_blob_is_named(tmp_path):
     async with open_network(tmp_path) as network:
         reader, corrupt, holder = (ExchangeNode(network, name) for name in ("reader", "corrupt", "holder"))

@@ -40,10 +40,17 @@ def test_heartbeats_shared_sample_and_backfill_fit_in_the_spare_bytes(expert_len
     deadline_s = compute_deadline(genesis, RoundConfig(interval_s=interval_s), 10.0)
     budget = compute_budget(genesis, clinic_count, interval_s, deadline_s)
     probe_count = clinic_count * (
-        deadline_s / budget.urgent_probe_s + max(interval_s, deadline_s) / budget.idle_probe_s
+        min(deadline_s, budget.urgent_period_s) / budget.urgent_probe_s
+        + max(interval_s, deadline_s) / budget.idle_probe_s
     )
     used_bytes = probe_count * probe_bytes + budget.max_shared_sample * 2 * 4 * 256 + budget.backfill_bytes
     assert 0 < used_bytes <= budget.spare_bytes < budget.allowance_bytes
+
+
+def test_daily_rounds_fit_with_fast_probes():
+    genesis = create_genesis(expert_count=64, expert_length=16_384)
+    check_budget(genesis, 5, RoundConfig(interval_s=86_400))
+    assert compute_budget(genesis, 5, 86_400, 43_200).urgent_probe_s < 1
 
 
 def test_deadline_covers_the_slowest_upload_unless_configured():

@@ -1,5 +1,6 @@
 """Divides the coordinator's byte allowance, and derives a round's deadline. Pure functions."""
 
+import math
 from typing import NamedTuple
 
 from peermoe.blobs.codec import get_encoding
@@ -46,6 +47,8 @@ class Budget(NamedTuple):
     spare_bytes: int
     urgent_probe_s: float
     idle_probe_s: float
+    # After this much of a round, every clinic is probed at `idle_probe_s`.
+    urgent_period_s: float
     max_shared_sample: int
     backfill_bytes: int
     probe_bytes: int
@@ -67,8 +70,11 @@ def compute_deadline(genesis: NetworkCreated, rounds: RoundConfig, slowest_uplin
     element_count = ModelLayout(genesis.model).expert.element_count
     upload_bytes = genesis.model.experts_per_round * get_encoding(genesis.encoding).get_size(element_count)
     upload_s = min(upload_bytes / (slowest_uplink_mbps * 125_000), _MAX_UPLOAD_S)
-    training_s = 30 + 3 * (4 * element_count / 1e6)
-    return max(training_s + 2 * upload_s, rounds.interval_s / 2)
+    return max(_estimate_training_s(element_count) + 2 * upload_s, rounds.interval_s / 2)
+
+
+def _estimate_training_s(element_count: int) -> float:
+    return 30 + 3 * (4 * element_count / 1e6)
 
 
 def compute_budget(
@@ -87,9 +93,13 @@ def compute_budget(
     )
     spare = allowance - reserved
     period_s = max(interval_s, deadline_s)
-    full_rate_bytes = (
-        clinic_count * _PROBE_BYTES * (deadline_s / _MIN_URGENT_PROBE_S + period_s / _MIN_IDLE_PROBE_S)
-    )
+    urgent_period_s = math.inf
+    if deadline_s <= interval_s / 2:
+        # Such a deadline only leaves time for stragglers, and fast probes for all of it would not fit.
+        urgent_period_s = 4 * _estimate_training_s(layout.expert.element_count)
+    full_urgent_bytes = clinic_count * _PROBE_BYTES * min(urgent_period_s, deadline_s) / _MIN_URGENT_PROBE_S
+    full_idle_bytes = clinic_count * _PROBE_BYTES * period_s / _MIN_IDLE_PROBE_S
+    full_rate_bytes = full_urgent_bytes + full_idle_bytes
     max_debt_bytes = compute_max_debt_bytes(genesis)
     # The limit, as much again that expires in a period, and the connection that exceeds it.
     debt_bytes = min(3 * clinic_count * max_debt_bytes, _MAX_DEBT_SHARE * spare)
@@ -101,14 +111,16 @@ def compute_budget(
         2 * full_rate_bytes * _MIN_IDLE_PROBE_S / _MAX_IDLE_PROBE_S,
     )
     probe_bytes = min(full_rate_bytes, _MAX_PROBE_SHARE * max(spare, 1), left_bytes)
-    slowdown = full_rate_bytes / probe_bytes
+    # A day of idle probes must not slow down those of the round's first minutes.
+    urgent_bytes = min(full_urgent_bytes, probe_bytes * max(full_urgent_bytes / full_rate_bytes, 1 / 3))
     optional_bytes = int(usable_bytes - probe_bytes)
     return Budget(
         full_exchange_bytes,
         allowance,
         spare,
-        urgent_probe_s=_MIN_URGENT_PROBE_S * slowdown,
-        idle_probe_s=_MIN_IDLE_PROBE_S * slowdown,
+        urgent_probe_s=_MIN_URGENT_PROBE_S * full_urgent_bytes / urgent_bytes,
+        idle_probe_s=_MIN_IDLE_PROBE_S * full_idle_bytes / (probe_bytes - urgent_bytes),
+        urgent_period_s=urgent_period_s,
         # Most updates have half of the maximum size, and each is accepted against the meter.
         max_shared_sample=round(optional_bytes / get_max_shared_update_bytes(layout)),
         backfill_bytes=int(_BACKFILL_SHARE * spare),

@@ -148,7 +148,9 @@ class Sessions:
             await asyncio.sleep(2 * TICK_S)
             now, budget, current = self._loop.time(), machine.get_budget(), machine.scheduler.round
             machine.set_time(now)
-            previous, urgent = urgent, machine.scheduler.list_urgent_clinics()
+            if current and current.elapsed_s > budget.urgent_period_s:
+                current = None
+            previous, urgent = urgent, machine.scheduler.list_urgent_clinics() if current else set()
             changed = self.connections.keys() & (urgent ^ previous)
             for name in sorted(changed) if tick % _FULL_SCAN_TICKS else self.connections:
                 probe_after_s = budget.idle_probe_s

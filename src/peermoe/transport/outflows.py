@@ -13,7 +13,7 @@ from peermoe.transport.liveness import Lease
 from peermoe.transport.meter import TcpStatistics
 from peermoe.transport.pacer import Pacer, estimate_wire_bytes
 from peermoe.transport.stream import MAX_RECORD_BYTES, TlsStream
-from peermoe.transport.uplink import CHUNK_S, MAX_CHUNK_BYTES, Uplink
+from peermoe.transport.uplink import CHUNK_S, MAX_CHUNK_BYTES, Uplink, get_rank
 
 _MAX_WRITE_BUFFER_BYTES: Final = 128 << 20
 _PRIORITY_SHIFT: Final = 48
@@ -129,7 +129,7 @@ class Outflows:
             flow.handle_end()
 
     def select_flow(self) -> None:
-        flow = min(self._available.values(), key=lambda flow: flow.rank, default=None)
+        flow = min(self._available.values(), key=get_rank, default=None)
         self._next_flow = flow if flow and flow.priority <= self._priority_limit else None
         if self._next_flow and not self._is_blocked:
             self.rank = self._next_flow.rank

@@ -26,7 +26,7 @@ _SAMPLE_S: Final = 2 * TICK_S
 _MAX_FLUSH_BYTES: Final = 1 << 20
 # With fewer segments in flight, a delayed acknowledgement looks like a queue.
 _MIN_UNACKED_SEGMENTS: Final = 3
-_get_rank: Final = operator.attrgetter("rank")
+get_rank: Final = operator.attrgetter("rank")
 
 
 class Uplink:
@@ -105,7 +105,7 @@ class Uplink:
             if self._sent_bytes >= stop_bytes:
                 self._schedule_flush()
                 return
-            outflows = min(self._ready, key=_get_rank)
+            outflows = min(self._ready, key=get_rank)
             if outflows not in self._active:
                 self._start_sampling(outflows)
             self._charge_bytes(outflows.write_frames(chunk_bytes))
