@@ -61,6 +61,14 @@ def _list_merged(versions):
     return [entry for version in versions[1:] for entry in version["contributions"]]
 
 
+def _read_remainder(cluster, expert, encoding):
+    """Return 0 if the head has none, or if it is so small that it is not stored as a file."""
+    head = cluster.get_head(expert)
+    digest = head.get("remainder_digest")
+    path = digest and cluster.find_blob_file(head["holders"][0], digest)
+    return encoding.precise.decode_blob(path.read_bytes(), cluster.element_count) if path else 0
+
+
 def _check_weights(cluster, expert, versions, weights):
     """A refused tracer must be absent, and each other one present with the ledger's coefficient."""
     encoding = get_encoding(cluster.encoding)
@@ -77,5 +85,7 @@ def _check_weights(cluster, expert, versions, weights):
         error -= entry["coefficient"] * encoding.decode_blob(encoding.encode_vector(delta), delta.size)
     norm_tolerance, coefficient_tolerance = _TOLERANCES[cluster.encoding]
     assert np.linalg.norm(error) < norm_tolerance * np.linalg.norm(deltas[0])
+    # Rounding a lone, already rounded tracer again leaves about 1% of it in the remainder.
+    error += _read_remainder(cluster, expert, encoding)
     for delta in deltas:
         assert abs(error @ delta) <= coefficient_tolerance * (delta @ delta)
