@@ -218,6 +218,8 @@ class BlobStore:
                 self._delete_rows(freed)
                 if refusal := self._check_space(used_bytes, sum(map(len, new_blobs.values()))):
                     return refusal
+                # Truncating a released file would crash the readers of its mapping.
+                self._delete_files(freed & new_blobs.keys())
                 self._write_blobs(new_blobs)
                 rows = [(msgspec.msgpack.encode(entry.pin), entry.metadata) for entry in entries]
                 self._database.executemany("INSERT OR REPLACE INTO pins VALUES (?, ?)", rows)
@@ -242,8 +244,6 @@ class BlobStore:
     def _write_blobs(self, blobs: dict[str, bytes | memoryview]) -> None:
         # A file counts only once its row is committed, so it needs no temporary name.
         files = {digest: data for digest, data in blobs.items() if len(data) > _MAX_INLINE_BYTES}
-        # Truncating a released file would crash the readers of its mapping.
-        self._delete_files(files)
         for digest, data in files.items():
             with (self._directory / digest).open("wb") as file:
                 file.write(data)
