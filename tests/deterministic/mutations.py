@@ -109,6 +109,7 @@ def _ignore_releases(original, holdings, pin):
         return original(holdings, pin)
 
 
+_WITNESS_LINK = "peermoe.clinic.witness_link.WitnessLink"
 _CORE = "peermoe.coordinator.core"
 MUTATIONS = {
     "majority-promise": Mutation(
@@ -138,6 +139,15 @@ MUTATIONS = {
         "peermoe.coordinator.allowance.Allowance.__init__",
         lambda original, *arguments: original(*arguments[:4]),
         ("loop_coordinator_crashes",),
+    ),
+    "lease-never-lapses": Mutation(
+        "system", f"{_WITNESS_LINK}._lapse_lease", lambda _, link: None, ("fail_active_coordinator",)
+    ),
+    "no-lease": Mutation(
+        "system",
+        f"{_WITNESS_LINK}._set_holder",
+        lambda original, link, _: original(link, None),
+        ("partition_one_way",),
     ),
     "longest-log-wins": Mutation(
         "ledger", "peermoe.ledger.recovery.Recovery.handle_reply", _ignore_last_epoch

@@ -1,49 +1,17 @@
-"""A standby takes over from a paused coordinator, which then wakes."""
+"""Running standbys take over from a paused or killed coordinator."""
 
-from pathlib import Path
+import json
 
-import msgspec
-
-from peermoe.config import CoordinatorConfig, load_config, split_address
-from peermoe.enrolment.config_file import write_config
 from tests.faults.cluster import TIMEOUT_S
 from tests.faults.promises import check_promises
 from tests.support.cluster import COORDINATOR
-from tests.support.commands import wait_until
+from tests.support.commands import run_peermoe, wait_until
 
-STANDBY = "standby"
-# The launcher reserves 64 addresses and ports from the coordinator's on, and this cluster uses the first 8.
-ADDRESS_OFFSET = 32
-
-
-def add_standby(cluster):
-    node = cluster.nodes[COORDINATOR]
-    config = load_config(Path(node.config_file), CoordinatorConfig)
-    host, port = split_address(config.listen_address)
-    host, port = f"{host.rpartition('.')[0]}.{1 + ADDRESS_OFFSET}", port + ADDRESS_OFFSET
-    standby_config = msgspec.structs.replace(
-        config,
-        listen_address=f"{host}:{port}",
-        api=msgspec.structs.replace(config.api, port=port),
-        state_directory=cluster.directory / STANDBY,
-        pid_file=cluster.directory / "standby.pid",
-    )
-    config_file = cluster.directory / "standby.toml"
-    write_config(config_file, standby_config)
-    cluster.nodes[STANDBY] = msgspec.structs.replace(
-        node,
-        api_url=f"http://127.0.0.1:{port}",
-        command=[*node.command[:-1], str(config_file)],
-        pid_file=str(standby_config.pid_file),
-        log_file=str(cluster.directory / "standby.log"),
-    )
-    addresses = [config.listen_address, standby_config.listen_address]
-    cluster.reconfigure_clinics(cluster.clinic_names, coordinator_addresses=addresses)
+STANDBY = "standby-1"
 
 
 def test_paused_coordinator_wakes_after_a_takeover(start_tracer_cluster):
-    cluster = start_tracer_cluster(outbound_count=1)
-    add_standby(cluster)
+    cluster = start_tracer_cluster("--standbys", 1, outbound_count=1)
     author, expert = cluster.outbound_names[0], cluster.allocate_expert()
     cluster.commit_version(author, expert)
     tracer = cluster.save_contribution(author, expert)
@@ -53,7 +21,6 @@ def test_paused_coordinator_wakes_after_a_takeover(start_tracer_cluster):
     # The clinics' intents wait in the old process's sockets, so on waking it plans a merge of its own.
     cluster.pause_node(COORDINATOR)
     cluster.update_script(last_allowed_round=round_number)
-    cluster.start_node(STANDBY)
     cluster.coordinator = STANDBY
     cluster.wait_for_clinics()
     assert cluster.get_status()["epoch"] > old_epoch
@@ -62,6 +29,7 @@ def test_paused_coordinator_wakes_after_a_takeover(start_tracer_cluster):
     cluster.commit_version(author, expert)
     check_promises(cluster, expert)
     records = cluster.list_records()
+    run_peermoe("audit", "--cluster", cluster.state_directory / "cluster.json")
 
     cluster.resume_node(COORDINATOR)
 
@@ -82,3 +50,33 @@ def test_paused_coordinator_wakes_after_a_takeover(start_tracer_cluster):
     assert cluster.save_tracer(tracer) == 200
     check_promises(cluster, expert)
     assert cluster.get_head(expert)["version"] == 4
+
+
+def test_launcher_follows_the_active_coordinator(tmp_path):
+    faults = [
+        {"at_s": 0, "action": "kill", "target": "server", "duration_s": 1},
+        {"at_s": 4, "action": "pause", "target": "server", "duration_s": 60},
+    ]
+    (tmp_path / "faults.json").write_text(json.dumps(faults))
+    run_peermoe("data", "generate", "--scenario", "skew", "--clinics", 5, "--output", tmp_path / "data")
+    run_peermoe(
+        *(
+            "cluster",
+            "up",
+            "--data",
+            tmp_path / "data",
+            "--state",
+            tmp_path / "state",
+            "--model",
+            "synthetic",
+        ),
+        *("--standbys", 2, "--rounds", 5, "--round-interval", 2),
+        *("--faults", tmp_path / "faults.json", "--report", tmp_path / "report.json"),
+    )
+    report = json.loads((tmp_path / "report.json").read_text())
+    manifest = json.loads((tmp_path / "state" / "cluster.json").read_text())
+    assert [node["name"] for node in manifest["standbys"]] == [STANDBY, "standby-2"]
+    first, second = report["faults"]
+    assert (first["node"], second["node"]) == (COORDINATOR, STANDBY)
+    assert report["rounds"][-1]["round"] == 5
+    assert report["rounds"][-1]["opened_at"] > second["started_at"]

@@ -2,7 +2,7 @@
 
 import http.client
 import tomllib
-from contextlib import closing
+from contextlib import closing, suppress
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Annotated, Any
@@ -20,6 +20,8 @@ from peermoe.text_files import read_text
 ConfigOption = Annotated[Path | None, typer.Option(help="The configuration of a node on this machine.")]
 ClusterOption = Annotated[Path | None, typer.Option(help="Or the cluster.json of a local cluster.")]
 ClinicOption = Annotated[str | None, typer.Option(help="With --cluster, the clinic's name.")]
+
+_STANDBY_TIMEOUT_S = 5.0
 
 
 @dataclass(frozen=True)
@@ -75,8 +77,17 @@ def create_api(config: ClinicConfig | CoordinatorConfig) -> NodeApi:
     return NodeApi(f"http://127.0.0.1:{config.api.port}", token, isinstance(config, CoordinatorConfig))
 
 
+def _find_active(servers: list[NodeApi]) -> NodeApi:
+    """If none is active, the first one's answer to the actual request says why."""
+    for server in servers if len(servers) > 1 else ():
+        with suppress(RefusalError):
+            server.send_request("GET", "/v1/status", timeout_s=_STANDBY_TIMEOUT_S)
+            return server
+    return servers[0]
+
+
 def find_node(config: Path | None, cluster: Path | None, clinic: str | None = None) -> NodeApi:
-    """In a cluster, the node is the coordinator unless `clinic` names one."""
+    """In a cluster, the node is the active coordinator unless `clinic` names one."""
     if config and not cluster and not clinic:
         return create_api(load_node_config(config))
     if config or not cluster:
@@ -85,7 +96,7 @@ def find_node(config: Path | None, cluster: Path | None, clinic: str | None = No
         )
     manifest = load_manifest(cluster)
     if clinic is None:
-        return NodeApi(manifest.coordinator.api_url, manifest.token, is_coordinator=True)
+        return _find_active([NodeApi(node.api_url, manifest.token, True) for node in manifest.servers])
     for node in manifest.clinics:
         if node.name == clinic:
             return NodeApi(node.api_url, manifest.token, is_coordinator=False)

@@ -122,6 +122,7 @@ LatencyOption = Annotated[
 PausedFractionOption = Annotated[
     float, typer.Option(callback=_require_fraction, help="The share of clinics paused at any moment.")
 ]
+StandbysOption = Annotated[int, typer.Option(min=0, max=8, help="Running standbys of the coordinator.")]
 FaultsOption = Annotated[Path | None, typer.Option(help="A JSON fault schedule.")]
 ReportOption = Annotated[
     Path | None, typer.Option(callback=check_output_file, help="Write a JSON report here.")

@@ -89,6 +89,7 @@ class CoordinatorApi:
 
     async def _get_metrics(self) -> dict[str, float]:
         metrics: dict[str, float] = {"server_bytes_total": self._service.meter.count_bytes(), "ready": 0}
+        metrics["standby"] = self._service.ledger.find_leader() is not None
         with contextlib.suppress(RefusalError):
             status = await self._confirm_status()
             fields = msgspec.structs.asdict(status)

@@ -41,6 +41,7 @@ _STATUS_BY_CODE: Final = {
     "request_too_large": 413,
     "ledger_unavailable": 503,
     "catching_up": 503,
+    "standby": 503,
 }
 
 
@@ -87,6 +88,7 @@ class EnrolmentListener:
         self._config = config.enrolment
         self._credentials = config.credentials
         self._genesis = service.genesis
+        self._ledger = service.ledger
         self._meter = service.meter
         self._reload_credentials = service.endpoint.reload_credentials
         self._authority = authority.load_authority(config.credentials.ca_file, self._config.ca_key_file)
@@ -98,7 +100,7 @@ class EnrolmentListener:
         self._renew_own_certificate()
 
     async def start_serving(self, tasks: TaskOwner) -> None:
-        application = web.Application(middlewares=[_answer_refusals])
+        application = web.Application(middlewares=[_answer_refusals, self._refuse_as_standby])
         application.router.add_post("/v1/network", self._describe_network)
         application.router.add_post("/v1/enrolments", self._enrol_clinic)
         application.router.add_post("/v1/renewals", self._renew_certificate)
@@ -113,6 +115,13 @@ class EnrolmentListener:
         tasks.start_service(self._keep_own_certificate_renewed())
         tasks.start_service(self._registrar.settle_claims())
         tasks.start_service(self._registrar.synchronise_cutoffs())
+
+    @web.middleware
+    async def _refuse_as_standby(self, request: web.Request, handler: Handler) -> web.StreamResponse:
+        """Only the active coordinator knows for certain which invitations and keys are still valid."""
+        if self._ledger.find_leader():
+            raise RefusalError("standby", self._ledger.describe_wait())
+        return await handler(request)
 
     def _create_context(self) -> ssl.SSLContext:
         files = self._credentials

@@ -7,6 +7,7 @@ import random
 import secrets
 import time
 from collections.abc import Callable
+from functools import partial
 
 import msgspec
 
@@ -192,10 +193,7 @@ class LedgerDriver:
             await self._wait_for_vacancy(replica)
             self._recovery_keys = set()
             self._set_machine(recovery := Recovery(self._witnesses, replica.tail, secrets.token_hex(16)))
-
-            def is_decided() -> bool:
-                return recovery.adopted is not None or not self._votes.is_vacant
-
+            is_decided = partial(self._is_decided, recovery, len(self.connections))
             # A candidate that has some promises, but no quorum, must not keep the lease from a better one.
             was_collecting = False
             while not await self.changed.wait_until(is_decided, ACKNOWLEDGEMENT_LIFETIME_S / 2):
@@ -209,13 +207,23 @@ class LedgerDriver:
                 self._release_lease()
                 await asyncio.sleep(random.uniform(0, _CANDIDATE_DELAY_S))
 
+    def _is_decided(self, recovery: Recovery | None, witness_count: int) -> bool:
+        if not self._votes.is_vacant or (recovery and recovery.adopted):
+            return True
+        # A further witness may complete the quorum of a preferred candidate too, so that one starts first.
+        has_promises = recovery and recovery.epoch
+        return not has_promises and self._votes.rank > 0 and len(self.connections) > witness_count
+
     async def _wait_for_vacancy(self, replica: Replica) -> None:
         votes = self._votes
         while True:
             if votes.is_vacant:
-                delay_s = votes.rank * _CANDIDATE_DELAY_S
-                if not delay_s or not await self.changed.wait_until(lambda: not votes.is_vacant, delay_s):
+                is_interrupted = partial(self._is_decided, None, len(self.connections))
+                if not votes.rank or not await self.changed.wait_until(
+                    is_interrupted, votes.rank * _CANDIDATE_DELAY_S
+                ):
                     return
+                continue
             self._release_lease()
             if address := votes.find_leader():
                 logger.info("this coordinator is a standby of the one at %s", address)

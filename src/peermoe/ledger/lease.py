@@ -51,7 +51,9 @@ class LeaseVotes:
     @property
     def rank(self) -> int:
         """Candidates start in this order, so that they do not compete. The holder goes first."""
-        return statistics.median_low(0 if view.is_held else view.rank for view in self.views.values())
+        return statistics.median_low(
+            [0 if view.is_held else view.rank for view in self.views.values()] or [0]
+        )
 
     def find_leader(self) -> str | None:
         """Return the address that most witnesses name, unless this coordinator may take over."""

@@ -31,7 +31,7 @@ def open_byte_counter(coordinator: Node) -> Iterator[Callable[[], int]]:
         address = IPv4Address(coordinator.address)
     except ValueError as error:
         raise InputError(f"--count-bytes needs the coordinator's IPv4 address: {error}") from error
-    table, api = f"peermoe_check_{os.getpid()}", urlsplit(coordinator.api_url)
+    table, api = f"peermoe_check_{os.getpid()}_{int(address)}", urlsplit(coordinator.api_url)
     api_port = api.port if api.hostname == coordinator.address else 0  # no connection uses port 0
     # Priority 100 runs after the usual filter chains, so packets that a partition drops are not counted.
     chains = (

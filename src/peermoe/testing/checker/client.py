@@ -24,6 +24,7 @@ class Cluster(msgspec.Struct):
     token: str
     coordinator: Node
     clinics: list[Node]
+    standbys: list[Node] = []
 
 
 def read_cluster(path: Path) -> Cluster:

@@ -10,7 +10,7 @@ import msgspec
 from blake3 import blake3
 
 from peermoe.testing.checker import history, tracers
-from peermoe.testing.checker.client import ApiClient, Cluster
+from peermoe.testing.checker.client import ApiClient, Cluster, Response
 from peermoe.testing.checker.ledger_model import LedgerModel
 from peermoe.testing.checker.report import Report
 
@@ -20,7 +20,9 @@ TRANSFER_TIMEOUT_S = 30.0
 
 class Recorder:
     def __init__(self, cluster: Cluster, client: ApiClient, file: BinaryIO) -> None:
+        # The one that answered last.
         self.coordinator = cluster.coordinator
+        self._servers = [cluster.coordinator, *cluster.standbys]
         self.clinics = {clinic.name: clinic for clinic in cluster.clinics}
         self.client = client
         self._file = file
@@ -35,12 +37,22 @@ class Recorder:
     def write_event(self, event: history.Event) -> None:
         history.write_event(self._file, event)
 
+    async def _ask_coordinator(self, path: str, timeout_s: float) -> Response:
+        """After a failure, the next request goes to the next standby."""
+        server = self.coordinator
+        # A frozen coordinator must not hide its successor for long.
+        timeout_s = min(timeout_s, 2 * READ_TIMEOUT_S) if len(self._servers) > 1 else timeout_s
+        response = await self.client.send_request(server, path, timeout_s)
+        if response.status != 200 and server is self.coordinator:
+            self.coordinator = self._servers[(self._servers.index(server) + 1) % len(self._servers)]
+        return response
+
     async def read_ledger_page(self, start_index: int) -> int | None:
         """Read from `ledger.records[start_index]` on. Return the page's length, or None on a failure."""
         known = self.ledger.records
         after = known[start_index - 1]["sequence"] if start_index else 0
         path = f"/v1/ledger?after={after}"
-        response = await self.client.send_request(self.coordinator, path, TRANSFER_TIMEOUT_S)
+        response = await self._ask_coordinator(path, TRANSFER_TIMEOUT_S)
         if response.status != 200:
             return None
         records = response.decode_json()["records"]
@@ -135,7 +147,7 @@ class Recorder:
 
     async def sample_traffic(self, get_outside_bytes: Callable[[], int] | None) -> None:
         async def read_status() -> history.Record | None:
-            response = await self.client.send_request(self.coordinator, "/v1/status", READ_TIMEOUT_S)
+            response = await self._ask_coordinator("/v1/status", READ_TIMEOUT_S)
             return response.decode_json() if response.status == 200 else None
 
         status, outside_bytes = await read_status(), None

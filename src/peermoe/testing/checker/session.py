@@ -3,7 +3,7 @@
 import asyncio
 import signal
 from collections.abc import Awaitable, Callable, Iterable
-from contextlib import nullcontext, suppress
+from contextlib import ExitStack, suppress
 from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
@@ -181,13 +181,14 @@ async def record_history(cluster: Cluster, path: Path, options: RecordingOptions
         file = path.open("xb")
     except OSError as error:
         raise InputError(f"Cannot create the history {path}: {error.strerror}") from error
-    with (
-        file,
-        open_byte_counter(cluster.coordinator) if options.is_counting_bytes else nullcontext() as counter,
-    ):
+    with file, ExitStack() as stack:
+        servers = [cluster.coordinator, *cluster.standbys] if options.is_counting_bytes else []
+        counters = {node.name: stack.enter_context(open_byte_counter(node)) for node in servers}
         # A short keep-alive bounds the open descriptors when clients move between 1,000 clinics.
         connector = aiohttp.TCPConnector(limit=0, keepalive_timeout=1)
         async with aiohttp.ClientSession(connector=connector) as session:
             recorder = Recorder(cluster, ApiClient(session, cluster.token), file)
             recorder.write_event(Header(FORMAT_VERSION, len(cluster.clinics), options.seed))
-            await run_workload(recorder, options, counter)
+            await run_workload(
+                recorder, options, (lambda: counters[recorder.coordinator.name]()) if counters else None
+            )

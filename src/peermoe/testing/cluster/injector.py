@@ -9,12 +9,14 @@ from contextlib import contextmanager
 from pathlib import Path
 from typing import Final
 
+import msgspec
+
 from peermoe.testing.cluster.api import NodeClient
 from peermoe.testing.cluster.manifest import Manifest
 from peermoe.testing.cluster.node_state import copy_state, replace_state
 from peermoe.testing.cluster.processes import wait_for_pause
 from peermoe.testing.cluster.report import FaultEvent
-from peermoe.testing.cluster.schedule import Fault, generate_pauses
+from peermoe.testing.cluster.schedule import ACTIVE_SERVER, Fault, generate_pauses
 from peermoe.testing.cluster.supervisor import Supervisor
 
 # A restart clears a node's partition, and a paused node cannot accept one, so the request is repeated.
@@ -29,6 +31,7 @@ class FaultInjector:
     def __init__(
         self, manifest: Manifest, supervisor: Supervisor, client: NodeClient, log: list[FaultEvent]
     ) -> None:
+        self._manifest = manifest
         self._nodes = {node.name: node for node in manifest.nodes}
         self._clinic_names = [node.name for node in manifest.clinics]
         self._supervisor = supervisor
@@ -40,10 +43,11 @@ class FaultInjector:
         self._state_locks = defaultdict[str, asyncio.Lock](asyncio.Lock)
 
     async def run_schedule(self, faults: Sequence[Fault], first_round_at: float, copy_parent: Path) -> None:
-        """Each fault's target must be a node's name. Faults of other machines' nodes are left to them."""
+        """Each fault's target must be a node's name or ACTIVE_SERVER. Other machines apply their own."""
         async with asyncio.TaskGroup() as tasks:
             for index, fault in enumerate(faults):
-                if self._supervisor.has_node(fault.target):
+                name = self._manifest.coordinator.name if fault.target == ACTIVE_SERVER else fault.target
+                if self._supervisor.has_node(name):
                     tasks.create_task(self._apply_fault(fault, first_round_at, copy_parent / str(index)))
 
     async def keep_paused(self, fraction: float, seed: int, origin_at: float) -> None:
@@ -62,8 +66,13 @@ class FaultInjector:
 
     async def _apply_fault(self, fault: Fault, first_round_at: float, copy_directory: Path) -> None:
         name, duration_s = fault.target, fault.duration_s or 0
+        await _sleep_until(first_round_at + fault.at_s / (2 if fault.action == "rollback" else 1))
+        while name == ACTIVE_SERVER:
+            if active := await self._client.find_active(self._manifest.servers):
+                fault = msgspec.structs.replace(fault, target=(name := active[0].name))
+            else:
+                await asyncio.sleep(_PARTITION_REPEAT_S)
         if fault.action == "rollback":
-            await _sleep_until(first_round_at + fault.at_s / 2)
             async with self._state_locks[name]:
                 with self._pause_node(name, "copy") as pid:
                     if pid:

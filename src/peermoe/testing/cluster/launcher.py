@@ -160,9 +160,10 @@ class _Run:
     async def _poll_coordinator(self, client: NodeClient) -> bool:
         """Return True once the last round is in the report."""
         # In this order, the results include every round that was closed when the status said "finished".
-        status = await client.fetch_status(self._manifest.coordinator)
-        results = await client.fetch_rounds(self._manifest.coordinator, self._last_round) if status else None
-        if status is None or results is None:
+        if not (active := await client.find_active(self._manifest.servers)):
+            return False
+        node, status = active
+        if (results := await client.fetch_rounds(node, self._last_round)) is None:
             return False
         for result in results:
             self._last_round = result.round

@@ -29,11 +29,17 @@ class Node(msgspec.Struct, frozen=True, kw_only=True):
 class Manifest(msgspec.Struct, frozen=True, kw_only=True):
     token: str
     coordinator: Node
+    standbys: list[Node] = []
     clinics: list[Node]
 
     @property
+    def servers(self) -> list[Node]:
+        """Any one of them may be the active coordinator."""
+        return [self.coordinator, *self.standbys]
+
+    @property
     def nodes(self) -> list[Node]:
-        return [self.coordinator, *self.clinics]
+        return [*self.servers, *self.clinics]
 
 
 def load_manifest(path: Path) -> Manifest:

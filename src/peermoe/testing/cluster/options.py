@@ -51,6 +51,7 @@ class ClusterOptions:
     note_format: NoteFormat = field(default_factory=NoteFormat)
     rounds: RoundConfig = field(default_factory=lambda: RoundConfig(interval_s=0))
     train: bool = True
+    standby_count: int = 0
     # Who enforces the rates and round trips: each node for itself, or the emulator outside the nodes.
     shape_links: bool = False
     emulate_links: bool = False
@@ -79,6 +80,10 @@ class ClusterOptions:
     @property
     def link_mode(self) -> LinkMode:
         return "emulated" if self.emulate_links else "self-paced" if self.shape_links else "unshaped"
+
+    @property
+    def standby_names(self) -> list[str]:
+        return [f"standby-{number}" for number in range(1, self.standby_count + 1)]
 
     def is_local(self, name: str) -> bool:
         return not self.machines or self.machines.get_host(name) == self.machines.local_host
@@ -119,5 +124,7 @@ def check_clinics(options: ClusterOptions, spec: ModelSpec) -> None:
     note_format = bind_columns(options.note_format, spec.columns or ())
     for clinic in options.clinics:
         check_clinic_name(clinic.name)
+        if clinic.name in options.standby_names:
+            raise InputError(f"the clinic name {clinic.name!r} is that of a standby; choose another")
         if clinic.data_directory:
             check_exports(clinic.data_directory, spec.labels, note_format)

@@ -56,7 +56,7 @@ class _NodeWriter:
         self._stored = stored
         self._vocabulary = network.write_vocabulary_override(files, stored.settings)
         self._authority = load_authority(files.ca_file, files.ca_key_file)
-        names = [COORDINATOR_NAME, *(clinic.name for clinic in options.clinics)]
+        names = [COORDINATOR_NAME, *(clinic.name for clinic in options.clinics), *options.standby_names]
         self._addresses = dict(zip(names, addresses.list_addresses(stored.address_blocks), strict=False))
         if options.emulate_links:
             for index, name in enumerate(names):
@@ -64,18 +64,18 @@ class _NodeWriter:
                 self._addresses[name] = addresses.NodeAddress(get_site_address(index), port)
         self.sites: dict[str, Site] = {}
 
-    def write_coordinator(self, rounds: RoundConfig) -> Node:
+    def write_coordinator(self, name: str, rounds: RoundConfig, api_port: int | None = None) -> Node:
         link = Link(self._options.server_mbps, self._options.server_mbps, inbound=True)
-        fields = self._create_common_fields(COORDINATOR_NAME, link, self._options.coordinator_api_port)
-        return self._write_node(
-            COORDINATOR_NAME, COORDINATOR_ROLE, CoordinatorConfig(**fields, rounds=rounds)
-        )
+        fields = self._create_common_fields(name, link, api_port)
+        return self._write_node(name, COORDINATOR_ROLE, CoordinatorConfig(**fields, rounds=rounds))
 
     def write_clinic(self, clinic: ClinicInput) -> Node:
         witness = self._stored.witness_hosts.get(clinic.name)
         config = ClinicConfig(
             **self._create_common_fields(clinic.name, clinic.link),
-            coordinator_addresses=[self._format_peer_address(COORDINATOR_NAME)],
+            coordinator_addresses=[
+                self._format_peer_address(name) for name in (COORDINATOR_NAME, *self._options.standby_names)
+            ],
             source_host=None if self._options.emulate_links else self._addresses[clinic.name].host,
             data_directory=clinic.data_directory,
             notes=self._options.note_format,
@@ -184,7 +184,9 @@ def provision_cluster(options: ClusterOptions, resources: ExitStack) -> Provisio
     if options.rounds.matching is not None:
         create_matcher(options.rounds.matching, spec)
     check_clinics(options, spec)
-    faults = resolve_targets(options.faults, [clinic.name for clinic in options.clinics], settings.seed)
+    faults = resolve_targets(
+        options.faults, [clinic.name for clinic in options.clinics], settings.seed, options.standby_names
+    )
     if (port := options.coordinator_api_port) and not addresses.is_port_free(port):
         raise InputError(f"cannot listen on --api-port {port}: the port is in use or not permitted")
 
@@ -196,7 +198,7 @@ def provision_cluster(options: ClusterOptions, resources: ExitStack) -> Provisio
     check_budget(genesis, len(options.clinics), rounds)
     stored.settings = settings
     stored.address_blocks = addresses.reserve_blocks(
-        len(options.clinics) + 1, stored.address_blocks, resources
+        len(options.clinics) + 1 + options.standby_count, stored.address_blocks, resources
     )
     network.store_network(files, stored)
 
@@ -204,5 +206,10 @@ def provision_cluster(options: ClusterOptions, resources: ExitStack) -> Provisio
     with ThreadPoolExecutor(_WRITER_COUNT) as executor:
         clinics = list(executor.map(writer.write_clinic, options.clinics))
     token = read_file(files.token_file).decode()
-    manifest = Manifest(token=token, coordinator=writer.write_coordinator(rounds), clinics=clinics)
+    manifest = Manifest(
+        token=token,
+        coordinator=writer.write_coordinator(COORDINATOR_NAME, rounds, options.coordinator_api_port),
+        standbys=[writer.write_coordinator(name, rounds) for name in options.standby_names],
+        clinics=clinics,
+    )
     return ProvisionedCluster(manifest, genesis, faults, settings.seed, list(writer.sites.values()))

@@ -14,6 +14,8 @@ from peermoe.errors import InputError
 from peermoe.text_files import read_text
 
 PAUSE_RANGE_S: Final = (5.0, 60.0)
+# Whichever coordinator is active when the fault begins.
+ACTIVE_SERVER: Final = "server"
 _RANDOM_PREFIX: Final = "random:"
 
 Seconds = Annotated[float, msgspec.Meta(ge=0)]
@@ -43,13 +45,15 @@ def load_faults(path: Path) -> list[Fault]:
         ) from error
 
 
-def _select_nodes(target: str, clinic_names: Sequence[str], generator: random.Random) -> list[str]:
-    if target in ("server", COORDINATOR_NAME):
-        return [COORDINATOR_NAME]
-    if target in clinic_names:
+def _select_nodes(
+    target: str, clinic_names: Sequence[str], standby_names: Sequence[str], generator: random.Random
+) -> list[str]:
+    if target == ACTIVE_SERVER:
+        return [ACTIVE_SERVER if standby_names else COORDINATOR_NAME]
+    if target in (COORDINATOR_NAME, *standby_names, *clinic_names):
         return [target]
     if not target.startswith(_RANDOM_PREFIX):
-        raise InputError(f"unknown fault target {target!r}; expected a clinic's name, server or random:0.05")
+        raise InputError(f"unknown fault target {target!r}; expected a node's name, server or random:0.05")
     try:
         fraction = float(target.removeprefix(_RANDOM_PREFIX))
     except ValueError:
@@ -59,13 +63,15 @@ def _select_nodes(target: str, clinic_names: Sequence[str], generator: random.Ra
     return generator.sample(clinic_names, max(1, round(fraction * len(clinic_names))))
 
 
-def resolve_targets(faults: Sequence[Fault], clinic_names: Sequence[str], seed: int) -> list[Fault]:
-    """Return one fault per affected node, with that node's name as its target."""
+def resolve_targets(
+    faults: Sequence[Fault], clinic_names: Sequence[str], seed: int, standby_names: Sequence[str] = ()
+) -> list[Fault]:
+    """Return one fault per affected node, with that node's name or ACTIVE_SERVER as its target."""
     generator = random.Random(f"faults/{seed}")
     return [
         msgspec.structs.replace(fault, target=name)
         for fault in faults
-        for name in _select_nodes(fault.target, clinic_names, generator)
+        for name in _select_nodes(fault.target, clinic_names, standby_names, generator)
     ]
 
 
