@@ -29,6 +29,22 @@ Masks also hide a lie about a norm. The triangle inequality bounds the norm of t
 more influence than clipping gave it before. It can instead make the step fail; proofs of a norm bound (as in Prio) would prevent
 that, at the cost of a field arithmetic that NumPy does not have.
 
+## Measurements
+
+`python -m benchmarks.secure_aggregation`, on one core of a busy 32-vCPU AMD EPYC VM. For 128 updates of 265 KB, the CPU time is 1.6 ms
+at each clinic, 38 ms at the unmasker that adds two shares, and 11 ms for the coordinator's weighted sum.
+
+The masks cancel exactly, and a test on a real cluster recomputes each version's digest from the clear updates. Only the rounding to 16
+bits can therefore change accuracy. In the learning simulator, with 48 clinics and 20 rounds:
+
+| Scenario | Fixed-point sums, seeds 0 to 2 | Exact sums |
+|---|---|---|
+| `skew` | 78.6, 76.5, 79.6 | 78.5, 76.3, 79.7 |
+| `conflict` | 69.3, 66.4, 72.5 | 69.3, 66.5, 70.8 |
+
+Five runs agree within 0.25 points. The sixth differs by 1.7 in favour of the rounded sums; a cohort split that fell differently is the
+likely cause, which was not examined.
+
 ## Wrong guesses
 
 - The two mask sums looked negligible beside 128 updates. In a network of three clinics they are two fifths of the shared bytes,

@@ -33,4 +33,6 @@ def test_a_restored_network_keeps_frozen_tensors_apart_and_answers_at_version_0(
     trainer = load_model(spec, settings.factory).create_trainer("clinic")
     shared = {**file.read_network_weights(spec, FROZEN), **file.read_network_weights(spec, SHARED)}
     batch, versions = trainer.route_texts(["chest pain"], shared), dict.fromkeys(restored.initial_digests, 0)
-    assert compute_predictions(trainer, ["chest pain"], batch, shared, weights, versions).abstain_reasons == [None]
+    assert compute_predictions(trainer, ["chest pain"], batch, shared, weights, versions).abstain_reasons == [
+        None
+    ]

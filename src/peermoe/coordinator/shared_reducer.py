@@ -31,7 +31,6 @@ from peermoe.transport.connection import Connection
 logger = logging.getLogger(__name__)
 
 _LOAD_ATTEMPTS = 3
-_REPORT_TIMEOUT_S = 1.0
 # Without a failure, two unmaskers each send a vector of an update's size.
 _MASK_SUM_COUNT = 2
 # Of the optional bytes. The rest is left for API requests.
@@ -71,6 +70,8 @@ class SharedReducer:
         self._update_layout = Layout({})
         # None for a clinic that declined, or whose offer was refused.
         self._updates: dict[str, _MaskedUpdate | None] = {}
+        # The optional bytes that are available to this round's updates and mask sums.
+        self._room_bytes = 0.0
         self._scheduler.shared_sample_size = None
 
     def handle_offer(self, clinic: str, offer: SharedOffer | None, round_number: int) -> None:
@@ -89,9 +90,11 @@ class SharedReducer:
             message = "its norms, exponents or scalars are inconsistent with the model"
             fleet.record_problem(fleet.members[clinic], round_number, "invalid_shared_update", message)
             return
-        # The meter's last reading may or may not include the accepted updates, so all of them count.
-        size, vector_count = 4 * layout.element_count, sum(map(bool, self._updates.values())) + 1
-        if size * (vector_count + _MASK_SUM_COUNT) > self._allowance.count_optional_bytes():
+        size, accepted = 4 * layout.element_count, list(filter(None, self._updates.values()))
+        # Later readings of the meter include the accepted updates, which must not count twice.
+        room_bytes = self._allowance.count_optional_bytes() + sum(item.transfer.received for item in accepted)
+        self._room_bytes = min(room_bytes, self._room_bytes) if accepted else room_bytes
+        if size * (len(accepted) + 1 + _MASK_SUM_COUNT) > self._room_bytes:
             fleet.problem_counts["shared_update_declined"] += 1
             return
         sources = [Source(self._sessions[clinic], None)]
@@ -274,7 +277,7 @@ class SharedReducer:
                 lambda: (
                     self._scheduler.round is current and machine.commit_shared(parent_version, weights.digest)
                 ),
-                _REPORT_TIMEOUT_S,
+                self._exchange.endpoint.detector.compute_timeout(),
             ):
                 return True
         return False
