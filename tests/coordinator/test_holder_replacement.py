@@ -20,7 +20,8 @@ def test_only_much_faster_peers_replace_the_first_holders(later_mbps, expected_p
             placement.add_peer(name)
             placement.join_group(name, SHARED)
         assert all(name.startswith("first") for name in placement.list_first_holders(SHARED))
-    placement.start_round()
+    for _ in range(2):
+        placement.start_round()
     assert [name.partition("-")[0] for name in placement.list_first_holders(SHARED)] == [expected_prefix] * 2
 
 

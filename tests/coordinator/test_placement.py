@@ -14,7 +14,9 @@ from tests.ledger.builders import create_genesis
 def create_empty_placement(fleet, encoding="int4"):
     """For 64 experts of 20 MB."""
     genesis = create_genesis(expert_count=64)
-    spec = replace(genesis.model, expert_shapes={"input": (385, 10816), "output": (10816, 77)})
+    spec = replace(
+        genesis.model, expert_shapes={"input": (385, 10816), "output": (10816, 77)}, update_rank=16
+    )
     return Placement(fleet, create_state(replace(genesis, model=spec)), UpdateCodec(spec, encoding))
 
 
@@ -68,7 +70,7 @@ def test_low_rank_cohorts_upload_to_their_roots_and_spares_are_idle_peers():
     assert all(len(roots[lineage]) == 3 and holders[lineage] == set(roots[lineage][:2]) for lineage in roots)
     assert {fleet.members[name].uplink_mbps for names in holders.values() for name in names} == {1000}
     assert max(placement.loads.values()) == 2
-    assert {placement.loads[names[2]] for names in roots.values()} == {1}
+    assert {placement.loads[names[2]] for names in roots.values()} == {0.5}
     placement.start_round()
     assert {lineage: placement.choose_roots(lineage, []) for lineage in holders} == roots
 
@@ -79,3 +81,20 @@ def test_too_few_reachable_peers_give_fewer_holders():
         fleet.members[name].is_live = False
     fleet.record_problem(fleet.members["clinic-4"], 1, "disk_full", "no space")
     assert [peer.name for peer in placement.rank_holders("clinic-0", 0)] == ["clinic-1"]
+
+
+def test_an_overloaded_holder_gives_up_groups_one_at_a_time():
+    fleet, placement = create_placement(200, encoding="lowrank")
+    hospitals = [member for member in fleet.members.values() if member.uplink_mbps == 1000]
+    for member in fleet.members.values():
+        member.is_live = member in hospitals[:2]
+    for lineage in range(20):
+        placement.rank_holders("author", lineage)
+    before = [set(placement.list_first_holders(lineage)) for lineage in range(20)]
+    for member in hospitals[2:]:
+        member.is_live = True
+        placement.add_peer(member.name)
+    placement.start_round()
+    assert all(holders & set(placement.list_first_holders(lineage)) for lineage, holders in enumerate(before))
+    placement.start_round()
+    assert max(placement.loads.values()) < 3

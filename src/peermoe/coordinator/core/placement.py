@@ -6,11 +6,13 @@ holders are the lineage's roots, so they have the parent and its remainder. See 
 """
 
 import heapq
+import math
 import zlib
 from collections import defaultdict
 from collections.abc import Collection, Sequence
 from dataclasses import dataclass, field
 from hashlib import blake2s
+from itertools import chain
 
 from peermoe.blobs.update_codec import UpdateCodec
 from peermoe.coordinator.core.fleet import Fleet
@@ -25,13 +27,15 @@ _MIN_GROUP_SIZE, _MAX_GROUP_SIZE = 24, 128
 _GROUP_LINK_RATIO = 0.2
 # Two holders and two spares: three remain when one of them is the author.
 _CANDIDATE_COUNT = 4
-# A new holder costs its group new connections, so only a much lower cost justifies one.
-_REPLACEMENT_COST_RATIO = 4
-# A group's uploads spread over the round, but its partial sum and step are on the critical path. That
-# transfer counts as several groups, so that a slow peer is chosen only when the fast ones are busy.
-_CRITICAL_PATH_LOAD = 3
-# Relaying the shared parts takes no sum.
-_SHARED_LOAD = 0.25
+# A new holder costs its group new connections and a remainder, so only a much lower cost justifies one.
+_REPLACEMENT_COST_RATIO = 1.5
+_MAX_SPARE_COST_RATIO = 4
+# Of the fastest peer's. A spare root on a slower uplink would delay the steps for which it stands in.
+_MIN_SPARE_UPLINK_SHARE = 0.1
+# Relative to a holder of a typical group. A spare root yields to holders, and the shared parts take no sum.
+_SPARE_LOAD_SHARE, _SHARED_LOAD = 0.5, 0.25
+# Loads are multiples of this, which float additions represent exactly.
+_LOAD_UNIT = 1 / 16
 # A holder's CPU time, as passes over an expert: one for each contribution, and more for the merge.
 _PASS_BYTES_PER_S, _MERGE_PASS_COUNT = 5e9, 40
 # Receiving and storing a contribution takes as long as a pass over this many bytes.
@@ -56,8 +60,9 @@ class _Group:
     active: set[str] = field(default_factory=set)
     size: int = 0
 
-    def get_loaded_peers(self) -> set[str]:
-        return {*self.candidates[:2], *filter(None, [self.spare])}
+    def get_loads(self) -> dict[str, float]:
+        spare_loads = {self.spare: _SPARE_LOAD_SHARE * self.load} if self.spare else {}
+        return dict.fromkeys(self.candidates[:2], self.load) | spare_loads
 
 
 class Placement:
@@ -65,7 +70,7 @@ class Placement:
         self._fleet = fleet
         self._state = state
         self._codec = codec
-        # peer -> the number of groups in which it is a holder or the spare root
+        # peer -> its work as a holder and spare root, in typical groups
         self.loads: dict[str, float] = defaultdict(float)
         self._groups: dict[int, list[_Group]] = defaultdict(list)
         self._memberships: dict[tuple[str, int], _Group] = {}
@@ -88,11 +93,13 @@ class Placement:
     def start_round(self) -> None:
         self._estimate_group_cost()
         for lineage, groups in self._groups.items():
-            for group in groups:
-                self._replace_slow_holders(group)
-                # Every clinic downloads the shared parts in every round.
-                if lineage != SHARED:
-                    group.size, group.active = len(group.active), set()
+            # Every clinic downloads the shared parts in every round.
+            for group in groups if lineage != SHARED else ():
+                group.size, group.active = len(group.active), set()
+                self._update_load(group)
+        # A large group is the first to get a fast peer that has become free.
+        for group in sorted(chain.from_iterable(self._groups.values()), key=lambda group: -group.load):
+            self._replace_slow_holder(group)
 
     def choose_peers(self, count: int, excluded: Collection[str]) -> list[str]:
         """Return up to `count` peers that can hold, by the time that one more group would take them."""
@@ -144,8 +151,7 @@ class Placement:
             group.member_count -= 1
             groups = self._groups[lineage]
             while groups and not groups[-1].member_count:
-                removed = groups.pop()
-                self._change_loads(removed.get_loaded_peers(), set(), removed.load)
+                self._change_loads(groups.pop().get_loads(), {})
 
     def list_first_holders(self, lineage: int) -> list[str]:
         groups = self._groups[lineage]
@@ -160,7 +166,7 @@ class Placement:
         roots = self._refresh_candidates(group)[:2]
         if len(roots) < 2:
             return roots
-        limit_s = _REPLACEMENT_COST_RATIO * max(map(self._estimate_spare_cost_s, roots))
+        limit_s = _MAX_SPARE_COST_RATIO * max(map(self._estimate_spare_cost_s, roots))
 
         def is_suitable(name: str) -> bool:
             return (
@@ -171,7 +177,7 @@ class Placement:
 
         # Any other peer has to download the parent's remainder.
         spare = next(filter(is_suitable, filter(None, (group.spare, *parent_holders))), None)
-        spare = spare or min(filter(is_suitable, self._peers), key=self._estimate_spare_cost_s, default=None)
+        spare = spare or min(filter(is_suitable, self._peers), key=self._rank_spare, default=None)
         if spare != group.spare:
             self._set_candidates(group, roots, spare)
         return [*roots, spare] if spare else roots
@@ -179,11 +185,11 @@ class Placement:
     def _estimate_group_cost(self) -> None:
         spec, members = self._state.genesis.model, self._fleet.members
         contribution_megabits = self._codec.typical_size / BYTES_PER_MEGABIT
-        best_mbps = max((members[name].bandwidth_mbps for name in self._peers), default=0)
-        limit = int(_GROUP_LINK_RATIO * best_mbps / contribution_megabits)
+        self._best_mbps = max((members[name].bandwidth_mbps for name in self._peers), default=0)
+        limit = int(_GROUP_LINK_RATIO * self._best_mbps / contribution_megabits)
         self._group_size_limit = min(max(limit, _MIN_GROUP_SIZE), _MAX_GROUP_SIZE)
         cohort_size = len(members) * spec.experts_per_round / spec.expert_count
-        group_size = min(max(cohort_size, 1), self._group_size_limit)
+        self._typical_group_size = group_size = min(max(cohort_size, 1), self._group_size_limit)
         file_size = self._codec.layout.file_size
         pass_bytes = (group_size + _MERGE_PASS_COUNT) * file_size + group_size * _CONTRIBUTION_OVERHEAD_BYTES
         self._group_cpu_s = pass_bytes / _PASS_BYTES_PER_S
@@ -194,38 +200,54 @@ class Placement:
         members = self._fleet.members
         self._heap = sorted(self._rank_peer(name) for name in self._peers if members[name].peer)
 
-    def _rank_peer(self, name: str) -> tuple[float, bytes, str]:
+    def _estimate_cost_s(self, name: str, load: float, total_load: float) -> float:
+        """Return when a peer with `total_load` has merged a group of `load`, if all seal together."""
         link_s = self._group_megabits / self._fleet.members[name].bandwidth_mbps
-        cost_s = (self.loads[name] + 1) * (self._group_cpu_s + link_s) + _CRITICAL_PATH_LOAD * link_s
+        return total_load * max(self._group_cpu_s, link_s) + load * link_s
+
+    def _rank_peer(self, name: str) -> tuple[float, bytes, str]:
+        cost_s = self._estimate_cost_s(name, 1, self.loads[name] + 1)
         # The hash breaks ties, so that the first names do not collect every role. Its order changes
         # with the load, or two peers would share all their groups, and forward them over one connection.
         return cost_s, blake2s(f"{name}/{self.loads[name]:g}".encode()).digest(), name
 
+    def _rank_spare(self, name: str) -> tuple[bool, float]:
+        is_slow = self._fleet.members[name].uplink_mbps < _MIN_SPARE_UPLINK_SHARE * self._best_mbps
+        return is_slow, self._estimate_spare_cost_s(name)
+
     def _estimate_spare_cost_s(self, name: str) -> float:
-        """A spare root only downloads, so its uplink does not matter."""
+        """A spare root uploads only when it stands in for another, and then only the step."""
         link_s = self._group_megabits / self._fleet.members[name].downlink_mbps
-        return (self.loads[name] + 1) * (self._group_cpu_s + link_s)
+        return (self.loads[name] + 1) * max(self._group_cpu_s, link_s)
 
     def _add_group(self, lineage: int) -> _Group:
         groups = self._groups[lineage]
         groups.append(group := _Group(len(groups), _SHARED_LOAD if lineage == SHARED else 1))
         if len(groups) == 1 and lineage != SHARED and (best := self.choose_peers(1, ())):
             # After a restart or a takeover, the previous roots have the remainder and the connections.
-            limit_s = _REPLACEMENT_COST_RATIO / 2 * self._rank_peer(best[0])[0]
+            limit_s = _REPLACEMENT_COST_RATIO * self._rank_peer(best[0])[0]
             holders = filter(self._fleet.can_hold, self._state.get_head(lineage).holders)
             self._set_candidates(
                 group, [name for name in holders if self._rank_peer(name)[0] <= limit_s][:2], None
             )
         return group
 
-    def _replace_slow_holders(self, group: _Group) -> None:
-        """A group that formed before the fast peers connected would otherwise keep its slow holders."""
+    def _update_load(self, group: _Group) -> None:
+        previous = group.get_loads()
+        load = (group.size + _MERGE_PASS_COUNT) / (self._typical_group_size + _MERGE_PASS_COUNT)
+        group.load = _LOAD_UNIT * math.ceil(load / _LOAD_UNIT)
+        self._change_loads(previous, group.get_loads())
+
+    def _replace_slow_holder(self, group: _Group) -> None:
+        """Replace at most one holder in a round, so that the other still has the remainder."""
         holders = group.candidates[:2]
-        if best := self.choose_peers(1, holders):
-            limit_s = _REPLACEMENT_COST_RATIO * self._rank_peer(best[0])[0]
-            kept = [name for name in holders if self._rank_peer(name)[0] <= limit_s]
-            if kept != holders:
-                self._set_candidates(group, kept, group.spare)
+        costs_s = {name: self._estimate_cost_s(name, group.load, self.loads[name]) for name in holders}
+        for name in self.choose_peers(_CANDIDATE_COUNT, holders):
+            costs_s[name] = self._estimate_cost_s(name, group.load, self.loads[name] + group.load)
+        slowest = max(holders, key=costs_s.__getitem__, default=None)
+        best = min((name for name in costs_s if name not in holders), key=costs_s.__getitem__, default=None)
+        if slowest and best and costs_s[slowest] > _REPLACEMENT_COST_RATIO * costs_s[best]:
+            self._set_candidates(group, [best if name == slowest else name for name in holders], group.spare)
 
     def _refresh_candidates(self, group: _Group) -> list[str]:
         can_hold = self._fleet.can_hold
@@ -237,15 +259,16 @@ class Placement:
 
     def _set_candidates(self, group: _Group, holders: list[str], spare: str | None) -> None:
         """Complete `holders` to a pair and its substitutes."""
-        previous = group.get_loaded_peers()
+        previous = group.get_loads()
         holders = holders + self.choose_peers(2 - len(holders), holders)
         group.spare = None if spare in holders else spare
         candidates = [*holders, *filter(None, [group.spare])]
-        self._change_loads(previous, set(candidates), group.load)
         group.candidates = candidates + self.choose_peers(_CANDIDATE_COUNT - len(candidates), candidates)
         group.rankings = ()
+        self._change_loads(previous, group.get_loads())
 
-    def _change_loads(self, previous: set[str], current: set[str], load: float) -> None:
-        for name in sorted(previous ^ current):
-            self.loads[name] += load if name in current else -load
-            heapq.heappush(self._heap, self._rank_peer(name))
+    def _change_loads(self, previous: dict[str, float], current: dict[str, float]) -> None:
+        for name in previous | current:
+            if change := current.get(name, 0) - previous.get(name, 0):
+                self.loads[name] += change
+                heapq.heappush(self._heap, self._rank_peer(name))
