@@ -24,9 +24,10 @@ def format_summary(report: Report) -> str:
     ratio = (
         "none (links not shaped)"
         if summary.median_bound_ratio is None
-        else f"{summary.median_bound_ratio:.2f} ({report.links} links)"
+        else f"{summary.median_bound_ratio:.2f}"
     )
     return (
+        f"links: {report.links}\n"
         f"start-up: {report.startup_s:.1f} s\n"
         f"memory per clinic: mean PSS {(report.mean_pss_bytes or 0) / 1e6:.1f} MB, "
         f"peak RSS {(report.peak_rss_bytes or 0) / 1e6:.1f} MB\n"
