@@ -24,11 +24,20 @@ class Credentials(Section, frozen=True, kw_only=True):
     key_file: Path
 
 
+class ApiTlsConfig(Section, frozen=True, kw_only=True):
+    """The certificate is for the name by which clients know this machine, from a CA that they trust."""
+
+    listen_address: Address
+    certificate_file: Path
+    key_file: Path
+
+
 class ApiConfig(Section, frozen=True, kw_only=True):
-    """The plain-HTTP API, which always binds to 127.0.0.1."""
+    """Plain HTTP always binds to 127.0.0.1. Any other address needs `tls`."""
 
     port: Annotated[int, Meta(ge=1, le=65535)]
     token_file: Path
+    tls: ApiTlsConfig | None = None
 
 
 class LinkConfig(Section, frozen=True, kw_only=True):

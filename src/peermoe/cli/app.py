@@ -27,6 +27,7 @@ _COMMANDS: Final = {
     "pause": "peermoe.cli.release:pause_training",
     "resume": "peermoe.cli.release:resume_training",
     "release": "peermoe.cli.release:manage_releases",
+    "token": "peermoe.cli.tokens:app",
     "rollback": "peermoe.cli.release:roll_back_model",
     "revoke": "peermoe.cli.revocation:revoke_nodes",
     "leave": "peermoe.cli.operation:leave_network",

@@ -7,8 +7,10 @@ import msgspec
 import typer
 
 from peermoe.cli import options
-from peermoe.config import ApiConfig, ClinicConfig, load_config
+from peermoe.config import ApiConfig, ApiTlsConfig, ClinicConfig, load_config
+from peermoe.enrolment.config_file import check_config
 from peermoe.enrolment.founding import write_api_token
+from peermoe.errors import InputError
 from peermoe.model.registry import resolve_factory
 from peermoe.serving.offline import OfflineServer
 from peermoe.testing.cluster.exit_codes import run_and_exit
@@ -34,6 +36,11 @@ def serve_model(
     ] = None,
     factory: Annotated[str | None, typer.Option(help="A custom model's factory.")] = None,
     encoder: options.EncoderOption = None,
+    listen: Annotated[
+        str | None, typer.Option(help="HOST:PORT of an HTTPS listener for other machines.")
+    ] = None,
+    tls_certificate: Annotated[Path | None, typer.Option(help="The PEM certificate of --listen.")] = None,
+    tls_key: Annotated[Path | None, typer.Option(help="The PEM key of --listen.")] = None,
 ) -> None:
     """Answer POST /v1/predict from an exported model, until SIGTERM or SIGINT."""
     clinic = load_config(config, ClinicConfig) if config else None
@@ -41,6 +48,12 @@ def serve_model(
     api = msgspec.structs.replace(
         api, port=port or api.port, token_file=(token_file or api.token_file).absolute()
     )
+    if listen and tls_certificate and tls_key:
+        tls = ApiTlsConfig(listen_address=listen, certificate_file=tls_certificate, key_file=tls_key)
+        check_config(tls)
+        api = msgspec.structs.replace(api, tls=tls)
+    elif listen or tls_certificate or tls_key:
+        raise InputError("--listen, --tls-certificate and --tls-key must be given together")
     factory = resolve_factory(factory, Path.cwd()) if factory else clinic.model_factory if clinic else None
     server = OfflineServer(model_file, factory, encoder or (clinic.encoder_directory if clinic else None))
     if not api.token_file.exists():

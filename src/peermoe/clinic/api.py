@@ -14,11 +14,14 @@ from peermoe.clinic.node import ClinicNode
 from peermoe.errors import RefusalError
 from peermoe.ledger.records import format_contribution_id, format_expert
 from peermoe.model.protocol import SHARED
+from peermoe.protocol.answers import SavedContribution, ServedExpert, ServedExperts
 from peermoe.protocol.control import Declaration, ExampleCount, Leave
 from peermoe.serving.api import PredictionApi, VersionNumber, parse_expert, send_parts
 from peermoe.serving.prediction import Predictor
 from peermoe.serving.versions import Label, ServedVersion
+from peermoe.transport.api_operations import BINARY, Operation
 from peermoe.transport.api_server import ApiServer, create_json_response, decode_query, read_body
+from peermoe.transport.api_tokens import Scope
 
 _LEAVE_TIMEOUT_S = 600.0
 
@@ -56,6 +59,7 @@ class ClinicApi:
         )
         prediction = PredictionApi(spec, self._predictor, model.wait_until_readable, node.config.notes)
         self.server = ApiServer(node.config, node.endpoint, self._get_metrics)
+        self.server.check_ready = model.check_caught_up
         self.server.application.add_routes(
             [
                 web.get("/v1/status", self._get_status),
@@ -95,6 +99,7 @@ class ClinicApi:
         expert, query = self._parse_expert(request), decode_query(request, _ReadQuery)
         return expert, await self._node.model.read_version(expert, query.min_version)
 
+    @Operation("The clinic's state", (Scope.MONITOR,), is_polled=True)
     async def _get_status(self, _: web.Request) -> web.Response:
         link = self._context.link
         if link.is_revoked and link.joined_sequence is None:
@@ -108,22 +113,45 @@ class ClinicApi:
             {"name": self._context.name, "detail": detail, **await self._get_metrics()}
         )
 
+    @Operation(
+        "Every served version",
+        (Scope.PREDICT, Scope.CONTRIBUTE, Scope.MONITOR),
+        ServedExperts,
+        is_polled=True,
+    )
     async def _list_experts(self, _: web.Request) -> web.Response:
         labels = self._node.model.list_labels()
         experts = [*range(self._context.genesis.model.expert_count), SHARED]
         return create_json_response({"experts": [_describe_version(e, labels[e]) for e in experts]})
 
+    @Operation(
+        "One served version",
+        (Scope.PREDICT, Scope.CONTRIBUTE, Scope.MONITOR),
+        ServedExpert,
+        query=_ReadQuery,
+        is_polled=True,
+    )
     async def _get_expert(self, request: web.Request) -> web.Response:
         return create_json_response(_describe_version(*await self._load_requested(request)))
 
+    @Operation("A version's weights, as safetensors", (Scope.CONTRIBUTE,), BINARY, query=_ReadQuery)
     async def _get_weights(self, request: web.Request) -> web.StreamResponse:
         _, served = await self._load_requested(request)
         headers = {"X-Version": str(served.version), "X-Digest": served.digest}
         return await send_parts(request, [served.weights], "application/octet-stream", headers)
 
+    @Operation("The digests of the blobs held", (Scope.MONITOR,), is_polled=True)
     async def _list_blobs(self, _: web.Request) -> web.Response:
         return create_json_response({"blobs": sorted({pin.digest for pin in self._context.store.pins})})
 
+    @Operation(
+        "Save a safetensors delta",
+        (Scope.CONTRIBUTE,),
+        SavedContribution,
+        BINARY,
+        _ContributionQuery,
+        (201, 200),
+    )
     async def _save_contribution(self, request: web.Request) -> web.Response:
         context, expert = self._context, self._parse_expert(request)
         if expert == SHARED:
@@ -159,11 +187,13 @@ class ClinicApi:
         except ValueError as error:
             raise RefusalError("invalid_delta", str(error)) from error
 
+    @Operation("Export the model", answer=BINARY, query=_ExportQuery)
     async def _export_model(self, request: web.Request) -> web.StreamResponse:
         export = await export_model(self._node, decode_query(request, _ExportQuery).scope == "personal")
         headers = {"X-Own-Cohorts": export.own_cohorts} if export.own_cohorts else None
         return await send_parts(request, export.parts, "application/octet-stream", headers)
 
+    @Operation("Hand over the replicas and leave the network")
     async def _leave_network(self, _: web.Request) -> web.Response:
         """Answered once the replicas have moved, the contributions are merged and the key is revoked."""
         node, link = self._node, self._context.link

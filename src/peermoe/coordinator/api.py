@@ -8,13 +8,15 @@ import msgspec
 from aiohttp import web
 
 from peermoe.coordinator.core.views import describe_fleet
-from peermoe.coordinator.dashboard.routes import STATIC_FILES, Dashboard
+from peermoe.coordinator.dashboard.routes import Dashboard
 from peermoe.coordinator.release_api import ReleaseApi
 from peermoe.coordinator.service import CoordinatorService
 from peermoe.errors import RefusalError
 from peermoe.ledger.records import format_record
 from peermoe.protocol.reports import FleetView, Status
+from peermoe.transport.api_operations import Operation
 from peermoe.transport.api_server import ApiServer, create_json_response, decode_body, decode_query
+from peermoe.transport.api_tokens import Scope
 
 _PAGE_BYTES = 256 << 10
 # A commit that takes longer than this is reported as an outage.
@@ -51,7 +53,7 @@ class CoordinatorApi:
                 *Dashboard(service.results, self._build_status, self._build_fleet).list_routes(),
             ]
         )
-        self.server.public_paths.update(STATIC_FILES)
+        self.server.check_ready = service.get_machine
 
     def _build_status(self) -> Status:
         service = self._service
@@ -95,6 +97,7 @@ class CoordinatorApi:
             fields = msgspec.structs.asdict(status)
             metrics |= {name: value for name, value in fields.items() if isinstance(value, int | float)}
             del metrics["server_bytes"]
+            metrics["round_deadline_seconds"] = metrics.pop("round_deadline_s")
             metrics |= {"ready": 1, "connected_witness_count": len(status.connected_witnesses)}
             metrics["problems_total"] = self._service.get_machine().fleet.problem_counts.total()
         if self._service.results:
@@ -104,16 +107,27 @@ class CoordinatorApi:
             metrics["last_round_peer_bytes"] = sum(clinic.upload_bytes for clinic in result.clinics.values())
         return metrics
 
+    @Operation(
+        "The round and the ledger's position", (Scope.MONITOR,), Status, query=_StatusQuery, is_polled=True
+    )
     async def _get_status(self, request: web.Request) -> web.Response:
         is_confirmed = decode_query(request, _StatusQuery).confirm
         return create_json_response(await self._confirm_status() if is_confirmed else self._build_status())
 
+    @Operation("The next page of ledger records", (Scope.MONITOR,), query=_Page, is_polled=True)
     async def _get_records(self, request: web.Request) -> web.Response:
         after = decode_query(request, _Page).after
         self._service.get_machine()
         records = await self._service.archive.read_records(after, _PAGE_BYTES)
         return create_json_response({"records": [format_record(*pair) for pair in records]})
 
+    @Operation(
+        "The next page of the hash chain",
+        (Scope.MONITOR,),
+        "application/msgpack",
+        query=_Page,
+        is_polled=True,
+    )
     async def _get_batches(self, request: web.Request) -> web.Response:
         """The hash chain itself, as MessagePack: the batches after the index `after`."""
         after = decode_query(request, _Page).after
@@ -121,12 +135,14 @@ class CoordinatorApi:
         batches = await self._service.archive.read_batches(after + 1, 4 * _PAGE_BYTES)
         return web.Response(body=msgspec.msgpack.encode(batches), content_type="application/msgpack")
 
+    @Operation("Timings of recent rounds", (Scope.MONITOR,), query=_Page, is_polled=True)
     async def _get_rounds(self, request: web.Request) -> web.Response:
         after = decode_query(request, _Page).after
         return create_json_response(
             {"rounds": [result for result in self._service.results if result.round > after]}
         )
 
+    @Operation("Clinics, lineages and repairs", (Scope.MONITOR,), FleetView, is_polled=True)
     async def _get_fleet(self, _: web.Request) -> web.Response:
         subjects = await self._service.list_under_replicated()
         view = await self._build_fleet()
@@ -143,6 +159,7 @@ class CoordinatorApi:
             view.lineages = []
         return view
 
+    @Operation("Revoke a clinic or a witness", body=_Revocation)
     async def _revoke_node(self, request: web.Request) -> web.Response:
         body = await decode_body(request, _Revocation)
         machine = self._service.get_machine()

@@ -12,7 +12,9 @@ from peermoe.errors import RefusalError
 from peermoe.ledger.records import format_record
 from peermoe.ledger.releases import Release
 from peermoe.protocol.reports import ReleaseView
+from peermoe.transport.api_operations import Operation
 from peermoe.transport.api_server import create_json_response, decode_body
+from peermoe.transport.api_tokens import Scope
 
 _ROLLBACK_RETRY_S = 0.5
 _HOLDER_ATTEMPTS = 120
@@ -52,6 +54,7 @@ class ReleaseApi:
         await self._service.wait_for_commit()
         return create_json_response(content)
 
+    @Operation("Pause or resume training")
     async def _set_paused(self, request: web.Request) -> web.Response:
         machine = self._service.get_machine()
         releases.set_training_paused(machine.context, request.path == "/v1/pause")
@@ -63,20 +66,24 @@ class ReleaseApi:
         }
         return await self._answer_after_commit(answer)
 
+    @Operation("Named releases and daily checkpoints", (Scope.MONITOR,))
     async def _list_releases(self, _: web.Request) -> web.Response:
         items = self._service.get_machine().state.releases.by_name.items()
         return await self._answer_after_commit({"releases": [_describe_release(*item) for item in items]})
 
+    @Operation("Keep the current model under a name", answer=ReleaseView, body=_NewRelease)
     async def _create_release(self, request: web.Request) -> web.Response:
         name = (await decode_body(request, _NewRelease)).name
         machine = self._service.get_machine()
         releases.create_release(machine.context, name, machine.scheduler.get_wall_time())
         return await self._answer_after_commit(_describe_release(name, machine.state.releases.by_name[name]))
 
+    @Operation("Stop keeping a release")
     async def _delete_release(self, request: web.Request) -> web.Response:
         releases.delete_release(self._service.get_machine().context, request.match_info["name"])
         return await self._answer_after_commit({})
 
+    @Operation("Republish the model of a round or a release", body=_Rollback)
     async def _roll_back_model(self, request: web.Request) -> web.Response:
         body = await decode_body(request, _Rollback)
         if (body.round is None) == (body.release is None):

@@ -31,7 +31,8 @@ _COMMENTS: Final = {
     "disk_limit_mb": "Above this size of stored blobs the node refuses new replicas.",
     "credentials": "The node's identity. Keep the key private, and outside state_directory.",
     "witness": "This node also keeps a copy of the ledger, under these credentials.",
-    "api": "Plain HTTP on 127.0.0.1. Requests need 'Authorization: Bearer <content of token_file>'.",
+    "api": "Plain HTTP on 127.0.0.1. Requests need 'Authorization: Bearer <content of token_file>'.\n"
+    "# Other machines need an [api.tls] table with listen_address, certificate_file and key_file.",
     "link": "The rates guide the placement of replicas. With enforce = true they are also a bandwidth cap.",
     "notes": "The exports' columns and character encoding. Several text columns are joined.",
     "rounds": "A round opens every interval_s, once minimum_clinics are connected.",
@@ -67,7 +68,7 @@ def _convert_to_builtins(section: Section, base_directory: Path) -> dict[str, An
     return dict(msgspec.to_builtins(section, enc_hook=encode_path))
 
 
-def check_config(config: NodeConfig) -> None:
+def check_config(config: Section) -> None:
     """Apply the constraints that msgspec checks only when it decodes."""
     try:
         msgspec.convert(

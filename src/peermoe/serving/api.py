@@ -14,8 +14,11 @@ from peermoe.data.schema import bind_columns, join_records
 from peermoe.errors import InputError, RefusalError
 from peermoe.ledger.records import format_expert
 from peermoe.model.protocol import SHARED, ModelSpec
+from peermoe.protocol.answers import Predictions
 from peermoe.serving.prediction import Predictor
+from peermoe.transport.api_operations import Operation
 from peermoe.transport.api_server import create_json_response, decode_body
+from peermoe.transport.api_tokens import Scope
 
 _MAX_PREDICT_BYTES = 32 << 20
 _MAX_TEXTS = 100_000
@@ -81,6 +84,7 @@ class PredictionApi:
     def list_routes(self) -> list[web.RouteDef]:
         return [web.post("/v1/predict", self.answer_request), web.get("/v1/schema", self._get_schema)]
 
+    @Operation("Predict `texts` or `records`", (Scope.PREDICT,), Predictions, _PredictBody)
     async def answer_request(self, request: web.Request) -> web.StreamResponse:
         is_large = _MAX_CONCURRENT_BODY_BYTES < (request.content_length or 0) <= _MAX_PREDICT_BYTES
         async with self._large_request_lock if is_large else contextlib.nullcontext():
@@ -107,6 +111,7 @@ class PredictionApi:
             raise RefusalError("bad_request", str(error)) from None
         return texts
 
+    @Operation("The labels and the columns", (Scope.PREDICT, Scope.CONTRIBUTE, Scope.MONITOR))
     async def _get_schema(self, _: web.Request) -> web.Response:
         schema = {"labels": self._spec.labels, "columns": self._spec.columns or ()}
         return create_json_response(schema | msgspec.structs.asdict(self._note_format))

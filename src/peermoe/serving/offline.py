@@ -18,7 +18,9 @@ from peermoe.runtime.tasks import TaskOwner
 from peermoe.serving.api import PredictionApi
 from peermoe.serving.prediction import Predictor
 from peermoe.serving.versions import UNCONFIRMED, ServedVersion
+from peermoe.transport.api_operations import Operation
 from peermoe.transport.api_server import HttpServer, create_json_response
+from peermoe.transport.api_tokens import Scope
 
 logger = logging.getLogger(__name__)
 
@@ -74,6 +76,7 @@ class OfflineServer:
             "predicted_notes_total": self._predictor.note_count,
         }
 
+    @Operation("The model file and its versions", (Scope.MONITOR,), is_polled=True)
     async def _get_status(self, _: web.Request) -> web.Response:
         versions = {str(format_expert(expert)): served.version for expert, served in self._versions.items()}
         status = {"model_file": str(self._path), "sha256": self._sha256, "versions": versions}

@@ -1,9 +1,10 @@
-"""The loopback HTTP server: bearer token, JSON errors, metrics and fault injection."""
+"""A node's HTTP server: listeners, authorisation, JSON errors, the access log and metrics."""
 
 import asyncio
 import codecs
-import hmac
 import logging
+import ssl
+import time
 from collections.abc import Awaitable, Callable, Iterable, Mapping
 from typing import TypeVar
 
@@ -12,18 +13,21 @@ from aiohttp import web
 from aiohttp.http_exceptions import HttpProcessingError
 from aiohttp.typedefs import Handler
 from prometheus_client import CONTENT_TYPE_LATEST, CollectorRegistry, generate_latest
-from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
+from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric, UnknownMetricFamily
 from prometheus_client.process_collector import ProcessCollector
 from prometheus_client.registry import Collector
 
-from peermoe.config import ApiConfig, NodeConfig
+from peermoe.config import ApiConfig, ApiTlsConfig, NodeConfig, format_address, split_address
 from peermoe.errors import InputError, RefusalError
 from peermoe.runtime.crash_points import CrashPoint, armed_points
 from peermoe.runtime.tasks import TaskOwner
 from peermoe.runtime.timeouts import limit_running_time
+from peermoe.transport.api_operations import Operation, build_openapi, get_operation
+from peermoe.transport.api_tokens import Scope, Token, TokenStore
 from peermoe.transport.endpoint import Endpoint, PartitionScope
 
 logger = logging.getLogger(__name__)
+access_logger = logging.getLogger("peermoe.access")
 
 T = TypeVar("T")
 
@@ -34,6 +38,7 @@ _PARSER_ERRORS = (HttpProcessingError, web.RequestPayloadError)
 _STATUS_BY_CODE = {
     "bad_request": 400,
     "unauthorized": 401,
+    "insufficient_scope": 403,
     "not_found": 404,
     "unknown_expert": 404,
     "unknown_node": 404,
@@ -47,6 +52,8 @@ _STATUS_BY_CODE = {
     "request_too_large": 413,
     "invalid_delta": 422,
 }
+# By the last word of a name. Prometheus reserves `_count` for summaries, except in untyped metrics.
+_METRIC_FAMILIES = {"total": CounterMetricFamily, "count": UnknownMetricFamily}
 
 
 class _Partition(msgspec.Struct):
@@ -109,43 +116,81 @@ async def decode_body(request: web.Request, body_type: type[T], max_bytes: int =
         raise RefusalError("bad_request", f"invalid JSON body: {error}") from error
 
 
+def _create_tls_context(config: ApiTlsConfig) -> ssl.SSLContext:
+    context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
+    try:
+        # Without a password, OpenSSL would prompt for that of an encrypted key.
+        context.load_cert_chain(config.certificate_file, config.key_file, password=b"")
+    except OSError as error:
+        raise InputError(f"cannot load {config.certificate_file} and {config.key_file}: {error}") from error
+    return context
+
+
+async def _start_site(runner: web.AppRunner, address: str, context: ssl.SSLContext | None) -> None:
+    try:
+        await web.TCPSite(runner, *split_address(address), ssl_context=context).start()
+    except (OSError, OverflowError) as error:
+        raise InputError(f"cannot serve the API on {address}: {error}") from error
+
+
+def _log_access(
+    request: web.Request, response: web.StreamResponse, token: Token | None, duration_s: float
+) -> None:
+    """Only the route's pattern is logged, because a client can put a note into a path or a query."""
+    resource = request.match_info.route.resource
+    route = f"{request.method} {resource.canonical}" if resource else "unknown route"
+    fields = {
+        "status": response.status,
+        "token": token and token.name,
+        "client": request.remote,
+        "request_bytes": request.content_length,
+        "response_bytes": response.content_length,
+        "duration_ms": round(1000 * duration_s, 1),
+    }
+    access_logger.info(route, extra={"fields": fields})
+
+
 class HttpServer(Collector):
     """`get_metrics` returns gauges, and counters under names that end in `_total`."""
 
     def __init__(self, config: ApiConfig, get_metrics: Callable[[], Awaitable[Mapping[str, float]]]) -> None:
-        try:
-            self._authorization = b"Bearer " + config.token_file.read_bytes().strip()
-        except OSError as error:
-            raise InputError(f"cannot read the API token: {error}") from error
-        if self._authorization == b"Bearer ":
-            raise InputError(f"the API token file {config.token_file} is empty")
-        self._port = config.port
+        # Raises RefusalError while the node cannot do its work.
+        self.check_ready: Callable[[], object] = lambda: None
+        self._config = config
+        self._tokens = TokenStore(config.token_file)
         self._get_metrics = get_metrics
         self._metrics: Mapping[str, float] = {}
         self._api_bytes = 0
-        # Static pages, which hold no data and need no token.
-        self.public_paths: set[str] = set()
 
         @web.middleware
         async def guard_request(request: web.Request, handler: Handler) -> web.StreamResponse:
-            response = await self._answer_request(request, handler)
+            started_at, operation = time.monotonic(), get_operation(request.match_info.handler)
+            response, token = await self._answer_request(request, handler, operation)
+            if not operation.is_polled or response.status in (401, 403):
+                _log_access(request, response, token, time.monotonic() - started_at)
             self._api_bytes += (request.content_length or 0) + (response.content_length or 0)
             return response
 
         self.application = web.Application(middlewares=[guard_request])
-        self.application.router.add_get("/metrics", self._serve_metrics)
+        self.application.add_routes(
+            [
+                web.get("/healthz", self._get_health),
+                web.get("/readyz", self._get_readiness),
+                web.get("/openapi.json", self._get_openapi),
+                web.get("/metrics", self._serve_metrics),
+            ]
+        )
 
     async def start_serving(self, tasks: TaskOwner) -> None:
         runner = await create_runner(self.application)
-        try:
-            await web.TCPSite(runner, "127.0.0.1", self._port).start()
-        except OSError as error:
-            raise InputError(f"cannot serve the API on 127.0.0.1:{self._port}: {error}") from error
+        await _start_site(runner, format_address("127.0.0.1", self._config.port), None)
+        if tls := self._config.tls:
+            await _start_site(runner, tls.listen_address, _create_tls_context(tls))
         tasks.start_service(self._clean_up_on_stop(runner))
 
     def collect(self) -> Iterable[Metric]:
         for name, value in {**self._metrics, "api_bytes_total": self._api_bytes}.items():
-            family = CounterMetricFamily if name.endswith("_total") else GaugeMetricFamily
+            family = _METRIC_FAMILIES.get(name.rpartition("_")[2], GaugeMetricFamily)
             yield family(f"peermoe_{name}", name.replace("_", " "), value)
 
     async def _clean_up_on_stop(self, runner: web.AppRunner) -> None:
@@ -158,13 +203,19 @@ class HttpServer(Collector):
     def _close_connections(self) -> None:
         """Called when the server stops, before it waits for the open requests."""
 
-    async def _answer_request(self, request: web.Request, handler: Handler) -> web.StreamResponse:
+    async def _answer_request(
+        self, request: web.Request, handler: Handler, operation: Operation
+    ) -> tuple[web.StreamResponse, Token | None]:
+        token = None
         try:
-            authorization = request.headers.get("Authorization", "").encode(errors="surrogateescape")
-            is_public = request.path in self.public_paths
-            if not is_public and not hmac.compare_digest(authorization, self._authorization):
-                raise RefusalError("unauthorized", "send the header 'Authorization: Bearer TOKEN'")
-            return await handler(request)
+            if operation.scopes is not None:
+                token = self._authenticate_request(request)
+                if not (operation.permits(token) or request.match_info.http_exception):
+                    scopes = " or ".join((*operation.scopes, Scope.ADMIN))
+                    raise RefusalError(
+                        "insufficient_scope", f"the token {token.name!r} lacks the scope {scopes}"
+                    )
+            return await handler(request), token
         except RefusalError as error:
             code, message, status = error.code, str(error), _STATUS_BY_CODE.get(error.code, 503)
         except web.HTTPException as error:
@@ -173,8 +224,33 @@ class HttpServer(Collector):
         except Exception:
             logger.exception("%s %s failed", request.method, request.path)
             code, message, status = "internal_error", "see the node's log", 500
-        return create_json_response({"error": code, "message": message}, status)
+        return create_json_response({"error": code, "message": message}, status), token
 
+    def _authenticate_request(self, request: web.Request) -> Token:
+        scheme, _, secret = request.headers.get("Authorization", "").partition(" ")
+        token = self._tokens.find_token(secret.encode(errors="surrogateescape"))
+        if token is None or scheme.lower() != "bearer":
+            raise RefusalError("unauthorized", "send the header 'Authorization: Bearer TOKEN'")
+        return token
+
+    @Operation("Whether the process answers", None, is_polled=True)
+    async def _get_health(self, _: web.Request) -> web.Response:
+        return create_json_response({"status": "ok"})
+
+    @Operation("Whether the node can predict, or coordinate", None, is_polled=True)
+    async def _get_readiness(self, _: web.Request) -> web.Response:
+        try:
+            self.check_ready()
+        except RefusalError as error:
+            # The reason may name other nodes, and this request has no token.
+            raise RefusalError(error.code, "the node is not ready; see /v1/status") from None
+        return create_json_response({"status": "ok"})
+
+    @Operation("This document", None)
+    async def _get_openapi(self, _: web.Request) -> web.Response:
+        return create_json_response(build_openapi(self.application.router))
+
+    @Operation("Prometheus metrics", (Scope.MONITOR,), "text/plain", is_polled=True)
     async def _serve_metrics(self, _: web.Request) -> web.Response:
         self._metrics = await self._get_metrics()
         registry = CollectorRegistry()
@@ -201,10 +277,12 @@ class ApiServer(HttpServer):
     def _close_connections(self) -> None:
         self._endpoint.close()
 
+    @Operation("Cut this node off", body=_Partition)
     async def _set_partition(self, request: web.Request) -> web.Response:
         self._endpoint.set_partition((await decode_body(request, _Partition)).scope)
         return create_json_response({})
 
+    @Operation("Crash this node at a protocol step", body=_Crash)
     async def _arm_crash_point(self, request: web.Request) -> web.Response:
         armed_points.add((await decode_body(request, _Crash)).point)
         return create_json_response({})

@@ -8,7 +8,9 @@ from aiohttp import web
 
 from peermoe.coordinator.dashboard.overview import RoundSummary, build_overview, summarise_round
 from peermoe.protocol.reports import FleetView, RoundResult, Status
+from peermoe.transport.api_operations import Operation
 from peermoe.transport.api_server import create_json_response
+from peermoe.transport.api_tokens import Scope
 
 # request path -> file name and content type
 STATIC_FILES: Final = {
@@ -43,6 +45,7 @@ class Dashboard:
             *(web.get(path, _get_static_file) for path in STATIC_FILES),
         ]
 
+    @Operation("What the dashboard shows", (Scope.MONITOR,), is_polled=True)
     async def _get_overview(self, _: web.Request) -> web.Response:
         status, fleet = self._build_status(), await self._build_fleet()
         self._summaries = {
@@ -53,6 +56,7 @@ class Dashboard:
         return create_json_response(build_overview(status, list(self._summaries.values()), fleet))
 
 
+@Operation("A file of the dashboard", None, "text/*")
 async def _get_static_file(request: web.Request) -> web.Response:
     name, content_type = STATIC_FILES[request.path]
     body = files(__package__).joinpath("static", name).read_bytes()

@@ -1,0 +1,43 @@
+"""A clinic's JSON answers, as the OpenAPI document describes them and the client returns them."""
+
+from typing import Literal
+
+import msgspec
+
+ExpertName = int | Literal["shared"]
+
+
+class ExpertVersion(msgspec.Struct, frozen=True):
+    expert: int
+    version: int
+
+
+class Prediction(msgspec.Struct, frozen=True):
+    """`label` is null, and `abstain_reason` is set, if the model has no basis for an answer."""
+
+    label: str | None
+    probabilities: dict[str, float]
+    experts: list[ExpertVersion]
+    abstain_reason: str | None = None
+
+
+class Predictions(msgspec.Struct, frozen=True):
+    predictions: list[Prediction]
+    shared_version: int
+
+
+class ServedExpert(msgspec.Struct, frozen=True):
+    expert: ExpertName
+    lineage: int
+    version: int
+    digest: str
+
+
+class ServedExperts(msgspec.Struct, frozen=True):
+    experts: list[ServedExpert]
+
+
+class SavedContribution(msgspec.Struct, frozen=True):
+    contribution_id: str
+    holders: tuple[str, ...]
+    sequence: int
