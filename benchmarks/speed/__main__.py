@@ -85,7 +85,7 @@ def main() -> None:
         run.add_argument(name)
     run.add_argument("--link-scale", type=float)
     run.add_argument("--paused-fraction", type=float)
-    run.add_argument("--release", help="a git revision whose nodes run instead of the working tree's")
+    run.add_argument("--release", help="a git revision or a checkout whose nodes run instead of these")
     run.add_argument("--seed", type=int, default=0)
     run.add_argument("--hosts", help="the coordinator's host, then the clinics' hosts, comma-separated")
     run.add_argument("--first-port", type=int, default=12000, help="with --hosts; one more for each node")

@@ -69,7 +69,7 @@ class _HostRun:
             state_directory,
         )
         self._manifest = running.cluster.manifest
-        self._servers = [node for node in self._manifest.nodes if node not in self._manifest.clinics]
+        self._servers = self._manifest.servers
         self._is_server_host = record.host == plan.server_host
         self._last_round = plan.preset.warm_up_round_count + plan.preset.round_count
         self._background_tasks: list[asyncio.Task[None]] = []

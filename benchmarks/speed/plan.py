@@ -1,5 +1,6 @@
 """The bundle that every machine of a run gets: the plan, and the network's keys and genesis record."""
 
+import shutil
 import subprocess
 import sys
 import time
@@ -75,6 +76,7 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
             model_overrides=parse_model_overrides(
                 preset.model, preset.model_options, None, preset.expert_size, preset.encoding, self.seed
             ),
+            standby_count=1 if preset.role_faults else 0,
             emulate_links=is_emulated,
             link_scale=preset.link_scale or 1,
             round_trip_range_ms=(20, 80) if is_emulated else (0, 0),
@@ -107,9 +109,12 @@ def write_notes(plan: Plan, host: str, data_directory: Path) -> None:
 
 def _extract_release(plan: Plan, options: ClusterOptions) -> None:
     directory = options.state_directory / RELEASE_NAME
-    directory.mkdir()
-    archive = subprocess.check_output(["git", "archive", f"{plan.preset.release}:src"])
-    subprocess.run(["tar", "-x"], input=archive, cwd=directory, check=True)
+    if Path(release := str(plan.preset.release)).is_dir():
+        shutil.copytree(Path(release, "src"), directory)
+    else:
+        directory.mkdir()
+        archive = subprocess.check_output(["git", "archive", f"{release}:src"])
+        subprocess.run(["tar", "-x"], input=archive, cwd=directory, check=True)
     arguments = [
         options.state_directory / "network" / "genesis.json",
         msgspec.json.encode(options.model_overrides),

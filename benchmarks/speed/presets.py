@@ -28,7 +28,7 @@ class Preset(msgspec.Struct, frozen=True, kw_only=True):
     reader_count: int = 0
     # One fault in every third round.
     role_faults: list[RoleFault] = []
-    # A git revision whose nodes run instead of the working tree's.
+    # A git revision or a checkout whose nodes run instead of the working tree's.
     release: str | None = None
     # figure -> its upper limit
     targets: dict[str, float] = {}
