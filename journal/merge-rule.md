@@ -29,3 +29,27 @@ labels are better explained as uniform draws; if so it reports 3% of its count. 
 
 Four bits lose nothing against float32. Two bits are within the noise too, and are the option for the slowest links. The ten clinics that
 sent 100-fold updates were the ten most often clipped.
+
+## Bounds from history
+
+**Problem.** A merge's own median bounds nothing when the merge has one contribution: one API delta of 1e12 took accuracy from 59%
+to 18% for good. In a pair the lower norm was the median, so a delta of norm 1e-9 cut its partner's coefficient to 3e-8.
+
+**Wrong guess:** clipping to 3 times a remembered median would be enough. On 12 clinics after 20 rounds (70.0%), one random
+delta on each expert cost nothing at the median norm, 1.6 points at 3 times, and 11 at 30 times. Deltas that shrink the weights
+cost 0, 1.1 and 50. And clipped deltas add up over merges. So an API outlier is cut to the median norm itself, and the k-th to 1/k² of
+it, which sums to 1.64. The count is per lineage, so more clinics do not help, and decays by a tenth with each ordinary merge.
+Trainers keep the plain clip: a clinic's first update of an expert is often five times the median.
+
+API deltas do not move a history that trainers have made, or an escalating series would raise its own limit. Without trainers they
+must, since a client may change its scale; the bound then follows by a factor of 3 a merge.
+
+**Refusal** is absolute (a root mean square of 256), not relative to the history. A relative limit would change with time, so one clinic
+could refuse what another goes on to save, and a converged network could lock out all updates after its data changes.
+
+The history is a field of `version_committed`. Deriving it during replay was simpler, but an existing ledger's snapshots would then
+differ from its replayed state. The price is that a network upgraded from 0.1.0 has no history until its trainers' next merge.
+An API contribution first waited a whole round for the first history, which is an hour by default; it now waits within the round.
+
+**Result** (a real cluster of 12 clinics, 15 rounds, one run). Before: 62.8%. A delta of 1e12 on every expert was refused. After 20
+further random deltas on each of the 64 experts, each a merge's only contribution, at scales from 0.03 to 100 a weight: 63.6%.

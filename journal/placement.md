@@ -22,3 +22,22 @@ coordinator sends only paths, a relay needs no notice, and a steady round opens 
   clinics changed holders in every round: at 1,000 clinics the round time p99 rose from 2.0 s in round 1 to 5.5 and 7.7 s
   (on a shared machine). Membership is now kept, and a group's size is the number that contributed in the last round.
 - Re-sorting all peers on each connection was quadratic: 10.7 CPU-seconds before the first round at 1,000 clinics.
+
+## Roots by CPU time
+
+With low-rank updates a group's bytes shrank 14-fold, but a merge still costs a core about 0.2 s plus 4 ms a contribution. Ranking
+by bandwidth left the hospitals with nearly all roles: at 200 clinics on one core each, their merges queued for up to 2 s while 50
+large clinics were idle. A peer's cost is now its load times the larger of a group's CPU and link time, plus the link time once
+more, and loads follow the groups' sizes. The busiest peer's merge time per round, calculated from the placements for Zipf cohorts:
+
+| Clinics, links | By bandwidth first | By time |
+|---|---|---|
+| 40, `reference` | 3.2 s | 2.3 s |
+| 200, `reference` | 2.4 s | 1.3 s |
+| 200, `firewalled` | 3.2 s | 2.6 s |
+| 1,000, `reference` | 1.6 s | 1.4 s |
+
+A spare root needs only a downlink, so spares go to idle large clinics. Ranked by downlink alone they went to town clinics, whose
+20 Mbps would then have to send the step after a failure; with a term for the uplink they went back to the hospitals. They now need
+a tenth of the fastest uplink. Half of a group uploads to each holder, which halves the first one's forwarding. Steps no longer
+return through a group's holders, but through each clinic's relay.

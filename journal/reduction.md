@@ -37,3 +37,52 @@ The dedicated machine then failed to confirm the gain at 1 MB (timings.md): on t
 each pair, inside the range of the repeats, and its worst round was shorter. `auto` was chosen on one run, which was too little. It
 differs from the tree only for cohorts of several hundred clinics with experts under 4 MB. It remains the default because the
 final check ran with it; unless further runs favour it, the default should return to `tree`.
+
+Stripes were then removed, with the `reduction` option: no run had shown a gain.
+
+## Low-rank contributions
+
+**Roofline** for one lineage of 128 contributions of 190 KB, on 1 Gbps and one core at 65 GFLOP/s (calculated from measured rates):
+
+| Resource | Work | Time |
+|---|---|---|
+| Downlink, uplink | 24 MB in, 12 MB forwarded, during the uploads | 0.19 s, 0.10 s |
+| Products | 2 x 5 million x 2,048 = 20 GFLOP | 0.32 s |
+| Memory | step, remainder, new weights and digests: about 20 passes over 20 MB | 0.13 s |
+| Disk | 30 MB and two fsyncs | 0.04 s |
+| Round trips | plan and result, with a ledger commit before the plan | 0.10 s |
+| A partial sum | encode, send 10 MB, decode, and two round trips | 0.21 s more |
+
+So a seal takes 0.59 s to commit if the products follow it, and 0.27 s if they precede it.
+
+**Designs,** measured from seal to commit on a real cluster: 128 clinics, one 20 MB expert, emulated `reference` links, training times
+spread evenly over 0.3 to 1.5 s, rounds 2 to 5 of one run each, on a shared machine with all cores busy.
+
+| Design | Seal to commit | Peer bytes |
+|---|---|---|
+| Groups of 24 with partial sums, as for dense updates | 0.99 to 1.13 s | 170 MB |
+| Upload to the roots; one batched product after the seal | 0.86 to 0.91 s | 47 MB |
+| The same, summed in batches during the uploads (the default) | 0.47 to 0.56 s | 47 MB |
+
+Wrong guess: summing during the uploads would gain little, because the last lineage's contributions arrive together. Training times
+differ so much between clinics that most arrive long before the slowest. With 384 contributors, in three groups, the default took 0.95 to
+1.22 s on the overloaded machine.
+
+The coordinator chooses the batches. Holders could instead accumulate exact integers in any order, but they would need each example count, a
+common grid known in advance, and a correction for every clipped term. A batch holds only contributions well inside the clipping
+limits, with weights that differ from their coefficients by the merge's common scale. If one is clipped after all, the plan omits its
+batch and the root starts again, so the merge rule is unchanged.
+
+Not built: finding the step from the factors, and folding them into the dense remainder after the commit. It needs five passes over
+88 MB of unpacked codes, about 0.15 s (calculated), which is more than the last batch costs, and it saves no CPU time.
+
+## Roots on one core
+
+On 40 clinics with one core each, a hospital that was also a root saved its own updates after 4 to 6 s instead of 2: early merges starved
+its trainer, and every lineage that it trains waited. An update has more stages ahead of it than a merge, so merges now wait for the
+root's training, for at most 2 s. Waiting by thread priority was rejected, because applying steps would then have starved the merges.
+
+When a holder was paused, each of its replacements downloaded a 10 MB remainder before it could start, and rounds had 150 to 250 MB more
+traffic. The spare now stands in for that round, and the new holder works at the spare's priority. Spares exist in networks of any size,
+so a lineage merges while both holders of its head are paused. A merge's inputs stay held until its spare has finished; they used to be
+released at the commit, under the spare's reads.
