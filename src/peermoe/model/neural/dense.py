@@ -10,8 +10,8 @@ from peermoe.model.builtin.solver import compute_probabilities, compute_residual
 from peermoe.model.factors import Factors
 from peermoe.model.protocol import Tensors, Vector
 
-# Activations of this size stay in a core's cache between the two layers.
-_BLOCK_SIZE: Final = 1 << 17
+# Hidden units per product. For a few notes, small blocks use the BLAS kernel that does not repack the weights.
+_SMALL_BLOCK_LENGTH, _LARGE_BLOCK_LENGTH, _MAX_SMALL_NOTE_COUNT = 256, 2048, 8
 _ITERATION_COUNT: Final = 4
 _HIDDEN_PROXIMAL: Final = 1.0
 
@@ -25,9 +25,10 @@ def compute_dense_logits(inputs: Vector, weights: Tensors) -> Vector:
     """Return logits of shape (labels, notes)."""
     hidden, output = weights["hidden"], weights["output"]
     logits = np.zeros((len(output), len(inputs)), np.float32)
-    unit_count = max(256, _BLOCK_SIZE // max(len(inputs), 1))
+    unit_count = _SMALL_BLOCK_LENGTH if len(inputs) <= _MAX_SMALL_NOTE_COUNT else _LARGE_BLOCK_LENGTH
+    columns = np.ascontiguousarray(inputs.T)
     for start in range(0, len(hidden), unit_count):
-        activations = hidden[start : start + unit_count] @ inputs.T
+        activations = hidden[start : start + unit_count] @ columns
         logits += output[:, start : start + unit_count] @ np.maximum(activations, 0, out=activations)
     return logits * _get_scale(weights)
 

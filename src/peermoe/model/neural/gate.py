@@ -19,8 +19,10 @@ from peermoe.model.protocol import Shapes, Tensors, Vector
 # Up to this shared update the word gate alone assigns notes to centroids, since its prototypes still move.
 _TAUGHT_UPDATE_COUNT: Final = 5
 # After this one the axes and the mean are fixed, because the experts' inputs depend on them.
-_FITTING_UPDATE_COUNT: Final = 8
-_WORD_WEIGHT: Final = 0.4
+_FITTING_UPDATE_COUNT: Final = 12
+_WORD_WEIGHT: Final = 0.1
+# Relative to the mean variance of a unit vector's elements.
+_VARIANCE_FLOOR: Final = 0.25
 _MIN_NOTE_COUNT: Final = 3
 
 
@@ -32,19 +34,24 @@ def is_unchanged(previous: Tensors, shared: Tensors) -> bool:
     return all(np.array_equal(previous[n], shared[n]) for n in ("centroids", "axes", "axis_variances"))
 
 
-def compute_inputs(embeddings: Embeddings | Vector, shared: Tensors) -> Vector:
-    """Centre, shrink every axis to the least of their variances, and scale to unit length."""
-    inputs = embeddings - shared["centroids"][GENERAL_EXPERT]
+def _shrink_axes(embeddings: Embeddings | Vector, shared: Tensors, exponent: float) -> Vector:
+    """Centre, divide each axis by its relative variance to the power `exponent`, and scale to unit length."""
+    vectors = embeddings - shared["centroids"][GENERAL_EXPERT]
     # The floor keeps a few distinct notes, whose least variance is zero, from losing every axis.
-    variances = shared["axis_variances"] + np.float32(1 / inputs.shape[1])
-    inputs -= (inputs @ shared["axes"].T * (1 - np.sqrt(variances.min() / variances))) @ shared["axes"]
-    return normalise_rows(inputs)
+    variances = shared["axis_variances"] + np.float32(_VARIANCE_FLOOR / vectors.shape[1])
+    vectors -= (vectors @ shared["axes"].T * (1 - (variances.min() / variances) ** exponent)) @ shared["axes"]
+    return normalise_rows(vectors)
 
 
-def route_notes(words: HashRows, inputs: Vector, shared: Tensors) -> Indices:
+def compute_inputs(embeddings: Embeddings, shared: Tensors) -> Vector:
+    """Return the dense networks' inputs."""
+    return _shrink_axes(embeddings, shared, 0.5)
+
+
+def route_notes(words: HashRows, embeddings: Embeddings, shared: Tensors) -> Indices:
     scores = gate.compute_gate_inputs(words, shared) @ shared["prototypes"].T
     if shared["update_count"][0] >= _TAUGHT_UPDATE_COUNT:
-        similarities = inputs @ compute_inputs(shared["centroids"], shared).T
+        similarities = _shrink_axes(embeddings, shared, 1) @ _shrink_axes(shared["centroids"], shared, 1).T
         scores = _WORD_WEIGHT * scores + similarities
     routes: Indices = scores.argmax(axis=1)
     return routes

@@ -29,7 +29,7 @@ class EmbeddedNotes(RoutedNotes):
 
 def route_embedded_notes(routed: RoutedNotes, embeddings: Embeddings, shared: Tensors) -> EmbeddedNotes:
     inputs = gate.compute_inputs(embeddings, shared)
-    routes = gate.route_notes(routed.features.words, inputs, shared)
+    routes = gate.route_notes(routed.features.words, embeddings, shared)
     return EmbeddedNotes(routed.features, routed.measurements, routed.terms, routes, inputs)
 
 
@@ -71,6 +71,9 @@ class NeuralNotes(Notes):
         super().__init__(texts, label_indices, columns, options)
         self.embeddings = embeddings
         self._shortened = Texts([_FIRST_PHRASE_PATTERN.sub("", text) for text in texts], columns, options)
+        # Every row has the bias term.
+        has_text = self._shortened.features.terms.lengths > 1
+        self.is_single_phrase = ~has_text & ~np.isfinite(self.measurements).any(axis=1)
         self._routing: _Routing | None = None
 
     def get_routed(self, shared: Tensors) -> EmbeddedNotes:

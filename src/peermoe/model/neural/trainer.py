@@ -25,10 +25,8 @@ from peermoe.model.protocol import SHARED, ExpertLoader, ModelSpec, RoutedBatch,
 _MAX_DENSE_NOTE_COUNT: Final = 192
 # Precisions of the prior on the output layer, and of the proximal term per note.
 _PRIOR_PRECISION: Final = 0.02
-_GENERAL_PROXIMAL: Final = 0.01
+_GENERAL_PROXIMAL: Final = 0.05
 _ROUTED_PROXIMAL: Final = 0.03
-# The first phrase usually words the complaint. Training some notes without its terms moves the complaint's
-# effect from those words to the experts, which an unseen wording still reaches through its embedding.
 _PHRASE_DROPOUT_RATE: Final = 1.0
 
 
@@ -74,21 +72,29 @@ class NeuralTrainer(BuiltinTrainer):
         self, round_number: int, shared: Tensors, experts: Sequence[int], load_expert: ExpertLoader
     ) -> _Solution:
         solution = super()._solve_round(round_number, shared, experts, load_expert)
+        if experts:
+            self._drop_first_phrases(solution, shared, load_expert)
+        return solution
+
+    def _drop_first_phrases(self, solution: _Solution, shared: Tensors, load_expert: ExpertLoader) -> None:
+        """Remove the first phrase's terms from the logits, whose residual the dense networks then fit.
+
+        That phrase usually words the complaint. Its effect so moves from those words to the experts, which an
+        unseen wording still reaches through its embedding.
+        """
+
+        def load_linear(expert: int) -> Tensors:
+            linear = (shared if expert == SHARED else load_expert(expert))["linear"]
+            return {"linear": linear + solution.deltas[expert] if expert in solution.deltas else linear}
+
         batch = solution.batch
-        draws = self._create_generator(round_number, "dropout").random(len(batch.rows))
-        positions = np.flatnonzero(draws < _PHRASE_DROPOUT_RATE)
-        if experts and len(positions):
-            rows, routes = batch.rows[positions], batch.routes[positions]
-
-            def load_linear(expert: int) -> Tensors:
-                linear = (shared if expert == SHARED else load_expert(expert))["linear"]
-                return {"linear": linear + solution.deltas[expert] if expert in solution.deltas else linear}
-
+        draws = self._create_generator(solution.round_number, "dropout").random(len(batch.rows))
+        positions = np.flatnonzero(~self._notes.is_single_phrase[batch.rows] & (draws < _PHRASE_DROPOUT_RATE))
+        if len(rows := batch.rows[positions]):
             terms = self._notes.get_shortened_terms(shared).select_rows(rows)
-            logits = compute_layer_logits(terms, routes, load_linear(SHARED), load_linear)
+            logits = compute_layer_logits(terms, batch.routes[positions], load_linear(SHARED), load_linear)
             self._add_dense_logits(logits, rows, shared, load_expert)
             batch.logits[:, positions] = logits.sum(axis=0)
-        return solution
 
     def _compute_batch_logits(self, batch: RoutedNotes, shared: Tensors, load_expert: ExpertLoader) -> Vector:
         assert isinstance(batch, EmbeddedNotes)
@@ -119,16 +125,22 @@ class NeuralTrainer(BuiltinTrainer):
         positions = np.flatnonzero(batch.get_expert_mask(expert))[:_MAX_DENSE_NOTE_COUNT]
         if not (self._is_dense_trained and len(positions) and gate.is_centred(shared)):
             return create_zero_deltas(weights)
-        logits, variances = batch.logits[:, positions], get_label_variances(shared)
+        rows, logits = batch.rows[positions], batch.logits[:, positions]
+        if expert == GENERAL_EXPERT:
+            # Where the embedding has seen all that the terms have, the general network must suffice by itself.
+            # Otherwise the terms memorise each note before it has learned from it.
+            is_alone = self._notes.is_single_phrase[rows]
+            logits[:, is_alone] = self._notes.get_dense_logits(rows[is_alone], shared, expert, weights)
+        initial_logits, variances = logits.copy(), get_label_variances(shared)
         deltas = compute_dense_deltas(
-            self._notes.get_routed(shared).inputs[batch.rows[positions]],
+            self._notes.get_routed(shared).inputs[rows],
             batch.labels[positions],
             logits,
             weights,
             get_label_basis(len(logits))[:, : len(variances)] * np.sqrt(variances),
             _PRIOR_PRECISION * compute_prior_scale(expert, shared),
-            _GENERAL_PROXIMAL if expert == GENERAL_EXPERT else _ROUTED_PROXIMAL,
+            _GENERAL_PROXIMAL / len(logits) if expert == GENERAL_EXPERT else _ROUTED_PROXIMAL,
         )
         # The next expert fits what this one leaves.
-        batch.logits[:, positions] = logits
+        batch.logits[:, positions] += logits - initial_logits
         return deltas
