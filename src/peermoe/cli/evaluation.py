@@ -91,6 +91,7 @@ def evaluate_model(
     ] = None,
     model_file: ModelFileOption = None,
     factory: FactoryOption = None,
+    encoder: options.EncoderOption = None,
     config: ConfigOption = None,
     cluster: ClusterOption = None,
     clinic: ClinicOption = None,
@@ -103,7 +104,7 @@ def evaluate_model(
     as_json: Annotated[bool, typer.Option("--json", help="Print one JSON object.")] = False,
 ) -> None:
     """Print accuracy, under-triage, calibration, abstentions and the confusion matrix."""
-    predictor = open_predictor(model_file, factory, config, cluster, clinic)
+    predictor = open_predictor(model_file, factory, config, cluster, clinic, encoder)
     labels, note_format = (
         predictor.labels,
         predictor.create_note_format(text_column, label_column, file_encoding),

@@ -33,7 +33,7 @@ from peermoe.ledger.witness import WitnessRequest
 from peermoe.model.export import ModelFile
 from peermoe.model.layout import ModelLayout
 from peermoe.model.protocol import SHARED, Tensors
-from peermoe.model.registry import load_model
+from peermoe.model.registry import load_clinic_model
 from peermoe.protocol import control
 from peermoe.protocol.link import compute_max_debt_bytes
 from peermoe.runtime.tasks import TaskOwner
@@ -73,7 +73,7 @@ class ClinicNode:
         if self.endpoint.identity.role != tls.CLINIC_ROLE:
             raise InputError(f"{config.credentials.certificate_file} is not a clinic's certificate")
         name, layout = self.endpoint.identity.name, ModelLayout(genesis.model)
-        self._definition = load_model(genesis.model, config.model_factory, config.vocabulary)
+        self._definition = load_clinic_model(genesis.model, config)
         self.spec = self._definition.spec
         self._initial_experts = {digest: expert for expert, digest in genesis.initial_digests.items()}
         codec = UpdateCodec(genesis.model, genesis.encoding)

@@ -10,7 +10,7 @@ from peermoe.model.builtin.solver import compute_probabilities, compute_residual
 from peermoe.model.factors import Factors
 from peermoe.model.protocol import Tensors, Vector
 
-# Hidden units per product. For a few notes, small blocks use the BLAS kernel that does not repack the weights.
+# Hidden units per product. For few notes, small blocks use a BLAS kernel that does not repack the weights.
 _SMALL_BLOCK_LENGTH, _LARGE_BLOCK_LENGTH, _MAX_SMALL_NOTE_COUNT = 256, 2048, 8
 _ITERATION_COUNT: Final = 4
 _HIDDEN_PROXIMAL: Final = 1.0

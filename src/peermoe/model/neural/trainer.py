@@ -127,7 +127,7 @@ class NeuralTrainer(BuiltinTrainer):
             return create_zero_deltas(weights)
         rows, logits = batch.rows[positions], batch.logits[:, positions]
         if expert == GENERAL_EXPERT:
-            # Where the embedding has seen all that the terms have, the general network must suffice by itself.
+            # Where the embedding has seen all that the terms have, the general network must suffice alone.
             # Otherwise the terms memorise each note before it has learned from it.
             is_alone = self._notes.is_single_phrase[rows]
             logits[:, is_alone] = self._notes.get_dense_logits(rows[is_alone], shared, expert, weights)
