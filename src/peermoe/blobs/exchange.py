@@ -2,8 +2,10 @@
 
 import asyncio
 import contextlib
+from collections import Counter
 from collections.abc import Awaitable, Callable, Iterator, Sequence
 from dataclasses import dataclass
+from functools import partial
 from typing import Final
 
 import numpy as np
@@ -33,9 +35,9 @@ class _Use:
 
 
 class _ServedFlow(TransferFlow):
-    def __init__(self, transfer: Transfer, request: Fetch, slots: dict["_ServedFlow", None]) -> None:
+    def __init__(self, transfer: Transfer, request: Fetch) -> None:
         super().__init__(transfer, request.offset, request.priority)
-        self._slots = slots
+        self.release_slot: Callable[[], None] = lambda: None
 
     def handle_priority_request(self, priority: int) -> None:
         super().handle_priority_request(priority)
@@ -43,7 +45,7 @@ class _ServedFlow(TransferFlow):
 
     def handle_end(self) -> None:
         super().handle_end()
-        self._slots.pop(self, None)
+        self.release_slot()
 
 
 class BlobExchange:
@@ -77,7 +79,8 @@ class BlobExchange:
         self._cache: dict[_Key, _Use] = {}
         self._cached_bytes = 0
         self._offers: dict[str, list[Offer]] = {}
-        self._slots: dict[_ServedFlow, None] = {}
+        # A slot is one peer's connection, with the number of large blobs that it is being sent.
+        self._slots: Counter[Connection] = Counter()
         tasks.start_service(self._sweep_periodically())
 
     def start_transfer(
@@ -164,7 +167,7 @@ class BlobExchange:
         # Background traffic leaves half of the slots to the round.
         limit = self._slot_count if request.priority < Priority.REPAIR else self._slot_count // 2
         needs_slot = request.size > SMALL_BLOB_BYTES
-        if needs_slot and len(self._slots) >= limit:
+        if needs_slot and connection not in self._slots and len(self._slots) >= limit:
             raise RefusalError(
                 "busy", f"all {limit} upload slots of {self.endpoint.identity.name} are in use"
             )
@@ -176,11 +179,17 @@ class BlobExchange:
             priority,
             access_key=request.access_key,
         )
-        flow = _ServedFlow(transfer, request, self._slots)
+        flow = _ServedFlow(transfer, request)
         if needs_slot:
-            self._slots[flow] = None
+            self._slots[connection] += 1
+            flow.release_slot = partial(self._release_slot, connection)
             self.peak_slot_count = max(self.peak_slot_count, len(self._slots))
         return flow
+
+    def _release_slot(self, connection: Connection) -> None:
+        self._slots[connection] -= 1
+        if not self._slots[connection]:
+            del self._slots[connection]
 
     def _find_complete(self, key: _Key, priority: int) -> Transfer | None:
         if cached := self._cache.pop(key, None):

@@ -9,7 +9,7 @@ from peermoe.blobs.access import PUBLIC, AccessKey
 from peermoe.blobs.plan import SumNode
 from peermoe.blobs.store import Digest, Pin
 from peermoe.transport.endpoint import Peer
-from peermoe.transport.frames import BACKGROUND_PRIORITY
+from peermoe.transport.frames import BACKGROUND_PRIORITY, DEFERRABLE_PRIORITY
 
 Count = Annotated[int, msgspec.Meta(ge=0)]
 PriorityValue = Annotated[int, msgspec.Meta(ge=1, le=255)]
@@ -25,7 +25,7 @@ class Priority(enum.IntEnum):
     SHARED_UPDATE = 100
     REPAIR = BACKGROUND_PRIORITY
     BACKLOG = 180
-    REFRESH = 200
+    REFRESH = DEFERRABLE_PRIORITY
 
 
 class Sources(msgspec.Struct, frozen=True, array_like=True, gc=False):

@@ -11,14 +11,17 @@ from typing import Final, NamedTuple
 # The queueing delay that counts as congestion. Below a third of it the queue counts as empty.
 _TARGET_DELAY_S: Final = 0.03
 _MIN_CONGESTED_SHARE: Final = 0.75
-_DRAIN_RATIO: Final = 0.85
+_DRAIN_RATIO: Final = 0.91
 _CRUISE_RATIO: Final = 0.99
 # A queue in the other direction delays acknowledgements too. This floor bounds what that mistake can cost.
 _MIN_PEAK_RATIO: Final = 0.75
 _FIRST_INCREASE: Final = 0.03
 _MAX_LAG_SHARE: Final = 0.1
 _INCREASE_GROWTH: Final = 1.4
-_HISTORY_LENGTH: Final = 100
+# In samples. A queue that drains in the other direction delivers acknowledgements faster than the link.
+_AVERAGE_LENGTH, _HISTORY_LENGTH = 5, 100
+# With this many busy connections the node is a relay or holder, whose bursts are too short to verify a rate.
+_MIN_BURST_FLOW_COUNT: Final = 4
 _MIN_BYTES_PER_S: Final = 8_000.0
 _MAX_BYTES_PER_S: Final = 1e10
 
@@ -28,6 +31,8 @@ class FlowSample(NamedTuple):
 
     queue_delay_s: float
     has_loss: bool
+    # Whether enough segments were acknowledged in this sample for the kernel's average to be current.
+    is_fresh: bool = True
 
 
 class CapacityEstimator:
@@ -36,7 +41,7 @@ class CapacityEstimator:
         self.bytes_per_s = max(initial_bytes_per_s, _MIN_BYTES_PER_S)
         self.is_congested = False
         self._delivered_rates: deque[float] = deque(maxlen=_HISTORY_LENGTH)
-        self._last_rate: float | None = None
+        self._recent_rates: deque[float] = deque(maxlen=_AVERAGE_LENGTH)
         self._last_delay_s = 0.0
         # The delivery rate at the last congestion, until the queue has drained.
         self._saturated_rate: float | None = None
@@ -45,25 +50,36 @@ class CapacityEstimator:
         self._has_saturated = False
 
     def end_burst(self) -> None:
-        self.is_congested, self._last_rate, self._last_delay_s = False, None, 0.0
+        self.is_congested, self._last_delay_s = False, 0.0
+        self._recent_rates.clear()
         self._resume_rate()
 
     def add_sample(self, sent_rate: float, delivered_rate: float, flows: Sequence[FlowSample]) -> None:
         """The rates are those of all connections together, in bytes per second since the last sample."""
-        rate = delivered_rate if self._last_rate is None else (delivered_rate + self._last_rate) / 2
-        self._last_rate = delivered_rate
-        self._delivered_rates.append(rate)
+        recent = self._recent_rates
+        recent.append(delivered_rate)
+        rate = sum(recent) / len(recent)
+        self._delivered_rates.append(sum(recent) / _AVERAGE_LENGTH)
         peak = max(self._delivered_rates)
         delay_s = sorted(flow.queue_delay_s for flow in flows)[len(flows) // 4] if flows else 0.0
-        congested = [flow for flow in flows if flow.has_loss or flow.queue_delay_s > _TARGET_DELAY_S]
-        is_limiting = sent_rate >= _MIN_PEAK_RATIO * self.bytes_per_s
-        # A single connection cannot show where its bottleneck is, and needs no ordering.
-        is_attributable = (len(flows) > 1 or is_limiting) and rate >= peak / 2
-        self.is_congested = is_attributable and len(congested) >= max(_MIN_CONGESTED_SHARE * len(flows), 1)
         trend_s, self._last_delay_s = delay_s - self._last_delay_s, delay_s
+        is_limiting = sent_rate >= _MIN_PEAK_RATIO * self.bytes_per_s
+        # Every connection passes this node's queue, so one that sees none proves that it is empty.
+        is_clear = any(
+            flow.is_fresh and not flow.has_loss and flow.queue_delay_s < _TARGET_DELAY_S / 3 for flow in flows
+        )
+        congested_count = sum(flow.has_loss or flow.queue_delay_s > _TARGET_DELAY_S for flow in flows)
+        # A single connection cannot show where its bottleneck is, and needs no ordering.
+        is_attributable = (len(flows) > 1 or is_limiting) and rate >= peak / 2 and not is_clear
+        self.is_congested = is_attributable and congested_count >= max(_MIN_CONGESTED_SHARE * len(flows), 1)
         if self.is_congested:
-            if trend_s > _TARGET_DELAY_S / 6 or not is_limiting or all(flow.has_loss for flow in flows):
-                self._saturated_rate = max(rate, _MIN_PEAK_RATIO * peak / _DRAIN_RATIO)
+            has_loss = 2 * sum(flow.has_loss for flow in flows) >= len(flows)
+            if trend_s > _TARGET_DELAY_S / 6 or not is_limiting or has_loss:
+                # A burst's first samples include its slow start.
+                measured_rate = rate if len(recent) == _AVERAGE_LENGTH else max(rate, delivered_rate)
+                self._saturated_rate = max(
+                    measured_rate, 0 if has_loss else _MIN_PEAK_RATIO * peak / _DRAIN_RATIO
+                )
                 self._set_rate(min(self.bytes_per_s, _DRAIN_RATIO * self._saturated_rate))
                 self._increase, self._has_saturated = _FIRST_INCREASE, True
             elif trend_s > -_TARGET_DELAY_S / 6:
@@ -71,6 +87,8 @@ class CapacityEstimator:
                 self._increase_rate(delivered_rate)
         elif self._saturated_rate:
             self._resume_rate()
+        elif is_limiting and is_clear and len(flows) >= _MIN_BURST_FLOW_COUNT:
+            self._increase_rate(self.bytes_per_s)
         elif is_limiting and (delay_s < _TARGET_DELAY_S / 3 or trend_s <= 0):
             self._increase_rate(delivered_rate)
 

@@ -54,7 +54,12 @@ class Endpoint:
         self._partition: PartitionScope = "none"
         self._closed_peer_bytes = 0
         uplink_rate, downlink_rate = link.uplink_mbps * 125_000, link.downlink_mbps * 125_000
-        uplink = Uplink(uplink_rate * (1 if link.enforce else _PAYLOAD_SHARE), is_capped=link.enforce)
+        downlink = Downlink(Pacer(downlink_rate) if link.enforce else None)
+        uplink = Uplink(
+            uplink_rate * (1 if link.enforce else _PAYLOAD_SHARE),
+            downlink.set_uplink_backlog,
+            is_capped=link.enforce,
+        )
         self.detector = FailureDetector(
             COORDINATOR_POLICY if self.identity.role == tls.COORDINATOR_ROLE else CLINIC_POLICY,
             lambda: uplink.estimator.is_congested,
@@ -62,7 +67,7 @@ class Endpoint:
         self.link = Link(
             Greeting(PROTOCOL_VERSION, network, downlink_rate if link.enforce else None),
             uplink,
-            Downlink(Pacer(downlink_rate) if link.enforce else None),
+            downlink,
             self.detector,
             Pacer(uplink_rate) if link.enforce else None,
             link.latency_ms / 1000,

@@ -16,6 +16,8 @@ PUSH_BIT: Final = 1 << 31
 CONTROL_PRIORITY: Final = 0
 # From this priority on, a flow yields the receiver's downlink to the receiver's more urgent downloads.
 BACKGROUND_PRIORITY: Final = 150
+# From this priority on, its acknowledgements also yield the receiver's uplink to a long, urgent upload.
+DEFERRABLE_PRIORITY: Final = 200
 LOWEST_PRIORITY: Final = 255
 
 

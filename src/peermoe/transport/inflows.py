@@ -9,7 +9,7 @@ from collections import Counter, deque
 from collections.abc import Callable
 from typing import Final
 
-from peermoe.transport.frames import BACKGROUND_PRIORITY, LOWEST_PRIORITY, PUSH_BIT, Kind
+from peermoe.transport.frames import BACKGROUND_PRIORITY, DEFERRABLE_PRIORITY, LOWEST_PRIORITY, PUSH_BIT, Kind
 from peermoe.transport.liveness import TICK_S
 from peermoe.transport.outflows import Outflows
 from peermoe.transport.pacer import Pacer
@@ -117,6 +117,7 @@ class Downlink:
         # Connections whose flows of a priority value and above fill the bandwidth cap's backlog.
         self._backlogged: dict[Inflows, int] = {}
         self._urgent_until = 0.0
+        self._is_uplink_backlogged = False
         self._period_end = 0.0
         self._period_bytes = self._period_urgent_bytes = self._peak_period_bytes = 0
         self._is_update_scheduled = self._is_timer_running = False
@@ -133,7 +134,12 @@ class Downlink:
         counts[inflows] += change
         if not counts[inflows]:
             del counts[inflows]
-        if self._limited or (self._urgent_counts and self._background_counts):
+        if self._limited or self._is_uplink_backlogged or (self._urgent_counts and self._background_counts):
+            self._schedule_update()
+
+    def set_uplink_backlog(self, is_backlogged: bool) -> None:
+        if is_backlogged != self._is_uplink_backlogged:
+            self._is_uplink_backlogged = is_backlogged
             self._schedule_update()
 
     def count_bytes(self, byte_count: int, is_urgent: bool) -> None:
@@ -173,6 +179,8 @@ class Downlink:
     def _update_limits(self) -> None:
         self._is_update_scheduled = False
         limits = dict.fromkeys(self._limited, LOWEST_PRIORITY)
+        if self._is_uplink_backlogged:
+            limits |= dict.fromkeys(self._background_counts, DEFERRABLE_PRIORITY - 1)
         if self._loop.time() < self._urgent_until:
             for inflows in self._background_counts:
                 if len(self._urgent_counts) > (inflows in self._urgent_counts):

@@ -25,6 +25,7 @@ _SENDER_PROBE_FACTOR: Final = 10
 _RETRANSMISSION_S: Final = 0.2
 # An answer that is later than this multiple of the margin ends a pause, and says nothing about load.
 _MAX_SAMPLE_RATIO: Final = 6
+_REPEAT_TICKS: Final = (1, 3)
 _MIN_OVERLOAD_COUNT: Final = 3
 _OVERLOAD_FACTOR: Final = 6
 _STALLED_TICK_S: Final = 20 * TICK_S
@@ -92,7 +93,7 @@ class Lease:
         self._detector = detector
         self._awaited_since = 0.0
         self._probe_backoff = 1
-        self._probe_offset = 0
+        self._probe_offset = self._suspect_ticks = 0
         self._statistics: TcpStatistics | None = None
 
     def renew(self) -> None:
@@ -127,6 +128,7 @@ class Lease:
 
     def send_probe(self, now: float) -> None:
         self.probed_at, self.silence_s, self.is_probe_delivered = now, 0.0, False
+        self._suspect_ticks = 0
         self._probe_backoff = min(self._probe_backoff + 1, _MAX_PROBE_BACKOFF)
         if statistics := self.target.read_statistics():
             # The kernel counts the SYN as an acknowledged byte.
@@ -134,6 +136,12 @@ class Lease:
             self.round_trip_s = statistics.round_trip_us / 1e6
         self._statistics = statistics
         self.target.send_probe()
+
+    def repeat_probe(self) -> None:
+        """A later segment repairs a lost probe or answer sooner than TCP's retransmission timer."""
+        self._suspect_ticks += 1
+        if self._suspect_ticks in _REPEAT_TICKS:
+            self.target.send_probe()
 
     def count_silence(self, duration_s: float) -> None:
         """Silence is counted in ticks: while this process is paused, an answer may be waiting unread."""
@@ -279,6 +287,7 @@ class FailureDetector:
             lease.count_silence(TICK_S)
             if lease.silence_s >= policy.margin_s / 2 + lease.round_trip_s:
                 suspects.append(lease)
+                lease.repeat_probe()
         self._detect_overload(now, sum(lease.is_probe_delivered for lease in suspects))
         overdue = [lease for lease in suspects if lease.silence_s > self._compute_limit(lease, now)]
         if overdue and policy.suspects_own_link and self.heard_at <= min(map(_get_probe_time, overdue)):

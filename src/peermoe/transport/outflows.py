@@ -8,7 +8,7 @@ from typing import Final
 import msgspec
 
 from peermoe.errors import RefusalError
-from peermoe.transport.frames import CONTROL_PRIORITY, HEADER, LOWEST_PRIORITY, Kind
+from peermoe.transport.frames import BACKGROUND_PRIORITY, CONTROL_PRIORITY, HEADER, LOWEST_PRIORITY, Kind
 from peermoe.transport.liveness import Lease
 from peermoe.transport.meter import TcpStatistics
 from peermoe.transport.pacer import Pacer, estimate_wire_bytes
@@ -154,6 +154,13 @@ class Outflows:
         if not self._peer_bytes_per_s and record_count * MAX_RECORD_BYTES != self._chunk_bytes:
             self._chunk_bytes = record_count * MAX_RECORD_BYTES
             self._stream.limit_unsent_bytes(self._chunk_bytes)
+
+    def count_urgent_bytes(self) -> int:
+        return sum(
+            flow.count_available_bytes()
+            for flow in self._available.values()
+            if flow.priority < BACKGROUND_PRIORITY
+        )
 
     def read_statistics(self) -> TcpStatistics | None:
         """The kernel's, with the bytes that this process still has to hand to it counted as unsent."""

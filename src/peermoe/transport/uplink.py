@@ -6,6 +6,7 @@ and not in the modem. A connection whose kernel queue is full is skipped, so a s
 
 import asyncio
 import operator
+from collections.abc import Callable
 from typing import TYPE_CHECKING, Final
 
 from peermoe.transport.capacity import CapacityEstimator, FlowSample
@@ -22,18 +23,26 @@ MAX_CHUNK_BYTES: Final = 256 << 10
 
 _MIN_CHUNK_BYTES: Final = 4 << 10
 _SAMPLE_S: Final = 2 * TICK_S
+# A download's acknowledgements take 2 to 4% of its rate. A shorter upload gains too little from their absence
+# to make up for the idle downlink.
+_LONG_BACKLOG_SAMPLES: Final = 15
 # The event loop serves other work after this many bytes.
 _MAX_FLUSH_BYTES: Final = 1 << 20
 # With fewer segments in flight, a delayed acknowledgement looks like a queue.
 _MIN_UNACKED_SEGMENTS: Final = 3
+_MIN_FRESH_SEGMENTS: Final = 32
 get_rank: Final = operator.attrgetter("rank")
 
 
 class Uplink:
-    def __init__(self, bytes_per_s: float, *, is_capped: bool) -> None:
-        """`bytes_per_s` is the cap, or else the first guess of the link's rate."""
+    def __init__(self, bytes_per_s: float, on_backlog: Callable[[bool], None], *, is_capped: bool) -> None:
+        """`bytes_per_s` is the cap, or else the first guess of the link's rate.
+
+        `on_backlog` is told whether urgent data will keep the link busy for a long time.
+        """
         self.estimator = CapacityEstimator(bytes_per_s)
         self._is_capped = is_capped
+        self._on_backlog = on_backlog
         self._loop = asyncio.get_running_loop()
         self._dirty: dict[Outflows, None] = {}
         self._ready: dict[Outflows, None] = {}
@@ -129,16 +138,24 @@ class Uplink:
             delivered_bytes += after.delivered_bytes - before.delivered_bytes
             outflows.adapt_chunk_size(after.delivery_bytes_per_s)
             if after.unacked_segments >= _MIN_UNACKED_SEGMENTS and after.sent_bytes > before.sent_bytes:
-                flows.append(
-                    FlowSample(after.queue_delay_s, after.retransmitted_bytes > before.retransmitted_bytes)
-                )
+                has_loss = after.retransmitted_bytes > before.retransmitted_bytes
+                is_fresh = after.acked_bytes - before.acked_bytes >= _MIN_FRESH_SEGMENTS * after.segment_bytes
+                flows.append(FlowSample(after.queue_delay_s, has_loss, is_fresh))
             if after.sent_bytes > before.sent_bytes and (after.unacked_segments or outflows in self._ready):
                 self._active[outflows] = after
         if not self._is_capped:
             elapsed_s = max(now - self._sampled_at, _SAMPLE_S)
             self.estimator.add_sample(self._sent_bytes / elapsed_s, delivered_bytes / elapsed_s, flows)
+        urgent_bytes = sum(outflows.count_urgent_bytes() for outflows in {*self._active, *self._ready})
+        is_saturated = (
+            2 * self._sent_bytes > self.estimator.bytes_per_s * _SAMPLE_S or self.estimator.is_congested
+        )
+        self._on_backlog(
+            is_saturated and urgent_bytes > _LONG_BACKLOG_SAMPLES * _SAMPLE_S * self.estimator.bytes_per_s
+        )
         self._sampled_at, self._sent_bytes = now, 0
         if self._active:
             self._loop.call_later(_SAMPLE_S, self._take_sample)
         else:
             self.estimator.end_burst()
+            self._on_backlog(False)
