@@ -26,3 +26,7 @@ four, so its second pause costs nothing.
 **A clinic supplies an export's weights.** Serving the file from the enrolment port would spare one option of `join`, but it sends every
 expert through the coordinator: in a network of five, a whole round's allowance. Networks whose initial weights cannot be computed already
 spread them by repair, so the feature is a genesis record with other digests and a second source for version 0.
+
+**A fault that the simulation found.** After a rollback from one release to its child, every clinic remembered the step between them, which its
+holders had long released. The holders wanted it too, and each waited for the other's download for ever. It showed in 2 of 250 random schedules and
+then in none of 450 after unrelated changes; a directed schedule failed at 10 of 12 seeds. A clinic now forgets its known steps at a rollback.

@@ -18,8 +18,9 @@ Versions behind the head were neither counted nor repaired, so a rollback failed
 Status polls must not break the byte allowance, so confirmations draw on a token bucket, and a read that cannot be afforded reports 1. The
 dashboard and the launcher poll all the time and decide nothing about disks, so they skip the confirmation.
 
-The ledger is scanned only after it has grown or a holder's state has changed; otherwise only the known deficits are checked. A scan every second
-would cost seconds of CPU in an hourly round in which nothing happens.
+The ledger's state is scanned only after a holder's state, or the set of lineages and releases, has changed; otherwise only the known deficits are
+checked. With 1,200 clinics, 9,600 unmerged contributions and 31 releases, a scan takes 18 ms, or 27 ms with 6 of 120 holders paused, and a check
+with no deficit 4 us. The first version also scanned after every new record, and distrusted every holder of a deficient blob: 101 ms per status poll.
 
 ## Rollback
 

@@ -45,6 +45,14 @@ bits can therefore change accuracy. In the learning simulator, with 48 clinics a
 Five runs agree within 0.25 points. The sixth differs by 1.7 in favour of the rounded sums; a cohort split that fell differently is the
 likely cause, which was not examined.
 
+On a real cluster of 24 clinics (`skew`, seed 5, 14 rounds, unshaped), the commits before and after masking ran alternately on a machine with a load
+average of 60 to 120, so the times show only that the difference is below the noise:
+
+| | Median p99 round time, three runs | Server bytes a round | Accuracy |
+|---|---|---|---|
+| Clear | 0.79, 0.87, 0.81 s | 4.32 MB | 69.6, 69.5, 69.4 |
+| Masked | 1.03, 0.67, 0.85 s | 4.59 MB | 69.7, 69.7, 69.9 |
+
 ## Wrong guesses
 
 - The two mask sums looked negligible beside 128 updates. In a network of three clinics they are two fifths of the shared bytes,

@@ -180,7 +180,7 @@ MUTATIONS = {
     ),
     "only-heads-repaired": Mutation(
         "system",
-        f"{_CORE}.repair.Repairer._list_held_versions",
+        f"{_CORE}.replicas.ReplicaIndex._list_held_versions",
         lambda original, *arguments: original(*arguments)[:1],
         ("read_replica_count", "lose_disk"),
     ),

@@ -38,7 +38,7 @@ class HolderConfirmation:
         repairer = self._machine.repairer
         if subjects := repairer.list_under_replicated():
             return subjects
-        connections = {name: self._sessions[name] for name in sorted(repairer.list_holders())}
+        connections = {name: self._sessions[name] for name in sorted(repairer.replicas.list_holders())}
         timeout_s = self._detector.compute_timeout()
         if not await self._reserve_bytes(len(connections) * _CONFIRMATION_BYTES, timeout_s):
             return ["unconfirmed: the byte allowance has no room to ask the holders; ask again later"]

@@ -43,6 +43,9 @@ class RefreshPlanner:
         if self.floors is None or head.version < (known.version if known else self.floors[expert]):
             return False
         self.heads[expert], steps = head, self._steps[expert]
+        if head.step_digest is None:
+            # A rollback can restore a version whose step its holders released long ago.
+            steps.clear()
         for step in head.list_steps():
             steps[step.digest] = step
         while len(steps) > MAX_STEP_COUNT:

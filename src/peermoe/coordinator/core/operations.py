@@ -33,7 +33,7 @@ def commit_revocation(context: Context, record: NodeRevoked) -> None:
 
 def has_obligations(context: Context, repairer: Repairer, clinic: str) -> bool:
     """Whether the clinic is still needed as a holder, or is the author of an unmerged contribution."""
-    return repairer.is_needed(clinic) or any(
+    return repairer.replicas.is_needed(clinic) or any(
         pending.record.clinic == clinic
         for chain in context.state.lineages.values()
         for pending in chain.pending.values()

@@ -1,6 +1,7 @@
 """Collects records, and the messages that may be sent once those records are committed."""
 
 from collections import defaultdict
+from collections.abc import Callable
 from typing import NamedTuple
 
 from peermoe.ledger.records import Record
@@ -21,12 +22,15 @@ class Outbox:
     def __init__(self, state: LedgerState) -> None:
         self.state = state
         self._records: list[Record] = []
+        # Called after each record is applied.
+        self.on_record: Callable[[Record], None] = lambda _: None
         self._needs_commit = False
         self._messages: dict[str, list[CoordinatorMessage]] = defaultdict(list)
 
     def append_record(self, record: Record) -> int:
         sequence = self.state.apply_record(record)
         self._records.append(record)
+        self.on_record(record)
         self._needs_commit = True
         return sequence
 
