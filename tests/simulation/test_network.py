@@ -1,13 +1,15 @@
 """Learning behaviour of the built-in model, matcher, codec and merge rule together."""
 
 import dataclasses
+import itertools
 
 import numpy as np
 import pytest
 
 from benchmarks.quality.cluster import run_cluster
-from benchmarks.quality.datasets import Clinic, generate_dataset
-from benchmarks.quality.federated import create_network, run_product
+from benchmarks.quality.datasets import CORRUPTIONS, Clinic, generate_dataset, generate_short_dataset
+from benchmarks.quality.federated import create_network, run_product, score_network
+from benchmarks.quality.hourly import run_changed_practice
 from peermoe.matching import create_matcher
 from peermoe.model.builtin import create_aggregator, create_spec, score_local_only
 from peermoe.simulation.network import Settings
@@ -70,21 +72,88 @@ def test_hundredfold_updates_are_attributed_and_cost_little(dataset, result):
     assert faulty["accuracy"] > result["accuracy"] - 4
 
 
-def test_a_clinic_with_random_labels_reports_a_small_weight(dataset):
+def test_clinics_with_broken_labels_report_a_small_weight(dataset):
     clinics = sorted(dataset.clinics, key=lambda clinic: -len(clinic.train_texts))
-    random_labels = np.random.default_rng(0).integers(5, size=len(clinics[3].train_labels))
-    clinics[3] = dataclasses.replace(clinics[3], train_labels=random_labels)
+    for index, corrupt in enumerate(CORRUPTIONS.values(), 4):
+        clinics[index] = dataclasses.replace(
+            clinics[index], train_labels=corrupt(clinics[index].train_labels)
+        )
     network = create_network(create_spec(dataset.labels), clinics, "usage", Settings())
-    for _ in range(3):
+    for _ in range(4):
         network.run_round()
     load_expert = network.export_experts().__getitem__
     weights = [
-        network.trainers[c.name].train_shared(4, network.shared, load_expert).example_count
+        network.trainers[c.name].train_shared(5, network.shared, load_expert).example_count
         / len(c.train_texts)
         for c in clinics
     ]
-    assert weights.pop(3) < 0.05
-    assert set(weights) == {1}
+    assert max(weights[4:7]) < 0.05
+    assert set(weights[:4] + weights[7:]) == {1}
+
+
+def test_a_new_complaint_gets_an_expert_and_other_notes_keep_theirs(dataset):
+    network = create_network(create_spec(dataset.labels), dataset.clinics, "usage", Settings())
+    for _ in range(6):
+        network.run_round()
+    trainer, known_texts = network.trainers[dataset.clinics[0].name], dataset.clinics[0].train_texts
+    known_routes = trainer.route_texts(known_texts, network.shared).experts
+    findings = itertools.product(
+        ("jellyfish sting", "stung by jellyfish"), ("welts", "tentacles", "vinegar applied")
+    )
+    # The vital signs and remarks of known notes would scatter the new ones over the experts.
+    new_texts = [
+        f"{a}. {b}. {text.rpartition('. ')[2]}" for (a, b), text in zip(findings, known_texts, strict=False)
+    ]
+    for clinic in dataset.clinics:
+        network.trainers[clinic.name].set_notes(
+            clinic.train_texts + new_texts, [*clinic.train_labels, *[0] * 6]
+        )
+    for _ in range(5):
+        network.run_round()
+    new_routes = trainer.route_texts(new_texts, network.shared).experts
+    assert not [route for route in known_routes if route in new_routes]
+    routes = trainer.route_texts(known_texts, network.shared).experts
+    assert np.mean([a == b for a, b in zip(routes, known_routes, strict=True)]) > 0.95
+    assert set(network.answer_texts(dataset.clinics[0].name, new_texts).label_indices) == {0}
+
+
+def test_a_clinic_that_changes_its_practice_serves_the_new_one(dataset):
+    result = run_changed_practice(dataset, round_count=8)
+    assert result["accuracy"] > result["before"] + 10
+    assert result["others"] > result["others_before"] - 0.5
+
+
+def test_an_export_sorted_by_label_is_no_change_of_practice(dataset):
+    clinic = max(dataset.clinics, key=lambda clinic: len(clinic.train_texts))
+    order = np.argsort(clinic.train_labels)
+    accuracies = []
+    network = create_network(
+        create_spec(dataset.labels, options={"max_training_note_count": 200}),
+        dataset.clinics,
+        "usage",
+        Settings(),
+    )
+    for _ in range(5):
+        network.run_round()
+    for rows in (np.sort(order), order):
+        network.add_clinic(
+            clinic.name, [clinic.train_texts[row] for row in rows], clinic.train_labels[rows].tolist()
+        )
+        network.trainers[clinic.name].personalise_model(
+            5, network.shared, network.export_experts().__getitem__
+        )
+        accuracies.append(score_network(network, [clinic])["accuracy"])
+    assert accuracies[1] > accuracies[0] - 3
+
+
+def test_short_noisy_rows_gain_from_columns_stay_calibrated_and_do_not_decline():
+    text, columns = (
+        run_product(generate_short_dataset(6, 0, has_columns), 30) for has_columns in (False, True)
+    )
+    assert columns["accuracy"] > text["accuracy"] + 4
+    for result in (text, columns):
+        assert result["calibration_error"] <= 0.07
+        assert result["accuracy"] >= max(accuracy for _, accuracy, *_ in result["curve"]) - 1
 
 
 @pytest.mark.parametrize(
@@ -92,9 +161,10 @@ def test_a_clinic_with_random_labels_reports_a_small_weight(dataset):
     [{"encoding": "int2"}, {"paused_fraction": 0.2}],
 )
 def test_alternatives_learn_too(dataset, result, arguments):
-    accuracy = run_product(dataset, round_count=6, **arguments)["accuracy"]
-    assert accuracy != result["curve"][4][1]
-    assert accuracy > result["accuracy"] - 6
+    accuracy = run_product(dataset, round_count=4, **arguments)["accuracy"]
+    expected = next(point[1] for point in result["curve"] if point[0] == 4)
+    assert accuracy != expected
+    assert accuracy > expected - 4
 
 
 def create_practice_clinic(index):

@@ -13,6 +13,8 @@ from peermoe.matching.signatures import SignatureTable
 from peermoe.model.protocol import Vector
 
 _MAX_GROUP_COUNT: Final = 8
+# The groups are searched among this many clinics, those with the most notes. The others then join them.
+_MAX_SEARCH_CLINIC_COUNT: Final = 300
 _MIN_GROUP_SIZE: Final = 2
 _ITERATION_COUNT: Final = 8
 # Precision of the prior that pulls a group's mean to the network's mean, in notes.
@@ -35,6 +37,7 @@ class _Fit:
 
 class Mixture:
     def __init__(self, table: SignatureTable) -> None:
+        self._table = table
         self._values = table.values
         self._weights = table.weights
         self._weighted_values = (table.values * table.weights[:, :, None]).reshape(len(table.clinics), -1)
@@ -52,6 +55,12 @@ class Mixture:
         Groups are bisected while that predicts left-out clinics better.
         """
         clinic_count = len(self._weights)
+        if clinic_count > _MAX_SEARCH_CLINIC_COUNT:
+            rows = np.argsort(-self._weights.sum(axis=1), kind="stable")[:_MAX_SEARCH_CLINIC_COUNT]
+            sample = Mixture(self._table.select_clinics(rows)).fit_groups(is_established)
+            responsibilities = np.zeros((clinic_count, sample.shape[1]), np.float32)
+            responsibilities[rows] = sample
+            return self._refine_fit(responsibilities, 3).responsibilities
         min_gain = (
             _MIN_ESTABLISHED_GAIN if is_established else _MIN_GAIN
         ) + _MIN_GAIN_PER_CLINIC * clinic_count

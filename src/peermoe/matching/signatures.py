@@ -27,6 +27,10 @@ class SignatureTable:
     # `values` as the clinics reported them
     raw_values: Vector
 
+    def select_clinics(self, rows: NDArray[np.intp]) -> "SignatureTable":
+        clinics = [self.clinics[row] for row in rows.tolist()]
+        return SignatureTable(clinics, self.values[rows], self.weights[rows], self.raw_values[rows])
+
 
 def compute_weights(note_counts: NDArray[np.intp]) -> NDArray[np.float64]:
     """Return the precision of signatures, in notes."""

@@ -163,12 +163,6 @@ def test_a_network_that_grows_refits_its_gate(model, initial):
     assert np.count_nonzero(shared["word_vectors"]) > np.count_nonzero(first_vectors)
 
 
-def test_the_shared_parts_change_rarely_once_trained(model, initial):
-    trained = {**initial, "update_count": np.array([40], np.float32)}
-    sizes = [create_aggregator(model.spec).get_sample_size(number, trained) for number in range(41, 57)]
-    assert sizes == ([0] * 7 + [128]) * 2
-
-
 def test_personal_parts_of_another_shape_are_refused(model):
     with pytest.raises(InputError, match=r"\(3, 5\)"):
         model.create_trainer("clinic").import_personal({"offsets": np.zeros((3, 5), np.float32)})

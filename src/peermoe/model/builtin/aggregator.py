@@ -7,18 +7,15 @@ from typing import Final
 import numpy as np
 from numpy.typing import NDArray
 
-from peermoe.model.aggregation import aggregate_updates
 from peermoe.model.builtin import gate, measurements
 from peermoe.model.builtin.label_order import measure_label_order
+from peermoe.model.builtin.new_topics import add_topics, find_new_words
 from peermoe.model.builtin.notes import TUNING_UPDATE_COUNT
 from peermoe.model.builtin.randomness import create_generator
 from peermoe.model.builtin.spec import Options, read_options
 from peermoe.model.builtin.statistics import get_update_shapes
-from peermoe.model.protocol import ModelSpec, Shapes, SharedUpdate, Tensors, UpdateSummary, Vector
+from peermoe.model.protocol import ModelSpec, Shapes, Tensors, UpdateSummary, Vector
 
-# After this many updates, only one round in `_REFRESH_INTERVAL` changes the shared parts.
-_DENSE_UPDATE_COUNT: Final = 40
-_REFRESH_INTERVAL: Final = 8
 # A sample this many times larger than the first one refits the gate and restarts the schedule.
 _RESTART_GROWTH: Final = 4.0
 # A delta's norm is cut to this multiple of the sample's median.
@@ -29,9 +26,12 @@ _MAX_COUNT_RATIO: Final = 20.0
 # No mean per note, of a calibration scalar, is larger in an honest update.
 _MAX_MEAN: Final = 20.0
 _LOG_PRIOR_SCALE_RANGE: Final = (-2.3, 4.0)
-_LOG_PRIOR_STEP_RANGE: Final = (-0.2, 0.5)
+_LOG_PRIOR_STEP_RANGE: Final = (-0.3, 0.3)
 # Accuracy peaks with logits about this much larger than calibrated ones.
-_TARGET_OVERCONFIDENCE: Final = 0.15
+_TARGET_OVERCONFIDENCE: Final = 0.12
+# A smaller network starts with stronger priors, so that it does not overfit before they have settled.
+_NEUTRAL_NOTE_COUNT: Final = 4000
+_INITIAL_LOG_PRIOR_SCALE_RANGE: Final = (-1.0, 1.5)
 # Added to the validation loss's curvature, so that a few notes move the priors little.
 _CALIBRATION_DAMPING: Final = 20.0
 _MAX_EXCESS_OVERCONFIDENCE: Final = 1.0
@@ -75,8 +75,7 @@ class BuiltinAggregator:
         self._velocity = np.zeros(spec.shared_shapes["linear"], np.float32)
 
     def get_sample_size(self, round_number: int, shared: Tensors) -> int:
-        is_due = shared["update_count"][0] < _DENSE_UPDATE_COUNT or round_number % _REFRESH_INTERVAL == 0
-        return self._options.sample_size if is_due else 0
+        return self._options.sample_size
 
     def get_update_shapes(self, shared: Tensors) -> Shapes:
         return get_update_shapes(shared)
@@ -100,7 +99,8 @@ class BuiltinAggregator:
     ) -> Tensors:
         sample = _Sample(summaries)
         update_count = float(shared["update_count"][0])
-        result: dict[str, np.ndarray] = {**shared, **self._update_gate(round_number, shared, sums)}
+        gate_tensors = self._update_gate(round_number, shared, sums)
+        result: dict[str, np.ndarray] = {**shared, **gate_tensors}
         if "column_counts" in sums:
             result |= measurements.fit_quantiles(shared, sums)
         if "linear" in sums:
@@ -112,18 +112,19 @@ class BuiltinAggregator:
             result[name] = shared[name] + (estimate - shared[name]) / np.float32(min(update_count + 1, 4))
 
         start_note_count = float(shared["start_note_count"][0]) if update_count else sample.note_count
+        if sample.note_count > _RESTART_GROWTH * start_note_count:
+            update_count = -1
+            result |= {"has_new_words": np.zeros(1, np.float32)} if "has_new_words" in shared else {}
+        elif "prototypes" in gate_tensors:
+            # A new topic is learned with steps that are not annealed.
+            update_count = min(update_count, TUNING_UPDATE_COUNT)
         scalars = {
-            "update_count": 0 if sample.note_count > _RESTART_GROWTH * start_note_count else update_count + 1,
+            "update_count": update_count + 1,
             "start_note_count": start_note_count,
             "log_prior_scale": self._adapt_prior_scale(shared, sample),
             "label_order": measure_label_order(sums) if "label_counts" in sums else shared["label_order"][0],
         }
         return result | {name: np.array([value], np.float32) for name, value in scalars.items()}
-
-    def aggregate_updates(
-        self, round_number: int, shared: Tensors, updates: Sequence[SharedUpdate]
-    ) -> Tensors:
-        return aggregate_updates(self, round_number, shared, updates)
 
     def _compute_step(self, sample: _Sample, sums: Tensors) -> Vector:
         # A term is averaged over the clinics that have it. A plain mean would dilute rare terms.
@@ -135,6 +136,11 @@ class BuiltinAggregator:
     def _adapt_prior_scale(self, shared: Tensors, sample: _Sample) -> float:
         """Strengthen the priors while the model is overconfident on validation notes, else weaken them."""
         limits = _MAX_MEAN * sample.reported_counts
+        log_scale = float(shared["log_prior_scale"][0])
+        if not shared["linear_frequencies"].any():
+            return float(
+                np.clip(math.log(_NEUTRAL_NOTE_COUNT / sample.note_count), *_INITIAL_LOG_PRIOR_SCALE_RANGE)
+            )
         slopes = sample.get_scalars("slope").clip(-limits, limits) * sample.sum_weights
         curvatures = sample.get_scalars("curvature").clip(0, limits) * sample.sum_weights
         # Random labels make any model look overconfident, so clinics far beyond the rest are left out.
@@ -148,20 +154,32 @@ class BuiltinAggregator:
             excess -= min(max(excess, -margin), margin)
         # The weights follow the priors with a lag of several rounds, so large steps would oscillate.
         step = np.clip(_PRIOR_RATE * excess, *_LOG_PRIOR_STEP_RANGE)
-        return float(np.clip(shared["log_prior_scale"][0] + step, *_LOG_PRIOR_SCALE_RANGE))
+        return float(np.clip(log_scale + step, *_LOG_PRIOR_SCALE_RANGE))
 
     def _update_gate(self, round_number: int, shared: Tensors, sums: Tensors) -> dict[str, Vector]:
         generator = create_generator(self._spec.seed, round_number)
-        if "word_vectors" in sums:
-            counts = np.maximum(sums["word_counts"], 0)
+        counts = np.maximum(sums["word_counts"], 0)
+        if shared["update_count"][0] == 0:
             vectors = gate.compute_word_vectors(sums["word_vectors"], counts)
             prototypes = gate.fit_prototypes(
                 np.zeros_like(shared["prototypes"]), (vectors * counts).T, generator
             )
-            return {"word_vectors": vectors, "prototypes": prototypes}
+            fitted = {
+                "word_vectors": vectors,
+                "prototypes": prototypes,
+                "word_frequencies": counts / max(counts[0], 1),
+            }
+            return {name: tensor for name, tensor in fitted.items() if name in shared}
         if "cell_sums" in sums:
             return {"prototypes": gate.fit_prototypes(shared["prototypes"], sums["cell_sums"], generator)}
-        return {}
+        # The gate of a network from release 0.1 has no word frequencies, and stays fixed.
+        if "word_frequencies" not in shared:
+            return {}
+        if "word_vectors" in sums:
+            return add_topics(shared, sums["word_vectors"], counts) | {
+                "has_new_words": np.zeros(1, np.float32)
+            }
+        return {"has_new_words": np.array([len(find_new_words(shared, counts)) > 0], np.float32)}
 
 
 def create_aggregator(spec: ModelSpec) -> BuiltinAggregator:

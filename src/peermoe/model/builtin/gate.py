@@ -15,18 +15,31 @@ from peermoe.model.builtin.spec import EXPERT_COUNT
 from peermoe.model.protocol import Tensors, Vector
 
 # A word with this many occurrences has its vector halved, since the mean of a few contexts is noise.
-_SHRINKAGE_COUNT: Final = 10.0
+_SHRINKAGE_COUNT: Final = 6.0
+# Words are weighted by this power of their inverse document frequency, both as contexts and in a note's
+# vector. Otherwise the words of one writing style, which predict each other well, form clusters.
+_IDF_POWER: Final = 1.5
 # A direction this close to a prototype does not seed another one.
 _MAX_SEED_COSINE: Final = 0.95
 # The weights of a word's own phrase and of the label in its context. The other phrases have weight 1.
 _OWN_PHRASE_WEIGHT: Final = 0.1
-_LABEL_WEIGHT: Final = 0.15
+_LABEL_WEIGHT: Final = 0.4
 _CELL_BIT_COUNT: Final = 3
 CELL_COUNT: Final = EXPERT_COUNT << _CELL_BIT_COUNT
 
 
 def _create_word_design(words: HashRows, bucket_count: int) -> SparseDesign:
     return SparseDesign(words.get_buckets(bucket_count), words.offsets, bucket_count)
+
+
+def _compute_word_weights(counts: Vector) -> Vector:
+    """`counts[0]` is the count of the bias, and therefore of the notes."""
+    weights: Vector = np.log((counts[0] + 1) / (np.minimum(counts, counts[0]) + 1)) ** _IDF_POWER
+    return weights
+
+
+def count_words(words: HashRows, shared: Tensors) -> Vector:
+    return _create_word_design(words, shared["word_vectors"].shape[1]).count_columns()
 
 
 def compute_gate_inputs(words: HashRows, shared: Tensors) -> Vector:
@@ -47,8 +60,8 @@ def sum_by_route(values: Vector, routes: Indices) -> Vector:
     return sums
 
 
-def sum_word_contexts(features: Features, labels: Indices, shared: Tensors) -> Tensors:
-    """Return one clinic's `word_counts`, and in `word_vectors` the sum of each word's contexts."""
+def sum_word_contexts(features: Features, labels: Indices, shared: Tensors) -> Vector:
+    """Return the sum of each word's contexts in one clinic's notes."""
     dimension, bucket_count = shared["word_vectors"].shape
     notes = _create_word_design(features.words, bucket_count)
     phrase_starts = np.flatnonzero(features.is_phrase_start)
@@ -56,7 +69,7 @@ def sum_word_contexts(features: Features, labels: Indices, shared: Tensors) -> T
     note_indices = np.searchsorted(notes.offsets, phrase_starts, side="right") - 1
     counts = notes.count_columns()
     sketches = create_uniform_array((dimension, notes.column_count), "words")
-    sketches *= np.log((len(labels) + 1) / (np.minimum(counts, len(labels)) + 1))
+    sketches *= _compute_word_weights(counts)
     own = phrases.multiply_weights(sketches)
     others = notes.multiply_weights(sketches)[:, note_indices] - own
     label_sketches = normalise_rows(create_uniform_array((len(shared["linear"]), dimension), "labels"))
@@ -66,7 +79,7 @@ def sum_word_contexts(features: Features, labels: Indices, shared: Tensors) -> T
     contexts += _LABEL_WEIGHT * label_sketches[labels[note_indices]]
     # Centring within the clinic removes its writing style.
     contexts -= np.average(contexts, axis=0, weights=np.diff(phrases.offsets))
-    return {"word_counts": counts, "word_vectors": phrases.multiply_residuals(contexts.T)}
+    return phrases.multiply_residuals(contexts.T)
 
 
 def sum_by_cell(words: HashRows, shared: Tensors) -> Vector:
@@ -92,9 +105,9 @@ def compute_word_vectors(context_sums: Vector, counts: Vector) -> Vector:
     vectors[:, 0] = 0
     # Whitening keeps the commonest topic from dominating every cosine.
     variances, axes = np.linalg.eigh((vectors * counts) @ vectors.T)
-    vectors = (axes / np.sqrt(variances + 0.01 * variances[-1] + 1e-20)).T @ vectors
+    vectors = (axes / np.sqrt(variances + 0.05 * variances[-1] + 1e-20)).T @ vectors
     # Squaring the lengths suppresses boilerplate further.
-    vectors *= np.linalg.norm(vectors, axis=0)
+    vectors *= np.linalg.norm(vectors, axis=0) * _compute_word_weights(counts)
     return np.asarray(vectors / (np.abs(vectors).max() + 1e-20), np.float32)
 
 

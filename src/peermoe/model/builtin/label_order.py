@@ -13,7 +13,7 @@ from peermoe.model.protocol import Tensors, Vector
 # Below this relative variance, a direction other than the straight line is left to the biases.
 _MIN_VARIANCE: Final = 0.003
 # With noisy labels, complaints also differ in how widely their labels spread.
-_NOISY_VARIANCE: Final = 0.1
+_NOISY_VARIANCE: Final = 0.04
 # Priors are this strong when the labels are about as much noise as signal.
 _NOISY_LOG_PRIOR_SCALE: Final = 1.5
 # Added to each label's share, so that the noise of a rare label is not magnified.

@@ -15,6 +15,7 @@ from numpy.typing import NDArray
 from peermoe.model.builtin.features import HashRows, Indices, compute_offsets
 from peermoe.model.builtin.label_order import get_label_basis, get_label_variances, get_noise_level
 from peermoe.model.builtin.layers import create_expert_design, create_shared_design
+from peermoe.model.builtin.notes import TUNING_UPDATE_COUNT
 from peermoe.model.builtin.solver import (
     BlockDesign,
     SparseDesign,
@@ -41,10 +42,16 @@ _MIN_FREQUENCY: Final = 0.003
 _BIAS_FREQUENCY: Final = 0.05
 # A routed expert sees few of a clinic's notes, and would otherwise fit them exactly.
 _ROUTED_PROXIMAL_FACTOR: Final = 5.0
+# Under noisy labels, an expert's few notes cannot support its own weights.
+_NOISY_ROUTED_PRIOR_FACTOR: Final = 10.0
 # The bias's prior precision relative to its layer's.
 _BIAS_PRECISION: Final = 0.5
 # Merges double a step and momentum adds to it. A full step on a common term would then oscillate.
 _DAMPING: Final = 0.7
+# A round sees a sample of the clinics and of their experts. Shorter steps average that noise once the priors
+# have settled.
+_ANNEALING_POWER: Final = 1.5
+_MIN_ANNEALING: Final = 0.3
 # The share of a term's prior variance that follows its squared weight: in its own layer, and for a routed
 # expert also in the general expert. Most terms are irrelevant, and this stops them from fitting noise.
 _OWN_RELEVANCE: Final = 0.7
@@ -105,9 +112,11 @@ def compute_linear_deltas(
         decays.append(deltas[expert].take(columns, axis=1))
     is_bias = np.concatenate(layer_columns) == 0
     solution = _solve_step(batch, design, is_bias, np.concatenate(precisions), np.hstack(decays), shared)
+    annealing = TUNING_UPDATE_COUNT / max(float(shared["update_count"][0]), TUNING_UPDATE_COUNT)
+    damping = _DAMPING * max(annealing**_ANNEALING_POWER, _MIN_ANNEALING)
     for index, (delta, columns) in enumerate(zip(deltas.values(), layer_columns, strict=True)):
         delta[:, columns] += solution[:, bounds[index] : bounds[index + 1]]
-        delta *= np.float32(_DAMPING)
+        delta *= np.float32(damping)
     return deltas
 
 
@@ -205,6 +214,7 @@ def compute_prior_scale(expert: int, shared: Tensors) -> float:
         note_count = max(float(shared["note_counts"][GENERAL_EXPERT]), _MIN_NETWORK_NOTE_COUNT)
     else:
         note_count = max(float(shared["note_counts"][expert]), _MIN_EXPERT_NOTE_COUNT)
+        note_count /= 1 + _NOISY_ROUTED_PRIOR_FACTOR * get_noise_level(shared)
     return math.exp(shared["log_prior_scale"][0]) / note_count
 
 

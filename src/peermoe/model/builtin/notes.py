@@ -20,6 +20,7 @@ from peermoe.model.protocol import Tensors, Vector
 _VALIDATION_FRACTION_RANGE: Final = (0.02, 0.2)
 _TARGET_VALIDATION_NOTE_COUNT: Final = 300
 TUNING_UPDATE_COUNT: Final = 16
+_MAX_EXCESS_AGREEMENT: Final = 0.15
 _GATE_TENSORS: Final = ("prototypes", "word_vectors", "column_quantiles")
 
 
@@ -65,6 +66,7 @@ class Notes(Texts):
         self._draws = np.array(checksums) / 2**32
         # Held-out notes train no expert, and confirm splits.
         self.is_held_out = self._draws < options.held_out_fraction
+        self.is_chronological = not _detect_sorted_labels(self.labels)
         self._cached: tuple[Tensors, int, RoutedNotes] | None = None
 
     def get_routed(self, shared: Tensors) -> RoutedNotes:
@@ -79,8 +81,8 @@ class Notes(Texts):
         return self._cached[2]
 
     def select_sample(self, max_count: int) -> Indices:
-        """Return the same rows in every round."""
-        return np.argsort(-self._draws)[:max_count]
+        """Return the same rows in every round: the latest, if the order is one in time."""
+        return (np.arange(self.count) if self.is_chronological else np.argsort(self._draws))[-max_count:]
 
     def get_validation_mask(self, shared: Tensors) -> NDArray[np.bool_]:
         fraction, max_fraction = _VALIDATION_FRACTION_RANGE
@@ -93,6 +95,13 @@ class Notes(Texts):
         """Return how many notes train each expert."""
         is_excluded = self.is_held_out | self.get_validation_mask(shared)
         return count_routes(self.get_routed(shared).routes[~is_excluded])
+
+
+def _detect_sorted_labels(labels: Indices) -> bool:
+    """In an export sorted by label or by complaint, neighbours agree far more often than by chance."""
+    chance = float(np.square(np.bincount(labels) / max(len(labels), 1)).sum())
+    agreement = np.count_nonzero(labels[1:] == labels[:-1]) / max(len(labels) - 1, 1)
+    return bool(agreement > chance + _MAX_EXCESS_AGREEMENT * (1 - chance))
 
 
 def count_routes(routes: Indices) -> Indices:

@@ -80,9 +80,12 @@ def compute_shared_shapes(
         "linear_frequencies": (options.shared_bucket_count,),
         "expert_frequencies": (min(expert_bucket_count, _MAX_FREQUENCY_BUCKET_COUNT),),
         "word_vectors": (_GATE_DIMENSION, _WORD_BUCKET_COUNT),
+        "word_frequencies": (_WORD_BUCKET_COUNT,),
         "prototypes": (EXPERT_COUNT, _GATE_DIMENSION),
         "note_counts": (EXPERT_COUNT,),
-        **dict.fromkeys(("update_count", "start_note_count", "log_prior_scale", "label_order"), (1,)),
+        **dict.fromkeys(
+            ("update_count", "start_note_count", "log_prior_scale", "label_order", "has_new_words"), (1,)
+        ),
     }
     if column_count := len(columns[1:]):
         shapes |= {"column_counts": (column_count,), "column_quantiles": (column_count, len(QUANTILES))}

@@ -16,7 +16,7 @@ from peermoe.model.builtin.notes import Notes, RoutedNotes, Texts, count_routes
 from peermoe.model.builtin.randomness import create_generator
 from peermoe.model.builtin.solver import compute_losses, compute_probabilities, compute_residuals
 from peermoe.model.builtin.spec import EXPERT_COUNT, GENERAL_EXPERT, INITIAL_SCALE, Options, read_options
-from peermoe.model.builtin.statistics import build_update, detect_random_labels, measure_calibration
+from peermoe.model.builtin.statistics import build_update, detect_broken_labels, measure_calibration
 from peermoe.model.factors import Factors
 from peermoe.model.prediction import EMPTY_TEXT, UNFAMILIAR_TEXT, UNTRAINED_MODEL
 from peermoe.model.protocol import (
@@ -34,7 +34,7 @@ from peermoe.model.protocol import (
 
 _MAX_VALIDATION_NOTE_COUNT: Final = 200
 # The weight, in merges, of a clinic whose labels look unrelated to its notes.
-_RANDOM_LABEL_WEIGHT: Final = 0.03
+_BROKEN_LABEL_WEIGHT: Final = 0.03
 
 
 class _Solution(NamedTuple):
@@ -56,6 +56,8 @@ class BuiltinTrainer:
 
     def set_notes(self, texts: Sequence[str], label_indices: Sequence[int]) -> None:
         self._notes = Notes(texts, label_indices, self._columns, self._options)
+        # Earlier notes follow a practice that the clinic has since changed.
+        self._first_current_row = 0
         # The last joint solution, for `train_shared`.
         self._solution: _Solution | None = None
         # The held-out notes' routes and each layer's logits at the last personalisation, for `score_expert`.
@@ -111,8 +113,12 @@ class BuiltinTrainer:
         routes, is_held_out = notes.get_routed(shared).routes[rows], notes.is_held_out[rows]
         logits = self._compute_training_logits(rows, shared, load_expert)
         self._held_out_state = routes[is_held_out], logits[:, :, is_held_out]
+        logits, labels = logits.sum(axis=0), notes.labels[rows]
+        start = personal.find_practice_change(logits, labels, routes) if notes.is_chronological else 0
+        self._first_current_row = int(rows[start]) if start else 0
         if self._options.personalise:
-            self._offsets = personal.fit_offsets(logits.sum(axis=0), notes.labels[rows], routes)
+            fit_offsets = personal.fit_shifts if start else personal.fit_offsets
+            self._offsets = fit_offsets(logits[:, start:], labels[start:], routes[start:])
 
     def compute_signatures(self, shared: Tensors, load_expert: ExpertLoader) -> dict[int, Signature]:
         """Residuals leave out the routed experts, so that they are comparable between cohorts.
@@ -121,7 +127,7 @@ class BuiltinTrainer:
         expert has no signature and is never split, so that an exported model has no cohort's bias.
         """
         notes, routed = self._notes, self._notes.get_routed(shared)
-        rows = np.flatnonzero(~notes.is_held_out)
+        rows = np.flatnonzero(~notes.is_held_out & (np.arange(notes.count) >= self._first_current_row))
         if not len(rows):
             return {}
         routes = routed.routes[rows]
@@ -241,7 +247,7 @@ class BuiltinTrainer:
             axis=2,
         )
         # The routed experts are left out, since a cohort of clinics with random labels memorises them.
-        is_random = detect_random_labels(logits[:ROUTED_LAYER].sum(axis=0), notes.labels[rows])
+        is_broken = detect_broken_labels(logits[:ROUTED_LAYER].sum(axis=0), notes.labels[rows])
         batch = TrainingBatch(
             rows,
             routed.terms.select_rows(rows),
@@ -249,7 +255,7 @@ class BuiltinTrainer:
             routed.routes[rows],
             notes.is_held_out[rows],
             logits.sum(axis=0),
-            _RANDOM_LABEL_WEIGHT if is_random else 1.0,
+            _BROKEN_LABEL_WEIGHT if is_broken else 1.0,
         )
         linear_layers = {expert: load_expert(expert)["linear"] for expert in experts}
         general = load_expert(GENERAL_EXPERT)["linear"]

@@ -1,0 +1,39 @@
+"""A network of release 0.1 with 1 MB experts has retired options, a bilinear form and other shared parts."""
+
+from pathlib import Path
+
+import msgspec
+import numpy as np
+
+from benchmarks.quality.datasets import generate_dataset
+from benchmarks.quality.federated import create_network, score_network
+from peermoe.model.builtin import create_model
+from peermoe.model.builtin.randomness import create_uniform_array
+from peermoe.model.protocol import SHARED, ModelSpec
+from peermoe.simulation.network import Settings
+
+SPEC = msgspec.json.decode(Path(__file__).with_name("release_0_1_spec.json").read_bytes(), type=ModelSpec)
+
+
+def create_weights(expert):
+    shapes = SPEC.shared_shapes if expert == SHARED else SPEC.expert_shapes
+    return {name: create_uniform_array(shape, expert, name) / 4 for name, shape in shapes.items()}
+
+
+def test_the_same_weights_give_the_probabilities_that_the_release_gave():
+    trainer, shared = create_model(SPEC).create_trainer("clinic"), create_weights(SHARED)
+    batch = trainer.route_texts(["chest pain, no fever. HR 118", "rolled ankle"], shared)
+    experts = {expert: create_weights(expert) for route in batch.experts for expert in route}
+    expected = [[0.1151, 0.1453, 0.2242, 0.3505, 0.1648], [0.0813, 0.208, 0.0815, 0.1886, 0.4407]]
+    np.testing.assert_allclose(trainer.predict_batch(batch, shared, experts), expected, atol=1e-4)
+
+
+def test_the_network_trains_and_abstains():
+    clinics = generate_dataset("first", "skew", 6, 0).clinics
+    network = create_network(SPEC, clinics, "usage", Settings())
+    for _ in range(6):
+        network.run_round()
+    assert score_network(network, clinics)["accuracy"] > 50
+    assert network.answer_texts(clinics[0].name, ["Where is my new card?"]).abstain_reasons == [
+        "unfamiliar_text"
+    ]
