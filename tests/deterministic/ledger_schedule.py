@@ -254,6 +254,9 @@ class LedgerSchedule:
         node = self.witnesses[name]
         first_index = BatchLog(node.database).get_first_index()
         page = self.acknowledged[max(first_index - 4, 0) : first_index - 1]
+        # A coordinator that has copied its history from a witness lacks the old snapshots too.
+        kept_index = self.acknowledged[self.acknowledged[-1].snapshot_index - 1].snapshot_index
+        page = [batch.prune_snapshot() if batch.index < kept_index else batch for batch in page]
         return bool(page) and node.witness.handle_request(PrependHistory(page)).is_accepted
 
     def compact_history(self, name, _):

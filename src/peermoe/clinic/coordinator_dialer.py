@@ -18,7 +18,9 @@ from peermoe.transport.liveness import TICK_S
 
 logger = logging.getLogger(__name__)
 
-_MIN_REDIAL_S, _MAX_REDIAL_S = 0.3, 300.0
+SILENCE_TIMEOUT_S = 5.0
+_MIN_REDIAL_S = 6 * TICK_S
+_MAX_REJECTION_DELAY_S = 300.0
 # The delay is this share of the outage so far, so the number of attempts grows with its logarithm.
 _OUTAGE_SHARE = 0.1
 # Of the coordinator's probe interval: when the clinic probes, and when it does so behind a NAT or proxy that
@@ -135,7 +137,7 @@ class CoordinatorDialer:
         failed_at, jitter = self._loop.time(), random.uniform(0.5, 1.5)
         if rejection_count:
             # Each attempt costs a handshake, and most rejections last until an operator acts.
-            await asyncio.sleep(jitter * min(2.0 ** min(rejection_count - 1, 10), _MAX_REDIAL_S))
+            await asyncio.sleep(jitter * min(2.0 ** min(rejection_count - 1, 10), _MAX_REJECTION_DELAY_S))
             return
         while True:
             outage_s = failed_at - max(closed_at, self._outage_started_at)

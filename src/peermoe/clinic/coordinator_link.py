@@ -13,13 +13,14 @@ from typing import TypeVar
 import msgspec
 import zstandard
 
-from peermoe.clinic.coordinator_dialer import HANDSHAKE_BYTES, CoordinatorDialer
+from peermoe.clinic.coordinator_dialer import HANDSHAKE_BYTES, SILENCE_TIMEOUT_S, CoordinatorDialer
 from peermoe.clinic.request_limit import RequestLimit
 from peermoe.errors import RefusalError
 from peermoe.protocol import link
 from peermoe.protocol.control import ClinicMessage, CoordinatorMessage, Hello, Problem, Welcome
 from peermoe.runtime.crash_points import CrashPoint, armed_points, reach_crash_point
 from peermoe.transport.connection import Connection
+from peermoe.transport.liveness import TICK_S
 
 logger = logging.getLogger(__name__)
 
@@ -27,9 +28,8 @@ T = TypeVar("T")
 
 _MESSAGES_DECODER = msgspec.msgpack.Decoder(list[CoordinatorMessage])
 _LINK_DECODER = msgspec.msgpack.Decoder(link.CoordinatorLinkMessage)
-_SILENCE_TIMEOUT_S = 5.0
 # Reports that arise within this time share one frame.
-_BATCH_DELAY_S = 0.005
+_BATCH_DELAY_S = TICK_S / 10
 
 
 class CoordinatorLink:
@@ -142,7 +142,7 @@ class CoordinatorLink:
     async def _serve_connection(self, address: str, connection: Connection) -> None:
         self._connected_addresses[connection] = address
         connection.send_notification(link.Connected())
-        await self.dialer.wait_for_disconnect(connection, _SILENCE_TIMEOUT_S)
+        await self.dialer.wait_for_disconnect(connection, SILENCE_TIMEOUT_S)
         self._active_epochs.pop(connection, None)
         if connection is self.connection:
             self.dialer.start_outage()

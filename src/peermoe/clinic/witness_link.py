@@ -4,7 +4,7 @@ import math
 from functools import partial
 from pathlib import Path
 
-from peermoe.clinic.coordinator_dialer import CoordinatorDialer, format_account
+from peermoe.clinic.coordinator_dialer import SILENCE_TIMEOUT_S, CoordinatorDialer, format_account
 from peermoe.clinic.witness_store import WitnessStore
 from peermoe.config import Credentials
 from peermoe.environment import Environment
@@ -24,7 +24,7 @@ from peermoe.runtime.timeouts import Timer
 from peermoe.transport.connection import Connection
 
 # Longer than a clinic's: a witness that leaves a merely busy coordinator queues behind every clinic.
-_SILENCE_TIMEOUT_S = 15.0
+_SILENCE_TIMEOUT_S = 3 * SILENCE_TIMEOUT_S
 # These apply while a coordinator recovers the ledger, until it states its own.
 _INITIAL_TERMS = RenewLease(probe_after_s=1.0, grace_s=3.0)
 
@@ -46,7 +46,7 @@ class WitnessLink:
         self._addresses: dict[Connection, str] = {}
         self._sent_views: dict[Connection, LeaseView] = {}
         self._terms: dict[Connection, RenewLease] = {}
-        # The lease's holder keeps this place after a lapse, and has the lease again if it answers.
+        # The holder is remembered after a lapse, and has the lease again if it answers.
         self._holder: Connection | None = None
         self._grace_timer: Timer | None = None
         self._is_lapsed = False

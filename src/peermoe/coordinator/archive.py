@@ -24,7 +24,7 @@ _SCHEMA = (
     f"{LOG_SCHEMA[1]}; DROP TABLE network",
     f"{LOG_SCHEMA[2]}; {save_index.SAVES_SCHEMA}",
 )
-_WRITE_PERIOD_S = 0.5
+WRITE_PERIOD_S = 0.5
 _CACHED_BATCH_COUNT = 32
 _UNLIMITED_BYTES = 1 << 62
 
@@ -137,7 +137,7 @@ class Archive:
 
     async def _write_periodically(self) -> None:
         while True:
-            await asyncio.sleep(_WRITE_PERIOD_S)
+            await asyncio.sleep(WRITE_PERIOD_S)
             try:
                 await self._write_batches()
             except RefusalError as error:

@@ -12,9 +12,9 @@ from peermoe.protocol.link import compute_max_debt_bytes
 
 # Upper estimates of IP-level bytes, ledger replication included; see journal/byte-allowance.md.
 _CLINIC_BYTES = 10_000
-_CONTRIBUTION_BYTES = 3_000
-_MERGE_BYTES = 7_000
-_HEAD_BYTES = 330
+_CONTRIBUTION_BYTES = 2_000
+_MERGE_BYTES = 4_000
+_HEAD_BYTES = 300
 _PROBE_BYTES = 330
 
 # One clinic's declared uplink must not stretch every deadline, and with it the probes, without limit.

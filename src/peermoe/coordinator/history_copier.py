@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 from collections.abc import Callable, Sequence
 
-from peermoe.coordinator.archive import Archive
+from peermoe.coordinator.archive import WRITE_PERIOD_S, Archive
 from peermoe.coordinator.ledger_driver import LedgerDriver
 from peermoe.errors import RefusalError
 from peermoe.ledger.batch import BATCH_OVERHEAD_BYTES, Batch
@@ -12,7 +12,6 @@ from peermoe.ledger.witness import PrependHistory, ReadBatches, WitnessReply
 from peermoe.transport.connection import Connection
 
 _PAGE_BYTES = 256 << 10
-_POLL_S = 0.25
 
 
 class HistoryCopier:
@@ -56,7 +55,7 @@ class HistoryCopier:
                         has_progress = True
                     has_progress |= await self._send_page(name, connection)
             if not has_progress:
-                await asyncio.sleep(_POLL_S)
+                await asyncio.sleep(WRITE_PERIOD_S)
 
     async def _fetch_page(self, connection: Connection) -> bool:
         missing_index = self._archive.first_index - 1

@@ -5,7 +5,7 @@ import logging
 
 import msgspec
 
-from peermoe.coordinator.archive import Archive, NumberedRecords
+from peermoe.coordinator.archive import WRITE_PERIOD_S, Archive, NumberedRecords
 from peermoe.errors import RefusalError
 from peermoe.ledger.batch import Batch, is_chained, replay_batches
 from peermoe.transport import tls
@@ -15,7 +15,7 @@ from peermoe.transport.endpoint import Endpoint
 logger = logging.getLogger(__name__)
 
 # A takeover reads from a witness what was committed in this time.
-_FOLLOW_PAUSE_S = 0.2
+_FOLLOW_PAUSE_S = WRITE_PERIOD_S / 2
 _MAX_REDIAL_DOUBLINGS = 10
 
 

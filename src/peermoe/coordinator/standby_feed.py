@@ -9,7 +9,7 @@ from peermoe.errors import RefusalError
 from peermoe.ledger.batch import Batch
 from peermoe.transport.connection import Connection
 
-# Below the time after which an idle connection is closed.
+# Keeps the connection open through a NAT or firewall between rounds.
 _KEEPALIVE_S = 100.0
 
 

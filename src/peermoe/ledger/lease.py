@@ -12,15 +12,16 @@ import msgspec
 
 from peermoe.ledger.recovery import count_majority
 from peermoe.ledger.witness import RenewLease
+from peermoe.transport.liveness import TICK_S
 
-STALL_SAMPLE_S = 0.1
+STALL_SAMPLE_S = 2 * TICK_S
 
-_MIN_PROBE_S = 0.25
-_MIN_GRACE_S = 0.5
+_MIN_PROBE_S = 5 * TICK_S
+_MIN_GRACE_S = 2 * _MIN_PROBE_S
 # The coordinator's event loop can be busy for about this long for each clinic, when all of them send at once.
 _BURST_S_PER_CLINIC = 0.0005
 # A longer delay of the event loop is a pause, not load.
-_MAX_STALL_S = 2.0
+_MAX_STALL_S = 4 * _MIN_GRACE_S
 _STALL_SAMPLE_COUNT = 100
 
 
