@@ -158,3 +158,12 @@ async def test_urgent_download_suspends_the_background_flow_of_another_peer(tmp_
             # The urgent source sends nothing more, so the suspension must end by itself.
             other.complete(other_content)
             assert await later.wait_for_data() == other_content
+
+
+async def test_two_holders_that_lack_a_blob_do_not_wait_for_each_other(tmp_path):
+    async with open_network(tmp_path) as network, asyncio.timeout(20):
+        nodes = [ExchangeNode(network, name) for name in ("first", "second")]
+        sources = Sources(holders=tuple(node.peer for node in nodes))
+        fetches = [node.exchange.fetch_blob(DIGEST, len(CONTENT), sources, Priority.MERGE) for node in nodes]
+        errors = await asyncio.gather(*fetches, return_exceptions=True)
+        assert [error.code for error in errors] == ["not_found"] * 2
