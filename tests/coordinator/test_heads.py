@@ -30,7 +30,7 @@ def take_messages(context, message_type, elapsed_s=0.0):
     return {name: m for name, batch in messages.items() for m in batch if isinstance(m, message_type)}
 
 
-def commit_version(context, expert):
+def commit_version(context, expert, holders=("clinic-0", "clinic-1")):
     """Only the shared parts can change without contributions; an expert gets an empty version."""
     parent = context.state.get_head(expert)
     number = parent.number + 1
@@ -42,7 +42,7 @@ def commit_version(context, expert):
         digest=create_digest(number) if expert == SHARED else parent.digest,
         step_digest=create_digest(-number),
         round=0,
-        holders=("clinic-0", "clinic-1"),
+        holders=holders,
     )
     context.outbox.append_record(record)
     context.heads.publish_head(expert)
@@ -103,3 +103,16 @@ def test_returning_clinic_gets_the_steps_of_twelve_merges_and_a_new_process_ever
     assert [step.digest for step in head.list_steps()] == [create_digest(n) for n in range(9, 21)]
     assert {head.expert for head in messages["clinic-3"].heads} == known_versions.keys()
     assert not any(head.missed_steps for head in messages["clinic-3"].heads)
+
+
+def test_fastest_holder_comes_first_and_slow_holders_get_a_gateway():
+    context = create_context(200)
+    take_messages(context, Relays)
+    inbound = [member for member in context.fleet.members.values() if member.peer]
+    slow, medium, fast = (next(m.name for m in inbound if m.uplink_mbps == rate) for rate in (20, 100, 1000))
+    commit_version(context, 0, (slow, fast))
+    commit_version(context, 1, (slow, medium))
+    direct, indirect = take_messages(context, Heads, 1.0)[slow].heads
+    assert (direct.holders[0].name, direct.fast_holder_count, direct.gateway) == (fast, 1, None)
+    assert indirect.holders[0].name == medium
+    assert context.fleet.members[indirect.gateway.name].uplink_mbps == 1000

@@ -1,7 +1,8 @@
 from msgspec.structs import replace
 
 from peermoe.protocol.control import MAX_STEP_COUNT, Head
-from peermoe.serving.refresh import RefreshPlanner
+from peermoe.serving.refresh import RefreshPlanner, choose_sources
+from peermoe.transport.endpoint import Peer
 from peermoe.serving.versions import UNCONFIRMED, Label
 
 FILE_SIZE, STEP_SIZE = 20_000_000, 182_000
@@ -74,3 +75,13 @@ def test_cycle_of_steps_ends_in_a_whole_download():
     planner, _ = create_planner(1)
     planner.handle_head(replace(create_head(0, 2), parent_digest="v2"))
     assert [update.steps for update in planner.take_updates([])] == [None]
+
+
+def test_routes_end_at_the_gateway_and_spread_over_the_fast_holders():
+    home, top, gateway, *holders = (Peer(name, f"{name}:1") for name in "abcdef")
+    head = replace(create_head(0, 1), holders=tuple(holders), fast_holder_count=2, gateway=gateway)
+    assert choose_sources(head, (home, top), "x").relays == (home, top, gateway)
+    assert choose_sources(head, (gateway, top), "x").relays == (gateway,)
+    assert choose_sources(head, (top,), gateway.name).relays == ()
+    orders = {"".join(peer.name for peer in choose_sources(head, (), name).holders) for name in "0123456789"}
+    assert orders == {"def", "edf"}

@@ -1,7 +1,7 @@
 """One blob's download: a flow from one source at a time, which resumes at the next when one fails."""
 
 import logging
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Sequence
 from typing import Final, NamedTuple, Protocol
 
 from peermoe.blobs.access import PUBLIC, is_expected_content
@@ -107,6 +107,12 @@ class Transfer:
             self.priority = priority
             if self._inflow:
                 self._inflow.raise_priority(priority)
+
+    def switch_sources(self, sources: Sequence[Source]) -> None:
+        is_new = bool(sources) and sources[0] not in self._sources
+        self.add_sources(sources, self.priority)
+        if is_new and self._inflow:
+            self._inflow.cancel()
 
     def accept_push(self, connection: Connection, push_id: int, buffer: memoryview) -> None:
         """Call before `download` starts."""

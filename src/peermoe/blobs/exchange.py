@@ -138,6 +138,11 @@ class BlobExchange:
         if transfer := self._downloads.get((digest, size, PUBLIC)):
             transfer.add_sources((), priority)
 
+    def redirect_transfer(self, digest: str, size: int, sources: Sequence[Source]) -> None:
+        """Continue an incomplete download from the first of `sources`."""
+        if transfer := self._downloads.get((digest, size, PUBLIC)):
+            transfer.switch_sources(sources)
+
     def cache_transfer(self, transfer: Transfer) -> None:
         """Keep a complete blob in memory for the peers that are about to ask for it."""
         self._cached_bytes += transfer.size * (self._cache.pop(transfer.key, None) is None)

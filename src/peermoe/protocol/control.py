@@ -249,6 +249,10 @@ class Head(msgspec.Struct, frozen=True, array_like=True, gc=False):
     step_size: Count
     # Earlier merges that the clinic has missed, oldest first.
     missed_steps: tuple[Step, ...] = ()
+    # This many of the first holders have similar uplinks, and share the downloads.
+    fast_holder_count: int = 1
+    # If all holders are slow: the relay that downloads from them, and serves the other relays.
+    gateway: Peer | None = None
 
     def list_steps(self) -> tuple[Step, ...]:
         if not self.parent_digest or not self.step_digest:

@@ -2,7 +2,7 @@
 
 import asyncio
 from collections import deque
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 
 from peermoe.blobs.codec import Buffer
 from peermoe.blobs.download import Transfer, list_sources
@@ -11,7 +11,7 @@ from peermoe.blobs.messages import Priority, Sources
 from peermoe.errors import RefusalError
 from peermoe.protocol.control import Head, Relays
 from peermoe.runtime.tasks import TaskOwner, Worker
-from peermoe.serving.refresh import Update
+from peermoe.serving.refresh import Update, choose_sources
 from peermoe.serving.versions import Label
 from peermoe.serving.weights import WeightStore
 
@@ -38,6 +38,7 @@ class Downloader:
         self._downloaded: deque[tuple[Update, list[Transfer]]] = deque()
         self._loop = asyncio.get_running_loop()
         exchange.find_cached = self._cached_steps.get
+        self._name = exchange.endpoint.identity.name
         self._store = store
         self._exchange = exchange
         self._worker = worker
@@ -46,7 +47,7 @@ class Downloader:
         self._on_finished = on_finished
 
     def start_update(self, update: Update) -> None:
-        sources = list_sources(self._get_sources(update.head), self._exchange.endpoint.identity.name)
+        sources = list_sources(self._get_sources(update.head), self._name)
         priority = self._get_priority(update)
         transfers = [self._exchange.start_transfer(*blob, sources, priority) for blob in _list_blobs(update)]
         self.missing_digests.update(transfer.digest for transfer in transfers)
@@ -64,6 +65,14 @@ class Downloader:
             transfer.add_done_callback(count_transfer)
         count_transfer(None)
 
+    def set_relays(self, relays: Relays, updates: Iterable[Update]) -> None:
+        """The coordinator has replaced an absent relay, so `updates` need not wait for it to time out."""
+        previous, self.relays = self.relays, relays
+        for update in updates if relays.path[:1] != previous.path[:1] else ():
+            sources = list_sources(self._get_sources(update.head), self._name)
+            for digest, size in _list_blobs(update):
+                self._exchange.redirect_transfer(digest, size, sources)
+
     def raise_priority(self, update: Update) -> None:
         for digest, size in _list_blobs(update):
             self._exchange.raise_priority(digest, size, Priority.FOREGROUND)
@@ -75,7 +84,7 @@ class Downloader:
         )
 
     def _get_sources(self, head: Head) -> Sources:
-        return Sources(self.relays.path, head.holders)
+        return choose_sources(head, self.relays.path, self._name)
 
     def _get_priority(self, update: Update) -> int:
         if update.is_urgent:

@@ -116,7 +116,7 @@ class LocalModel:
         self._schedule_advance()
 
     def set_relays(self, relays: Relays) -> None:
-        self._downloader.relays = relays
+        self._downloader.set_relays(relays, self._planner.active.values())
 
     # Rounds
 

@@ -1,9 +1,13 @@
 """Decides what to download so that every expert reaches its head. No I/O."""
 
+import itertools
+import zlib
 from collections import Counter
 from collections.abc import Callable, Iterable, Mapping
 from typing import NamedTuple
 
+from peermoe.blobs.messages import Sources
+from peermoe.transport.endpoint import Peer
 from peermoe.protocol.control import MAX_STEP_COUNT, Head, Step
 from peermoe.serving.versions import Label
 
@@ -17,6 +21,17 @@ class Update(NamedTuple):
     steps: tuple[Step, ...] | None
     size: int
     is_urgent: bool
+
+
+def choose_sources(head: Head, path: tuple[Peer, ...], own_name: str) -> Sources:
+    """`path` lists the clinic's relays. Every route to a gateway ends there, so that none forms a cycle."""
+    if head.gateway and head.gateway.name == own_name:
+        path = ()
+    elif head.gateway:
+        path = (*itertools.takewhile(lambda relay: relay != head.gateway, path), head.gateway)
+    count = head.fast_holder_count
+    first = zlib.crc32(own_name.encode()) % max(count, 1)
+    return Sources(path, head.holders[first:count] + head.holders[:first] + head.holders[count:])
 
 
 class RefreshPlanner:

@@ -62,15 +62,21 @@ class HeadPublisher:
             live = [name for name in names if name in confirmed and self._fleet.is_live(name)]
             if not names and not self._state.genesis.model.seeded:
                 self._unheld.add(lineage)
+            members = self._fleet.members
+            peers = self._fleet.list_peers(live or names)
+            peers.sort(key=lambda peer: -members[peer.name].uplink_mbps)
+            rates = [members[peer.name].uplink_mbps for peer in peers[:_MAX_LISTED_HOLDERS]]
             self._described[key] = Head(
                 expert,
                 lineage,
                 head.number,
                 head.digest,
-                tuple(self._fleet.list_peers((live or names)[:_MAX_LISTED_HOLDERS])),
+                tuple(peers[:_MAX_LISTED_HOLDERS]),
                 head.parent_digest,
                 head.step_digest,
                 self._get_step_size(head),
+                fast_holder_count=sum(2 * rate > rates[0] for rate in rates),
+                gateway=self.tree.choose_gateway(lineage, rates[0]) if rates else None,
             )
         return self._described[key]
 

@@ -6,15 +6,19 @@ A clinic then needs one connection for the whole model, and a version's holders 
 import heapq
 import zlib
 from collections import Counter
+from hashlib import blake2s
 
 from peermoe.coordinator.core.fleet import Fleet, Member
 from peermoe.coordinator.core.outbox import Outbox
 from peermoe.protocol.control import Relays
+from peermoe.transport.endpoint import Peer
 
 _CLINICS_PER_RELAY = 8
 _MIN_RELAY_COUNT = 2
 # Further relays download through these, which bounds the uploads of a version's holders.
 _MAX_TOP_RELAY_COUNT = 128
+# With fewer, a gateway spares the holders one upload at most, and costs a hop.
+_MIN_RELAYS_FOR_GATEWAY = 3
 # A move costs a connection, so a relay keeps its clinics up to this multiple of its fair share.
 _LOAD_TOLERANCE = 1.25
 
@@ -24,6 +28,7 @@ class RelayTree:
         self.relays: set[str] = set()
         self._outbox = outbox
         self._fleet = fleet
+        self._top: list[Member] = []
         self._parents: dict[str, str] = {}
         self._sent: dict[str, Relays] = {}
 
@@ -31,6 +36,14 @@ class RelayTree:
         """Repeat the path for a new session. A clinic without one downloads from the holders."""
         if clinic in self._sent:
             self._outbox.send_message(clinic, self._sent[clinic])
+
+    def choose_gateway(self, lineage: int, holder_mbps: float) -> Peer | None:
+        """Return a top relay that is much faster than a version's holders, the same one in each round."""
+        faster = [relay for relay in self._top if relay.is_live and relay.uplink_mbps >= 2 * holder_mbps]
+        if not faster or len(self._top) < _MIN_RELAYS_FOR_GATEWAY:
+            return None
+        fastest = (relay for relay in faster if 2 * relay.uplink_mbps > faster[0].uplink_mbps)
+        return max(fastest, key=lambda relay: blake2s(f"{lineage}/{relay.name}".encode()).digest()).peer
 
     def is_outdated(self) -> bool:
         return len(self._sent) < len(self._fleet.members) or not all(map(self._fleet.is_live, self.relays))
@@ -52,7 +65,7 @@ class RelayTree:
         relays = [member for member in candidates if shares[member.name]]
         self.relays = {member.name for member in relays}
         top, lower = relays[:_MAX_TOP_RELAY_COUNT], relays[_MAX_TOP_RELAY_COUNT:]
-        top.sort(key=lambda member: member.name)
+        self._top = top
         previous, self._parents = self._parents, {}
         self._attach_clinics([member.name for member in lower], top, previous)
         self._attach_clinics([name for name in members if name not in self.relays], relays, previous)
