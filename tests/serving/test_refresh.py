@@ -2,8 +2,8 @@ from msgspec.structs import replace
 
 from peermoe.protocol.control import MAX_STEP_COUNT, Head
 from peermoe.serving.refresh import RefreshPlanner, choose_sources
-from peermoe.transport.endpoint import Peer
 from peermoe.serving.versions import UNCONFIRMED, Label
+from peermoe.transport.endpoint import Peer
 
 FILE_SIZE, STEP_SIZE = 20_000_000, 182_000
 

@@ -41,14 +41,38 @@ def test_only_as_many_hot_experts_as_fit_stay_in_memory(chains, tmp_path):
     store.hot_experts = {0, 1, 2}
     for expert in range(EXPERT_COUNT):
         chains.advance_expert(store, expert, is_urgent=True)
-    assert [is_mapped(store.get_verified_version(e, 0)) for e in range(4)] == [False, False, True, True]
+    assert [is_mapped(store.get_verified_version(e)) for e in range(4)] == [False, False, True, True]
     assert store.choose_compaction(is_due=False) is None
 
     store.hot_experts = {1}
-    assert store.choose_compaction(is_due=False) == 0
-    assert store.compact_expert(0)
-    assert is_mapped(store.load_version(0))
-    assert store.choose_compaction(is_due=False) is None
+    store.evict_experts()
+    assert [is_mapped(store.get_verified_version(e)) for e in range(2)] == [True, False]
+
+
+@pytest.mark.parametrize("is_damaged", [False, True])
+def test_eviction_writes_nothing_and_never_lowers_the_served_version(chains, tmp_path, is_damaged):
+    store = chains.open_store(tmp_path)
+    chains.advance_expert(store, 0, is_urgent=True)
+    store.hot_experts = {0}
+    head = [chains.advance_expert(store, 0, is_urgent=True) for _ in range(2)][-1]
+    store.hot_experts, files = (), set(tmp_path.iterdir())
+    store.evict_experts()
+    assert (set(tmp_path.iterdir()), store.get_verified_version(0).version) == (files, 1)
+    if is_damaged:
+        next(tmp_path.glob("*.step")).unlink()
+    assert store.load_version(0).version == (UNCONFIRMED if is_damaged else head.version)
+
+
+def test_experts_that_training_reads_are_compacted_in_different_rounds(chains, tmp_path):
+    store, compacted = chains.open_store(tmp_path), []
+    store.read_experts = {0, 1, 3}
+    for round_number in range(1, 7):
+        for expert in range(EXPERT_COUNT):
+            chains.advance_expert(store, expert)
+        while (expert := store.choose_compaction(is_due=False)) is not None:
+            compacted.append((round_number, expert))
+            store.compact_expert(expert)
+    assert compacted == [(4, 0), (5, 1)]
 
 
 def test_compaction_takes_the_oldest_checkpoint_and_bounds_the_steps(chains, tmp_path):
@@ -129,7 +153,7 @@ def test_failing_disk_keeps_the_expert_in_memory(chains, tmp_path):
     assert set(store.problems) == {(0, "disk_full")}
     assert not store.compact_expert(0)
     directory.parent.mkdir()
-    assert store.compact_expert(store.choose_compaction(is_due=False))
+    assert store.compact_expert(store.choose_compaction(is_due=True))
     assert is_mapped(store.load_version(0))
 
 

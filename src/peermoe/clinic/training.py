@@ -42,8 +42,6 @@ _TRAINER_NICENESS = 10
 _EVALUATION_BATCH = 1024
 # Updates below this size wait briefly for the next ones, to share a frame and an fsync.
 _BATCH_BYTES, _BATCH_DELAY_S = 96 << 10, 0.02
-# An expert that is only read may be this many steps old, which spares most rounds a pass over a large one.
-_MAX_READ_LAG = 3
 
 Update = tuple[Declaration, memoryview]
 
@@ -111,6 +109,7 @@ class Training:
 
         selection = await self.run_trainer(select)
         self._used_experts = selection.usage.keys()
+        self._model.set_read_experts(self._used_experts)
         return selection
 
     async def train_experts(
@@ -211,7 +210,9 @@ class Training:
     # On the trainer's thread
 
     def _create_snapshot(self, trained: Collection[int] = ()) -> Snapshot:
-        return Snapshot(lambda e: self._model.load_version(e, 0 if e in trained else _MAX_READ_LAG))
+        """An expert that is only read may lag, so that no backlog of steps delays the round."""
+        model = self._model
+        return Snapshot(lambda e: model.load_version(e) if e in trained else model.load_recent_version(e))
 
     def _poll_exports(self) -> None:
         snapshot = self._exports.poll_notes() if self._exports else None

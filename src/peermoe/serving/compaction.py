@@ -7,7 +7,7 @@ from collections.abc import Iterator
 from peermoe.runtime.tasks import Signal, Worker
 from peermoe.serving.weights import WeightStore
 
-# One checkpoint is due in this time, however short the rounds are. See journal/local-model.md.
+# Unless a limit has forced one, a checkpoint is written this often. See journal/local-model.md.
 CHECKPOINT_PERIOD_S = 2.5
 
 
@@ -33,10 +33,17 @@ class Compactor:
         store, loop = self._store, asyncio.get_running_loop()
         due_at = loop.time() + CHECKPOINT_PERIOD_S
         while True:
-            await self.changed.wait_until(lambda: not self._suspension_count)
-            if is_due := loop.time() >= due_at:
+            await self.changed.wait_until(lambda: not self._suspension_count or store.list_evictions())
+            if evictions := store.list_evictions():
+                await self._worker.run_function(store.evict_experts)
+                has_failed = store.list_evictions() == evictions
+            elif (expert := store.choose_compaction(loop.time() >= due_at)) is not None:
+                has_failed = not await self._worker.run_function(store.compact_expert, expert)
                 due_at = loop.time() + CHECKPOINT_PERIOD_S
-            if (expert := store.choose_compaction(is_due)) is None:
-                await self.changed.wait_for_change(max(due_at - loop.time(), CHECKPOINT_PERIOD_S / 10))
-            elif not await self._worker.run_function(store.compact_expert, expert):
+            else:
+                delay_s, has_failed = due_at - loop.time(), False
+                await self.changed.wait_for_change(
+                    max(delay_s, 0.001) if delay_s > 0 else CHECKPOINT_PERIOD_S
+                )
+            if has_failed:
                 await asyncio.sleep(CHECKPOINT_PERIOD_S)

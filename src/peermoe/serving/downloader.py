@@ -2,7 +2,7 @@
 
 import asyncio
 from collections import deque
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Collection, Iterable, Sequence
 
 from peermoe.blobs.codec import Buffer
 from peermoe.blobs.download import Transfer, list_sources
@@ -30,6 +30,8 @@ class Downloader:
         on_finished: Callable[[Update, RefusalError | None], None],
     ) -> None:
         self.relays = Relays((), False)
+        # The next round trains these, so they go ahead of the other background downloads.
+        self.upcoming_experts: Collection[int] = ()
         # The blobs that are being downloaded, which the store need not be searched for.
         self.missing_digests: set[str] = set()
         # A relay's recent steps of small experts, by digest and in order of arrival.
@@ -89,7 +91,7 @@ class Downloader:
     def _get_priority(self, update: Update) -> int:
         if update.is_urgent:
             return Priority.FOREGROUND
-        return Priority.BACKLOG if update.head.expert in self._store.upcoming_experts else Priority.REFRESH
+        return Priority.BACKLOG if update.head.expert in self.upcoming_experts else Priority.REFRESH
 
     def _install_downloaded(self) -> None:
         for _ in range(min(len(self._downloaded), _INSTALLS_PER_ITERATION)):

@@ -38,7 +38,7 @@ class ControlLink(Protocol):
 
 
 class LocalModel:
-    """Only `load_version` and `get_version` may be called from other threads."""
+    """Only `get_version` and the `load_` methods may be called from other threads."""
 
     def __init__(
         self,
@@ -126,13 +126,17 @@ class LocalModel:
         The next round will need `upcoming`, so they go ahead of the other experts.
         """
         self._priorities, self._attempt_count = list(experts), 0
-        self._store.hot_experts, self._store.upcoming_experts = frozenset(experts), frozenset(upcoming)
+        self._store.hot_experts, self._downloader.upcoming_experts = frozenset(experts), frozenset(upcoming)
         self._hasten_downloads(experts)
         self._compactor.changed.notify_waiters()
 
     def add_priority(self, expert: int) -> None:
         if expert not in self._priorities:
-            self.set_priorities([*self._priorities, expert], self._store.upcoming_experts)
+            self.set_priorities([*self._priorities, expert], self._downloader.upcoming_experts)
+
+    def set_read_experts(self, experts: Collection[int]) -> None:
+        """Keep the checkpoints of `experts` recent, for `load_recent_version`."""
+        self._store.read_experts = experts
 
     def report_when_current(self, round_number: int) -> None:
         """Tell the coordinator once every head that is known now is served."""
@@ -231,15 +235,20 @@ class LocalModel:
             labels[expert], floors[expert] = label, label.version
         return labels
 
-    def load_version(self, expert: int, max_lag: int = 0) -> ServedVersion:
-        """Return the served version, or one at most `max_lag` steps older if that spares applying them.
+    def load_recent_version(self, expert: int) -> ServedVersion:
+        """Return verified weights, if possible without applying steps. They may be a few versions old."""
+        served = self._store.get_verified_version(expert)
+        return (
+            served if served and expert >= 0 and self.get_version(expert) >= 0 else self.load_version(expert)
+        )
 
-        It may wait for the disk, but never for the network. The shared parts include the frozen tensors.
+    def load_version(self, expert: int) -> ServedVersion:
+        """Return the served version. The shared parts include the frozen tensors.
+
+        It may wait for the disk, but never for the network.
         """
         floor = self._planner.floors[expert] if self._planner.floors else math.inf
-        served = self._store.get_verified_version(expert, max_lag)
-        if (served is None or served.version < floor) and self.get_version(expert) >= 0:
-            served = self._store.load_version(expert)
+        served = self._store.load_version(expert) if self.get_version(expert) >= 0 else None
         if served is None or served.version < floor:
             raise self._describe_missing(expert, 0)
         return self._add_frozen_tensors(served) if expert == SHARED and FROZEN in self._common else served

@@ -7,9 +7,9 @@ from collections.abc import Callable, Iterable, Mapping
 from typing import NamedTuple
 
 from peermoe.blobs.messages import Sources
-from peermoe.transport.endpoint import Peer
 from peermoe.protocol.control import MAX_STEP_COUNT, Head, Step
 from peermoe.serving.versions import Label
+from peermoe.transport.endpoint import Peer
 
 # Bounds the memory of downloads. Urgent and background updates each have a window of this size.
 _WINDOW_BYTES = 24 << 20

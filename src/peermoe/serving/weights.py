@@ -22,6 +22,8 @@ from peermoe.storage.cache import CacheDirectory
 
 # Experts are small if all of them fit in this share of the memory limit.
 _SMALL_MODEL_SHARE = 0.1
+# An expert that training reads is compacted once 4 to 7 steps are pending. The spread staggers the writes.
+_MIN_READ_LAG = 4
 
 
 class _Replica(NamedTuple):
@@ -51,8 +53,8 @@ class WeightStore:
         )
         # The large experts that may stay in memory.
         self.hot_experts: Collection[int] = ()
-        # Their steps are applied ahead of time.
-        self.upcoming_experts: Collection[int] = ()
+        # Those that the trainer reads, without applying their pending steps.
+        self.read_experts: Collection[int] = ()
         # Called from any thread, with the expert and the error.
         self.on_problem: Callable[[int, RefusalError], object] = lambda *_: None
         self._genesis = genesis
@@ -65,6 +67,10 @@ class WeightStore:
         self._replicas: dict[int, _Replica] = {}
         # The large experts whose base is in memory.
         self._resident: set[int] = set()
+        # For a resident expert, the same version as a checkpoint and step files, if the disk has them all.
+        self._stored: dict[int, _Replica] = {}
+        # The newest version that has been verified, and so may have been served.
+        self._verified_numbers = dict.fromkeys(self._files, UNCONFIRMED)
         # The experts that are newer than their checkpoint, in the order in which they became so.
         self._dirty: dict[int, None] = {}
 
@@ -94,15 +100,15 @@ class WeightStore:
             served = self.load_version(expert)
         return served.weights if served and served.digest == digest else None
 
-    def get_verified_version(self, expert: int, max_pending_count: int = 1 << 30) -> ServedVersion | None:
-        """Return the base if at most `max_pending_count` steps follow it. It never waits."""
+    def get_verified_version(self, expert: int) -> ServedVersion | None:
+        """Return the newest weights that need no step applied. It never waits."""
         replica = self._replicas.get(expert)
-        return replica.base if replica and len(replica.pending) <= max_pending_count else None
+        return replica.base if replica else None
 
     def load_version(self, expert: int) -> ServedVersion | None:
         """Return the newest version, or the one before steps that prove wrong."""
-        if served := self.get_verified_version(expert, 0):
-            return served
+        if (replica := self._replicas.get(expert)) and replica.base and not replica.pending:
+            return replica.base
         with self._locks[expert]:
             self._materialise_pending(expert)
             return self.get_verified_version(expert)
@@ -131,6 +137,7 @@ class WeightStore:
             return
         with self._locks[expert]:
             self._files[expert].delete_steps()
+            self._stored.pop(expert, None)
             self._set_base(expert, label, weights)
 
     def install_steps(
@@ -146,17 +153,27 @@ class WeightStore:
         with self._locks[expert]:
             self._advance_replica(expert, label, steps, blobs, is_urgent)
 
+    def evict_experts(self) -> None:
+        """Free the memory of experts that are no longer hot, without a write if few steps lead to them."""
+        for expert in self.list_evictions():
+            with self._locks[expert]:
+                stored = self._stored.get(expert)
+                if stored and stored.base and not self._is_lagging(expert, stored):
+                    self._replicas[expert] = self._stored.pop(expert)
+                    self._resident.discard(expert)
+                    continue
+            self.compact_expert(expert)
+
+    def list_evictions(self) -> list[int]:
+        return sorted(self._resident.difference(self.hot_experts))
+
     def choose_compaction(self, is_due: bool) -> int | None:
         """Return an expert that exceeds a limit, or if `is_due` the one with the oldest checkpoint."""
         dirty = list(self._dirty)
         for expert in () if self.has_small_experts else dirty:
-            is_evicted = expert in self._resident and expert not in self.hot_experts
-            is_needed = expert in self.upcoming_experts and not self.get_verified_version(expert, 1)
-            if (
-                is_evicted
-                or is_needed
-                or 2 * self._files[expert].uncompacted_bytes > self.layout.expert.file_size
-            ):
+            replica = self._replicas.get(expert)
+            is_lagging = replica and expert in self.read_experts and self._is_lagging(expert, replica)
+            if is_lagging or 2 * self._files[expert].uncompacted_bytes > self.layout.expert.file_size:
                 return expert
         return dirty[0] if is_due and dirty else None
 
@@ -174,10 +191,20 @@ class WeightStore:
             if mapped and not self._is_small(expert):
                 self._replicas[expert] = _Replica(self._create_version(expert, label, mapped), (), label)
                 self._resident.discard(expert)
+                self._stored.pop(expert, None)
             return mapped is not None
 
     def _is_small(self, expert: int) -> bool:
         return expert == SHARED or (self.has_small_experts and expert != FROZEN)
+
+    @staticmethod
+    def _is_lagging(expert: int, replica: _Replica) -> bool:
+        return len(replica.pending) >= _MIN_READ_LAG + expert % _MIN_READ_LAG
+
+    def _extend_stored(self, expert: int, label: Label, written: Sequence[StepFile]) -> _Replica | None:
+        """Return the expert at `label` as the disk has it, after `written` have been added."""
+        stored = self._stored.get(expert) if expert in self._resident else self._replicas[expert]
+        return _Replica(stored.base, (*stored.pending, *written), label) if stored else None
 
     def _advance_replica(
         self, expert: int, label: Label, steps: Sequence[Step], blobs: Sequence[Buffer], is_urgent: bool
@@ -189,8 +216,11 @@ class WeightStore:
         if not steps:
             if base and not pending:
                 base = base._replace(lineage=label.lineage, version=label.version)
+                self._verified_numbers[expert] = label.version
             self._replicas[expert] = _Replica(base, pending, label)
+            self._stored.pop(expert, None)
             return
+        stored = None
         if not self._is_small(expert):
             try:
                 written = self._files[expert].write_steps(label.version, steps, blobs)
@@ -198,18 +228,30 @@ class WeightStore:
                 self._report_disk_error(expert, error)
             else:
                 self._dirty[expert] = None
+                stored = self._extend_stored(expert, label, written)
                 if not is_urgent:
                     self._replicas[expert] = _Replica(base, (*pending, *written), label)
+                    self._set_stored(expert, stored)
                     return
         self._materialise_version(expert, label, blobs)
+        self._set_stored(expert, stored)
+
+    def _set_stored(self, expert: int, stored: _Replica | None) -> None:
+        if stored and expert in self._resident:
+            self._stored[expert] = stored
+        else:
+            self._stored.pop(expert, None)
 
     def _materialise_pending(self, expert: int) -> None:
         replica = self._replicas.get(expert)
         if replica and (replica.pending or replica.base is None):
+            stored = self._extend_stored(expert, replica.label, ())
             try:
                 self._materialise_version(expert, replica.label, ())
             except RefusalError as error:
                 self.on_problem(expert, error)
+            else:
+                self._set_stored(expert, stored)
 
     def _materialise_version(self, expert: int, label: Label, new_blobs: Sequence[Buffer]) -> None:
         """Apply the pending steps and `new_blobs`. Raises RefusalError, after dropping the pending steps."""
@@ -228,7 +270,10 @@ class WeightStore:
         if weights is None or digest != label.digest:
             if not self._is_small(expert):
                 files.delete_steps()
+            self._stored.pop(expert, None)
             if base:
+                if base.version < self._verified_numbers[expert]:
+                    base = base._replace(version=UNCONFIRMED)
                 self._replicas[expert] = _Replica(base, (), Label(base.lineage, base.version, base.digest))
             else:
                 del self._replicas[expert]
@@ -242,7 +287,7 @@ class WeightStore:
         self._set_base(expert, label, weights)
 
     def _set_base(self, expert: int, label: Label, weights: Buffer) -> None:
-        is_small = self._is_small(expert)
+        is_small, self._verified_numbers[expert] = self._is_small(expert), label.version
         is_kept = is_small or (
             expert in self.hot_experts
             and (expert in self._resident or len(self._resident) < self._max_resident_count)
