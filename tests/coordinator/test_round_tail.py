@@ -14,18 +14,18 @@ LAST = AUTHORS[-1]
 class RoundDriver(Driver):
     """Round 1 is open at time 0. Each author declares expert 0, and the four other clinics only hold."""
 
-    def __init__(self, interval_s=0.0, is_behind=False):
+    def __init__(self, interval_s=0.0):
         super().__init__(RoundConfig(interval_s=interval_s, minimum_clinics=len(CLINICS) + len(AUTHORS)))
         self.now = 0.0
         for name in AUTHORS:
             self.connect_clinic(name, is_inbound=False)
-        self.send_intents(1, is_behind)
+        self.send_intents(1)
 
-    def send_intents(self, round_number, is_behind=False):
+    def send_intents(self, round_number):
         for name in CLINICS:
             self.send_messages(name, control.Intent(round_number, {}, [], None))
         for name in AUTHORS:
-            self.send_messages(name, control.Intent(round_number, {0: 10}, [], None, is_behind))
+            self.send_messages(name, control.Intent(round_number, {0: 10}, [], None))
 
     def declare_contribution(self, name):
         declaration = control.Declaration(0, 0, create_digest(0), create_digest(name), 10)
@@ -78,8 +78,8 @@ def test_merge_leaves_room_for_an_absent_contributor():
     )
 
 
-def test_clinic_that_must_catch_up_is_awaited_unless_it_was_absent():
-    driver = RoundDriver(is_behind=True)
+def test_clinic_that_returns_after_a_long_absence_is_not_awaited_in_that_round():
+    driver = RoundDriver()
     driver.set_liveness(LAST, False)
     driver.advance_to(3.0)
     driver.set_liveness(LAST, True)

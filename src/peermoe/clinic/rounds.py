@@ -124,15 +124,13 @@ class RoundRunner:
         return _Work(opening.round, selection, shared, training)
 
     def _send_intent(self, round_number: int, selection: Selection) -> None:
-        model, counts = self._model, selection.example_counts
         is_usage_new = bool(selection.usage) and selection.usage != self._reported_usage
         self._reported_usage = selection.usage
         intent = Intent(
             round_number,
-            counts,
+            selection.example_counts,
             sorted(self.followed),
             selection.usage if is_usage_new else None,
-            any(model.get_version(expert) < model.heads[expert].version for expert in counts),
         )
         self._context.link.send_message(intent, 0.0)
 

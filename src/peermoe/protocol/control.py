@@ -86,6 +86,8 @@ class Declare(_Message, frozen=True, gc=False):
     needs_holders: bool
     # The sequence of a recorded refusal of this delta that a client's request has since outlasted.
     overridden_sequence: int = 0
+    # The round for which the trainer made it. Its base may be older than the head.
+    round: int | None = None
 
 
 class Intent(_Message, frozen=True):
@@ -95,8 +97,6 @@ class Intent(_Message, frozen=True):
     followed: list[int]
     # None if unchanged since the last Intent on this connection.
     usage: dict[int, Count] | None
-    # It must download a base before it can train.
-    is_behind: bool = False
 
 
 class Withdraw(_Message, frozen=True):

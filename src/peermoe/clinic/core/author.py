@@ -167,6 +167,12 @@ class AuthorCore:
         """The time of the next `Tick`."""
         return min((submission.due_at for submission in self.submissions), default=math.inf)
 
+    def is_base_used(self, expert: int, base_version: int) -> bool:
+        """Whether this process has a saved or waiting contribution on the base."""
+        return self._saved_bases.get(expert) == base_version or any(
+            (item.pin.expert, item.pin.base_version) == (expert, base_version) for item in self.submissions
+        )
+
     def step(self, event: Event, now: float) -> list[Effect]:
         self._now, self._effects = now, []
         match event:
@@ -344,5 +350,6 @@ class AuthorCore:
             submission.is_fsynced,
             submission.stage == Stage.ASKING,
             submission.overridden_sequence,
+            submission.round_number,
         )
         self._effects.append(Send(message, 0.0 if is_urgent else _DECLARE_DELAY_S))

@@ -25,8 +25,7 @@ class Member:
     is_live: bool = False
     is_leaving: bool = False
     absent_since: float = 0.0
-    # The last rounds in which it returned from an absence, and in which it saved a contribution.
-    returned_round: int = -1
+    # The last round in which it saved a contribution.
     saved_round: int = 0
     # It was live, but saved nothing by the time a round gave up on it.
     is_stalled: bool = False

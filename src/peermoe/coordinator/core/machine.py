@@ -243,9 +243,9 @@ class CoordinatorMachine:
         self.context.heads.send_pending(member.name)
         current.handle_intent(member, intent)
 
-    def _handle_settled_contribution(self, clinic: str, expert: int, is_saved: bool) -> None:
+    def _handle_settled_contribution(self, clinic: str, message: control.Declare, is_saved: bool) -> None:
         if is_saved:
             member = self.fleet.members[clinic]
             member.saved_round, member.is_stalled = self.state.round_number, False
         if self.scheduler.round:
-            self.scheduler.round.handle_settled_contribution(clinic, expert, is_saved)
+            self.scheduler.round.handle_settled_contribution(clinic, message, is_saved)

@@ -8,8 +8,8 @@ from peermoe.coordinator.core.context import Context
 from peermoe.coordinator.core.fleet import Member
 from peermoe.coordinator.core.merges import MergeOutcome, MergeTracker
 from peermoe.coordinator.core.stragglers import StragglerTimer
-from peermoe.ledger.records import RoundOpened, format_expert
-from peermoe.protocol.control import Assignment, Intent, Withdraw
+from peermoe.ledger.records import RoundOpened, format_contribution_id, format_expert
+from peermoe.protocol.control import Assignment, Declare, Intent, Withdraw
 from peermoe.protocol.reports import ClinicResult, LineageResult, RoundResult
 from peermoe.transport.endpoint import Peer
 
@@ -36,6 +36,8 @@ class _LineageRound:
     stage: _Stage = _Stage.COLLECTING
     weights: dict[str, int] = field(default_factory=dict)
     unsaved: set[str] = field(default_factory=set)
+    # contribution id -> its author, for this round's work on an older base
+    stale_authors: dict[str, str] = field(default_factory=dict)
 
 
 @dataclass(slots=True)
@@ -141,7 +143,6 @@ class Round:
     def handle_return(self, clinic: str, absence_s: float, is_new_process: bool) -> None:
         if absence_s > _MAX_ABSENCE_S or (is_new_process and self.has_all_intents):
             self._late.add(clinic)
-            self._fleet.members[clinic].returned_round = self.number
 
     def handle_intent(self, member: Member, intent: Intent) -> None:
         clinic = member.name
@@ -153,9 +154,6 @@ class Round:
                 clinic, participant, self._lineages[self._state.get_lineage(clinic, expert)]
             )
             self._given_up.add(clinic)
-        if intent.is_behind and member.returned_round >= self.number - 1:
-            # It must first download what it missed, so its pace says nothing about the round.
-            self._late.add(clinic)
         holders = {}
         for expert, example_count in intent.example_counts.items():
             lineage = self._state.get_lineage(clinic, expert)
@@ -173,14 +171,20 @@ class Round:
         participant.holders = holders
         self._context.outbox.send_message(clinic, Assignment(self.number, holders))
 
-    def handle_settled_contribution(self, clinic: str, expert: int, is_saved: bool) -> None:
+    def handle_settled_contribution(self, clinic: str, message: Declare, is_saved: bool) -> None:
+        expert, base_version = message.declaration.expert, message.declaration.base_version
         lineage = self._state.get_lineage(clinic, expert)
         entry, participant = self._lineages[lineage], self.participants.get(clinic)
-        # Late work on an older base does not stand in for this round's contribution.
-        if participant and self._state.is_identity_used(clinic, expert, self._state.get_head(lineage).number):
+        # Late work for an earlier round does not stand in for this round's contribution.
+        if participant and (
+            message.round == self.number
+            or self._state.is_identity_used(clinic, expert, self._state.get_head(lineage).number)
+        ):
             self._stop_awaiting_save(clinic, participant, entry)
             if is_saved:
                 participant.result.saved_s = self.elapsed_s
+                if base_version != self._state.get_head(lineage).number:
+                    entry.stale_authors[format_contribution_id(clinic, expert, base_version)] = clinic
 
     def handle_declaration(self, clinic: str) -> None:
         if clinic in self._saving:
@@ -207,6 +211,10 @@ class Round:
         if record := outcome.record:
             entry.result.version, entry.result.merged_count = record.version, len(record.contributions)
             entry.result.committed_s, entry.result.clipped = self.elapsed_s, outcome.clipped
+            for merged in record.contributions if entry.stale_authors else ():
+                author = entry.stale_authors.get(merged.contribution_id)
+                if author in entry.weights and not self._is_merged(author, outcome.lineage):
+                    self.participants[author].result.included_count += 1
             # Contributions through the API come without an Intent.
             for clinic in self._state.lineages[outcome.lineage].merged_authors - entry.weights.keys():
                 is_member = self._state.get_lineage(clinic, entry.expert) == outcome.lineage

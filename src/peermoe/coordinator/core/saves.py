@@ -34,9 +34,12 @@ def _round_norm(norm: float) -> float:
 
 class SaveTracker:
     def __init__(
-        self, context: Context, lookup_history: HistoryLookup, on_settled: Callable[[str, int, bool], None]
+        self,
+        context: Context,
+        lookup_history: HistoryLookup,
+        on_settled: Callable[[str, Declare, bool], None],
     ) -> None:
-        """`on_settled(clinic, expert, is_saved)` follows each save or refusal."""
+        """`on_settled(clinic, message, is_saved)` follows each save or refusal."""
         self._context = context
         self._state = context.state
         self._lookup_history = lookup_history
@@ -88,7 +91,9 @@ class SaveTracker:
             is_external=declaration.is_external,
             norm=_round_norm(max(reports[holder] for holder in holders)),
         )
-        self._send_receipt(pin, self._context.outbox.append_record(record), record, record.is_external)
+        self._send_receipt(
+            pin, message, self._context.outbox.append_record(record), record, record.is_external
+        )
 
     def _send_holders(self, pin: Pin, declaration: Declaration) -> None:
         fleet, placement = self._context.fleet, self._context.placement
@@ -110,7 +115,7 @@ class SaveTracker:
                 if saved[1].digest != pin.digest:
                     reason = f"{saved[1].contribution_id} is already saved with digest {saved[1].digest}"
                     raise RefusalError("conflicting_contribution", reason)
-                self._send_receipt(pin, *saved, True)
+                self._send_receipt(pin, message, *saved, True)
                 return True
             state.check_base(
                 state.get_lineage(pin.clinic, pin.expert), pin.base_version, declaration.base_digest
@@ -120,14 +125,14 @@ class SaveTracker:
             fleet.record_problem(fleet.members[pin.clinic], state.round_number, error.code, str(error))
             if declaration.is_external and error.code != "catching_up":
                 self._record_refusal(pin, declaration.base_digest, error.code)
-            self._send_refusal(pin, Refusal(declaration, error.code, str(error)))
+            self._send_refusal(pin, message, Refusal(declaration, error.code, str(error)))
             return True
         if declaration.is_external:
             refusal = state.deltas.get_history(pin.expert, declaration.base_digest, pin.digest).refusal
             if refusal and refusal[0] > message.overridden_sequence:
                 sequence, record = refusal
                 reason = f"record {sequence} refused this delta at {record.clinic}"
-                self._send_refusal(pin, Refusal(declaration, record.code, reason, sequence))
+                self._send_refusal(pin, message, Refusal(declaration, record.code, reason, sequence))
                 return True
         return False
 
@@ -145,13 +150,13 @@ class SaveTracker:
                 )
             )
 
-    def _send_refusal(self, pin: Pin, refusal: Refusal) -> None:
+    def _send_refusal(self, pin: Pin, message: Declare, refusal: Refusal) -> None:
         waiting = self._declarations[pin.clinic].get(pin)
         if waiting and waiting.declaration == refusal.declaration:
             del self._declarations[pin.clinic][pin]
         self._context.outbox.require_commit()
         self._context.outbox.send_message(pin.clinic, refusal)
-        self._on_settled(pin.clinic, pin.expert, False)
+        self._on_settled(pin.clinic, message, False)
 
     def _find_same_delta(self, pin: Pin, base_digest: str) -> tuple[int, ContributionSaved] | None:
         """Return the save of this delta on these base weights, by any clinic."""
@@ -178,11 +183,13 @@ class SaveTracker:
         horizon = self._state.sequence if is_used else self._state.pruned_sequences[pin.expert]
         return self._lookup_history(format_contribution_id(pin.clinic, pin.expert, pin.base_version), horizon)
 
-    def _send_receipt(self, pin: Pin, sequence: int, record: ContributionSaved, is_awaited: bool) -> None:
+    def _send_receipt(
+        self, pin: Pin, message: Declare, sequence: int, record: ContributionSaved, is_awaited: bool
+    ) -> None:
         self._declarations[pin.clinic].pop(pin, None)
         is_original = (record.clinic, record.base_version) == (pin.clinic, pin.base_version)
         original_id = None if is_original else record.contribution_id
         self._context.outbox.send_message(
             pin.clinic, Receipt(pin, record.holders, sequence, is_awaited, original_id)
         )
-        self._on_settled(pin.clinic, pin.expert, True)
+        self._on_settled(pin.clinic, message, True)
