@@ -37,6 +37,8 @@ class _Use:
 class _ServedFlow(TransferFlow):
     def __init__(self, transfer: Transfer, request: Fetch) -> None:
         super().__init__(transfer, request.offset, request.priority)
+        # A node that is asked as a holder must not pass on its own download: that may wait for the requester.
+        self.is_local_only = request.upstream == Sources()
         self.release_slot: Callable[[], None] = lambda: None
 
     def handle_priority_request(self, priority: int) -> None:
@@ -76,6 +78,8 @@ class BlobExchange:
         self._slot_count = slot_count
         self._loop = asyncio.get_running_loop()
         self._downloads: dict[_Key, Transfer] = {}
+        # The downloads that have no local copy.
+        self._remote_keys: set[_Key] = set()
         self._cache: dict[_Key, _Use] = {}
         self._cached_bytes = 0
         self._offers: dict[str, list[Offer]] = {}
@@ -184,6 +188,8 @@ class BlobExchange:
             priority,
             access_key=request.access_key,
         )
+        if not transfer.is_verified and key in self._remote_keys and request.upstream == Sources():
+            raise RefusalError("not_found", f"{self.endpoint.identity.name} does not have {request.digest}")
         flow = _ServedFlow(transfer, request)
         if needs_slot:
             self._slots[connection] += 1
@@ -245,6 +251,10 @@ class BlobExchange:
             if data is not None:
                 transfer.complete(data)
             else:
+                self._remote_keys.add(transfer.key)
+                for reader in list(transfer.readers):
+                    if isinstance(reader, _ServedFlow) and reader.is_local_only:
+                        reader.abort(RefusalError("not_found", f"the holder does not have {transfer.digest}"))
                 await transfer.download(self.endpoint, self._worker, retry_s, self.allocate_buffer)
         finally:
             if not (transfer.is_verified or transfer.error):
@@ -252,6 +262,7 @@ class BlobExchange:
 
     def _finish_transfer(self, transfer: Transfer) -> None:
         del self._downloads[transfer.key]
+        self._remote_keys.discard(transfer.key)
         if transfer.is_verified:
             self.cache_transfer(transfer)
 
