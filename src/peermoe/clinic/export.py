@@ -25,7 +25,7 @@ class Export(NamedTuple):
 
 async def export_model(node: ClinicNode, is_personal: bool) -> Export:
     """The shared model takes each expert from its largest cohort, as far as the network answers."""
-    await node.model.wait_until_readable({})
+    await node.model.wait_for_versions(dict.fromkeys(node.model.experts, 0), is_urgent=False)
     tensors: dict[int, Tensors] = {}
     versions: dict[int, int] = {}
     own_cohorts = ""
