@@ -1,12 +1,17 @@
 """The structure that docs/architecture.md describes: the order of imports, and rules without I/O."""
 
 import ast
+import copy
 import graphlib
+import inspect
 import re
 from collections import defaultdict
 from pathlib import Path
 
 import pytest
+
+from peermoe.coordinator.core.events import Flush
+from tests.coordinator.test_machine import Driver
 
 ROOT_DIRECTORY = Path(__file__).parent.parent
 PACKAGE_DIRECTORY = ROOT_DIRECTORY / "src" / "peermoe"
@@ -94,3 +99,38 @@ def test_rule_modules_do_no_io(pattern):
         assert not any(name.startswith("peermoe.runtime") for name in names), path
         assert not {node.id for node in nodes if isinstance(node, ast.Name)} & {"open", "print"}, path
         assert not any(isinstance(node, ast.AsyncFunctionDef) for node in nodes), path
+
+
+def test_only_events_and_the_view_cross_the_boundary_of_the_coordinators_core():
+    prefix = "peermoe.coordinator.core."
+    allowed = tuple(prefix + name for name in ("events", "views.", "machine.CoordinatorMachine"))
+    for path in PACKAGE_DIRECTORY.glob("**/*.py"):
+        names = [name for name in list_imports(path) if name.startswith(prefix)]
+        if path.parent == PACKAGE_DIRECTORY / "coordinator" / "core":
+            imported = list_imports(path)
+            assert not [name for name in imported if name.startswith("peermoe.storage")], path
+            assert not [name for name in imported if ".archive." in name], path
+            continue
+        assert [name for name in names if not name.startswith(allowed)] == [], path
+        # The ledger driver builds an epoch's state before the core exists.
+        if path.parent.name != "coordinator" or path.name == "ledger_driver.py":
+            continue
+        for node in ast.walk(ast.parse(path.read_text())):
+            if isinstance(node, ast.Attribute) and re.search(
+                r"(view|state|core|machine)\.", text := ast.unparse(node)
+            ):
+                assert not re.search(r"(view|core|machine)\._|\.apply_record$", text), (path, text)
+                is_written = not isinstance(node.ctx, ast.Load) and re.search(r"(view|state|machine)\.", text)
+                assert not is_written, (path, text)
+
+
+def test_the_coordinators_core_has_one_entry_and_reading_it_has_no_effect():
+    driver = Driver()
+    driver.save_contribution()
+    assert [name for name in dir(driver.machine) if not name.startswith("_")] == ["step", "view"]
+    state = copy.deepcopy(driver.view.state)
+    for name, member in inspect.getmembers(driver.view):
+        if not name.startswith("_") and callable(member):
+            member(*["a"] * len(inspect.signature(member).parameters))
+    (commit,) = driver.send_event(Flush())
+    assert (commit.output.records, commit.output.messages, driver.view.state) == ([], {}, state)

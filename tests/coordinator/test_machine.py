@@ -5,6 +5,7 @@ import pytest
 from peermoe.blobs.plan import compute_plan_hash
 from peermoe.blobs.store import Pin
 from peermoe.config import RoundConfig
+from peermoe.coordinator.core import events
 from peermoe.coordinator.core.machine import CoordinatorMachine
 from peermoe.errors import RefusalError
 from peermoe.ledger.records import ContributionSaved, VersionCommitted
@@ -21,7 +22,8 @@ class Driver:
     def __init__(self, config=None):
         self.genesis, self.records, self.messages = create_genesis(), [], []
         matcher, config = create_matcher("usage", self.genesis.model), config or RoundConfig(interval_s=0)
-        self.machine = CoordinatorMachine(create_state(self.genesis), config, matcher, lambda *_: None, 0.0)
+        self.machine = CoordinatorMachine(create_state(self.genesis), config, matcher, 0.0)
+        self.now, self.view = 0.0, self.machine.view
         for clinic in CLINICS:
             self.connect_clinic(clinic)
 
@@ -29,19 +31,28 @@ class Driver:
         hello = control.Hello(
             None, f"{clinic}:1" if is_inbound else None, 100.0, 100.0, self.genesis.model, True, list(held)
         )
-        self.machine.connect_clinic(clinic, f"key-{clinic}", hello)
+        self.send_event(events.SessionOpened(clinic, f"key-{clinic}", hello))
         self.send_messages(clinic)
 
     def set_time(self, now):
-        self.machine.set_time(now)
+        self.set_clock(now)
 
     def set_liveness(self, clinic, is_live):
-        self.machine.set_liveness(clinic, is_live)
+        self.send_event(events.LivenessChanged(clinic, is_live))
+
+    def send_event(self, event):
+        return self.machine.step(event, self.now)
+
+    def set_clock(self, now):
+        self.now = now
+        self.send_event(events.Tick())
 
     def send_messages(self, clinic, *messages):
-        for message in messages:
-            self.machine.handle_message(clinic, message)
-        output = self.machine.take_output()
+        if messages:
+            self.send_event(events.MessagesReceived(clinic, messages))
+        output = next(
+            item.output for item in self.send_event(events.Flush()) if isinstance(item, events.Commit)
+        )
         self.records += output.records
         self.messages += [(name, message) for name, batch in output.messages.items() for message in batch]
 
@@ -89,11 +100,11 @@ def test_report_counts_neither_across_a_restart_nor_while_its_lease_is_expired(d
     driver.send_messages("b", control.Held(PIN))
     driver.connect_clinic("b")
     driver.send_messages("c", control.Held(PIN))
-    driver.machine.set_liveness("c", False)
+    driver.send_event(events.LivenessChanged("c", False))
     driver.send_messages("d", control.Held(PIN))
     driver.send_messages("a", control.Declare(DECLARATION, True, False))
     assert not driver.list_records(ContributionSaved)
-    driver.machine.set_liveness("c", True)
+    driver.send_event(events.LivenessChanged("c", True))
     driver.send_messages("c")
     assert [record.holders for record in driver.list_records(ContributionSaved)] == [("c", "d")]
 
@@ -130,10 +141,10 @@ def test_merge_commits_only_on_two_equal_results_and_then_releases_the_contribut
 def test_no_lineage_seals_while_a_dropped_fleet_is_still_reconnecting(driver):
     driver.save_contribution()
     for clinic in CLINICS:
-        driver.machine.disconnect_clinic(clinic)
+        driver.send_event(events.SessionClosed(clinic))
     # The holders come last, and each gap is shorter than the quiet time.
     for index, clinic in enumerate(sorted(CLINICS, key="bc".__contains__), 1):
-        driver.machine.set_time(0.8 * index)
+        driver.set_clock(0.8 * index)
         driver.connect_clinic(clinic, [control.Held(PIN, 1.0)] if clinic in "bc" else [])
         driver.send_messages(clinic, control.Intent(1, {}, [], None))
     assert len(driver.list_messages(control.Merge)) == 3
@@ -141,7 +152,9 @@ def test_no_lineage_seals_while_a_dropped_fleet_is_still_reconnecting(driver):
 
 def test_revoked_clinic_is_refused_and_its_contribution_is_retired(driver):
     driver.save_contribution()
-    assert driver.machine.revoke_node("a", "test").retired_contributions == ("a:0:0",)
+    assert driver.send_event(events.RevocationRequested("a"))[0].records[0][1].retired_contributions == (
+        "a:0:0",
+    )
     with pytest.raises(RefusalError, match="the key of a is revoked"):
         driver.connect_clinic("a")
 
@@ -174,11 +187,11 @@ def test_live_but_silent_roots_are_joined_by_another(driver):
     driver.save_contribution()
     first, *silent, plan = driver.seal_lineage()
     driver.report_merge(first, plan, "correct")
-    driver.machine.set_time(1.0)
+    driver.set_clock(1.0)
     driver.send_messages(first)
     assert len(driver.list_messages(control.Merge)) == 3
     for now in (3.0, 6.0):
-        driver.machine.set_time(now)
+        driver.set_clock(now)
         driver.send_messages(first)
     (replacement,) = {name for name, _ in driver.list_messages(control.Merge)} - {first, *silent}
     driver.report_merge(replacement, plan, "correct")

@@ -1,4 +1,4 @@
-"""Daily checkpoints and named releases in the coordinator's state machine."""
+"""Daily checkpoints and named releases in the coordinator's state driver.machine."""
 
 import msgspec
 import pytest
@@ -12,8 +12,8 @@ DAY_S = 86_400
 
 
 def test_checkpoints_cover_30_days_and_named_releases_never_expire():
-    machine = Driver().machine
-    context, names = machine.context, machine.state.releases.by_name
+    driver = Driver()
+    context, names = driver.machine._context, driver.view.state.releases.by_name
     releases.create_release(context, "approved", 0.0)
     for hour in range(0, 24 * 40, 8):
         releases.rotate_checkpoints(context, hour * 3600, 30)
@@ -22,16 +22,19 @@ def test_checkpoints_cover_30_days_and_named_releases_never_expire():
     # A clock that jumps ahead costs one checkpoint, not all of them.
     releases.rotate_checkpoints(context, 4000 * DAY_S, 30)
     assert len(names) == 32
-    assert msgspec.msgpack.decode(msgspec.msgpack.encode(machine.state), type=LedgerState) == machine.state
+    assert (
+        msgspec.msgpack.decode(msgspec.msgpack.encode(driver.view.state), type=LedgerState)
+        == driver.view.state
+    )
     releases.rotate_checkpoints(context, 4001 * DAY_S, 0)
     releases.delete_release(context, "approved")
     assert not names
-    assert not any(machine.state.releases.versions.values())
+    assert not any(driver.view.state.releases.versions.values())
 
 
 def test_a_name_keeps_its_model():
     driver = Driver()
-    context = driver.machine.context
+    context = driver.machine._context
     for _ in range(2):
         releases.create_release(context, "v1.0", 0.0)
     driver.save_contribution()

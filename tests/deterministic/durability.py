@@ -5,8 +5,7 @@ from unittest import mock
 
 import numpy as np
 
-from peermoe.coordinator.core.releases import create_release, delete_release
-from peermoe.coordinator.core.rollbacks import roll_back_to_release
+from peermoe.coordinator.core import events
 from peermoe.errors import RefusalError
 from peermoe.ledger import records
 from peermoe.model.mean_aggregator import MeanAggregator
@@ -52,22 +51,14 @@ def _list_releases(oracle):
 
 def control_releases(schedule):
     """Create or delete a release, or roll back to one."""
-    generator, name = schedule.random, schedule.random.choice(("first", "second"))
-
-    def change_releases(machine):
-        if name not in machine.state.releases.by_name:
-            create_release(machine.context, name, 0.0)
-            return f"create {name}"
-        if generator.random() < 0.15:
-            delete_release(machine.context, name)
-            return f"delete {name}"
-        if roll_back_to_release(machine.context, machine.repairer, name):
-            machine.scheduler.finish_rollback()
-            return f"roll back to {name}"
-        machine.scheduler.delay_rounds(1.0)
-        return None
-
-    return schedule.call_coordinator(change_releases)
+    name = schedule.random.choice(("first", "second"))
+    if name not in _list_releases(schedule.oracle):
+        event = events.ReleaseRequested(name)
+    elif schedule.random.random() < 0.15:
+        event = events.ReleaseDeletionRequested(name)
+    else:
+        event = events.RollbackRequested(name, 1.0)
+    return event if schedule.call_coordinator(event) else None
 
 
 def _check_restored_release(schedule, name):
@@ -126,7 +117,7 @@ def read_replica_count(schedule):
 
     async def check_count():
         with contextlib.suppress(RefusalError):
-            epoch = coordinator.service.get_machine().state.epoch
+            epoch = coordinator.service.get_core().view.state.epoch
             subjects = await coordinator.service.list_under_replicated()
             # A superseded coordinator cannot know of later records.
             if subjects or _has_later_epoch(oracle, epoch):
@@ -149,7 +140,7 @@ def _has_later_epoch(oracle, epoch):
     )
 
 
-class _StatefulAggregator(MeanAggregator):
+class StatefulAggregator(MeanAggregator):
     """Stands for one with momentum, which is valid only on the weights that its last step produced."""
 
     last_result = None
@@ -179,6 +170,5 @@ def observe_rollbacks(schedule):
 
     with (
         mock.patch.object(oracle, "acknowledge_records", check_batch),
-        mock.patch("peermoe.coordinator.shared_reducer.create_aggregator", _StatefulAggregator),
     ):
         yield

@@ -9,7 +9,7 @@ _PARTITION_S = 25.0
 
 def find_active(schedule):
     nodes = [node for node in schedule.coordinators if node.is_running and node.service._epoch]
-    return max(nodes, key=lambda node: node.service._epoch[0].state.epoch, default=None)
+    return max(nodes, key=lambda node: node.service._epoch[0].view.state.epoch, default=None)
 
 
 def _count_sessions(node):

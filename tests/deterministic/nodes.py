@@ -7,6 +7,7 @@ from peermoe.config import ApiConfig, ClinicConfig, CoordinatorConfig, Credentia
 from peermoe.coordinator.service import CoordinatorService
 from peermoe.ledger.witness import Promise, Witness
 from peermoe.runtime.tasks import TaskOwner
+from tests.deterministic.durability import StatefulAggregator
 from tests.deterministic.runtime import Process
 from tests.deterministic.substitutes import Disk, SimulatedEnvironment
 
@@ -82,6 +83,7 @@ class Coordinator(Node):
             self.tasks,
             SimulatedEnvironment(self.process),
             min_tail_bytes=0,
+            create_aggregator=StatefulAggregator,
         )
         add_batch = service.archive.add_batch
 

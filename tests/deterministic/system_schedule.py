@@ -13,7 +13,7 @@ import numpy as np
 from peermoe.blobs.store import BlobStore, compute_digest
 from peermoe.clinic.node import ClinicNode
 from peermoe.config import RoundConfig
-from peermoe.coordinator.core.rollbacks import roll_back_model
+from peermoe.coordinator.core.events import RevocationRequested, RollbackRequested
 from peermoe.enrolment.genesis import ModelSettings, create_genesis
 from peermoe.errors import RefusalError
 from peermoe.model.layout import ModelLayout
@@ -314,18 +314,17 @@ class SystemSchedule:
         finally:
             self.oracle.record_request(declaration, -1)
 
-    def call_coordinator(self, operation):
+    def call_coordinator(self, event):
+        """Return whether a running coordinator has recorded the operator's `event`."""
         for node in self.coordinators:
             if node.is_running:
                 with contextlib.suppress(RefusalError):
-                    return node.process.run_function(lambda: operation(node.service.get_machine()))  # noqa: B023
+                    return bool(node.process.run_function(node.service.get_core().send_event, event))
         return None
 
     def roll_back_model(self):
         round_number = max(0, self.oracle.round - self.random.randrange(3))
-        records = self.call_coordinator(
-            lambda machine: roll_back_model(machine.context, machine.repairer, round_number)
-        )
+        records = self.call_coordinator(RollbackRequested(round_number))
         return f"to round {round_number}" if records else None
 
     def wipe_witnesses(self):
@@ -342,7 +341,7 @@ class SystemSchedule:
         node = self.choose_node(self.clinics.values())
         if self._loss or self.oracle.counts["revoke_clinic"]:
             return None
-        if not self.call_coordinator(lambda machine: machine.revoke_node(node.name, "revoked")):
+        if not self.call_coordinator(RevocationRequested(node.name)):
             return None
         node.is_unrepaired, self._loss = True, (node, lambda: node.name in self.oracle.revoked)
         return node.name

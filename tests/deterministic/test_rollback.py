@@ -2,8 +2,7 @@
 
 import pytest
 
-from peermoe.coordinator.core.releases import create_release
-from peermoe.coordinator.core.rollbacks import roll_back_to_release
+from peermoe.coordinator.core.events import ReleaseRequested, RollbackRequested
 from tests.deterministic.system_schedule import open_schedule
 
 
@@ -19,12 +18,12 @@ def test_clinics_reach_a_release_although_the_step_to_it_is_no_longer_held(seed)
     with open_schedule(seed) as schedule, schedule.observe_nodes():
         for name in ("parent", "child"):
             run_rounds(schedule, 1)
-            schedule.call_coordinator(lambda machine: create_release(machine.context, name, 0.0))  # noqa: B023
+            assert schedule.call_coordinator(ReleaseRequested(name))
         run_rounds(schedule, 10)
         for name in ("parent", "child"):
-            assert schedule.call_coordinator(
-                lambda machine: roll_back_to_release(machine.context, machine.repairer, name)  # noqa: B023
-            )
+            while not schedule.call_coordinator(RollbackRequested(name, 1.0)):
+                assert schedule.world.now < 60
+                schedule.advance_time(0.1)
             schedule.advance_time(0.2)
         started_at = schedule.world.now
         schedule.check_liveness()

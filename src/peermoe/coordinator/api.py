@@ -7,7 +7,7 @@ from typing import Annotated
 import msgspec
 from aiohttp import web
 
-from peermoe.coordinator.core.views import describe_fleet
+from peermoe.coordinator.core import events
 from peermoe.coordinator.dashboard.routes import Dashboard
 from peermoe.coordinator.release_api import ReleaseApi
 from peermoe.coordinator.service import CoordinatorService
@@ -53,31 +53,32 @@ class CoordinatorApi:
                 *Dashboard(service.results, self._build_status, self._build_fleet).list_routes(),
             ]
         )
-        self.server.check_ready = service.get_machine
+        self.server.check_ready = service.get_core
 
     def _build_status(self) -> Status:
         service = self._service
-        machine = service.get_machine()
-        state, scheduler, budget = machine.state, machine.scheduler, machine.get_budget()
-        live = machine.fleet.list_live()
-        expected_count, saved_count = scheduler.round.count_contributions() if scheduler.round else (0, 0)
-        is_stuck = machine.fleet.now - (service.commit_started_at or machine.fleet.now) > _SLOW_COMMIT_S
+        view = service.get_core().view
+        state, current, budget = view.state, view.get_round(), view.get_budget()
+        live_count, live_inbound_count = view.count_live_clinics()
+        expected_count, saved_count = view.count_contributions()
+        now = asyncio.get_running_loop().time()
+        is_stuck = now - (service.commit_started_at or now) > _SLOW_COMMIT_S
         return Status(
             **service.progress._asdict(),
             epoch=state.epoch,
             server_bytes=service.meter.count_bytes(),
-            detail=service.ledger.describe_wait() if is_stuck else scheduler.detail,
-            round_opened_at=scheduler.round.record.opened_at if scheduler.round else None,
-            round_deadline_s=scheduler.deadline_s,
+            detail=service.ledger.describe_wait() if is_stuck else view.wait_reason,
+            round_opened_at=current.opened_at_unix if current else None,
+            round_deadline_s=view.deadline_s,
             clinic_count=len(state.keys.get("clinic", ())),
-            live_clinic_count=len(live),
-            live_inbound_count=sum(member.peer is not None for member in live),
+            live_clinic_count=live_count,
+            live_inbound_count=live_inbound_count,
             connected_witnesses=sorted(service.ledger.connections),
             witness_count=len(state.genesis.witnesses),
             expected_contribution_count=expected_count,
             saved_contribution_count=saved_count,
             unmerged_contribution_count=sum(len(chain.pending) for chain in state.lineages.values()),
-            under_replicated_count=len(machine.repairer.list_under_replicated()),
+            under_replicated_count=len(view.list_under_replicated()),
             full_model_exchange_bytes=budget.full_exchange_bytes,
             allowance_bytes=budget.allowance_bytes,
             is_paused=state.is_paused,
@@ -99,7 +100,7 @@ class CoordinatorApi:
             del metrics["server_bytes"]
             metrics["round_deadline_seconds"] = metrics.pop("round_deadline_s")
             metrics |= {"ready": 1, "connected_witness_count": len(status.connected_witnesses)}
-            metrics["problems_total"] = self._service.get_machine().fleet.problem_counts.total()
+            metrics["problems_total"] = self._service.get_core().view.problem_count
         if self._service.results:
             result = self._service.results[-1]
             metrics["last_round_duration_seconds"] = result.duration_s
@@ -117,7 +118,7 @@ class CoordinatorApi:
     @Operation("The next page of ledger records", (Scope.MONITOR,), query=_Page, is_polled=True)
     async def _get_records(self, request: web.Request) -> web.Response:
         after = decode_query(request, _Page).after
-        self._service.get_machine()
+        self._service.get_core()
         records = await self._service.archive.read_records(after, _PAGE_BYTES)
         return create_json_response({"records": [format_record(*pair) for pair in records]})
 
@@ -131,7 +132,7 @@ class CoordinatorApi:
     async def _get_batches(self, request: web.Request) -> web.Response:
         """The hash chain itself, as MessagePack: the batches after the index `after`."""
         after = decode_query(request, _Page).after
-        self._service.get_machine()
+        self._service.get_core()
         batches = await self._service.archive.read_batches(after + 1, 4 * _PAGE_BYTES)
         return web.Response(body=msgspec.msgpack.encode(batches), content_type="application/msgpack")
 
@@ -145,24 +146,24 @@ class CoordinatorApi:
     @Operation("Clinics, lineages and repairs", (Scope.MONITOR,), FleetView, is_polled=True)
     async def _get_fleet(self, _: web.Request) -> web.Response:
         subjects = await self._service.list_under_replicated()
-        view = await self._build_fleet()
-        view.under_replicated = view.under_replicated or subjects
-        return create_json_response(view)
+        fleet = await self._build_fleet()
+        fleet.under_replicated = fleet.under_replicated or subjects
+        return create_json_response(fleet)
 
     async def _build_fleet(self) -> FleetView:
-        view = describe_fleet(self._service.get_machine())
+        fleet = self._service.get_core().view.describe_fleet()
         try:
             async with asyncio.timeout(_SLOW_COMMIT_S):
                 await self._service.wait_for_commit()
         except (TimeoutError, RefusalError):
             # The clinics' states still help to diagnose the outage; uncommitted heads must not be shown.
-            view.lineages = []
-        return view
+            fleet.lineages = []
+        return fleet
 
     @Operation("Revoke a clinic or a witness", body=_Revocation)
     async def _revoke_node(self, request: web.Request) -> web.Response:
         body = await decode_body(request, _Revocation)
-        machine = self._service.get_machine()
-        record = machine.revoke_node(body.name, "revoked", keeps_contributions=body.keep_contributions)
+        event = events.RevocationRequested(body.name, body.keep_contributions)
+        ((_, record),) = self._service.get_core().request_effect(event, events.Recorded).records
         await self._service.wait_for_commit()
         return create_json_response(record)

@@ -15,11 +15,12 @@ from cryptography import x509
 from cryptography.hazmat.primitives.asymmetric.ec import EllipticCurvePublicKey
 
 from peermoe.config import format_address
+from peermoe.coordinator.core.events import EnrolmentDecided
 from peermoe.coordinator.service import CoordinatorService
 from peermoe.enrolment import authority, messages
 from peermoe.enrolment.registrar import Registrar
 from peermoe.errors import InputError, RefusalError
-from peermoe.ledger.records import NodeRevoked, Record
+from peermoe.ledger.records import Record
 from peermoe.ledger.state import LedgerState
 from peermoe.runtime.tasks import TaskOwner
 from peermoe.runtime.timeouts import limit_running_time
@@ -63,7 +64,7 @@ class _ServiceLedger:
 
     def get_state(self) -> LedgerState | None:
         try:
-            return self._service.get_machine().state
+            return self._service.get_core().view.state
         except RefusalError:
             return None
 
@@ -71,12 +72,7 @@ class _ServiceLedger:
         return self._service.ledger.connections
 
     async def commit_records(self, *records: Record) -> None:
-        machine = self._service.get_machine()
-        for record in records:
-            if isinstance(record, NodeRevoked):
-                machine.apply_revocation(record)
-            else:
-                machine.context.outbox.append_record(record)
+        self._service.get_core().send_event(EnrolmentDecided(records))
         await self._service.wait_for_commit()
 
 

@@ -5,7 +5,7 @@ import contextlib
 from collections.abc import Mapping
 
 from peermoe.coordinator.allowance import Allowance
-from peermoe.coordinator.core.machine import CoordinatorMachine
+from peermoe.coordinator.core.views import CoreView
 from peermoe.errors import RefusalError
 from peermoe.protocol.control import ConfirmSession
 from peermoe.transport.connection import Connection
@@ -20,12 +20,12 @@ _MAX_SPARE_SHARE = 0.1
 class HolderConfirmation:
     def __init__(
         self,
-        machine: CoordinatorMachine,
+        view: CoreView,
         allowance: Allowance,
         sessions: Mapping[str, Connection],
         detector: FailureDetector,
     ) -> None:
-        self._machine = machine
+        self._view = view
         self._allowance = allowance
         self._sessions = sessions
         self._detector = detector
@@ -35,10 +35,9 @@ class HolderConfirmation:
     async def list_under_replicated(self) -> list[str]:
         """Empty only if every live holder answers, in the session that reported its blobs, a request
         sent after this call began. Only a result that would be empty costs any bytes."""
-        repairer = self._machine.repairer
-        if subjects := repairer.list_under_replicated():
+        if subjects := self._view.list_under_replicated():
             return subjects
-        connections = {name: self._sessions[name] for name in sorted(repairer.replicas.list_holders())}
+        connections = {name: self._sessions[name] for name in sorted(self._view.list_holders())}
         timeout_s = self._detector.compute_timeout()
         if not await self._reserve_bytes(len(connections) * _CONFIRMATION_BYTES, timeout_s):
             return ["unconfirmed: the byte allowance has no room to ask the holders; ask again later"]
@@ -58,9 +57,8 @@ class HolderConfirmation:
         return [f"unconfirmed: the copies on {name}" for name in unconfirmed]
 
     async def _reserve_bytes(self, byte_count: int, max_wait_s: float) -> bool:
-        machine = self._machine
-        now, period_s = machine.fleet.now, max(machine.config.interval_s, machine.scheduler.deadline_s)
-        quota_bytes = _MAX_SPARE_SHARE * max(machine.get_budget().spare_bytes, 1)
+        now, period_s = asyncio.get_running_loop().time(), self._view.period_s
+        quota_bytes = _MAX_SPARE_SHARE * max(self._view.get_budget().spare_bytes, 1)
         refilled_at = max(self._refilled_at, now) + period_s * byte_count / quota_bytes
         wait_s = refilled_at - now - period_s
         if byte_count and (wait_s > max_wait_s or byte_count > self._allowance.count_optional_bytes()):

@@ -5,11 +5,10 @@ import asyncio
 import msgspec
 from aiohttp import web
 
-from peermoe.coordinator.core import releases
-from peermoe.coordinator.core.rollbacks import roll_back_model, roll_back_to_release
+from peermoe.coordinator.core import events
 from peermoe.coordinator.service import CoordinatorService
 from peermoe.errors import RefusalError
-from peermoe.ledger.records import format_record
+from peermoe.ledger.records import VersionRolledBack, format_record
 from peermoe.ledger.releases import Release
 from peermoe.protocol.reports import ReleaseView
 from peermoe.transport.api_operations import Operation
@@ -56,9 +55,9 @@ class ReleaseApi:
 
     @Operation("Pause or resume training")
     async def _set_paused(self, request: web.Request) -> web.Response:
-        machine = self._service.get_machine()
-        releases.set_training_paused(machine.context, request.path == "/v1/pause")
-        state = machine.state
+        core = self._service.get_core()
+        core.send_event(events.PauseRequested(request.path == "/v1/pause"))
+        state = core.view.state
         answer = {
             "is_paused": state.is_paused,
             "round": state.round_number,
@@ -68,19 +67,21 @@ class ReleaseApi:
 
     @Operation("Named releases and daily checkpoints", (Scope.MONITOR,))
     async def _list_releases(self, _: web.Request) -> web.Response:
-        items = self._service.get_machine().state.releases.by_name.items()
+        items = self._service.get_core().view.state.releases.by_name.items()
         return await self._answer_after_commit({"releases": [_describe_release(*item) for item in items]})
 
     @Operation("Keep the current model under a name", answer=ReleaseView, body=_NewRelease)
     async def _create_release(self, request: web.Request) -> web.Response:
         name = (await decode_body(request, _NewRelease)).name
-        machine = self._service.get_machine()
-        releases.create_release(machine.context, name, machine.scheduler.get_wall_time())
-        return await self._answer_after_commit(_describe_release(name, machine.state.releases.by_name[name]))
+        core = self._service.get_core()
+        core.send_event(events.ReleaseRequested(name))
+        return await self._answer_after_commit(
+            _describe_release(name, core.view.state.releases.by_name[name])
+        )
 
     @Operation("Stop keeping a release")
     async def _delete_release(self, request: web.Request) -> web.Response:
-        releases.delete_release(self._service.get_machine().context, request.match_info["name"])
+        self._service.get_core().send_event(events.ReleaseDeletionRequested(request.match_info["name"]))
         return await self._answer_after_commit({})
 
     @Operation("Republish the model of a round or a release", body=_Rollback)
@@ -88,23 +89,17 @@ class ReleaseApi:
         body = await decode_body(request, _Rollback)
         if (body.round is None) == (body.release is None):
             raise RefusalError("bad_request", "expected exactly one of `round` and `release`")
-        attempt_count = 0
+        attempt_count, target = 0, body.release if body.release is not None else body.round or 0
         for _ in range(_MAX_ATTEMPTS):
-            machine = self._service.get_machine()
-            first_sequence = machine.state.sequence + 1
-            if body.round is not None:
-                records = roll_back_model(machine.context, machine.repairer, body.round)
-            else:
-                records = roll_back_to_release(machine.context, machine.repairer, body.release or "")
-            if records is not None:
-                machine.scheduler.finish_rollback()
-                # A rollback to a release appends splits and moves between its versions.
-                numbered = machine.context.outbox.list_records(first_sequence)
-                answer = [format_record(*pair) for pair in numbered if pair[1] in records]
-                return await self._answer_after_commit({"records": answer})
-            # Further rounds could move the target out of the retention window, or never leave a gap.
-            machine.scheduler.delay_rounds(4 * _ROLLBACK_RETRY_S)
-            attempt_count += body.release is None or not machine.state.is_round_open
+            core = self._service.get_core()
+            match core.send_event(events.RollbackRequested(target, 4 * _ROLLBACK_RETRY_S)):
+                case [events.Recorded(records)]:
+                    # A rollback to a release appends splits and moves between its versions.
+                    answer = [
+                        format_record(*pair) for pair in records if isinstance(pair[1], VersionRolledBack)
+                    ]
+                    return await self._answer_after_commit({"records": answer})
+            attempt_count += body.release is None or not core.view.state.is_round_open
             if attempt_count >= _HOLDER_ATTEMPTS:
                 raise RefusalError(
                     "peers_unreachable", "a version of that model has no two reachable holders"

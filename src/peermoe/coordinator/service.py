@@ -5,18 +5,19 @@ import contextlib
 import logging
 import time
 from collections import deque
-from typing import NamedTuple
 
 from peermoe.config import CoordinatorConfig, split_address
 from peermoe.coordinator.allowance import Allowance
 from peermoe.coordinator.archive import Archive
 from peermoe.coordinator.clinic_links import ClinicLinks
-from peermoe.coordinator.core.cohorts import describe_cohorts
+from peermoe.coordinator.core import events
 from peermoe.coordinator.core.machine import CoordinatorMachine
-from peermoe.coordinator.core.outbox import Output
+from peermoe.coordinator.core.views import CoreView, Progress
+from peermoe.coordinator.core_driver import CoreDriver
 from peermoe.coordinator.history_copier import HistoryCopier
 from peermoe.coordinator.ledger_driver import MIN_TAIL_BYTES, LedgerDriver
 from peermoe.coordinator.sessions import Sessions
+from peermoe.coordinator.shared_reducer import AggregatorFactory
 from peermoe.coordinator.standby_feed import StandbyFeed
 from peermoe.environment import HOST_ENVIRONMENT, Environment
 from peermoe.errors import FencedError, InputError, RefusalError
@@ -31,6 +32,7 @@ from peermoe.ledger.records import (
     VersionCommitted,
 )
 from peermoe.matching.protocol import Matcher
+from peermoe.model import registry
 from peermoe.model.layout import ModelLayout
 from peermoe.protocol.control import Merge
 from peermoe.protocol.link import Settlement
@@ -57,15 +59,6 @@ _USE_COMMIT_SHARE, _MIN_USE_COMMIT_BYTES = 0.02, 32 << 10
 _MIN_METER_PERIOD_S, _METER_PERIOD_S_PER_CLINIC = 0.1, 0.001
 
 
-class Progress(NamedTuple):
-    """The part of the state that the API shows, as of the last commit."""
-
-    round: int = 0
-    sequence: int = 0
-    run_round_count: int = 0
-    phase: str = "waiting"
-
-
 class CoordinatorService:
     def __init__(
         self,
@@ -75,10 +68,12 @@ class CoordinatorService:
         tasks: TaskOwner,
         environment: Environment = HOST_ENVIRONMENT,
         min_tail_bytes: int = MIN_TAIL_BYTES,
+        create_aggregator: AggregatorFactory = registry.create_aggregator,
     ) -> None:
         self.config = config
         self.genesis = genesis
         self._matcher = matcher
+        self._create_aggregator = create_aggregator
         self._environment = environment
         # A standby dials the active coordinator from the address that it listens on.
         listen_host = split_address(config.listen_address)[0]
@@ -94,16 +89,16 @@ class CoordinatorService:
             self.genesis, self.archive, self.endpoint, tasks, environment.get_precise_time, min_tail_bytes
         )
         self.results: deque[RoundResult] = deque(maxlen=_RESULT_COUNT)
+        # As of the last commit.
         self.progress = Progress()
         self.commit_started_at: float | None = None
         self._tasks = tasks
         self._loop = asyncio.get_running_loop()
         self._worker = environment.create_worker("coordinator", 2)
-        self._epoch: tuple[CoordinatorMachine, Sessions] | None = None
+        self._epoch: tuple[CoreDriver, Sessions] | None = None
         self._clinic_links = ClinicLinks(self.ledger.describe_wait)
         self._settlements: list[tuple[Connection, Settlement]] = []
         self._shared_bytes = ModelLayout(genesis.model).shared.file_size
-        self._closed_result: RoundResult | None = None
         self._reported_bytes, self._reported_cpu_s = 0, 0.0
         self._taken_count = self._committed_count = 0
         self._committed = Signal()
@@ -116,18 +111,17 @@ class CoordinatorService:
         self.endpoint.start_listening(config.listen_address, self.meter)
         tasks.start_service(self._run_epochs())
 
-    def get_machine(self) -> CoordinatorMachine:
+    def get_core(self) -> CoreDriver:
         """Its state runs ahead of the ledger: call `wait_for_commit` before showing anything read from it."""
         if self._epoch is None:
             raise RefusalError(
                 "standby" if self.ledger.find_leader() else "catching_up", self.ledger.describe_wait()
             )
-        self._epoch[0].set_time(self._loop.time())
         return self._epoch[0]
 
     async def list_under_replicated(self) -> list[str]:
         """Empty only if two holders of everything are confirmed now, and the ledger has committed that."""
-        sequence = self.get_machine().state.sequence
+        sequence = self.get_core().view.state.sequence
         assert self._epoch
         if subjects := await self._epoch[1].confirmation.list_under_replicated():
             return subjects
@@ -149,29 +143,25 @@ class CoordinatorService:
             state = await self.ledger.start_epoch()
             logger.info("epoch %d starts at sequence %d", state.epoch, state.sequence)
             now = self._loop.time()
-            machine = CoordinatorMachine(
-                state,
-                self.config.rounds,
-                self._matcher,
-                self.archive.lookup_identity,
-                now,
-                self._environment.get_wall_time() - now,
-            )
+            wall_clock_offset = self._environment.get_wall_time() - now
+            machine = CoordinatorMachine(state, self.config.rounds, self._matcher, now, wall_clock_offset)
+            core, view = CoreDriver(machine, self.archive.lookup_identity), machine.view
             epoch_tasks = TaskOwner()
             # The period's bytes so far are in the ledger. Only a new process has added its handshakes.
             start_bytes = self.meter.count_bytes() if self.ledger.has_followed or self._taken_count else 0
             self._reported_bytes = start_bytes - self.ledger.used_allowance_bytes
             self._reported_cpu_s = time.process_time()
-            allowance = Allowance(machine.get_budget, start_bytes, now, self.ledger.used_allowance_bytes)
-            sessions = Sessions(machine, allowance, self.endpoint, epoch_tasks, self._worker)
-            self._epoch, self._closed_result = (machine, sessions), None
-            self.progress = _describe_progress(machine)
+            allowance = Allowance(view.get_budget, start_bytes, now, self.ledger.used_allowance_bytes)
+            sessions = Sessions(
+                core, allowance, self.endpoint, epoch_tasks, self._worker, self._create_aggregator
+            )
+            self._epoch = core, sessions
+            self.progress = view.get_progress()
             self._clinic_links.start_epoch(state.epoch, sessions)
-            epoch_tasks.start_service(self._flush_outputs(machine, sessions, epoch_tasks))
-            epoch_tasks.start_service(self._close_rounds(machine, sessions))
-            epoch_tasks.start_service(self._meter_allowance(machine, sessions))
+            epoch_tasks.start_service(self._flush_outputs(core, sessions, epoch_tasks))
+            epoch_tasks.start_service(self._meter_allowance(core, sessions))
             epoch_tasks.start_service(self._copier.copy_history())
-            epoch_tasks.start_service(self._renew_lease(machine))
+            epoch_tasks.start_service(self._renew_lease(view))
             epoch_tasks.start_service(self._stop_when_fenced(epoch_tasks))
             try:
                 with contextlib.suppress(FencedError):
@@ -186,41 +176,42 @@ class CoordinatorService:
         await self.ledger.wait_until_fenced()
         epoch_tasks.stop_node()
 
-    async def _renew_lease(self, machine: CoordinatorMachine) -> None:
-        state = machine.state
+    async def _renew_lease(self, view: CoreView) -> None:
+        state = view.state
         terms = LeaseTerms(len(state.joined_sequences))
         round_number, opened_at = state.round_number, self._loop.time()
         while True:
             if state.round_number != round_number:
                 round_number, opened_at = state.round_number, self._loop.time()
-            now, probe_count = self._loop.time(), machine.get_budget().lease_probe_count
+            now, probe_count = self._loop.time(), view.get_budget().lease_probe_count
             self.ledger.renew_lease(
                 terms.create_renewal(len(state.joined_sequences), now - opened_at, probe_count)
             )
             await asyncio.sleep(STALL_SAMPLE_S)
             terms.add_stall(self._loop.time() - now - STALL_SAMPLE_S)
 
-    async def _flush_outputs(
-        self, machine: CoordinatorMachine, sessions: Sessions, epoch_tasks: TaskOwner
-    ) -> None:
-        superseded_at = None
-        while await sessions.has_input.wait():
-            sessions.has_input.clear()
-            machine.set_time(started_at := self._loop.time())
-            output = machine.take_output()
+    async def _flush_outputs(self, core: CoreDriver, sessions: Sessions, epoch_tasks: TaskOwner) -> None:
+        superseded_at, view = None, core.view
+        while await core.has_input.wait():
+            core.has_input.clear()
+            started_at = self._loop.time()
+            for effect in core.send_event(events.Flush()):
+                if isinstance(effect, events.Commit):
+                    output, result = effect.output, effect.closed_round
+                elif isinstance(effect, events.DecideCohorts):
+                    epoch_tasks.start_service(self._decide_cohorts(core, effect))
             self._taken_count += 1
-            deliveries, progress = sessions.address_messages(output.messages), _describe_progress(machine)
-            result, self._closed_result = self._closed_result, None
+            deliveries, progress = sessions.address_messages(output.messages), view.get_progress()
             settlements, self._settlements = self._settlements, []
-            used_bytes = 0 if result else self._count_allowance_use(machine, sessions.allowance)
-            step_bytes = max(_USE_COMMIT_SHARE * machine.get_budget().allowance_bytes, _MIN_USE_COMMIT_BYTES)
+            used_bytes = 0 if result else self._count_allowance_use(view, sessions.allowance)
+            step_bytes = max(_USE_COMMIT_SHARE * view.get_budget().allowance_bytes, _MIN_USE_COMMIT_BYTES)
             if (
                 output.needs_commit
                 or settlements
                 or abs(used_bytes - self.ledger.used_allowance_bytes) > step_bytes
             ):
                 self.ledger.used_allowance_bytes = used_bytes
-                await self._commit_output(machine, output)
+                await self._commit_records(view, output.records)
                 # A majority still answers, so the higher epoch is not that of a coordinator taking over.
                 superseded_at = (
                     (superseded_at or started_at) if self.ledger.is_superseded_by_minority else None
@@ -240,37 +231,29 @@ class CoordinatorService:
             sessions.flushed.notify_waiters()
             if output.needs_commit and superseded_at and started_at - superseded_at > _SUPERSEDED_RESTART_S:
                 epoch_tasks.stop_node()
-            await asyncio.sleep(max(0.001, started_at + _compute_flush_pause(machine) - self._loop.time()))
+            await asyncio.sleep(max(0.001, started_at + _compute_flush_pause(view) - self._loop.time()))
 
-    async def _commit_output(self, machine: CoordinatorMachine, output: Output) -> None:
-        _reach_record_points(
-            output.records, "coordinator.before_save_commit", "coordinator.before_version_commit"
-        )
+    async def _commit_records(self, view: CoreView, records: list[Record]) -> None:
+        _reach_record_points(records, "coordinator.before_save_commit", "coordinator.before_version_commit")
         self.commit_started_at = self._loop.time()
-        await self.ledger.commit_records(output.records, machine.state)
+        await self.ledger.commit_records(records, view.state)
         self.commit_started_at = None
-        _reach_record_points(
-            output.records, "coordinator.after_save_commit", "coordinator.after_version_commit"
-        )
-        if armed_points and any(isinstance(record, RoundOpened) for record in output.records):
+        _reach_record_points(records, "coordinator.after_save_commit", "coordinator.after_version_commit")
+        if armed_points and any(isinstance(record, RoundOpened) for record in records):
             reach_crash_point("coordinator.after_round_opened")
-        for record in output.records:
+        for record in records:
             if isinstance(record, NodeRevoked):
                 self.endpoint.revoke_keys(set(record.keys))
 
-    async def _close_rounds(self, machine: CoordinatorMachine, sessions: Sessions) -> None:
-        scheduler = machine.scheduler
-        while await sessions.flushed.wait_until(lambda: scheduler.match_reports is not None):
-            assert scheduler.round and scheduler.match_reports is not None
-            changes = []
-            if scheduler.round.record.training:
-                arguments = (scheduler.round.number, describe_cohorts(machine.state), scheduler.match_reports)
-                try:
-                    changes = await self._worker.run_function(self._matcher.decide_changes, *arguments)
-                except Exception:
-                    logger.exception("the cohorts stay unchanged after round %d", scheduler.round.number)
-            self._closed_result = scheduler.close_round(changes)
-            sessions.has_input.set()
+    async def _decide_cohorts(self, core: CoreDriver, request: events.DecideCohorts) -> None:
+        changes = []
+        if request.reports is not None:
+            arguments = (request.round, request.cohorts, request.reports)
+            try:
+                changes = await self._worker.run_function(self._matcher.decide_changes, *arguments)
+            except Exception:
+                logger.exception("the cohorts stay unchanged after round %d", request.round)
+        core.send_event(events.CohortsDecided(changes))
 
     def _publish_result(self, result: RoundResult) -> None:
         total_bytes, total_cpu_s = self.meter.count_bytes(), time.process_time()
@@ -285,8 +268,8 @@ class CoordinatorService:
             result.server_bytes,
         )
 
-    async def _meter_allowance(self, machine: CoordinatorMachine, sessions: Sessions) -> None:
-        allowance = sessions.allowance
+    async def _meter_allowance(self, core: CoreDriver, sessions: Sessions) -> None:
+        allowance, view = sessions.allowance, core.view
         while True:
             # Reading the meter takes a system call per connection.
             await asyncio.sleep(
@@ -294,47 +277,37 @@ class CoordinatorService:
             )
             now, total_bytes = self._loop.time(), self.meter.count_bytes()
             allowance.record_reading(total_bytes)
-            if now - allowance.period_started_at > machine.get_budget().period_s:
+            if now - allowance.period_started_at > view.get_budget().period_s:
                 # No round closes during a ledger outage or after the last round.
                 allowance.start_period(total_bytes, now)
             self._clinic_links.retry_denied_credit()
             if settlements := self._clinic_links.take_settlements():
                 self._settlements += settlements
-                sessions.has_input.set()
+                core.has_input.set()
 
-    def _count_allowance_use(self, machine: CoordinatorMachine, allowance: Allowance) -> int:
+    def _count_allowance_use(self, view: CoreView, allowance: Allowance) -> int:
         """Includes the transfers of the shared parts that may come before the next commit."""
-        transfer_count = 1 + 2 * len(machine.scheduler.shared_sample)
+        transfer_count = 1 + 2 * len(view.shared_sample)
         planned_bytes = min(transfer_count * self._shared_bytes, max(allowance.count_optional_bytes(), 0))
         return allowance.used_bytes + int(planned_bytes)
 
     def _get_history_quota(self) -> tuple[object, int]:
-        machine = self.get_machine()
+        view = self.get_core().view
         # Outside a round nothing is charged to a round's allowance, so the quota renews with time too.
         period = (
-            machine.state.round_number,
-            self._loop.time() // max(machine.scheduler.deadline_s, self.config.rounds.interval_s),
+            view.state.round_number,
+            self._loop.time() // view.period_s,
         )
         assert self._epoch
         has_room = self._epoch[1].allowance.count_optional_bytes() > 0
-        return period, machine.get_budget().backfill_bytes if has_room else 0
+        return period, view.get_budget().backfill_bytes if has_room else 0
 
 
-def _compute_flush_pause(machine: CoordinatorMachine) -> float:
-    current = machine.scheduler.round
-    fleet_pause_s = len(machine.fleet.members) * _FLUSH_PAUSE_S_PER_CLINIC
+def _compute_flush_pause(view: CoreView) -> float:
+    current = view.get_round()
+    fleet_pause_s = view.member_count * _FLUSH_PAUSE_S_PER_CLINIC
     round_pause_s = min(_FLUSH_PAUSE_SHARE * current.elapsed_s, 4 * fleet_pause_s) if current else 0.0
     return min(max(fleet_pause_s, round_pause_s, _MIN_FLUSH_PAUSE_S), _MAX_FLUSH_PAUSE_S)
-
-
-def _describe_progress(machine: CoordinatorMachine) -> Progress:
-    scheduler = machine.scheduler
-    return Progress(
-        machine.state.round_number,
-        machine.state.sequence,
-        scheduler.count_run_rounds(),
-        scheduler.get_phase(),
-    )
 
 
 def _reach_record_points(records: list[Record], save_point: CrashPoint, version_point: CrashPoint) -> None:

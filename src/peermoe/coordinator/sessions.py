@@ -12,13 +12,12 @@ from peermoe.blobs.exchange import BlobExchange
 from peermoe.blobs.messages import Fetch
 from peermoe.coordinator.allowance import Allowance
 from peermoe.coordinator.budget import get_max_shared_update_bytes
-from peermoe.coordinator.core.machine import CoordinatorMachine
-from peermoe.coordinator.core.views import list_shared_heads
+from peermoe.coordinator.core import events
+from peermoe.coordinator.core_driver import CoreDriver
 from peermoe.coordinator.holder_confirmation import HolderConfirmation
-from peermoe.coordinator.shared_reducer import SharedReducer
+from peermoe.coordinator.shared_reducer import AggregatorFactory, SharedReducer
 from peermoe.errors import RefusalError
 from peermoe.model.layout import ModelLayout
-from peermoe.model.protocol import SHARED
 from peermoe.protocol import control
 from peermoe.runtime.tasks import Signal, TaskOwner, Worker
 from peermoe.transport.connection import Connection, Response
@@ -36,18 +35,18 @@ _UPLOADING_PROBE_RATIO = 6
 class Sessions:
     def __init__(
         self,
-        machine: CoordinatorMachine,
+        core: CoreDriver,
         allowance: Allowance,
         endpoint: Endpoint,
         tasks: TaskOwner,
         worker: Worker,
+        create_aggregator: AggregatorFactory,
     ) -> None:
         self.connections: dict[str, Connection] = {}
-        self.has_input = asyncio.Event()
         # Notified after each commit.
         self.flushed = Signal()
         self.allowance = allowance
-        self._machine = machine
+        self._core = core
         self._held_back: dict[Connection, tuple[float, list[control.CoordinatorMessage]]] = {}
         self._loop = asyncio.get_running_loop()
         # This exchange has no local blobs, and only the shared reducer starts transfers on it or offers any.
@@ -56,14 +55,14 @@ class Sessions:
             tasks,
             worker,
             _read_nothing,
-            max_blob_bytes=get_max_shared_update_bytes(ModelLayout(machine.state.genesis.model)),
+            max_blob_bytes=get_max_shared_update_bytes(ModelLayout(core.view.state.genesis.model)),
             cache_bytes=0,
             slot_count=0,
         )
         self.shared = SharedReducer(
-            machine, allowance, self.connections, self._exchange, worker, self.flushed
+            core, allowance, self.connections, self._exchange, worker, self.flushed, create_aggregator
         )
-        self.confirmation = HolderConfirmation(machine, allowance, self.connections, endpoint.detector)
+        self.confirmation = HolderConfirmation(core.view, allowance, self.connections, endpoint.detector)
         tasks.start_service(self.shared.run_rounds())
         tasks.start_service(self._adjust_probe_intervals())
 
@@ -76,21 +75,13 @@ class Sessions:
         return self._list_committed_heads()
 
     def handle_notification(self, connection: Connection, body: bytes) -> None:
-        name, machine = connection.identity.name, self._machine
-        machine.set_time(self._loop.time())
-        self.has_input.set()
-        for message in _MESSAGES_DECODER.decode(body):
-            if isinstance(message, control.Hello):
-                self._open_session(connection, message)
-            elif self.connections.get(name) is not connection:
-                raise RefusalError("bad_request", "the first message must be Hello")
-            elif isinstance(message, control.SharedOffer):
-                self.shared.handle_offer(name, message, message.round)
-            elif isinstance(message, control.Withdraw) and message.expert == SHARED:
-                self.shared.handle_offer(name, None, message.round)
-            else:
-                machine.set_liveness(name, True)
-                machine.handle_message(name, message)
+        name, messages = connection.identity.name, _MESSAGES_DECODER.decode(body)
+        if messages and isinstance(hello := messages[0], control.Hello):
+            self._open_session(connection, hello)
+            del messages[0]
+        if self.connections.get(name) is not connection:
+            raise RefusalError("bad_request", "the first message must be Hello")
+        self._core.send_event(events.MessagesReceived(name, messages))
 
     def address_messages(
         self, messages: Mapping[str, list[control.CoordinatorMessage]]
@@ -110,7 +101,7 @@ class Sessions:
             connection.send_notification(earlier + messages)
 
     async def _list_committed_heads(self) -> control.SharedHeads:
-        heads = list_shared_heads(self._machine)
+        heads = self._core.view.list_shared_heads()
         # The first flush may have begun before the heads were read.
         for _ in range(2):
             await self.flushed.wait_for_change()
@@ -118,11 +109,11 @@ class Sessions:
 
     def _open_session(self, connection: Connection, hello: control.Hello) -> None:
         name = connection.identity.name
-        self._machine.connect_clinic(name, connection.identity.key, hello)
+        self._core.send_event(events.SessionOpened(name, connection.identity.key, hello))
         previous, self.connections[name] = self.connections.get(name), connection
         if previous and previous is not connection:
             previous.abort()
-        probe_after_s = self._machine.get_budget().urgent_probe_s
+        probe_after_s = self._core.view.get_budget().urgent_probe_s
         connection.watch_liveness(
             probe_after_s, _SESSION_TIMEOUT_S, partial(self._handle_liveness, connection)
         )
@@ -131,36 +122,32 @@ class Sessions:
     def _close_session(self, name: str, connection: Connection) -> None:
         if self.connections.get(name) is connection:
             del self.connections[name]
-            self._machine.set_time(self._loop.time())
-            self._machine.disconnect_clinic(name)
+            self._core.send_event(events.SessionClosed(name))
 
     def _handle_liveness(self, connection: Connection, is_live: bool) -> None:
         if self.connections.get(connection.identity.name) is connection:
-            self._machine.set_time(self._loop.time())
-            self._machine.set_liveness(connection.identity.name, is_live)
-            self.has_input.set()
+            self._core.send_event(events.LivenessChanged(connection.identity.name, is_live))
 
     async def _adjust_probe_intervals(self) -> None:
         """Probe a silent clinic the sooner, the more the round depends on it."""
-        machine = self._machine
+        view = self._core.view
         urgent: set[str] = set()
         for tick in itertools.count():
             await asyncio.sleep(2 * TICK_S)
-            now, budget, current = self._loop.time(), machine.get_budget(), machine.scheduler.round
-            machine.set_time(now)
+            self._core.send_event(events.Tick())
+            now, budget, current = self._loop.time(), view.get_budget(), view.get_round()
             if current and current.elapsed_s > budget.urgent_period_s:
                 current = None
-            previous, urgent = urgent, machine.scheduler.list_urgent_clinics() if current else set()
+            previous, urgent = urgent, view.list_urgent_clinics() if current else set()
             changed = self.connections.keys() & (urgent ^ previous)
             for name in sorted(changed) if tick % _FULL_SCAN_TICKS else self.connections:
                 probe_after_s = budget.idle_probe_s
                 if name in urgent:
                     probe_after_s = budget.urgent_probe_s
-                elif current and current.has_unsaved_work(name):
+                elif current and view.has_unsaved_work(name):
                     probe_after_s = min(probe_after_s, _UPLOADING_PROBE_RATIO * budget.urgent_probe_s)
                 self.connections[name].set_probe_interval(probe_after_s)
             self._send_overdue_messages(now)
-            self.has_input.set()
 
     def _send_overdue_messages(self, now: float) -> None:
         while self._held_back:

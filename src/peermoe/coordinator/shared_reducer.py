@@ -3,7 +3,7 @@
 import asyncio
 import copy
 import logging
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from typing import NamedTuple
 
 import numpy as np
@@ -14,21 +14,21 @@ from peermoe.blobs.messages import Priority, Sources
 from peermoe.blobs.store import Pin, compute_digest
 from peermoe.blobs.upload import request_store
 from peermoe.coordinator.allowance import Allowance
-from peermoe.coordinator.core.machine import CoordinatorMachine
-from peermoe.coordinator.core.round import Round
+from peermoe.coordinator.core import events
+from peermoe.coordinator.core_driver import CoreDriver
 from peermoe.coordinator.unmasking import fetch_mask_sum
 from peermoe.errors import RefusalError
 from peermoe.model import aggregation
 from peermoe.model.layout import Layout, ModelLayout
 from peermoe.model.masking import SumTerms
-from peermoe.model.protocol import SHARED, SharedAggregator, UpdateSummary
-from peermoe.model.registry import create_aggregator
-from peermoe.protocol.control import SharedOffer
+from peermoe.model.protocol import SHARED, ModelSpec, SharedAggregator, UpdateSummary
 from peermoe.runtime.tasks import Signal, Worker
 from peermoe.runtime.timeouts import limit_running_time
 from peermoe.transport.connection import Connection
 
 logger = logging.getLogger(__name__)
+
+AggregatorFactory = Callable[[ModelSpec], SharedAggregator]
 
 _LOAD_ATTEMPTS = 3
 # Without a failure, two unmaskers each send a vector of an update's size.
@@ -46,24 +46,26 @@ class _MaskedUpdate(NamedTuple):
 class SharedReducer:
     def __init__(
         self,
-        machine: CoordinatorMachine,
+        core: CoreDriver,
         allowance: Allowance,
         sessions: Mapping[str, Connection],
         exchange: BlobExchange,
         worker: Worker,
         changed: Signal,
+        create_aggregator: AggregatorFactory,
     ) -> None:
-        self._machine = machine
+        self._core = core
+        self._view = view = core.view
+        self._create_aggregator = create_aggregator
         self._allowance = allowance
-        self._scheduler = machine.scheduler
         self._sessions = sessions
         self._exchange = exchange
         self._worker = worker
         self._changed = changed
-        self._layout = ModelLayout(machine.state.genesis.model).shared
-        self._aggregator = create_aggregator(machine.state.genesis.model)
+        self._layout = ModelLayout(view.state.genesis.model).shared
+        self._aggregator = create_aggregator(view.state.genesis.model)
         # The head on which the aggregator's state, such as momentum, is valid.
-        self._aggregator_version = machine.state.get_head(SHARED).number
+        self._aggregator_version = view.state.get_head(SHARED).number
         self._weights: Transfer | None = None
         # The version on which the round's updates must be based, and their tensors.
         self._base_version = -1
@@ -72,30 +74,32 @@ class SharedReducer:
         self._updates: dict[str, _MaskedUpdate | None] = {}
         # The optional bytes that are available to this round's updates and mask sums.
         self._room_bytes = 0.0
-        self._scheduler.shared_sample_size = None
+        self._sample_size: int | None = 0
+        self._set_sample_size(None)
+        core.on_shared_update = self._collect_update
 
-    def handle_offer(self, clinic: str, offer: SharedOffer | None, round_number: int) -> None:
-        is_expected = clinic in self._scheduler.shared_sample and clinic not in self._updates
-        if round_number != self._machine.state.round_number or not is_expected:
+    def _collect_update(self, effect: events.CollectSharedUpdate) -> None:
+        clinic, offer = effect.clinic, effect.offer
+        if clinic in self._updates:
             return
         self._updates[clinic] = None
         if offer is None or offer.base_version != self._base_version:
             return
-        layout, fleet = self._update_layout, self._machine.fleet
+        layout = self._update_layout
         norms = dict(zip(layout.shapes, offer.norms, strict=False))
         header = aggregation.UpdateHeader(
             UpdateSummary(offer.example_count, norms, offer.scalars), offer.exponents
         )
         if not aggregation.is_header_valid(layout, header):
             message = "its norms, exponents or scalars are inconsistent with the model"
-            fleet.record_problem(fleet.members[clinic], round_number, "invalid_shared_update", message)
+            self._core.send_event(events.ProblemFound("invalid_shared_update", clinic, message))
             return
         size, accepted = 4 * layout.element_count, list(filter(None, self._updates.values()))
         # Later readings of the meter include the accepted updates, which must not count twice.
         room_bytes = self._allowance.count_optional_bytes() + sum(item.transfer.received for item in accepted)
         self._room_bytes = min(room_bytes, self._room_bytes) if accepted else room_bytes
         if size * (len(accepted) + 1 + _MASK_SUM_COUNT) > self._room_bytes:
-            fleet.problem_counts["shared_update_declined"] += 1
+            self._core.send_event(events.ProblemFound("shared_update_declined"))
             return
         sources = [Source(self._sessions[clinic], None)]
         transfer = self._exchange.start_transfer(offer.digest, size, sources, Priority.SHARED_UPDATE)
@@ -107,41 +111,49 @@ class SharedReducer:
         return mask_bytes + sum(transfer.size - transfer.received for transfer in transfers)
 
     async def run_rounds(self) -> None:
-        scheduler, state = self._scheduler, self._machine.state
+        view, state = self._view, self._view.state
         round_number = state.round_number + 1
         if state.is_round_open:
             # An earlier coordinator may have unmasked a sum in this round, and the difference between two
             # sums of the same updates could be a single one.
-            scheduler.shared_sample_size = 0
-            await self._changed.wait_until(lambda: scheduler.round or not state.is_round_open)
-            scheduler.shared_sample_size = None
+            self._set_sample_size(0)
+            await self._changed.wait_until(lambda: view.get_round() or not state.is_round_open)
+            self._set_sample_size(None)
         while True:
-            await self._prepare_round(round_number)
-            assert scheduler.round
-            current, scheduler.shared_sample_size = scheduler.round, None
-            if scheduler.shared_sample:
-                await self._merge_updates(current)
+            round_number = await self._prepare_round(round_number)
+            self._set_sample_size(None)
+            if view.shared_sample:
+                await self._merge_updates(round_number)
             self._updates = {}
-            scheduler.shared_sample = set()
-            round_number = current.number + 1
+            self._core.send_event(events.SharedStepEnded())
+            round_number += 1
 
-    async def _prepare_round(self, round_number: int) -> None:
-        """Keep the sample size current until the round opens: a rollback or more clinics may come first."""
-        scheduler, state, requested_size = self._scheduler, self._machine.state, 0
-        self._base_version = -1
+    def _set_sample_size(self, size: int | None) -> None:
+        if size != self._sample_size:
+            self._sample_size = size
+            self._core.send_event(events.SharedSampleSized(size))
+
+    async def _prepare_round(self, round_number: int) -> int:
+        """Keep the sample size current, because a rollback or more clinics may come before the round.
+
+        Returns the number of the round that has opened, which is at least `round_number`.
+        """
+        requested_size, self._base_version = 0, -1
         await self._changed.wait_until(lambda: len(self._sessions) > 0)
-        while not (scheduler.round and scheduler.round.number >= round_number):
-            head = state.get_head(SHARED)
+        while (current := self._view.get_round()) is None or current.number < round_number:
+            head = self._view.state.get_head(SHARED)
             if head.number != self._base_version:
-                scheduler.shared_sample_size, requested_size = None, 0
+                requested_size = 0
             if head.number != self._base_version and self._can_afford_load(head.digest):
+                self._set_sample_size(None)
                 if weights := await self._load_head():
                     tensors = self._layout.view_tensors(weights.data)
                     self._update_layout = Layout(self._aggregator.get_update_shapes(tensors))
                     requested_size = self._aggregator.get_sample_size(round_number, tensors)
                 self._base_version = head.number
-            scheduler.shared_sample_size = requested_size and self._limit_sample_size(requested_size)
+            self._set_sample_size(requested_size and self._limit_sample_size(requested_size))
             await self._changed.wait_for_change()
+        return current.number
 
     def _can_afford_load(self, digest: str) -> bool:
         """A coordinator that keeps restarting must not spend its bytes on weights that it cannot update."""
@@ -150,20 +162,17 @@ class SharedReducer:
         return is_loaded or self._allowance.count_optional_bytes() >= min_bytes
 
     def _limit_sample_size(self, size: int) -> int:
-        room_bytes = _MAX_SAMPLE_SHARE * self._machine.get_budget().optional_bytes
+        room_bytes = _MAX_SAMPLE_SHARE * self._view.get_budget().optional_bytes
         max_size = int(room_bytes / (4 * self._update_layout.element_count)) - _MASK_SUM_COUNT
         return max(min(size, max_size), aggregation.MIN_TERM_COUNT)
 
     async def _load_head(self) -> Transfer | None:
-        head, fleet = self._machine.state.get_head(SHARED), self._machine.fleet
+        head = self._view.state.get_head(SHARED)
         for _ in range(_LOAD_ATTEMPTS):
             if self._weights and self._weights.digest == head.digest:
                 break
             # Any clinic that serves the head will do, should its holders be away.
-            names = sorted(
-                (member.name for member in fleet.list_live()),
-                key=lambda name: (name not in head.holders, not fleet.members[name].has_initial_weights),
-            )
+            names = self._view.list_shared_sources()
             sources = [
                 Source(self._sessions[name], Sources()) for name in names[:4] if name in self._sessions
             ]
@@ -178,46 +187,49 @@ class SharedReducer:
                 await asyncio.sleep(0.5)
         return self._weights if self._weights and self._weights.digest == head.digest else None
 
-    def _is_collected(self, current: Round) -> bool:
+    def _is_collected(self) -> bool:
         def is_pending(clinic: str) -> bool:
             if clinic not in self._updates:
                 return True
             update = self._updates[clinic]
             return update is not None and not (update.transfer.is_verified or update.transfer.error)
 
-        is_waiting = any(
-            current.is_awaited(clinic) and is_pending(clinic) for clinic in self._scheduler.shared_sample
-        )
-        return not is_waiting or self._machine.fleet.now >= current.seal_deadline
+        view, current = self._view, self._view.get_round()
+        is_waiting = any(view.is_awaited(clinic) and is_pending(clinic) for clinic in view.shared_sample)
+        return not (is_waiting and current) or asyncio.get_running_loop().time() >= current.seal_deadline
 
-    async def _merge_updates(self, current: Round) -> None:
-        machine, parent, parent_version = self._machine, self._weights, self._base_version
-        unmaskers = list(self._scheduler.unmasking_keys)
-        await self._changed.wait_until(lambda: self._is_collected(current))
+    async def _merge_updates(self, round_number: int) -> None:
+        view, parent, parent_version = self._view, self._weights, self._base_version
+        await self._changed.wait_until(self._is_collected)
         updates = [item for _, item in sorted(self._updates.items()) if item and item.transfer.is_verified]
-        if parent is None or not updates or machine.state.get_head(SHARED).number != parent_version:
+        current, unmaskers = view.get_round(), view.list_unmaskers()
+        if not (parent and updates and current) or view.state.get_head(SHARED).number != parent_version:
             return
         aggregator = self._copy_aggregator(parent_version)
         try:
-            async with limit_running_time(max(current.merge_deadline - machine.fleet.now, 0.0)):
-                result = await self._aggregate_updates(aggregator, current.number, parent, updates, unmaskers)
+            async with limit_running_time(
+                max(current.merge_deadline - asyncio.get_running_loop().time(), 0.0)
+            ):
+                result = await self._aggregate_updates(aggregator, round_number, parent, updates, unmaskers)
         except (RefusalError, TimeoutError) as error:
             code = error.code if isinstance(error, RefusalError) else "unmasking_failed"
-            machine.fleet.problem_counts[code] += 1
-            logger.warning("the shared parts stay unchanged in round %d: %s: %s", current.number, code, error)
+            self._core.send_event(events.ProblemFound(code))
+            logger.warning("the shared parts stay unchanged in round %d: %s: %s", round_number, code, error)
             return
         except Exception:
-            logger.exception("the shared parts stay unchanged in round %d", current.number)
+            logger.exception("the shared parts stay unchanged in round %d", round_number)
             return
-        if result.digest != parent.digest and await self._commit_weights(current, parent_version, result):
+        if result.digest != parent.digest and await self._commit_weights(
+            round_number, parent_version, result
+        ):
             self._weights, self._aggregator = result, aggregator
-            self._aggregator_version = machine.state.get_head(SHARED).number
+            self._aggregator_version = view.state.get_head(SHARED).number
 
     def _copy_aggregator(self, parent_version: int) -> SharedAggregator:
         """A step that is rolled back, or that never commits, must leave no state behind."""
         if parent_version == self._aggregator_version:
             return copy.deepcopy(self._aggregator)
-        return create_aggregator(self._machine.state.genesis.model)
+        return self._create_aggregator(self._view.state.genesis.model)
 
     async def _aggregate_updates(
         self,
@@ -240,7 +252,7 @@ class SharedReducer:
         multipliers = plan.multipliers.tolist()
         mask_sum = await fetch_mask_sum(
             self._exchange,
-            [self._sessions.get(name) if self._machine.fleet.is_live(name) else None for name in unmaskers],
+            [self._sessions.get(name) if self._view.is_live(name) else None for name in unmaskers],
             [
                 SumTerms(round_number, [update.envelopes[index] for update in updates], sizes, multipliers)
                 for index in range(len(unmaskers))
@@ -261,11 +273,13 @@ class SharedReducer:
 
         return await self._worker.run_function(compute_weights)
 
-    async def _commit_weights(self, current: Round, parent_version: int, weights: Transfer) -> bool:
-        machine, placement = self._machine, self._machine.context.placement
+    async def _commit_weights(self, round_number: int, parent_version: int, weights: Transfer) -> bool:
+        state, event = (
+            self._view.state,
+            events.SharedWeightsComputed(round_number, parent_version, weights.digest),
+        )
         offers = {Pin(SHARED, parent_version, weights.digest, lineage=SHARED): Offer(weights, Priority.MERGE)}
-        names = placement.list_first_holders(SHARED)
-        candidates = machine.fleet.list_peers(names + placement.choose_peers(3, names))
+        candidates = self._core.request_effect(event, events.PlaceSharedWeights).candidates
         for index, peer in enumerate(candidates):
             if connection := self._sessions.get(peer.name):
                 try:
@@ -273,11 +287,10 @@ class SharedReducer:
                 except (ConnectionError, RefusalError) as error:
                     logger.info("%s did not store the shared parts: %s", peer.name, error)
                     continue
+            timeout_s = self._exchange.endpoint.detector.compute_timeout()
             if await self._changed.wait_until(
-                lambda: (
-                    self._scheduler.round is current and machine.commit_shared(parent_version, weights.digest)
-                ),
-                self._exchange.endpoint.detector.compute_timeout(),
+                lambda: state.get_head(SHARED).number != parent_version, timeout_s
             ):
-                return True
-        return False
+                break
+        head = state.get_head(SHARED)
+        return head.digest == weights.digest and head.parent_digest is not None

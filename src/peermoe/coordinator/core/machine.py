@@ -1,146 +1,229 @@
-"""The coordinator as one state machine: messages and time go in, records and messages come out."""
+"""The coordinator as one state machine: events and the time go in, and effects come out."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 
 from peermoe.config import RoundConfig
-from peermoe.coordinator.budget import Budget, compute_budget
-from peermoe.coordinator.core import operations
+from peermoe.coordinator.core import events, operations, releases, rollbacks
+from peermoe.coordinator.core.cohorts import describe_cohorts
 from peermoe.coordinator.core.context import Context
 from peermoe.coordinator.core.fleet import Member
-from peermoe.coordinator.core.outbox import Output
 from peermoe.coordinator.core.repair import Repairer
-from peermoe.coordinator.core.saves import HistoryLookup, SaveTracker
+from peermoe.coordinator.core.saves import SaveTracker
 from peermoe.coordinator.core.scheduler import Scheduler
+from peermoe.coordinator.core.views import CoreView
 from peermoe.errors import RefusalError
 from peermoe.ledger.records import ClinicJoined, NodeRevoked, VersionCommitted
 from peermoe.ledger.state import LedgerState
 from peermoe.matching.protocol import Matcher
+from peermoe.model import protocol
 from peermoe.model.protocol import SHARED
 from peermoe.model.registry import describe_spec_mismatch
 from peermoe.protocol import control
+from peermoe.protocol.reports import RoundResult
 
 _REPAIR_PERIOD_S = 1.0
 _MAX_TICK_GAP_S = 2 * _REPAIR_PERIOD_S
 
 
 class CoordinatorMachine:
+    """`step` is the only way to change it, and `view` the only way to read it."""
+
     def __init__(
         self,
         state: LedgerState,
         config: RoundConfig,
         matcher: Matcher,
-        lookup_history: HistoryLookup,
         now: float,
         wall_clock_offset: float = 0.0,
     ) -> None:
         """`now` is a monotonic time; adding `wall_clock_offset` to it gives Unix time."""
-        self.context = Context(state, now)
-        self.state = state
-        self.fleet = self.context.fleet
-        self.scheduler = Scheduler(self.context, config, matcher, wall_clock_offset)
-        self.repairer = Repairer(self.context)
-        self.config = config
-        self._saves = SaveTracker(self.context, lookup_history, self._handle_settled_contribution)
+        self._context = Context(state, now)
+        self._state = state
+        self._fleet = self._context.fleet
+        self._scheduler = Scheduler(self._context, config, matcher, wall_clock_offset)
+        self._repairer = Repairer(self._context)
+        self._effects: list[events.Effect] = []
+        self._saves = SaveTracker(self._context, self._effects.append, self._handle_settled_contribution)
         self._repaired_at = now
-        self._budget: tuple[tuple[int, float], Budget] | None = None
+        self._shared_weights: events.SharedWeightsComputed | None = None
+        self._is_deciding_cohorts = False
+        self._closed_round: RoundResult | None = None
+        self.view = CoreView(self._context, config, self._scheduler, self._repairer.replicas)
 
-    def get_budget(self) -> Budget:
-        key = (max(len(self.state.joined_sequences), self.config.minimum_clinics), self.scheduler.deadline_s)
-        if self._budget is None or self._budget[0] != key:
-            self._budget = key, compute_budget(self.state.genesis, key[0], self.config.interval_s, key[1])
-        return self._budget[1]
+    def step(self, event: events.Event, now: float) -> Sequence[events.Effect]:
+        """Raises RefusalError for a request that is refused, or a message that no correct clinic sends. The
+        effects of a frame's earlier messages are then returned by the next step."""
+        self._set_time(now)
+        match event:
+            case events.MessagesReceived(clinic, messages):
+                self._set_liveness(clinic, True)
+                for message in messages:
+                    self._handle_message(clinic, message)
+            case events.Flush():
+                self._flush_output()
+            case events.Tick():
+                pass
+            case events.SessionOpened(clinic, key, hello):
+                self._connect_clinic(clinic, key, hello)
+            case events.SessionClosed(clinic):
+                self._disconnect_clinic(clinic)
+            case events.LivenessChanged(clinic, is_live):
+                self._set_liveness(clinic, is_live)
+            case events.HistoryRead():
+                self._saves.handle_history(event)
+            case events.CohortsDecided(changes):
+                self._closed_round, self._is_deciding_cohorts = self._scheduler.close_round(changes), False
+            case events.SharedSampleSized(size):
+                self._scheduler.shared_sample_size = size
+            case events.SharedWeightsComputed():
+                self._shared_weights, placement = event, self._context.placement
+                names = placement.list_first_holders(SHARED)
+                candidates = self._fleet.list_peers(names + placement.choose_peers(3, names))
+                self._effects.append(events.PlaceSharedWeights(candidates))
+            case events.SharedStepEnded():
+                self._shared_weights, self._scheduler.shared_sample = None, set()
+            case events.ProblemFound(code, clinic, message) if clinic:
+                self._fleet.record_problem(
+                    self._fleet.members[clinic], self._state.round_number, code, message
+                )
+            case events.ProblemFound(code):
+                self._fleet.problem_counts[code] += 1
+            case _:
+                first_sequence = self._state.sequence + 1
+                if self._handle_operator_event(event):
+                    self._effects.append(events.Recorded(self._context.outbox.list_records(first_sequence)))
+        effects = tuple(self._effects)
+        self._effects.clear()
+        return effects
 
-    def set_time(self, now: float) -> None:
+    def _set_time(self, now: float) -> None:
         # The driver ticks many times a second, so a gap is a pause of this process, and no clinic's fault.
-        if now - self.fleet.now > _MAX_TICK_GAP_S:
-            self.scheduler.postpone_deadlines(now - self.fleet.now)
-        self.fleet.now = now
+        if now - self._fleet.now > _MAX_TICK_GAP_S:
+            self._scheduler.postpone_deadlines(now - self._fleet.now)
+        self._fleet.now = now
 
-    def take_output(self) -> Output:
-        """Advance the timers, and return what to commit and then send. Call again only after that commit."""
-        self.scheduler.advance_round()
+    def _flush_output(self) -> None:
+        self._commit_shared_weights()
+        self._scheduler.advance_round()
         # Nobody waits for a release, so it must not delay the round's remaining merges.
-        if not self.scheduler.merges.list_merging_lineages():
-            self.context.holdings.release_changed_pins()
-        if self.fleet.now - self._repaired_at >= _REPAIR_PERIOD_S:
-            self._repaired_at = self.fleet.now
-            self.repairer.repair_holdings(self.scheduler.merges.list_merging_lineages())
-            for member in self.fleet.members.values():
+        if not self._scheduler.merges.list_merging_lineages():
+            self._context.holdings.release_changed_pins()
+        if self._fleet.now - self._repaired_at >= _REPAIR_PERIOD_S:
+            self._repaired_at = self._fleet.now
+            self._repairer.repair_holdings(self._scheduler.merges.list_merging_lineages())
+            for member in self._fleet.members.values():
                 if member.is_leaving and not operations.has_obligations(
-                    self.context, self.repairer, member.name
+                    self._context, self._repairer, member.name
                 ):
-                    self.revoke_node(member.name, "left")
-        self.context.heads.flush_heads()
-        return self.context.outbox.take_output()
+                    self._revoke_node(member.name, "left")
+        self._context.heads.flush_heads()
+        self._effects.append(events.Commit(self._context.outbox.take_output(), self._closed_round))
+        self._closed_round = None
+        if self._scheduler.match_reports is not None and not self._is_deciding_cohorts:
+            self._is_deciding_cohorts = True
+            is_training = self._state.round is not None and self._state.round.training
+            cohorts, reports = (
+                describe_cohorts(self._state),
+                self._scheduler.match_reports if is_training else None,
+            )
+            self._effects.append(events.DecideCohorts(self._state.round_number, cohorts, reports))
 
-    def connect_clinic(self, name: str, key: str, hello: control.Hello) -> None:
-        """Start a session. It replaces the clinic's earlier one, whose reports no longer count."""
-        if key in self.state.revoked_keys:
+    def _handle_operator_event(self, event: events.OperatorEvent) -> bool:
+        """Return False if it has to be repeated later."""
+        context = self._context
+        match event:
+            case events.RevocationRequested(name, keeps_contributions):
+                self._revoke_node(name, "revoked", keeps_contributions=keeps_contributions)
+            case events.EnrolmentDecided(records):
+                for record in records:
+                    if isinstance(record, NodeRevoked):
+                        self._apply_revocation(record)
+                    else:
+                        context.outbox.append_record(record)
+            case events.PauseRequested(is_paused):
+                releases.set_training_paused(context, is_paused)
+            case events.ReleaseRequested(name):
+                releases.create_release(context, name, self._scheduler.get_wall_time())
+            case events.ReleaseDeletionRequested(name):
+                releases.delete_release(context, name)
+            case events.RollbackRequested(target, delay_s):
+                if isinstance(target, int):
+                    versions = rollbacks.roll_back_model(context, self._repairer, target)
+                else:
+                    versions = rollbacks.roll_back_to_release(context, self._repairer, target)
+                if versions is None:
+                    # Further rounds could move the target out of the retention window, or never leave a gap.
+                    self._scheduler.delay_rounds(delay_s)
+                    return False
+                self._scheduler.finish_rollback()
+        return True
+
+    def _connect_clinic(self, name: str, key: str, hello: control.Hello) -> None:
+        if key in self._state.revoked_keys:
             raise RefusalError("revoked", f"the key of {name} is revoked")
-        if mismatch := describe_spec_mismatch(self.state.genesis.model, hello.model):
+        if mismatch := describe_spec_mismatch(self._state.genesis.model, hello.model):
             raise RefusalError(
                 "model_mismatch", f"the model of {name} differs from the network's: {mismatch}"
             )
         self._check_experts(held.pin.expert for held in hello.held)
-        self.disconnect_clinic(name)
-        context = self.context
+        self._disconnect_clinic(name)
+        context = self._context
         context.outbox.discard_messages(name)
         context.holdings.forget_clinic(name)
         is_new_process = (
-            hello.joined_sequence is None or hello.joined_sequence != self.state.joined_sequences.get(name)
+            hello.joined_sequence is None or hello.joined_sequence != self._state.joined_sequences.get(name)
         )
         if is_new_process:
             context.outbox.append_record(ClinicJoined(clinic=name, key=key))
         context.outbox.require_commit()
-        member = self.fleet.connect_member(name, hello)
+        member = self._fleet.connect_member(name, hello)
         context.placement.join_group(name, SHARED)
-        state = self.state
+        state = self._state
         floors = {expert: state.get_head(state.get_lineage(name, expert)).number for expert in state.versions}
         welcome = control.Welcome(
             state.joined_sequences[name],
             floors,
             sorted(state.revoked_keys),
-            self.get_budget().idle_probe_s,
+            self.view.get_budget().idle_probe_s,
             sorted(state.followed.get(name, ())),
         )
         context.outbox.send_message(name, welcome)
-        self.set_liveness(name, True, is_new_process=is_new_process)
+        self._set_liveness(name, True, is_new_process=is_new_process)
         for held in hello.held:
             self._handle_held(name, held)
         context.heads.start_session(name, hello.versions, hello.joined_sequence is None)
-        self.scheduler.greet_member(member)
+        self._scheduler.send_round_state(member)
 
-    def disconnect_clinic(self, name: str) -> None:
-        if member := self.fleet.members.get(name):
-            self.set_liveness(name, False)
-            member.is_connected, self.fleet.last_disconnected_at = False, self.fleet.now
+    def _disconnect_clinic(self, name: str) -> None:
+        if member := self._fleet.members.get(name):
+            self._set_liveness(name, False)
+            member.is_connected, self._fleet.last_disconnected_at = False, self._fleet.now
             self._saves.forget_clinic(name)
-            self.scheduler.merges.forget_clinic(name)
+            self._scheduler.merges.forget_clinic(name)
 
-    def set_liveness(self, name: str, is_live: bool, *, is_new_process: bool = False) -> None:
+    def _set_liveness(self, name: str, is_live: bool, *, is_new_process: bool = False) -> None:
         """The clinic's lease expired, or was renewed."""
-        member = self.fleet.members[name]
+        member = self._fleet.members[name]
         if member.is_live == is_live or (is_live and not member.is_connected):
             return
-        absence_s = self.fleet.get_absence_s(name)
-        member.is_live, member.absent_since = is_live, self.fleet.now
-        self.context.holdings.unchecked_clinics.add(name)
+        absence_s = self._fleet.get_absence_s(name)
+        member.is_live, member.absent_since = is_live, self._fleet.now
+        self._context.holdings.unchecked_clinics.add(name)
         if is_live:
-            self.fleet.absent_names.discard(name)
-            self.context.placement.add_peer(name)
-            if self.scheduler.round:
-                self.scheduler.round.handle_return(name, absence_s, is_new_process)
-            for pin in list(self.context.holdings.pins_by_clinic[name]):
+            self._fleet.absent_names.discard(name)
+            self._context.placement.add_peer(name)
+            if self._scheduler.round:
+                self._scheduler.round.handle_return(name, absence_s, is_new_process)
+            for pin in list(self._context.holdings.pins_by_clinic[name]):
                 self._saves.try_save(pin)
         else:
-            self.fleet.absent_names.add(name)
-            if member.peer and self.scheduler.round:
-                for author, expert in self.scheduler.round.list_assigned_authors(name):
+            self._fleet.absent_names.add(name)
+            if member.peer and self._scheduler.round:
+                for author, expert in self._scheduler.round.list_assigned_authors(name):
                     self._saves.replace_holders(author, expert)
 
-    def handle_message(self, name: str, message: control.ClinicMessage) -> None:
-        """Raises RefusalError for a message that no correct clinic sends."""
-        member, current = self.fleet.members[name], self.scheduler.round
+    def _handle_message(self, name: str, message: control.ClinicMessage) -> None:
+        member, current = self._fleet.members[name], self._scheduler.round
         if not member.is_connected:
             return
         match message:
@@ -150,81 +233,84 @@ class CoordinatorMachine:
             case control.Served():
                 self._check_experts(message.versions)
                 member.served_versions.update(message.versions)
-                self.scheduler.handle_served(name, message)
+                self._scheduler.handle_served(name, message)
             case control.Declare():
                 expert = message.declaration.expert
                 self._check_experts([expert], allows_shared=False)
                 if expert not in member.followed:
-                    self.context.heads.follow_experts(member, member.followed | {expert})
+                    self._context.heads.follow_experts(member, member.followed | {expert})
                 if current and not message.needs_holders:
                     current.handle_declaration(name)
                 self._saves.handle_declare(name, message)
             case control.Intent():
                 self._handle_intent(member, message)
             case control.Finished():
-                self.scheduler.handle_finished(name, message)
+                self._scheduler.handle_finished(name, message)
+            case control.SharedOffer() | control.Withdraw(expert=protocol.SHARED):
+                if message.round == self._state.round_number and name in self._scheduler.shared_sample:
+                    offer = message if isinstance(message, control.SharedOffer) else None
+                    self._effects.append(events.CollectSharedUpdate(name, offer))
             case control.Withdraw() if current and current.number == message.round:
                 current.handle_withdraw(name, message)
             case control.RequestHeads():
                 self._check_experts(message.experts)
-                self.context.heads.repeat_heads(name, set(message.experts))
+                self._context.heads.repeat_heads(name, set(message.experts))
             case control.Merged():
-                self.scheduler.merges.handle_merged(name, message)
+                self._scheduler.merges.handle_merged(name, message)
             case control.MergeFailed():
-                self.scheduler.merges.handle_failure(name, message)
+                self._scheduler.merges.handle_failure(name, message)
             case control.Lost():
-                self.fleet.record_problem(
-                    member, self.state.round_number, "corrupt_blob", str(message.pins[:1])
+                self._fleet.record_problem(
+                    member, self._state.round_number, "corrupt_blob", str(message.pins[:1])
                 )
-                self.context.holdings.remove_reports(name, message.pins)
+                self._context.holdings.remove_reports(name, message.pins)
             case control.Problem():
-                self.fleet.record_problem(member, self.state.round_number, message.code, message.message)
+                self._fleet.record_problem(member, self._state.round_number, message.code, message.message)
             case control.Leave():
                 member.is_leaving = True
-                self.context.holdings.unchecked_clinics.add(name)
+                self._context.holdings.unchecked_clinics.add(name)
 
-    def commit_shared(self, parent_version: int, digest: str) -> bool:
-        """Commit new shared weights if their parent is still the head and two live peers hold them."""
-        holders = sorted(
-            filter(self.fleet.can_hold, self.context.holdings.find_digest_holders(SHARED, digest))
-        )
-        if len(holders) < 2 or self.state.get_head(SHARED).number != parent_version:
-            return False
-        self.context.outbox.append_record(
+    def _commit_shared_weights(self) -> None:
+        weights, current = self._shared_weights, self._scheduler.round
+        if weights is None or current is None or current.number != weights.round:
+            return
+        confirmed = self._context.holdings.find_digest_holders(SHARED, weights.digest)
+        holders = sorted(filter(self._fleet.can_hold, confirmed))
+        if len(holders) < 2 or self._state.get_head(SHARED).number != weights.parent_version:
+            return
+        self._context.outbox.append_record(
             VersionCommitted(
                 expert=SHARED,
                 lineage=SHARED,
-                version=self.state.last_numbers[SHARED] + 1,
-                parent_version=parent_version,
-                digest=digest,
-                round=self.state.round_number,
+                version=self._state.last_numbers[SHARED] + 1,
+                parent_version=weights.parent_version,
+                digest=weights.digest,
+                round=weights.round,
                 holders=tuple(holders[:2]),
             )
         )
-        self.context.heads.publish_head(SHARED)
-        return True
+        self._context.heads.publish_head(SHARED)
+        self._shared_weights, self._scheduler.shared_sample = None, set()
 
-    def revoke_node(self, name: str, reason: str, *, keeps_contributions: bool = False) -> NodeRevoked:
-        record = operations.create_revocation(self.state, name, reason, keeps_contributions)
-        self.apply_revocation(record)
-        return record
+    def _revoke_node(self, name: str, reason: str, *, keeps_contributions: bool = False) -> None:
+        self._apply_revocation(operations.create_revocation(self._state, name, reason, keeps_contributions))
 
-    def apply_revocation(self, record: NodeRevoked) -> None:
+    def _apply_revocation(self, record: NodeRevoked) -> None:
         name = record.name
-        operations.commit_revocation(self.context, record)
-        if record.role == "clinic" and (member := self.fleet.members.get(name)):
-            self.disconnect_clinic(name)
-            self.context.holdings.forget_clinic(name)
-            self.context.heads.follow_experts(member, set())
+        operations.commit_revocation(self._context, record)
+        if record.role == "clinic" and (member := self._fleet.members.get(name)):
+            self._disconnect_clinic(name)
+            self._context.holdings.forget_clinic(name)
+            self._context.heads.follow_experts(member, set())
             member.is_leaving, member.usage, member.example_counts = False, {}, {}
 
     def _check_experts(self, experts: Iterable[int], *, allows_shared: bool = True) -> None:
         for expert in experts:
-            if expert not in self.state.versions or (expert < 0 and not allows_shared):
+            if expert not in self._state.versions or (expert < 0 and not allows_shared):
                 raise RefusalError("unknown_expert", f"expert {expert} does not exist")
 
     def _handle_held(self, name: str, held: control.Held) -> None:
-        self.context.holdings.add_report(name, held.pin, held.norm, held.access_key, held.size)
+        self._context.holdings.add_report(name, held.pin, held.norm, held.access_key, held.size)
         self._saves.try_save(held.pin)
 
     def _handle_intent(self, member: Member, intent: control.Intent) -> None:
@@ -233,19 +319,19 @@ class CoordinatorMachine:
         )
         if intent.usage is not None:
             member.usage = intent.usage
-        current = self.scheduler.round
+        current = self._scheduler.round
         if current is None or current.number != intent.round:
             return
         member.intent_round, member.example_counts = intent.round, intent.example_counts
-        self.context.heads.follow_experts(
-            member, {*intent.example_counts, *intent.followed, *self.state.followed.get(member.name, ())}
+        self._context.heads.follow_experts(
+            member, {*intent.example_counts, *intent.followed, *self._state.followed.get(member.name, ())}
         )
-        self.context.heads.send_pending(member.name)
+        self._context.heads.send_pending(member.name)
         current.handle_intent(member, intent)
 
     def _handle_settled_contribution(self, clinic: str, message: control.Declare, is_saved: bool) -> None:
         if is_saved:
-            member = self.fleet.members[clinic]
-            member.saved_round, member.is_stalled = self.state.round_number, False
-        if self.scheduler.round:
-            self.scheduler.round.handle_settled_contribution(clinic, message, is_saved)
+            member = self._fleet.members[clinic]
+            member.saved_round, member.is_stalled = self._state.round_number, False
+        if self._scheduler.round:
+            self._scheduler.round.handle_settled_contribution(clinic, message, is_saved)

@@ -1,11 +1,14 @@
 """Turns an author's declaration and two holders' reports into a saved contribution."""
 
+import itertools
 import math
 from collections import defaultdict
 from collections.abc import Callable
+from typing import NamedTuple
 
 from peermoe.blobs.store import Pin
 from peermoe.coordinator.core.context import Context
+from peermoe.coordinator.core.events import HistoryRead, ReadHistory
 from peermoe.errors import RefusalError
 from peermoe.ledger.records import (
     ContributionRefused,
@@ -16,9 +19,18 @@ from peermoe.ledger.records import (
 from peermoe.ledger.state import Pending
 from peermoe.protocol.control import Declaration, Declare, Holders, Receipt, Refusal
 
-# Looks up an identity in the committed history up to a sequence. Raises RefusalError if that part of the
-# history is not available yet.
-HistoryLookup = Callable[[str, int], tuple[int, ContributionSaved] | None]
+
+class _Judgement(NamedTuple):
+    """A declaration that waits for the history, and what has been read for it."""
+
+    pin: Pin
+    message: Declare
+    # key -> the request and its answer
+    answers: dict[str, tuple[ReadHistory, HistoryRead]]
+
+
+class _HistoryMissingError(Exception):
+    """Its arguments are the key and the horizon that must be read."""
 
 
 def get_pending_pin(pending: Pending) -> Pin:
@@ -36,13 +48,17 @@ class SaveTracker:
     def __init__(
         self,
         context: Context,
-        lookup_history: HistoryLookup,
+        read_history: Callable[[ReadHistory], None],
         on_settled: Callable[[str, Declare, bool], None],
     ) -> None:
         """`on_settled(clinic, message, is_saved)` follows each save or refusal."""
         self._context = context
         self._state = context.state
-        self._lookup_history = lookup_history
+        self._read_history = read_history
+        self._request_ids = itertools.count()
+        self._waiting: dict[int, tuple[ReadHistory, _Judgement]] = {}
+        # The answers for the declaration that is being judged again.
+        self._answers: dict[str, tuple[ReadHistory, HistoryRead]] = {}
         self._on_settled = on_settled
         self._declarations: dict[str, dict[Pin, Declare]] = defaultdict(dict)
 
@@ -68,6 +84,17 @@ class SaveTracker:
 
     def forget_clinic(self, clinic: str) -> None:
         self._declarations.pop(clinic, None)
+        self._waiting = {key: item for key, item in self._waiting.items() if item[1].pin.clinic != clinic}
+
+    def handle_history(self, answer: HistoryRead) -> None:
+        """Only a used identity or a pruned base needs the history, so the declaration cannot be saved."""
+        if waiting := self._waiting.pop(answer.request_id, None):
+            request, judgement = waiting
+            self._answers = judgement.answers | {request.key: (request, answer)}
+            try:
+                self._answer_if_settled(judgement.pin, judgement.message)
+            finally:
+                self._answers = {}
 
     def try_save(self, pin: Pin) -> None:
         message = self._declarations[pin.clinic].get(pin) if pin.clinic in self._declarations else None
@@ -105,7 +132,7 @@ class SaveTracker:
         self._context.outbox.send_message(pin.clinic, Holders(declaration, list(candidates)))
 
     def _answer_if_settled(self, pin: Pin, message: Declare) -> bool:
-        """Send the receipt or the refusal if the ledger already decides the declaration."""
+        """Send the receipt or the refusal if the ledger decides the declaration, now or from its history."""
         declaration, state = message.declaration, self._state
         try:
             saved = self._find_saved(pin)
@@ -120,6 +147,11 @@ class SaveTracker:
             state.check_base(
                 state.get_lineage(pin.clinic, pin.expert), pin.base_version, declaration.base_digest
             )
+        except _HistoryMissingError as missing:
+            request = ReadHistory(next(self._request_ids), *missing.args)
+            self._waiting[request.request_id] = request, _Judgement(pin, message, self._answers)
+            self._read_history(request)
+            return True
         except RefusalError as error:
             fleet = self._context.fleet
             fleet.record_problem(fleet.members[pin.clinic], state.round_number, error.code, str(error))
@@ -182,6 +214,15 @@ class SaveTracker:
         # No save on a base follows the record that pruned the base from the state.
         horizon = self._state.sequence if is_used else self._state.pruned_sequences[pin.expert]
         return self._lookup_history(format_contribution_id(pin.clinic, pin.expert, pin.base_version), horizon)
+
+    def _lookup_history(self, key: str, horizon: int) -> tuple[int, ContributionSaved] | None:
+        request, answer = self._answers.get(key, (None, None))
+        if answer and answer.error:
+            raise RefusalError("catching_up", answer.error)
+        # An absence holds only up to the horizon for which it was read.
+        if request and answer and (answer.saved or request.horizon >= horizon):
+            return answer.saved
+        raise _HistoryMissingError(key, horizon)
 
     def _send_receipt(
         self, pin: Pin, message: Declare, sequence: int, record: ContributionSaved, is_awaited: bool

@@ -2,6 +2,7 @@
 
 import math
 from collections import Counter, deque
+from collections.abc import Sequence
 from dataclasses import dataclass, field
 
 from peermoe.config import RoundConfig
@@ -38,10 +39,10 @@ class _Closing:
 
 
 class Scheduler:
-    """The driver supplies the slow steps: the shared parts, and the matcher's decision.
+    """The shared parts and the matcher's decision are computed outside the core.
 
-    It sets `shared_sample_size` before a round opens, clears `shared_sample` when the shared parts are
-    done, and calls `close_round` once `match_reports` is not None.
+    `shared_sample_size` is set before a round opens, `shared_sample` is cleared when the shared parts are
+    done, and `close_round` is called once `match_reports` is not None.
     """
 
     def __init__(
@@ -92,7 +93,7 @@ class Scheduler:
         self.delay_rounds(0.0)
         for member in self._fleet.list_live() if self.round is None else ():
             self._context.heads.send_pending(member.name)
-            self.greet_member(member)
+            self.send_round_state(member)
 
     def get_phase(self) -> str:
         if self._state.is_paused and not self._state.is_round_open:
@@ -121,7 +122,7 @@ class Scheduler:
             self.merges.list_roots(),
         )
 
-    def greet_member(self, member: Member) -> None:
+    def send_round_state(self, member: Member) -> None:
         if self.round and not self._closing:
             self._send_round_open(self.round, member.name)
         elif self._closing or (self._state.round and not self._state.is_round_open):
@@ -178,7 +179,7 @@ class Scheduler:
             if is_expired or now >= closing.deadline or not awaited:
                 self.match_reports = dict(self._closing.reports)
 
-    def close_round(self, changes: list[Split | Move]) -> RoundResult:
+    def close_round(self, changes: Sequence[Split | Move]) -> RoundResult:
         assert self.round
         result = self.round.build_result()
         apply_changes(self._context, changes)

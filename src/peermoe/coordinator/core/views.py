@@ -1,59 +1,186 @@
-"""Read-only summaries of the coordinator's state machine."""
+"""Everything that code outside the core may read of it."""
 
+from collections.abc import Set
+from typing import NamedTuple
+
+from peermoe.config import RoundConfig
+from peermoe.coordinator.budget import Budget, compute_budget
 from peermoe.coordinator.core.cohorts import count_users
-from peermoe.coordinator.core.machine import CoordinatorMachine
+from peermoe.coordinator.core.context import Context
+from peermoe.coordinator.core.replicas import ReplicaIndex
+from peermoe.coordinator.core.scheduler import Scheduler
 from peermoe.ledger.records import format_expert
+from peermoe.model.protocol import SHARED
 from peermoe.protocol.control import SharedHeads
 from peermoe.protocol.reports import ClinicView, FleetView, LineageView
 
 
-def list_shared_heads(machine: CoordinatorMachine) -> SharedHeads:
-    user_counts = count_users(machine.context)
-    largest = (
-        max(machine.state.list_lineages(expert), key=user_counts.__getitem__)
-        for expert in machine.state.versions
-    )
-    return SharedHeads([machine.context.heads.describe_head(lineage) for lineage in largest])
+class Progress(NamedTuple):
+    round: int = 0
+    sequence: int = 0
+    run_round_count: int = 0
+    phase: str = "waiting"
 
 
-def describe_fleet(machine: CoordinatorMachine) -> FleetView:
-    state, user_counts = machine.state, count_users(machine.context)
-    lineages = [
-        LineageView(
-            expert=format_expert(chain.expert),
-            lineage=lineage,
-            version=state.get_head(lineage).number,
-            digest=state.get_head(lineage).digest,
-            holders=state.get_head(lineage).holders,
-            user_count=user_counts[lineage],
-            unmerged_count=len(chain.pending),
-            oldest_retained_round=state.list_retained(lineage)[0].round,
+class RoundView(NamedTuple):
+    """The round that is open in this epoch. The deadlines are monotonic times."""
+
+    number: int
+    opened_at_unix: float
+    elapsed_s: float
+    seal_deadline: float
+    merge_deadline: float
+
+
+class CoreView:
+    """As of the latest event, so ahead of the ledger: nothing may be shown before the next commit."""
+
+    def __init__(
+        self, context: Context, config: RoundConfig, scheduler: Scheduler, replicas: ReplicaIndex
+    ) -> None:
+        self.state = context.state
+        self._context = context
+        self._fleet = context.fleet
+        self._config = config
+        self._scheduler = scheduler
+        self._replicas = replicas
+        self._budget: tuple[tuple[int, float], Budget] | None = None
+
+    @property
+    def deadline_s(self) -> float:
+        return self._scheduler.deadline_s
+
+    @property
+    def period_s(self) -> float:
+        """The longest time from one round's opening to the next's, if it meets its deadline."""
+        return max(self._config.interval_s, self._scheduler.deadline_s)
+
+    @property
+    def wait_reason(self) -> str:
+        return self._scheduler.detail
+
+    @property
+    def member_count(self) -> int:
+        return len(self._fleet.members)
+
+    @property
+    def problem_count(self) -> int:
+        return self._fleet.problem_counts.total()
+
+    @property
+    def shared_sample(self) -> Set[str]:
+        """Empty once the round no longer waits for the shared parts."""
+        return self._scheduler.shared_sample
+
+    def get_budget(self) -> Budget:
+        key = (
+            max(len(self.state.joined_sequences), self._config.minimum_clinics),
+            self._scheduler.deadline_s,
         )
-        for lineage, chain in state.lineages.items()
-    ]
-    return FleetView(
-        clinics=[_describe_clinic(machine, name) for name in sorted(state.keys.get("clinic", ()))],
-        lineages=lineages,
-        under_replicated=machine.repairer.list_under_replicated(),
-        problem_counts=dict(machine.fleet.problem_counts),
-    )
+        if self._budget is None or self._budget[0] != key:
+            self._budget = key, compute_budget(self.state.genesis, key[0], self._config.interval_s, key[1])
+        return self._budget[1]
 
+    def get_progress(self) -> Progress:
+        state, scheduler = self.state, self._scheduler
+        return Progress(
+            state.round_number, state.sequence, scheduler.count_run_rounds(), scheduler.get_phase()
+        )
 
-def _describe_clinic(machine: CoordinatorMachine, name: str) -> ClinicView:
-    member = machine.fleet.members.get(name)
-    if member is None or not member.is_connected:
-        state = "disconnected" if name in machine.state.joined_sequences else "never_connected"
-    else:
-        state = "unresponsive" if not member.is_live else "leaving" if member.is_leaving else "live"
-    problem_round, problem = member.last_problem if member and member.last_problem else (None, None)
-    return ClinicView(
-        name=name,
-        state=state,
-        absent_s=None if machine.fleet.is_live(name) else round(machine.fleet.get_absence_s(name), 1),
-        inbound=bool(member and member.peer),
-        uplink_mbps=member.uplink_mbps if member else None,
-        downlink_mbps=member.downlink_mbps if member else None,
-        held_blob_count=len(machine.context.holdings.pins_by_clinic.get(name, ())),
-        last_problem=problem,
-        last_problem_round=problem_round,
-    )
+    def get_round(self) -> RoundView | None:
+        if (current := self._scheduler.round) is None:
+            return None
+        return RoundView(
+            current.number,
+            current.record.opened_at,
+            current.elapsed_s,
+            current.seal_deadline,
+            current.merge_deadline,
+        )
+
+    def count_contributions(self) -> tuple[int, int]:
+        """Return the open round's expected and saved contributions."""
+        return self._scheduler.round.count_contributions() if self._scheduler.round else (0, 0)
+
+    def count_live_clinics(self) -> tuple[int, int]:
+        """Return the number of live clinics, and of those that are inbound."""
+        live = self._fleet.list_live()
+        return len(live), sum(member.peer is not None for member in live)
+
+    def is_live(self, clinic: str) -> bool:
+        return self._fleet.is_live(clinic)
+
+    def is_awaited(self, clinic: str) -> bool:
+        return self._scheduler.round is not None and self._scheduler.round.is_awaited(clinic)
+
+    def has_unsaved_work(self, clinic: str) -> bool:
+        return self._scheduler.round is not None and self._scheduler.round.has_unsaved_work(clinic)
+
+    def list_urgent_clinics(self) -> set[str]:
+        return self._scheduler.list_urgent_clinics()
+
+    def list_unmaskers(self) -> list[str]:
+        return list(self._scheduler.unmasking_keys)
+
+    def list_shared_sources(self) -> list[str]:
+        """Return the live clinics, those likeliest to have the shared head first."""
+        holders = self.state.get_head(SHARED).holders
+        live = sorted(
+            self._fleet.list_live(), key=lambda item: (item.name not in holders, not item.has_initial_weights)
+        )
+        return [member.name for member in live]
+
+    def list_under_replicated(self) -> list[str]:
+        return self._replicas.list_under_replicated()
+
+    def list_holders(self) -> set[str]:
+        return self._replicas.list_holders()
+
+    def list_shared_heads(self) -> SharedHeads:
+        user_counts = count_users(self._context)
+        largest = (
+            max(self.state.list_lineages(expert), key=user_counts.__getitem__)
+            for expert in self.state.versions
+        )
+        return SharedHeads([self._context.heads.describe_head(lineage) for lineage in largest])
+
+    def describe_fleet(self) -> FleetView:
+        state, user_counts = self.state, count_users(self._context)
+        lineages = [
+            LineageView(
+                expert=format_expert(chain.expert),
+                lineage=lineage,
+                version=state.get_head(lineage).number,
+                digest=state.get_head(lineage).digest,
+                holders=state.get_head(lineage).holders,
+                user_count=user_counts[lineage],
+                unmerged_count=len(chain.pending),
+                oldest_retained_round=state.list_retained(lineage)[0].round,
+            )
+            for lineage, chain in state.lineages.items()
+        ]
+        return FleetView(
+            clinics=[self._describe_clinic(name) for name in sorted(state.keys.get("clinic", ()))],
+            lineages=lineages,
+            under_replicated=self.list_under_replicated(),
+            problem_counts=dict(self._fleet.problem_counts),
+        )
+
+    def _describe_clinic(self, name: str) -> ClinicView:
+        member = self._fleet.members.get(name)
+        if member is None or not member.is_connected:
+            state = "disconnected" if name in self.state.joined_sequences else "never_connected"
+        else:
+            state = "unresponsive" if not member.is_live else "leaving" if member.is_leaving else "live"
+        problem_round, problem = member.last_problem if member and member.last_problem else (None, None)
+        return ClinicView(
+            name=name,
+            state=state,
+            absent_s=None if self._fleet.is_live(name) else round(self._fleet.get_absence_s(name), 1),
+            inbound=bool(member and member.peer),
+            uplink_mbps=member.uplink_mbps if member else None,
+            downlink_mbps=member.downlink_mbps if member else None,
+            held_blob_count=len(self._context.holdings.pins_by_clinic.get(name, ())),
+            last_problem=problem,
+            last_problem_round=problem_round,
+        )

@@ -1,0 +1,197 @@
+"""What enters the coordinator's core, and the effects that it asks its driver to perform."""
+
+from collections.abc import Sequence
+
+import msgspec
+
+from peermoe.coordinator.core.outbox import Output
+from peermoe.ledger.records import ContributionSaved, Record
+from peermoe.matching.protocol import Cohorts, MatchReport, Move, Split
+from peermoe.protocol.control import ClinicMessage, Hello, SharedOffer
+from peermoe.protocol.reports import RoundResult
+from peermoe.transport.endpoint import Peer
+
+
+class _Item(msgspec.Struct, frozen=True):
+    pass
+
+
+# Events of sessions and of the driver's loop.
+
+
+class SessionOpened(_Item, frozen=True):
+    """It replaces the clinic's earlier session, whose reports no longer count."""
+
+    clinic: str
+    key: str
+    hello: Hello
+
+
+class SessionClosed(_Item, frozen=True):
+    clinic: str
+
+
+class LivenessChanged(_Item, frozen=True):
+    clinic: str
+    is_live: bool
+
+
+class MessagesReceived(_Item, frozen=True):
+    """One frame's messages."""
+
+    clinic: str
+    messages: Sequence[ClinicMessage]
+
+
+class Tick(_Item, frozen=True):
+    """Only time has passed. A gap between two events counts as a pause of the process."""
+
+
+class Flush(_Item, frozen=True):
+    """Advance the timers. Answered with `Commit`, which must complete before the next `Flush`."""
+
+
+# Events that answer an effect, or report the shared reducer's progress.
+
+
+class HistoryRead(_Item, frozen=True):
+    request_id: int
+    saved: tuple[int, ContributionSaved] | None
+    # Set if that part of the history is not available, so that an absence proves nothing.
+    error: str | None = None
+
+
+class CohortsDecided(_Item, frozen=True):
+    changes: Sequence[Split | Move]
+
+
+class SharedSampleSized(_Item, frozen=True):
+    """With None, no training round opens until the size is known."""
+
+    size: int | None
+
+
+class SharedWeightsComputed(_Item, frozen=True):
+    """They commit once two live peers hold them, if their round is open and their parent is the head."""
+
+    round: int
+    parent_version: int
+    digest: str
+
+
+class SharedStepEnded(_Item, frozen=True):
+    """The round no longer waits for the shared parts."""
+
+
+class ProblemFound(_Item, frozen=True):
+    code: str
+    clinic: str | None = None
+    message: str = ""
+
+
+# The operator's events. Each is answered with `Recorded`, or raises RefusalError.
+
+
+class RevocationRequested(_Item, frozen=True):
+    name: str
+    keeps_contributions: bool = False
+
+
+class EnrolmentDecided(_Item, frozen=True):
+    """The registrar's enrolments, revocations and withdrawals."""
+
+    records: Sequence[Record]
+
+
+class PauseRequested(_Item, frozen=True):
+    is_paused: bool
+
+
+class ReleaseRequested(_Item, frozen=True):
+    name: str
+
+
+class ReleaseDeletionRequested(_Item, frozen=True):
+    name: str
+
+
+class RollbackRequested(_Item, frozen=True):
+    """`target` is a round's number or a release's name. Without `Recorded` in the answer, the rollback has to
+    wait: no round opens for `delay_s`, within which the driver repeats the event."""
+
+    target: int | str
+    delay_s: float = 0.0
+
+
+OperatorEvent = (
+    RevocationRequested
+    | EnrolmentDecided
+    | PauseRequested
+    | ReleaseRequested
+    | ReleaseDeletionRequested
+    | RollbackRequested
+)
+Event = (
+    SessionOpened
+    | SessionClosed
+    | LivenessChanged
+    | MessagesReceived
+    | Tick
+    | Flush
+    | HistoryRead
+    | CohortsDecided
+    | SharedSampleSized
+    | SharedWeightsComputed
+    | SharedStepEnded
+    | ProblemFound
+    | OperatorEvent
+)
+
+
+# Effects.
+
+
+class Commit(_Item, frozen=True):
+    """Commit the output's records, and only then send its messages and publish `closed_round`."""
+
+    output: Output
+    closed_round: RoundResult | None
+
+
+class DecideCohorts(_Item, frozen=True):
+    """Run the matcher, and answer with `CohortsDecided`, which closes the round."""
+
+    round: int
+    cohorts: Cohorts
+    # None after a round without training, whose cohorts stay as they are.
+    reports: dict[str, MatchReport] | None
+
+
+class ReadHistory(_Item, frozen=True):
+    """Look `key` up in the committed history up to the sequence `horizon`, and answer with `HistoryRead`."""
+
+    request_id: int
+    key: str
+    horizon: int
+
+
+class CollectSharedUpdate(_Item, frozen=True):
+    """A sampled clinic has offered its update, or with None has declined."""
+
+    clinic: str
+    offer: SharedOffer | None
+
+
+class PlaceSharedWeights(_Item, frozen=True):
+    """The answer to `SharedWeightsComputed`: store them on two of these peers, in this order."""
+
+    candidates: Sequence[Peer]
+
+
+class Recorded(_Item, frozen=True):
+    """The records of an operator's event, with their sequences. The next `Commit` includes them."""
+
+    records: Sequence[tuple[int, Record]]
+
+
+Effect = Commit | DecideCohorts | ReadHistory | CollectSharedUpdate | PlaceSharedWeights | Recorded

@@ -1,0 +1,52 @@
+"""Feeds one epoch's core with events, and performs the effects that any event may cause."""
+
+import asyncio
+from collections.abc import Callable
+from typing import TypeVar
+
+from peermoe.coordinator.core import events
+from peermoe.coordinator.core.machine import CoordinatorMachine
+from peermoe.errors import RefusalError
+from peermoe.ledger.records import ContributionSaved
+
+EffectT = TypeVar("EffectT", bound=events.Effect)
+
+# Raises RefusalError if the history up to the given sequence is not available yet.
+HistoryLookup = Callable[[str, int], tuple[int, ContributionSaved] | None]
+
+
+class CoreDriver:
+    def __init__(self, machine: CoordinatorMachine, lookup_history: HistoryLookup) -> None:
+        self.view = machine.view
+        # Set while the core may have output.
+        self.has_input = asyncio.Event()
+        self.on_shared_update: Callable[[events.CollectSharedUpdate], None] = lambda _: None
+        self._step = machine.step
+        self._lookup_history = lookup_history
+        self._get_time = asyncio.get_running_loop().time
+
+    def send_event(self, event: events.Event) -> list[events.Effect]:
+        """Return the effects that are left to the caller. Raises RefusalError if the core refuses `event`."""
+        if not isinstance(event, events.Flush):
+            self.has_input.set()
+        remaining: list[events.Effect] = []
+        for effect in self._step(event, self._get_time()):
+            if isinstance(effect, events.ReadHistory):
+                self.send_event(self._read_history(effect))
+            elif isinstance(effect, events.CollectSharedUpdate):
+                self.on_shared_update(effect)
+            else:
+                remaining.append(effect)
+        return remaining
+
+    def request_effect(self, event: events.Event, effect_type: type[EffectT]) -> EffectT:
+        """For an event that is always answered with one effect of `effect_type`."""
+        (effect,) = self.send_event(event)
+        assert isinstance(effect, effect_type)
+        return effect
+
+    def _read_history(self, request: events.ReadHistory) -> events.HistoryRead:
+        try:
+            return events.HistoryRead(request.request_id, self._lookup_history(request.key, request.horizon))
+        except RefusalError as error:
+            return events.HistoryRead(request.request_id, None, str(error))
