@@ -18,3 +18,18 @@ def test_both_holders_of_a_head_are_paused(cluster):
             cluster.resume_node(name)
     cluster.wait_for_clinics()
     check_promises(cluster, expert)
+
+
+def test_a_contribution_whose_holders_are_both_paused_is_in_the_next_merge(cluster):
+    author, expert = cluster.outbound_names[0], cluster.allocate_expert()
+    holders = cluster.save_contribution(author, expert).receipt["holders"]
+    for name in holders:
+        cluster.pause_node(name)
+    try:
+        cluster.run_round()
+        assert cluster.list_unmerged() == []
+    finally:
+        for name in holders:
+            cluster.resume_node(name)
+    cluster.wait_for_clinics()
+    check_promises(cluster, expert)

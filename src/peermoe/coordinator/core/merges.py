@@ -4,18 +4,20 @@ import statistics
 from collections import Counter, defaultdict, deque
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
+from typing import NamedTuple
 
 import numpy as np
 
 from peermoe.blobs.merge_rule import NormHistory, advance_history, compute_coefficients
 from peermoe.blobs.plan import MAX_ROOT_DELAY_S, MergePlan, Term, build_reduction, compute_plan_hash
+from peermoe.blobs.store import Pin
 from peermoe.coordinator.core.context import Context
 from peermoe.coordinator.core.placement import BYTES_PER_MEGABIT
 from peermoe.coordinator.core.preparation import Preparation
 from peermoe.coordinator.core.saves import get_pending_pin
 from peermoe.ledger.records import MergedContribution, VersionCommitted
 from peermoe.ledger.state import Pending
-from peermoe.protocol.control import Merge, Merged, MergeFailed, MergeResult
+from peermoe.protocol.control import Merge, Merged, MergeFailed, MergeResult, Replicate
 
 # A tree node has at most this many bits of partial sums to receive per bit/s of its downlink.
 _GATHER_RATIO = 0.5
@@ -50,6 +52,13 @@ class _Attempt:
     unavailable_counts: Counter[str] = field(default_factory=Counter)
 
 
+class _PostponedMerge(NamedTuple):
+    until: float
+    saved_share: float
+    excluded: frozenset[str]
+    plan_count: int
+
+
 @dataclass(frozen=True)
 class MergeOutcome:
     """Either `record` or `failure` is set."""
@@ -66,6 +75,8 @@ class MergeTracker:
         self._state = context.state
         self._on_outcome = on_outcome
         self._attempts: dict[bytes, _Attempt] = {}
+        # By lineage: merges that wait for authors to upload contributions whose holders have all failed.
+        self._postponed: dict[int, _PostponedMerge] = {}
         # Merges that have committed while a further root is still working.
         self._committed: dict[bytes, _Attempt] = {}
         self._preparation = Preparation(context, self._create_term)
@@ -77,7 +88,7 @@ class MergeTracker:
         return {root for attempt in self._attempts.values() for root in attempt.roots}
 
     def list_merging_lineages(self) -> set[int]:
-        return {attempt.plan.lineage for attempt in self._attempts.values()}
+        return {attempt.plan.lineage for attempt in self._attempts.values()}.union(self._postponed)
 
     def list_mergeable(self, lineage: int) -> list[tuple[Pending, list[str]]]:
         """Return the lineage's saved contributions that a live peer holds, each with those holders."""
@@ -104,6 +115,30 @@ class MergeTracker:
         plan_count: int = 1,
     ) -> None:
         """`saved_share` is the share of the expected examples that is saved. It scales every coefficient."""
+        context, upload_times_s = self._context, []
+        for pin in self._list_author_only_pins(lineage):
+            # Repair would wait for the holders to return, and the contribution would miss this merge.
+            if candidates := context.placement.rank_holders(pin.clinic, lineage):
+                context.outbox.send_message(pin.clinic, Replicate([pin], candidates, 2))
+                megabits = context.holdings.sizes.get(pin, 0) / BYTES_PER_MEGABIT
+                upload_times_s.append(megabits / context.fleet.members[pin.clinic].uplink_mbps)
+        if upload_times_s:
+            until = self._context.fleet.now + MAX_ROOT_DELAY_S + max(upload_times_s)
+            self._postponed[lineage] = _PostponedMerge(until, saved_share, excluded, plan_count)
+        else:
+            self._send_plan(lineage, saved_share, excluded, plan_count)
+
+    def _list_author_only_pins(self, lineage: int) -> list[Pin]:
+        """Return the saved contributions of which no live node but the author has a copy."""
+        holdings, is_live = self._context.holdings, self._context.fleet.is_live
+        pins = (
+            get_pending_pin(pending)
+            for pending in self._state.lineages[lineage].pending.values()
+            if not any(map(is_live, pending.holders))
+        )
+        return [pin for pin in pins if list(filter(is_live, holdings.get_reports(pin))) == [pin.clinic]]
+
+    def _send_plan(self, lineage: int, saved_share: float, excluded: frozenset[str], plan_count: int) -> None:
         context, chain, head = self._context, self._state.lineages[lineage], self._state.get_head(lineage)
         mergeable = [
             pair for pair in self.list_mergeable(lineage) if pair[0].record.contribution_id not in excluded
@@ -172,6 +207,8 @@ class MergeTracker:
         fleet = self._context.fleet
         fleet.record_problem(fleet.members[clinic], self._state.round_number, "merge_failed", message.reason)
         if unavailable := message.unavailable_contribution:
+            if self._replan_for_lost_holders(message.plan_hash, attempt):
+                return
             attempt.unavailable_counts[unavailable] += 1
             # One root alone may be the one that is cut off.
             if attempt.unavailable_counts[unavailable] >= 2 and not attempt.results:
@@ -186,6 +223,10 @@ class MergeTracker:
                 attempt.failed_roots[clinic] = "it disconnected"
 
     def advance_merges(self) -> None:
+        for lineage, (until, saved_share, excluded, plan_count) in list(self._postponed.items()):
+            if self._context.fleet.now >= until or not self._list_author_only_pins(lineage):
+                del self._postponed[lineage]
+                self._send_plan(lineage, saved_share, excluded, plan_count)
         for plan_hash, attempt in list(self._attempts.items()):
             self._advance_attempt(plan_hash, attempt)
         if self._context.codec.has_matrices:
@@ -203,9 +244,9 @@ class MergeTracker:
                 self._context.holdings.changed_experts.add(attempt.plan.expert)
 
     def abandon_merges(self, reason: str) -> None:
-        attempts, self._attempts = self._attempts, {}
-        for attempt in attempts.values():
-            self._on_outcome(MergeOutcome(attempt.plan.lineage, failure=reason))
+        lineages, self._attempts, self._postponed = sorted(self.list_merging_lineages()), {}, {}
+        for lineage in lineages:
+            self._on_outcome(MergeOutcome(lineage, failure=reason))
 
     def _find_attempt(self, root: str, plan_hash: bytes) -> _Attempt | None:
         attempt = self._attempts.get(plan_hash) or self._committed.get(plan_hash)
@@ -284,6 +325,8 @@ class MergeTracker:
             - bool(agreeing)
             - sum(not self._is_silent(attempt, root) for root in working if root != attempt.spare)
         )
+        if missing_count > 0 and self._replan_for_lost_holders(plan_hash, attempt):
+            return
         if missing_count > 0 and attempt.spare:
             spare, attempt.spare = attempt.spare, None
             if spare in working:
@@ -298,6 +341,16 @@ class MergeTracker:
             reasons = [f"{root}: {reason}" for root, reason in attempt.failed_roots.items()]
             attempt.excluded.update(attempt.unavailable_counts)
             self._replan_merge(plan_hash, f"no two peers completed the merge ({'; '.join(reasons[:2])})")
+
+    def _replan_for_lost_holders(self, plan_hash: bytes, attempt: _Attempt) -> bool:
+        """No further root could read a contribution whose holders in the plan have all failed."""
+        is_live = self._context.fleet.is_live
+        if any(map(is_live, attempt.results)) or all(
+            any(is_live(holder.name) for holder in term.holders) for term in attempt.terms
+        ):
+            return False
+        self._replan_merge(plan_hash, "the holders of a contribution are unreachable")
+        return True
 
     def _replan_merge(self, plan_hash: bytes, reason: str) -> None:
         attempt = self._attempts.pop(plan_hash)
