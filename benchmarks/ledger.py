@@ -85,7 +85,7 @@ class Workload:
             digest=self._draw_digest(),
             holders=tuple(holders[:2]),
             example_count=int(self._random.lognormvariate(3.5, 1)) + 1,
-            norm=float(np.float32(self._random.lognormvariate(0, 0.5))),
+            norm=float(np.float16(self._random.lognormvariate(0, 0.5))),
         )
 
     def _create_merge(self, expert: int) -> records.Record:

@@ -36,8 +36,8 @@ CREATE TABLE segments (
 """
 LOG_SCHEMA = (_VERSION_1_SCHEMA, _VERSION_2_MIGRATION, _VERSION_3_MIGRATION)
 
-# Four rounds of 1,200 clinics, before compression. A longer segment shares more, and takes more memory.
-SEGMENT_BYTES = 12 << 20
+# Two rounds of 1,200 clinics, before compression. A longer segment shares more, and takes more memory.
+SEGMENT_BYTES = 8 << 20
 
 _BATCH_DECODER = msgspec.msgpack.Decoder(Batch)
 
