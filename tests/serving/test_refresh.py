@@ -12,9 +12,9 @@ def create_head(expert, version):
     return Head(expert, expert, version, f"v{version}", (), f"v{version - 1}", f"step{version}", STEP_SIZE)
 
 
-def create_planner(expert_count=64, floor=0):
+def create_planner(expert_count=64, floor=0, window_bytes=1e9):
     labels = {expert: Label(expert, 0, "v0") for expert in range(expert_count)}
-    planner = RefreshPlanner(dict.fromkeys(labels, FILE_SIZE), labels.get)
+    planner = RefreshPlanner(dict.fromkeys(labels, FILE_SIZE), labels.get, window_bytes)
     planner.floors = dict.fromkeys(labels, floor)
     for expert in labels:
         planner.mark_restored(expert)
@@ -27,7 +27,7 @@ def test_twelve_missed_rounds_are_fetched_as_steps_with_urgent_experts_first():
         for expert in range(64):
             planner.handle_head(create_head(expert, version))
     finished = []
-    while updates := planner.take_updates([40, 7]):
+    while updates := planner.take_updates([40, 7], planner.stale):
         assert sum(update.size for update in updates) < 2 * FILE_SIZE
         for update in updates:
             assert [step.step_digest for step in update.steps] == [f"step{n}" for n in range(1, 13)]
@@ -42,22 +42,22 @@ def test_whole_versions_are_fetched_a_few_at_a_time_once_the_steps_are_forgotten
     for version in range(1, MAX_STEP_COUNT + 2):
         for expert in range(64):
             planner.handle_head(create_head(expert, version))
-    assert [update.steps for update in planner.take_updates([])] == [None, None]
-    assert [update.head.expert for update in planner.take_updates([9])] == [9]
+    assert [update.steps for update in planner.take_updates([], planner.stale)] == [None, None]
+    assert [update.head.expert for update in planner.take_updates([9], planner.stale)] == [9]
 
 
 def test_only_missing_or_wrong_steps_lead_to_a_whole_download():
     planner, _ = create_planner(2)
     for expert in range(2):
         planner.handle_head(create_head(expert, 1))
-    planner.take_updates([])
+    planner.take_updates([], planner.stale)
     planner.finish_update(0, "not_found")
-    assert [update.steps for update in planner.take_updates([])] == [None]
+    assert [update.steps for update in planner.take_updates([], planner.stale)] == [None]
     for _ in range(5):
         planner.finish_update(1, "peers_unreachable")
-        assert planner.take_updates([]) == []
+        assert planner.take_updates([], planner.stale) == []
         planner.retry_failed()
-        assert [update.size for update in planner.take_updates([])] == [STEP_SIZE]
+        assert [update.size for update in planner.take_updates([], planner.stale)] == [STEP_SIZE]
 
 
 def test_nothing_below_the_floor_or_a_known_head_counts():
@@ -68,13 +68,13 @@ def test_nothing_below_the_floor_or_a_known_head_counts():
     assert not planner.handle_head(create_head(0, 5))
     labels[0] = Label(0, UNCONFIRMED, "v6")
     assert planner.get_version(0) == -1
-    assert [update.steps for update in planner.take_updates([])] == [()]
+    assert [update.steps for update in planner.take_updates([], planner.stale)] == [()]
 
 
 def test_cycle_of_steps_ends_in_a_whole_download():
     planner, _ = create_planner(1)
     planner.handle_head(replace(create_head(0, 2), parent_digest="v2"))
-    assert [update.steps for update in planner.take_updates([])] == [None]
+    assert [update.steps for update in planner.take_updates([], planner.stale)] == [None]
 
 
 def test_routes_end_at_the_gateway_and_spread_over_the_fast_holders():
@@ -85,3 +85,18 @@ def test_routes_end_at_the_gateway_and_spread_over_the_fast_holders():
     assert choose_sources(head, (top,), gateway.name).relays == ()
     orders = {"".join(peer.name for peer in choose_sources(head, (), name).holders) for name in "0123456789"}
     assert orders == {"def", "edf"}
+
+
+def test_slow_link_advances_the_urgent_experts_together_two_steps_at_a_time():
+    planner, labels = create_planner(window_bytes=3e6)
+    for version in range(1, 13):
+        for expert in range(64):
+            planner.handle_head(create_head(expert, version))
+    for version in range(2, 13, 2):
+        assert planner.count_missing_steps(0) == 14 - version
+        updates = planner.take_updates(range(8), ())
+        assert [update.label for update in updates] == [(e, version, f"v{version}") for e in range(8)]
+        for update in updates:
+            labels[update.head.expert] = update.label
+            planner.finish_update(update.head.expert, None)
+    assert sum(update.size for update in planner.take_updates((), planner.stale)) < 3.5e6

@@ -106,7 +106,9 @@ class ClinicNode:
             self._create_initial_weights,
             partial(apply_steps, codec),
         )
-        self.model = LocalModel(weights, exchange, link, tasks, environment)
+        self.model = LocalModel(
+            weights, exchange, link, tasks, environment, config.link.downlink_mbps * 125_000
+        )
         self.holder = Holder(context)
         self.author = Author(context, self.holder)
         self.reducer = Reducer(exchange, codec, tasks, worker)

@@ -8,7 +8,7 @@ from typing import Any, NamedTuple
 from peermoe.blobs.messages import Priority
 from peermoe.clinic.author import Author
 from peermoe.clinic.context import ClinicContext
-from peermoe.clinic.core.author import RoundStarted, TrainingEnded
+from peermoe.clinic.core.author import RoundStarted, Stage, TrainingEnded
 from peermoe.clinic.shared_updates import SharedUpdates
 from peermoe.clinic.training import Selection, Training, Update
 from peermoe.errors import RefusalError
@@ -55,6 +55,13 @@ class RoundRunner:
         self._reported_upload_bytes = 0
         self._skipped_closing: RoundClosing | None = None
         self._late_report: tuple[float | None, MatchReport] = None, MatchReport()
+        model.is_uploading = lambda: (
+            bool(author.core.untrained_experts)
+            or any(
+                item.round_number is not None and item.stage == Stage.UPLOADING
+                for item in author.core.submissions
+            )
+        )
         model.on_failure = lambda expert: context.link.send_message(Withdraw(self.round_number, expert, True))
 
     def handle_welcome(self, welcome: Welcome) -> None:
@@ -147,7 +154,9 @@ class RoundRunner:
         if shared and experts:
             with self._report_failure():
                 await self._training.watchdog.run_job(
-                    self._training.train_experts(round_number, shared.tensors, experts, submit_updates)
+                    self._training.train_experts(
+                        round_number, shared.tensors, experts, submit_updates, self._author.core.is_base_used
+                    )
                 )
         self._author.handle_event(TrainingEnded(round_number))
 

@@ -118,9 +118,10 @@ class Training:
         shared: Tensors,
         experts: Sequence[int],
         on_updates: Callable[[list[Update]], None],
+        is_base_used: Callable[[int, int], bool],
     ) -> None:
-        """Train on the heads of `experts`. `on_updates` runs on the event loop while the next one trains."""
-        await self._model.wait_until_current(experts)
+        """`on_updates` runs on the event loop while the next expert trains."""
+        await self._model.wait_for_bases(experts, is_base_used)
         await self._wait_for_used_experts()
         ready: list[Update] = []
 

@@ -236,6 +236,8 @@ class Step(msgspec.Struct, frozen=True, array_like=True, gc=False):
     parent_digest: Digest
     step_digest: Digest
     size: Count
+    # The number of a version with `digest`.
+    version: int
 
 
 class Head(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -257,7 +259,9 @@ class Head(msgspec.Struct, frozen=True, array_like=True, gc=False):
     def list_steps(self) -> tuple[Step, ...]:
         if not self.parent_digest or not self.step_digest:
             return self.missed_steps
-        return *self.missed_steps, Step(self.digest, self.parent_digest, self.step_digest, self.step_size)
+        return *self.missed_steps, Step(
+            self.digest, self.parent_digest, self.step_digest, self.step_size, self.version
+        )
 
 
 class Heads(_Message, frozen=True):

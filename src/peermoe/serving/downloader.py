@@ -12,7 +12,6 @@ from peermoe.errors import RefusalError
 from peermoe.protocol.control import Head, Relays
 from peermoe.runtime.tasks import TaskOwner, Worker
 from peermoe.serving.refresh import Update, choose_sources
-from peermoe.serving.versions import Label
 from peermoe.serving.weights import WeightStore
 
 # Small experts are installed on the event loop, which must get back to requests within a millisecond.
@@ -106,8 +105,8 @@ class Downloader:
 
     def _install_update(self, update: Update, blobs: Sequence[Buffer]) -> None:
         head, store = update.head, self._store
-        expert, label = head.expert, Label(head.lineage, head.version, head.digest)
-        is_urgent = self._is_urgent(expert)
+        expert, label = head.expert, update.label
+        is_urgent = self._is_urgent(expert) and label.version == head.version
 
         def install() -> RefusalError | None:
             try:

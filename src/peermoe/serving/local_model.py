@@ -10,7 +10,7 @@ from peermoe.blobs.codec import Buffer
 from peermoe.blobs.exchange import BlobExchange
 from peermoe.environment import Environment
 from peermoe.errors import RefusalError
-from peermoe.ledger.records import format_expert
+from peermoe.ledger.records import MAX_STALENESS, format_expert
 from peermoe.model.protocol import FROZEN, SHARED, Tensors
 from peermoe.protocol.control import ClinicMessage, Head, Relays, RequestHeads, Served
 from peermoe.runtime.tasks import Signal, TaskOwner
@@ -22,6 +22,8 @@ from peermoe.serving.weights import WeightStore
 
 # A client that names a version has seen it elsewhere, so its head is about to arrive here too.
 _HEAD_TIMEOUT_S = 1.0
+# Downloads in flight take about this long.
+_WINDOW_S = _HEAD_TIMEOUT_S
 _MIN_RETRY_S = 0.25
 _MAX_RETRY_DOUBLINGS = 5
 # After this many failures in a row, nothing waits for the download. It is still retried.
@@ -47,6 +49,7 @@ class LocalModel:
         link: ControlLink,
         tasks: TaskOwner,
         environment: Environment,
+        downlink_bytes_per_s: float,
     ) -> None:
         self.experts = list(store.get_stored_versions())
         # Whether every expert has reached its floor. Only then may the clinic predict.
@@ -56,6 +59,7 @@ class LocalModel:
         # Bytes of background downloads.
         self.refresh_bytes = 0
         self.on_failure: Callable[[int], None] = lambda _: None
+        self.is_uploading: Callable[[], bool] = lambda: False
         self._store = store
         self._link = link
         self._loop = asyncio.get_running_loop()
@@ -67,7 +71,11 @@ class LocalModel:
             store, exchange, self._worker, tasks, self._is_urgent, self._finish_update
         )
         sizes = {expert: store.layout.get_layout(expert).file_size for expert in self.experts}
-        self._planner = RefreshPlanner(sizes, store.get_label)
+        self._planner = RefreshPlanner(sizes, store.get_label, _WINDOW_S * downlink_bytes_per_s)
+        self._downlink_bytes_per_s = downlink_bytes_per_s
+        self._round_started_at = -math.inf
+        # Whether the downlink needs longer for one step of every expert than a round takes.
+        self._is_overloaded = False
         self.heads: Mapping[int, Head] = self._planner.heads
         self._common = [expert for expert in self.experts if expert < 0]
         self._priorities: list[int] = []
@@ -125,14 +133,20 @@ class LocalModel:
 
         The next round will need `upcoming`, so they go ahead of the other experts.
         """
-        self._priorities, self._attempt_count = list(experts), 0
-        self._store.hot_experts, self._downloader.upcoming_experts = frozenset(experts), frozenset(upcoming)
+        now, step_bytes = self._loop.time(), sum(head.step_size for head in self.heads.values())
+        self._is_overloaded = step_bytes > (now - self._round_started_at) * self._downlink_bytes_per_s
+        self._round_started_at, self._attempt_count = now, 0
+        self._downloader.upcoming_experts = sorted(upcoming)
+        self._replace_priorities(experts)
+
+    def _replace_priorities(self, experts: Sequence[int]) -> None:
+        self._priorities, self._store.hot_experts = list(experts), frozenset(experts)
         self._hasten_downloads(experts)
         self._compactor.changed.notify_waiters()
 
     def add_priority(self, expert: int) -> None:
         if expert not in self._priorities:
-            self.set_priorities([*self._priorities, expert], self._downloader.upcoming_experts)
+            self._replace_priorities([*self._priorities, expert])
 
     def set_read_experts(self, experts: Collection[int]) -> None:
         """Keep the checkpoints of `experts` recent, for `load_recent_version`."""
@@ -151,6 +165,26 @@ class LocalModel:
             for expert in (*self._common, *experts)
         }
         await self.wait_for_versions(versions, is_urgent=is_urgent)
+
+    async def wait_for_bases(self, experts: Collection[int], is_used: Callable[[int, int], bool]) -> None:
+        """Wait for the heads of `experts`, or if those are far, for versions that are valid bases.
+
+        `is_used` tells whether the clinic has contributed to an expert on a version already.
+        """
+        planner = self._planner
+
+        def is_waiting(expert: int) -> bool:
+            version = self.get_version(expert)
+            # One more merge may commit before the contribution is saved.
+            is_valid = version >= 0 and planner.count_missing_steps(expert) < MAX_STALENESS
+            return expert in planner.stale and (not is_valid or is_used(expert, version))
+
+        if sum(map(planner.count_missing_bytes, experts)) > planner.window_bytes:
+            await self._changed.wait_until(
+                lambda: not any(is_waiting(e) and e not in planner.failure_counts for e in experts)
+            )
+            experts = list(filter(is_waiting, experts))
+        await self.wait_until_current(experts)
 
     async def wait_for_versions(self, min_versions: Mapping[int, int], *, is_urgent: bool = True) -> None:
         """Raises RefusalError if there is no such head, or if no peer delivers it."""
@@ -319,7 +353,12 @@ class LocalModel:
 
     def _advance_refresh(self) -> None:
         self._is_advance_scheduled = False
-        for update in self._planner.take_updates([*self._common, *self._waiter_counts, *self._priorities]):
+        # A full downlink delays the acknowledgements of uploads, and this refresh cannot keep up anyway.
+        others = () if self._is_overloaded and self.is_uploading() else self._planner.stale
+        for update in self._planner.take_updates(
+            [*self._common, *self._waiter_counts, *self._priorities],
+            [*self._downloader.upcoming_experts, *others],
+        ):
             self._downloader.start_update(update)
         self.is_caught_up = self.is_caught_up or min(map(self.get_version, self.experts)) >= 0
         self._report_versions()
@@ -329,7 +368,7 @@ class LocalModel:
         expert, planner = update.head.expert, self._planner
         planner.finish_update(expert, error.code if error else None)
         if error is None:
-            self._unreported[expert] = update.head.version
+            self._unreported[expert] = update.label.version
             self.refresh_bytes += 0 if update.is_urgent else update.size
             self._has_urgent_report |= expert in self._store.hot_experts
             if not self._store.has_small_experts:

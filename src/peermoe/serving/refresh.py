@@ -1,6 +1,7 @@
 """Decides what to download so that every expert reaches its head. No I/O."""
 
 import itertools
+import math
 import zlib
 from collections import Counter
 from collections.abc import Callable, Iterable, Mapping
@@ -11,8 +12,10 @@ from peermoe.protocol.control import MAX_STEP_COUNT, Head, Step
 from peermoe.serving.versions import Label
 from peermoe.transport.endpoint import Peer
 
-# Bounds the memory of downloads. Urgent and background updates each have a window of this size.
-_WINDOW_BYTES = 24 << 20
+# Bounds the memory of downloads.
+_MAX_WINDOW_BYTES = 24 << 20
+# A long chain of steps is fetched in parts, so that this many experts advance together.
+_UPDATES_PER_WINDOW = 8
 
 
 class Update(NamedTuple):
@@ -21,6 +24,8 @@ class Update(NamedTuple):
     steps: tuple[Step, ...] | None
     size: int
     is_urgent: bool
+    # The result: the head, or a version on the way to it.
+    label: Label
 
 
 def choose_sources(head: Head, path: tuple[Peer, ...], own_name: str) -> Sources:
@@ -35,7 +40,12 @@ def choose_sources(head: Head, path: tuple[Peer, ...], own_name: str) -> Sources
 
 
 class RefreshPlanner:
-    def __init__(self, file_sizes: Mapping[int, int], get_label: Callable[[int], Label | None]) -> None:
+    def __init__(
+        self, file_sizes: Mapping[int, int], get_label: Callable[[int], Label | None], window_bytes: float
+    ) -> None:
+        """Urgent and background updates each have `window_bytes` in flight. None can be recalled, so a
+        small window lets a change of priorities take effect soon."""
+        self.window_bytes = min(window_bytes, _MAX_WINDOW_BYTES)
         self.heads: dict[int, Head] = {}
         # The heads when this process joined. Its disk may be old, so it serves nothing below them.
         self.floors: dict[int, int] | None = None
@@ -73,25 +83,31 @@ class RefreshPlanner:
         self.unrestored.remove(expert)
         self._check_expert(expert)
 
-    def take_updates(self, urgent: Iterable[int]) -> list[Update]:
-        """Return the updates to start now, those of `urgent` first. Each ends with `finish_update`."""
+    def take_updates(self, urgent: Iterable[int], background: Iterable[int]) -> list[Update]:
+        """Return the updates to start now, in the given order. Each ends with `finish_update`."""
         updates = []
         used_bytes = {False: 0, True: 0}
         for update in self.active.values():
             used_bytes[update.is_urgent] += update.size
-        candidates = {expert: True for expert in urgent if expert in self.stale}
-        candidates |= {expert: False for expert in self.stale if expert not in candidates}
-        blocked = self.failed.union(self.active, self.unrestored)
-        for expert, is_urgent in candidates.items():
-            if expert in blocked or expert not in self.heads or used_bytes[is_urgent] >= _WINDOW_BYTES:
-                continue
-            head = self.heads[expert]
-            steps = self._list_steps(head)
-            size = self._file_sizes[expert] if steps is None else sum(step.size for step in steps)
-            self.active[expert] = update = Update(head, steps, size, is_urgent)
-            used_bytes[is_urgent] += size
-            updates.append(update)
+        startable = self.stale.keys() - self.failed.union(self.active, self.unrestored) & self.heads.keys()
+        for is_urgent, experts in ((True, urgent), (False, background)):
+            for expert in filter(startable.__contains__, experts) if startable else ():
+                startable.remove(expert)
+                if used_bytes[is_urgent] < self.window_bytes:
+                    self.active[expert] = update = self._plan_update(self.heads[expert], is_urgent)
+                    used_bytes[is_urgent] += update.size
+                    updates.append(update)
         return updates
+
+    def count_missing_steps(self, expert: int) -> float:
+        """Return how many merges the local version is behind; infinity if it is no known ancestor."""
+        steps = self._list_steps(self.heads[expert])
+        return math.inf if steps is None else len(steps)
+
+    def count_missing_bytes(self, expert: int) -> int:
+        steps = self._list_steps(self.heads[expert])
+        file_size = self._file_sizes[expert]
+        return file_size if steps is None else min(file_size, sum(step.size for step in steps))
 
     def finish_update(self, expert: int, error_code: str | None) -> None:
         update = self.active.pop(expert)
@@ -127,14 +143,25 @@ class RefreshPlanner:
         else:
             self.stale[expert] = None
 
+    def _plan_update(self, head: Head, is_urgent: bool) -> Update:
+        steps, label = self._list_steps(head), Label(head.lineage, head.version, head.digest)
+        local, file_size = self._get_label(head.expert), self._file_sizes[head.expert]
+        if steps is None or local is None or (size := sum(step.size for step in steps)) >= file_size:
+            return Update(head, None, file_size, is_urgent, label)
+        count = max(1, int(len(steps) * self.window_bytes / _UPDATES_PER_WINDOW / max(size, 1)))
+        if count < len(steps) and local.lineage == head.lineage and steps[count - 1].version > local.version:
+            steps = steps[:count]
+            label = Label(head.lineage, steps[-1].version, steps[-1].digest)
+        return Update(head, steps, sum(step.size for step in steps), is_urgent, label)
+
     def _list_steps(self, head: Head) -> tuple[Step, ...] | None:
-        """Return the steps from the local weights to `head`, unless the whole version is smaller."""
+        """Return the steps from the local weights to `head`, if all are known."""
         if (label := self._get_label(head.expert)) is None:
             return None
-        known, steps, digest, size = self._steps[head.expert], list[Step](), head.digest, 0
+        known, steps, digest = self._steps[head.expert], list[Step](), head.digest
         while digest != label.digest:
             if digest not in known or len(steps) == MAX_STEP_COUNT:
                 return None
             steps.append(known[digest])
-            digest, size = steps[-1].parent_digest, size + steps[-1].size
-        return tuple(reversed(steps)) if size < self._file_sizes[head.expert] else None
+            digest = steps[-1].parent_digest
+        return tuple(reversed(steps))

@@ -167,7 +167,13 @@ class HeadPublisher:
         if history[0].number > known_version:
             return head
         steps = tuple(
-            Step(version.digest, version.parent_digest, version.step_digest, self._get_step_size(version))
+            Step(
+                version.digest,
+                version.parent_digest,
+                version.step_digest,
+                self._get_step_size(version),
+                version.number,
+            )
             for version in history
             if known_version < version.number < head.version and version.parent_digest and version.step_digest
         )

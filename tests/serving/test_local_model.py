@@ -1,0 +1,99 @@
+"""The driver, against an exchange whose downloads the test completes one by one."""
+
+import asyncio
+import contextlib
+from types import SimpleNamespace
+from unittest.mock import Mock
+
+import pytest
+
+from peermoe.blobs.download import Transfer
+from peermoe.environment import HOST_ENVIRONMENT
+from peermoe.errors import RefusalError
+from peermoe.runtime.tasks import TaskOwner
+from peermoe.serving.local_model import LocalModel
+from tests.serving.chains import Chains
+
+
+class Exchange:
+    endpoint = SimpleNamespace(identity=SimpleNamespace(name="reader"))
+    raise_priority = Mock()
+
+    def __init__(self, blobs):
+        self.transfers, self._blobs = [], blobs
+
+    def start_transfer(self, digest, size, sources, priority):
+        self.transfers.append(Transfer(digest, size, priority))
+        return self.transfers[-1]
+
+    async def deliver_until(self, condition):
+        """Return the number of blobs that were needed."""
+        count = 0
+        while not condition():
+            if transfer := self.transfers and self.transfers.pop(0):
+                transfer.complete(self._blobs[transfer.digest])
+                count += 1
+            await asyncio.sleep(0.002)
+        return count
+
+
+@contextlib.asynccontextmanager
+async def open_model(directory, chains, downlink_bytes_per_s=1000):
+    tasks, exchange = TaskOwner(), Exchange(chains.blobs)
+    store = chains.open_store(directory)
+    model = LocalModel(store, exchange, Mock(), tasks, HOST_ENVIRONMENT, downlink_bytes_per_s)
+    model.handle_welcome({expert: head.version for expert, head in chains.heads.items()})
+    model.handle_heads(chains.heads.values())
+    try:
+        async with asyncio.timeout(60):
+            await exchange.deliver_until(lambda: not model._planner.unrestored)
+            yield model, exchange
+    finally:
+        await tasks.cancel_tasks()
+
+
+@pytest.mark.parametrize(
+    ("missed_count", "used_version", "downlink_bytes_per_s", "expected_version"),
+    [(5, None, 1000, 0), (5, 0, 1000, 1), (12, None, 1000, 5), (5, None, 1e9, 5)],
+)
+async def test_training_waits_for_a_valid_base_and_for_the_head_only_if_it_is_near(
+    tmp_path, missed_count, used_version, downlink_bytes_per_s, expected_version
+):
+    chains = Chains(4096)
+    async with open_model(tmp_path, chains, downlink_bytes_per_s) as (model, exchange):
+        model.handle_heads([chains.commit_version(0) for _ in range(missed_count)])
+        model.set_priorities([0])
+        wait = asyncio.ensure_future(model.wait_for_bases([0], lambda _, version: version == used_version))
+        while not (await asyncio.wait([wait], timeout=0.01))[0]:
+            version = model.get_version(0)
+            await exchange.deliver_until(lambda: wait.done() or model.get_version(0) > version)  # noqa: B023
+        assert model.load_version(0).version == expected_version
+        await exchange.deliver_until(lambda: model.get_version(0) == missed_count)
+        assert model.load_version(0).weights == chains.blobs[chains.heads[0].digest]
+
+
+async def test_refresh_that_cannot_keep_up_yields_to_uploads_except_for_the_next_bases(tmp_path):
+    chains = Chains(4096)
+    async with open_model(tmp_path, chains, downlink_bytes_per_s=10) as (model, exchange):
+        model.is_uploading = lambda: True
+        model.set_priorities([])
+        model.handle_heads([chains.commit_version(expert) for expert in range(3)])
+        model.set_priorities([0], upcoming=[2])
+        await exchange.deliver_until(lambda: model.get_version(0) == model.get_version(2) == 1)
+        await asyncio.sleep(0)
+        assert (exchange.transfers, model.get_version(1)) == ([], 0)
+        model.is_uploading = lambda: False
+        model.handle_heads([])
+        await exchange.deliver_until(lambda: model.get_version(1) == 1)
+
+
+async def test_restarted_clinic_predicts_only_once_every_expert_has_reached_its_floor(tmp_path):
+    chains = Chains(4096)
+    chains.commit_version(3)
+    async with open_model(tmp_path, chains) as (model, exchange):
+        with pytest.raises(RefusalError, match=r"still fetching the experts \[3\]"):
+            await model.wait_until_readable({})
+        with pytest.raises(RefusalError, match="still fetching expert 3"):
+            model.load_version(3)
+        await exchange.deliver_until(lambda: model.is_caught_up)
+        await model.wait_until_readable({3: 1})
