@@ -46,7 +46,8 @@ Wrong guess: keeping 70% of the squared norm would do for any model. It does on 
 
 Both directions matter. The default keeps 95%, with steps of four times the median rank.
 Over seeds 0 to 2 that lost 0.8 points on average. A projection is shorter than the delta, which acts as a lower learning rate on a
-curve that is still rising, so the factors are now scaled to keep the delta's component along itself. See docs/pytorch.md for the result.
+curve that is still rising, so the factors are now scaled to keep the delta's component along itself. The same seeds
+then lost 0.4, and five seeds 0.3 (docs/pytorch.md). That gain is within the noise: `int4` also differs from `float32` by up to 0.8 on a seed.
 
 Client error feedback was not built: it needs 20 MB for each expert that a clinic ever trains, and the study found it stale under
 partial participation. The neural model declares rank 16, because adaptive ranks would let one clinic's delta set the round's time.

@@ -86,3 +86,7 @@ When a holder was paused, each of its replacements downloaded a 10 MB remainder 
 traffic. The spare now stands in for that round, and the new holder works at the spare's priority. Spares exist in networks of any size,
 so a lineage merges while both holders of its head are paused. A merge's inputs stay held until its spare has finished; they used to be
 released at the commit, under the spare's reads.
+
+Pausing both holders of a group in the middle of a round first cut its inclusion to 81% (30 clinics): what they held was saved, but no
+live peer had it, and repair waits 8 s for a holder to return. The seal now asks those authors to upload again, and waits for them
+for at most 2 s plus their upload time.
