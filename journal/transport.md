@@ -35,3 +35,96 @@ Kernel shaping needs root, and cannot add latency on a kernel without netem. The
 bucket anyway, so `--shape-links` uses it, and charges TLS and TCP/IP headers for a 1,500-byte MTU. That makes a rural
 upload 17.9 s against the bound's 17.0 s. Outside counters showed the uplink at 1.00 x its rate over 5 s, but the downlink
 at 1.8 x, because it is paced behind the socket; a receiver now asks for one chunk at a time while 0.25 s are queued.
+
+## Real links
+
+The sections above describe the first design, whose times were measured with its own pacer as the network. Behind kernel FIFO
+queues of 100 ms, with default settings, a preliminary study found rounds of 28.5 to 32.9 s where self-pacing gave 19.6 s. At
+3 Mbps, probes queued behind data, healthy holders were declared stalled, and 3 contributions were saved in 130 s.
+
+All figures below are from `python -m benchmarks.links` or `peermoe benchmark round --emulate-links`, on a 32-vCPU VM whose load
+average was 20 to 90 from other work. They are single runs unless a range is given.
+
+### Ordering uploads without knowing the rate
+
+| Option | Why it was or was not chosen |
+|---|---|
+| `TCP_NOTSENT_LOWAT` alone | Orders one connection. It cannot tell a full uplink from a slow receiver, so across connections it either shares fairly or lets one rural clinic block a hospital. Kept as the per-connection limit. |
+| A node-wide window of rate x (round trip + target) | A download's queue delays the upload's acknowledgements, which halves the rate and lowers the estimate in a spiral. Rejected by calculation. |
+| Admitting k connections at a time | BBR sends a whole 182 KB blob in its first round trip, so even k = 1 overflows the queue. Rejected by calculation. |
+| Timestamps in frames, for one-way delay | On a busy machine, scheduling delay looks like a queue. The kernel's round trips do not have that noise. |
+| A token bucket at an estimated rate (chosen) | It is what made the self-paced figures good. The estimate falls only when three quarters of the busy connections see a queue or a loss. |
+
+Eight blobs of 182 KB on a 10 Mbps uplink with a round trip of 50 ms take 1.27 s on the wire. Once the rate is learned they take
+1.28 to 1.35 s and finish in priority order, whether 1, 10 or 100 Mbps was configured. The first round of a process takes 1.5 s
+with the right rate, 1.6 s with 100 and 2.6 s with 1.
+
+Wrong guesses, in order:
+
+- **Raising the rate while no delay shows.** A 182 KB flow ends before the kernel's smoothed round trip moves, so the rate ran
+  away and one round in three retransmitted up to 734 KB. It now rises only from bytes that were delivered.
+- **A peak over 200 ms as the floor.** When the downlink's queue drains, acknowledgements arrive faster than the uplink sends. A
+  4 Mbps link measured 5.2, and the floor held the rate above the link, with 170 ms of delay. The peak now spans 500 ms, and loss
+  overrides the floor.
+- **A majority is enough.** A 400 Mbps relay whose clinics all had full downlinks cut itself to 160 Mbps. One connection without a
+  queue now proves that the uplink is clear.
+- **A larger target uses the link better.** At 4 Mbps, targets of 30, 45 and 60 ms gave 9.0 to 9.5, 9.3 to 9.5 and 9.0 s against
+  8.9 s on the wire, while control frames waited 22, 27 and 46 ms. It stays at 30 ms.
+
+### The downlink
+
+Receiver-driven windows need a rate and waste credit on relays that are still waiting for their own source. Clamping the TCP
+window would hold up control frames on the same connection. Suspending background flows by one frame needs no estimate. Eight
+urgent blobs from two peers, against 56 background ones from a third, take 0.59 to 0.90 s on 25 Mbps; the wire needs 0.54 s.
+
+The sender's congestion control still decides the downlink's queue. With one BBR flow, control frames from other nodes wait 25 to
+45 ms in the median and up to the queue's 100 ms.
+
+| Change, with 20 clinics, int4 steps of 531 KB and links at 0.4 x | Round time p99 / bound |
+|---|---|
+| Flows, with an upload slot for each blob | 1.61 to 2.33 |
+| A slot for each peer, and the estimator's last two corrections | 1.35 to 1.69 |
+| Background refresh suspended during a long upload, and cuts of 9% instead of 15% | 1.27 to 1.35 |
+
+With a slot per blob, a relay refused most of its clinics' 64 requests. They turned to six holders at once, which overflowed
+their downlinks.
+
+### CPU
+
+A download on a slow link woke its process for every packet, although TLS can use only whole records. `SO_RCVLOWAT` would need
+the number of bytes that OpenSSL has already taken. Instead, a stream that has received part of a record is polled every 20 ms
+while a flow is open. Receiving 11.6 MB at 25 Mbps fell from 450-540 ms of CPU to 160-200 ms. Serving 704 blobs of 182 KB to 11
+rural clinics takes 0.9 to 1.0 s, of which the TLS writes, with the emulated link's kernel work, are 0.36 s.
+
+### Liveness
+
+A paused process's kernel still acknowledges, so an acknowledged probe without an answer is strong evidence, and an unacknowledged
+one behind moving bytes is none. That split lets the margin fall from 0.6 s to 0.45 s (0.3 s for leases) and removes the need to
+guess queueing delay. A pause is noticed after 0.75 s at a round trip of 50 ms.
+
+The first version fed every late answer into one shared percentile. After three short pauses, detection took 3.9 s. A late answer
+now counts for its own peer, and the shared value takes one sample per peer.
+
+An answer that is lost on a congested uplink waits for a retransmission timeout, which looked like a pause nine times in four
+rounds. A suspect is now probed twice more, so that a later segment shows the loss; the next two runs had no false verdict, but
+also had less loss.
+
+### Idle connections
+
+Closing after 300 s made every hourly round pay for handshakes and slow start. Connections now stay open, at 45 KB each. Kernel
+keepalives would be cheaper than probes, but do not pass a proxy. Probing the coordinator every 25 s would exceed the allowance of
+a small model with daily rounds, so a clinic shortens its interval only after a drop.
+
+Daily rounds were refused because fast probes were budgeted for the whole deadline, which is half the interval. They now cover
+four times the estimated training time.
+
+### Access keys
+
+| Option | Why not |
+|---|---|
+| The coordinator tells holders who may fetch | A frame per holder and merge, which can arrive after the fetch. |
+| A signed plan | It must name every contribution, or it opens other cohorts' too. |
+| A key from a holder's secret | A reducer's cached copy would have no key. |
+
+A key from the content needs no state: whoever has the blob can check it. It must also guard `Reduce`, since a sum of one term is
+that term, and `Store`, since a holder forwards what it already has.

@@ -26,7 +26,7 @@ PartitionScope = Literal["all", "peers", "none"]
 
 _CONNECT_TIMEOUT_S: Final = 10.0
 # Nobody waits for such a handshake, and repeating it would add to the load that has delayed it.
-_BACKGROUND_TIMEOUT_S: Final = 3 * _CONNECT_TIMEOUT_S
+_BACKGROUND_TIMEOUT_RATIO: Final = 3
 # The share of a link's rate that is left after TCP/IP and Ethernet headers.
 _PAYLOAD_SHARE: Final = 0.95
 
@@ -166,7 +166,7 @@ class Endpoint:
     async def _dial_peer(self, address: str, on_connect: Callable[[], None]) -> Connection:
         # Behind an injected partition, the peer's machine must look unreachable although TCP connects.
         callback = on_connect if self._partition == "none" else lambda: None
-        return await self.dial_node(address, None, _BACKGROUND_TIMEOUT_S, callback)
+        return await self.dial_node(address, None, _BACKGROUND_TIMEOUT_RATIO * _CONNECT_TIMEOUT_S, callback)
 
     async def _accept_connections(self, streams: AsyncIterator[TlsStream]) -> None:
         async for stream in streams:
@@ -174,7 +174,7 @@ class Endpoint:
 
     async def _serve_stream(self, stream: TlsStream) -> None:
         with contextlib.suppress(OSError):
-            async with limit_running_time(_BACKGROUND_TIMEOUT_S):
+            async with limit_running_time(_BACKGROUND_TIMEOUT_RATIO * _CONNECT_TIMEOUT_S):
                 await self._open_connection(stream)
 
     async def _open_connection(self, stream: TlsStream) -> Connection:

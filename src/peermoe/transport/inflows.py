@@ -10,11 +10,10 @@ from collections.abc import Callable
 from typing import Final
 
 from peermoe.transport.frames import BACKGROUND_PRIORITY, DEFERRABLE_PRIORITY, LOWEST_PRIORITY, PUSH_BIT, Kind
-from peermoe.transport.liveness import TICK_S
 from peermoe.transport.outflows import Outflows
 from peermoe.transport.pacer import Pacer
+from peermoe.transport.uplink import SAMPLE_S
 
-_PERIOD_S: Final = 2 * TICK_S
 # The periods that a new urgent download gets for its round trip and TCP's start.
 _START_PERIOD_COUNT: Final = 3
 # Urgent downloads that use less of the downlink's peak rate are limited by their sources.
@@ -126,7 +125,7 @@ class Downlink:
         if flow.is_urgent:
             counts = self._urgent_counts
             if change > 0:
-                self._urgent_until = self._loop.time() + _START_PERIOD_COUNT * _PERIOD_S
+                self._urgent_until = self._loop.time() + _START_PERIOD_COUNT * SAMPLE_S
         elif flow.priority >= BACKGROUND_PRIORITY:
             counts = self._background_counts
         else:
@@ -145,12 +144,12 @@ class Downlink:
     def count_bytes(self, byte_count: int, is_urgent: bool) -> None:
         if (now := self._loop.time()) >= self._period_end:
             self._peak_period_bytes = max(self._period_bytes, self._peak_period_bytes * 255 // 256)
-            self._period_end, self._period_bytes, self._period_urgent_bytes = now + _PERIOD_S, 0, 0
+            self._period_end, self._period_bytes, self._period_urgent_bytes = now + SAMPLE_S, 0, 0
         self._period_bytes += byte_count
         if is_urgent:
             self._period_urgent_bytes += byte_count
             if self._period_urgent_bytes >= _MIN_URGENT_SHARE * self._peak_period_bytes:
-                self._urgent_until = max(self._urgent_until, now + 2 * _PERIOD_S)
+                self._urgent_until = max(self._urgent_until, now + 2 * SAMPLE_S)
 
     def limit_backlog(self, inflows: Inflows, priority: int) -> None:
         """The cap acts behind the socket, so only suspending the senders keeps the wire at its rate."""
@@ -160,7 +159,7 @@ class Downlink:
 
     def _is_backlogged(self, priority: int) -> bool:
         assert self.pacer
-        return self.pacer.compute_backlog_s(priority) > _MAX_BACKLOG_PERIOD_COUNT * _PERIOD_S
+        return self.pacer.compute_backlog_s(priority) > _MAX_BACKLOG_PERIOD_COUNT * SAMPLE_S
 
     def _schedule_update(self) -> None:
         if not self._is_update_scheduled:
@@ -194,4 +193,4 @@ class Downlink:
             self._limited or (self._urgent_counts and self._background_counts)
         ):
             self._is_timer_running = True
-            self._loop.call_later(_PERIOD_S, self._handle_timer)
+            self._loop.call_later(SAMPLE_S, self._handle_timer)

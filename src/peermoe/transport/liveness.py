@@ -28,11 +28,12 @@ _MAX_SAMPLE_RATIO: Final = 6
 _REPEAT_TICKS: Final = (1, 3)
 _MIN_OVERLOAD_COUNT: Final = 3
 _OVERLOAD_FACTOR: Final = 6
-_STALLED_TICK_S: Final = 20 * TICK_S
+# A stalled connection is checked only this often.
+_STALLED_TICK_COUNT: Final = 20
 # TCP backs off exponentially in a partition, so after this long a new connection recovers sooner.
-_DEFAULT_CLOSE_S: Final = 10 * _STALLED_TICK_S
+_DEFAULT_CLOSE_S: Final = 200 * TICK_S
 # A peer that was busy in one round is given the same time in the next few.
-_DELAY_MEMORY_S: Final = 3 * _DEFAULT_CLOSE_S
+_DELAY_MEMORY_RATIO: Final = 3
 
 
 class Policy(NamedTuple):
@@ -116,7 +117,11 @@ class Lease:
 
     def compute_excess_delay(self, now: float) -> float:
         delay_s, measured_at = self.longest_delay
-        return delay_s * math.exp((measured_at - now) / _DELAY_MEMORY_S) if delay_s else 0.0
+        return (
+            delay_s * math.exp((measured_at - now) / (_DELAY_MEMORY_RATIO * _DEFAULT_CLOSE_S))
+            if delay_s
+            else 0.0
+        )
 
     def compute_probe_time(self) -> float:
         if self.target.count_awaited():
@@ -266,7 +271,7 @@ class FailureDetector:
             self.schedule_lease(lease)
 
     def _check_stalled(self, lease: Lease, now: float) -> None:
-        lease.count_silence(_STALLED_TICK_S)
+        lease.count_silence(_STALLED_TICK_COUNT * TICK_S)
         if lease.silence_s >= (lease.close_after_s or _DEFAULT_CLOSE_S):
             if lease.close_after_s or not lease.is_probe_delivered:
                 self._expire_lease(lease)
@@ -274,7 +279,7 @@ class FailureDetector:
             # The process is paused. Its connection is worth keeping for as long as its machine answers.
             lease.send_probe(-math.inf)
             lease.silence_s = _DEFAULT_CLOSE_S / 2
-        self._push_lease(lease, now + _STALLED_TICK_S)
+        self._push_lease(lease, now + _STALLED_TICK_COUNT * TICK_S)
 
     def _expire_lease(self, lease: Lease) -> None:
         lease.has_expired = True
@@ -303,7 +308,7 @@ class FailureDetector:
             if lease in self._probed:
                 del self._probed[lease]
                 lease.is_stalled, lease.due_at = True, math.inf
-                self._push_lease(lease, now + _STALLED_TICK_S)
+                self._push_lease(lease, now + _STALLED_TICK_COUNT * TICK_S)
                 lease.target.handle_stall()
                 if lease.on_change:
                     lease.on_change(False)

@@ -12,8 +12,8 @@ from peermoe.transport.frames import BACKGROUND_PRIORITY, CONTROL_PRIORITY, HEAD
 from peermoe.transport.liveness import Lease
 from peermoe.transport.meter import TcpStatistics
 from peermoe.transport.pacer import Pacer, estimate_wire_bytes
-from peermoe.transport.stream import MAX_RECORD_BYTES, TlsStream
-from peermoe.transport.uplink import CHUNK_S, MAX_CHUNK_BYTES, Uplink, get_rank
+from peermoe.transport.stream import CHUNK_S, MAX_RECORD_BYTES, TlsStream
+from peermoe.transport.uplink import MAX_CHUNK_BYTES, Uplink, get_rank
 
 _MAX_WRITE_BUFFER_BYTES: Final = 128 << 20
 _PRIORITY_SHIFT: Final = 48

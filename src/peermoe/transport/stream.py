@@ -17,8 +17,8 @@ from peermoe.transport.meter import ByteMeter, TcpStatistics, is_established, re
 
 READ_BUFFER_BYTES = 272 << 10
 MAX_RECORD_BYTES = 16 << 10
-
-_POLL_S = 0.4 * TICK_S
+# The transfer time of one chunk of bulk data, which is how long it can delay a control frame in a process.
+CHUNK_S = 0.4 * TICK_S
 
 
 class TlsStream:
@@ -34,7 +34,7 @@ class TlsStream:
             self._socket = context.wrap_socket(plain, is_server, do_handshake_on_connect=False)
         self.is_closed = False
         self.unsent_bytes = 0
-        # While true, a slow sender's data is read in batches, which delays it by up to `_POLL_S`.
+        # While true, a slow sender's data is read in batches, which delays it by up to `CHUNK_S`.
         self.expects_bulk_data = False
         # Called when the kernel has taken data that had to wait.
         self.on_drained: Callable[[], None] = lambda: None
@@ -166,4 +166,4 @@ class TlsStream:
 
 def _get_poll_time(loop: asyncio.AbstractEventLoop) -> float:
     """All streams are polled at the same times, so that they share the wake-ups."""
-    return (loop.time() // _POLL_S + 1.1) * _POLL_S
+    return (loop.time() // CHUNK_S + 1.1) * CHUNK_S

@@ -13,16 +13,16 @@ from peermoe.transport.capacity import CapacityEstimator, FlowSample
 from peermoe.transport.liveness import TICK_S
 from peermoe.transport.meter import TcpStatistics
 from peermoe.transport.pacer import estimate_wire_bytes
+from peermoe.transport.stream import CHUNK_S
 
 if TYPE_CHECKING:
     from peermoe.transport.outflows import Outflows
 
-# The transfer time of one chunk, which is how long bulk data can delay a control frame in this process.
-CHUNK_S: Final = 0.4 * TICK_S
+# Rates are measured over this period, which exceeds most round trips.
+SAMPLE_S: Final = 2 * TICK_S
 MAX_CHUNK_BYTES: Final = 256 << 10
 
 _MIN_CHUNK_BYTES: Final = 4 << 10
-_SAMPLE_S: Final = 2 * TICK_S
 # A download's acknowledgements take 2 to 4% of its rate. A shorter upload gains too little from their absence
 # to make up for the idle downlink.
 _LONG_BACKLOG_SAMPLES: Final = 15
@@ -101,7 +101,7 @@ class Uplink:
             self._credit_bytes -= estimate_wire_bytes(byte_count)
         else:
             # One large control frame must not stop bulk data for as long as a wrong guess says it takes.
-            max_debt_bytes = max(_SAMPLE_S * self.estimator.bytes_per_s, _MIN_CHUNK_BYTES)
+            max_debt_bytes = max(SAMPLE_S * self.estimator.bytes_per_s, _MIN_CHUNK_BYTES)
             self._credit_bytes = max(self._credit_bytes - byte_count, -max_debt_bytes)
 
     def _write_bulk(self) -> None:
@@ -126,7 +126,7 @@ class Uplink:
         if statistics := outflows.read_statistics():
             if not self._active:
                 self._sampled_at, self._sent_bytes = self._loop.time(), 0
-                self._loop.call_later(_SAMPLE_S, self._take_sample)
+                self._loop.call_later(SAMPLE_S, self._take_sample)
             self._active[outflows] = statistics
 
     def _take_sample(self) -> None:
@@ -144,18 +144,18 @@ class Uplink:
             if after.sent_bytes > before.sent_bytes and (after.unacked_segments or outflows in self._ready):
                 self._active[outflows] = after
         if not self._is_capped:
-            elapsed_s = max(now - self._sampled_at, _SAMPLE_S)
+            elapsed_s = max(now - self._sampled_at, SAMPLE_S)
             self.estimator.add_sample(self._sent_bytes / elapsed_s, delivered_bytes / elapsed_s, flows)
         urgent_bytes = sum(outflows.count_urgent_bytes() for outflows in {*self._active, *self._ready})
         is_saturated = (
-            2 * self._sent_bytes > self.estimator.bytes_per_s * _SAMPLE_S or self.estimator.is_congested
+            2 * self._sent_bytes > self.estimator.bytes_per_s * SAMPLE_S or self.estimator.is_congested
         )
         self._on_backlog(
-            is_saturated and urgent_bytes > _LONG_BACKLOG_SAMPLES * _SAMPLE_S * self.estimator.bytes_per_s
+            is_saturated and urgent_bytes > _LONG_BACKLOG_SAMPLES * SAMPLE_S * self.estimator.bytes_per_s
         )
         self._sampled_at, self._sent_bytes = now, 0
         if self._active:
-            self._loop.call_later(_SAMPLE_S, self._take_sample)
+            self._loop.call_later(SAMPLE_S, self._take_sample)
         else:
             self.estimator.end_burst()
             self._on_backlog(False)
