@@ -24,7 +24,7 @@ MAX_PACKET_BYTES: Final = 48 * 1024
 
 _CLONE_NEWUSER, _CLONE_NEWNET = 0x10000000, 0x40000000
 _TUNSETIFF, _TUNSETOFFLOAD = 0x400454CA, 0x400454D0
-_IFF_TUN, _IFF_NO_PI, _IFF_VNET_HDR = 0x1, 0x1000, 0x4000
+_IFF_TUN, _IFF_MULTI_QUEUE, _IFF_NO_PI, _IFF_VNET_HDR = 0x1, 0x100, 0x1000, 0x4000
 _TUN_F_CSUM, _TUN_F_TSO4 = 0x1, 0x2
 _FRAME_BYTES: Final = 1514
 _BURST_MS: Final = 4
@@ -113,17 +113,23 @@ def _format_queue(device: str, mbps: float) -> str:
 class SiteDescriptors:
     node_namespace: int
     router_namespace: int
-    # Reads return what has passed the uplink, and writes enter the downlink.
-    tun: int
+    # Reads return what has passed the uplink, each connection's on one queue. Writes enter the downlink.
+    tun_queues: list[int]
 
 
-def create_site(site: Site) -> SiteDescriptors:
+def _open_tun_queue() -> int:
+    descriptor = os.open("/dev/net/tun", os.O_RDWR | os.O_NONBLOCK)
+    flags = _IFF_TUN | _IFF_MULTI_QUEUE | _IFF_NO_PI | _IFF_VNET_HDR
+    fcntl.ioctl(descriptor, _TUNSETIFF, struct.pack("16sH22x", b"uplink", flags))
+    # With the offloads, a burst of segments costs one read and one write, and no checksum.
+    fcntl.ioctl(descriptor, _TUNSETOFFLOAD, _TUN_F_CSUM | _TUN_F_TSO4)
+    return descriptor
+
+
+def create_site(site: Site, queue_count: int) -> SiteDescriptors:
     """Leaves the calling thread in the site's namespace."""
     node_namespace, router_namespace = _create_network_namespace(), _create_network_namespace()
-    tun = os.open("/dev/net/tun", os.O_RDWR | os.O_NONBLOCK)
-    # With the offloads, a burst of segments costs one read and one write, and no checksum.
-    fcntl.ioctl(tun, _TUNSETIFF, struct.pack("16sH22x", b"uplink", _IFF_TUN | _IFF_NO_PI | _IFF_VNET_HDR))
-    fcntl.ioctl(tun, _TUNSETOFFLOAD, _TUN_F_CSUM | _TUN_F_TSO4)
+    tun_queues = [_open_tun_queue() for _ in range(queue_count)]
     Path("/proc/sys/net/ipv4/ip_forward").write_text("1")
     node_path = f"/proc/{os.getpid()}/fd/{node_namespace}"
     _run_batch(
@@ -143,4 +149,4 @@ def create_site(site: Site) -> SiteDescriptors:
         f"address add {site.address} dev eth0",
         "route add default dev eth0",
     )
-    return SiteDescriptors(node_namespace, router_namespace, tun)
+    return SiteDescriptors(node_namespace, router_namespace, tun_queues)

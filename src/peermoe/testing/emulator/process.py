@@ -28,6 +28,8 @@ _SO_SNDBUFFORCE, _SO_RCVBUFFORCE = 32, 33
 _TUNNEL_BUFFER_BYTES: Final = 64 << 20
 _SITES_PER_FORWARDER: Final = 4
 _CORES_PER_FORWARDER: Final = 4
+# One forwarder carries about 700 Mbps of slow connections, so all of them share a faster site's traffic.
+_MAX_FORWARDER_MBPS: Final = 500
 # A forwarder that waits for a core delays packets beyond their round trip.
 _NICENESS: Final = -15
 
@@ -56,7 +58,7 @@ class LinkEmulator:
     def __init__(self, sites: Sequence[Site], tunnel_address: SocketAddress | None = None) -> None:
         """Build the sites whose tunnel address is `tunnel_address`, and route to the others."""
         self._sites, self._tunnel_address = sites, tunnel_address
-        # In order of rate, so that each forwarder gets its share of the fast links.
+        # In order of rate, so that each forwarder gets its share of every tier.
         self._local_sites = sorted(
             (site for site in sites if site.tunnel_address == tunnel_address),
             key=lambda site: site.uplink_mbps,
@@ -120,14 +122,17 @@ class LinkEmulator:
             os.setpriority(os.PRIO_PROCESS, 0, _NICENESS)
         create_user_namespace()
         _bind_to_parent(b"peermoe-links")
+        queue_counts = [len(tunnels) if site.uplink_mbps > _MAX_FORWARDER_MBPS else 1 for site in sites]
         with ThreadPoolExecutor() as executor:
-            created = list(zip(sites, executor.map(create_site, sites), strict=True))
-        routes.update((socket.inet_aton(site.address), descriptors.tun) for site, descriptors in created)
+            created = list(zip(sites, executor.map(create_site, sites, queue_counts), strict=True))
         forwarder_pids = []
         for index, (tunnel, counters) in enumerate(zip(tunnels, self._counters, strict=True)):
-            delays_ms = {
-                descriptors.tun: site.delay_ms for site, descriptors in created[index :: len(tunnels)]
-            }
+            delays_ms = {}
+            for site_index, (site, descriptors) in enumerate(created):
+                queues = descriptors.tun_queues
+                routes[socket.inet_aton(site.address)] = queue = queues[index % len(queues)]
+                if len(queues) > 1 or site_index % len(tunnels) == index:
+                    delays_ms[queue] = site.delay_ms
             if (pid := os.fork()) == 0:
                 _bind_to_parent(b"peermoe-delay")
                 for listener in filter(None, listeners):
