@@ -54,8 +54,8 @@ def test_paused_coordinator_wakes_after_a_takeover(start_tracer_cluster):
 
 def test_launcher_follows_the_active_coordinator(tmp_path):
     faults = [
-        {"at_s": 0, "action": "kill", "target": "server", "duration_s": 1},
-        {"at_s": 4, "action": "pause", "target": "server", "duration_s": 60},
+        {"at_s": 1.5, "action": "kill", "target": "server", "duration_s": 1},
+        {"at_s": 5.5, "action": "pause", "target": "server", "duration_s": 60},
     ]
     (tmp_path / "faults.json").write_text(json.dumps(faults))
     run_peermoe("data", "generate", "--scenario", "skew", "--clinics", 5, "--output", tmp_path / "data")
@@ -78,5 +78,5 @@ def test_launcher_follows_the_active_coordinator(tmp_path):
     assert [node["name"] for node in manifest["standbys"]] == [STANDBY, "standby-2"]
     first, second = report["faults"]
     assert (first["node"], second["node"]) == (COORDINATOR, STANDBY)
-    assert report["rounds"][-1]["round"] == 5
+    assert [entry["round"] for entry in report["rounds"]] == [1, 2, 3, 4, 5]
     assert report["rounds"][-1]["opened_at"] > second["started_at"]

@@ -13,7 +13,7 @@ from peermoe.coordinator.release_api import ReleaseApi
 from peermoe.coordinator.service import CoordinatorService
 from peermoe.errors import RefusalError
 from peermoe.ledger.records import format_record
-from peermoe.protocol.reports import FleetView, Status
+from peermoe.protocol.reports import FleetView, RoundResult, Status
 from peermoe.transport.api_operations import Operation
 from peermoe.transport.api_server import ApiServer, create_json_response, decode_body, decode_query
 from peermoe.transport.api_tokens import Scope
@@ -25,6 +25,10 @@ _SLOW_COMMIT_S = 2.0
 
 class _Page(msgspec.Struct):
     after: Annotated[int, msgspec.Meta(ge=0, le=1 << 62)] = 0
+
+
+class _RoundQuery(_Page):
+    wait_s: Annotated[float, msgspec.Meta(ge=0, le=60)] = 0
 
 
 class _StatusQuery(msgspec.Struct):
@@ -136,12 +140,16 @@ class CoordinatorApi:
         batches = await self._service.archive.read_batches(after + 1, 4 * _PAGE_BYTES)
         return web.Response(body=msgspec.msgpack.encode(batches), content_type="application/msgpack")
 
-    @Operation("Timings of recent rounds", (Scope.MONITOR,), query=_Page, is_polled=True)
+    @Operation("Timings of recent rounds", (Scope.MONITOR,), query=_RoundQuery, is_polled=True)
     async def _get_rounds(self, request: web.Request) -> web.Response:
-        after = decode_query(request, _Page).after
-        return create_json_response(
-            {"rounds": [result for result in self._service.results if result.round > after]}
-        )
+        query, service = decode_query(request, _RoundQuery), self._service
+
+        def list_results() -> list[RoundResult]:
+            return [result for result in service.results if result.round > query.after]
+
+        if query.wait_s:
+            await service.has_new_result.wait_until(list_results, query.wait_s)
+        return create_json_response({"rounds": list_results()})
 
     @Operation("Clinics, lineages and repairs", (Scope.MONITOR,), FleetView, is_polled=True)
     async def _get_fleet(self, _: web.Request) -> web.Response:

@@ -102,6 +102,7 @@ class CoordinatorService:
         self._reported_bytes, self._reported_cpu_s = 0, 0.0
         self._taken_count = self._committed_count = 0
         self._committed = Signal()
+        self.has_new_result = Signal()
         self._copier = HistoryCopier(self.ledger, self.archive, self._get_history_quota)
         self.endpoint.handlers = {
             tls.CLINIC_ROLE: self._clinic_links,
@@ -261,6 +262,7 @@ class CoordinatorService:
         result.coordinator_cpu_s = round(total_cpu_s - self._reported_cpu_s, 3)
         self._reported_bytes, self._reported_cpu_s = total_bytes, total_cpu_s
         self.results.append(result)
+        self.has_new_result.notify_waiters()
         logger.info(
             "round %d closed after %.2f s, %d server bytes",
             result.round,

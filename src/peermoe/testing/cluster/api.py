@@ -68,8 +68,10 @@ class NodeClient:
                 task.cancel()
         return None
 
-    async def fetch_rounds(self, coordinator: Node, after_round: int) -> list[RoundResult] | None:
-        body = await self._send_request("GET", coordinator, f"/v1/rounds?after={after_round}")
+    async def fetch_rounds(
+        self, coordinator: Node, after_round: int, wait_s: float = 0
+    ) -> list[RoundResult] | None:
+        body = await self._send_request("GET", coordinator, f"/v1/rounds?after={after_round}&wait_s={wait_s}")
         return msgspec.json.decode(body, type=_RoundPage).rounds if body else None
 
     async def set_partition(self, node: Node, scope: str) -> bool:

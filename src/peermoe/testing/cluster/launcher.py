@@ -4,6 +4,8 @@ import asyncio
 import signal
 import statistics
 import time
+from bisect import insort
+from collections import Counter
 from contextlib import aclosing, suppress
 from pathlib import Path
 from typing import Final, Protocol
@@ -27,6 +29,7 @@ from peermoe.testing.cluster.supervisor import Supervisor
 _POLL_INTERVAL_S: Final = 0.1
 # A status costs the coordinator one system call per clinic.
 _POLL_S_PER_CLINIC: Final = 0.0005
+_RESULT_WAIT_S: Final = 5.0
 _START_TIMEOUT_S: Final = 600.0
 _READINESS_PROBE_COUNT: Final = 8
 
@@ -65,7 +68,7 @@ class _Run:
         self._supervisor = supervisor
         self._observer = observer
         self._started_at = started_at
-        self._last_round = 0
+        self._last_rounds = Counter[str]()
         self._first_round_at: float | None = None
         self._has_first_round = asyncio.Event()
         self._is_report_written = False
@@ -103,11 +106,15 @@ class _Run:
             injector = FaultInjector(self._manifest, self._supervisor, client, self.report.faults)
             pauses = tasks.create_task(self._inject_pauses(injector))
             schedule = tasks.create_task(self._inject_schedule(injector))
+            followers = [
+                tasks.create_task(self._follow_results(client, node)) for node in self._manifest.servers
+            ]
             while not await self._poll_coordinator(client):
                 # Faults start when the first round is seen.
                 clinic_count = len(options.clinics) if self._has_first_round.is_set() else 0
                 await asyncio.sleep(max(_POLL_INTERVAL_S, _POLL_S_PER_CLINIC * clinic_count))
-            pauses.cancel()
+            for task in (pauses, *followers):
+                task.cancel()
             await asyncio.wait([pauses])
             self._write_report()
             if not options.keep_running:
@@ -163,16 +170,31 @@ class _Run:
         if not (active := await client.find_active(self._manifest.servers)):
             return False
         node, status = active
-        if (results := await client.fetch_rounds(node, self._last_round)) is None:
+        is_finished = status.phase == "finished"
+        if (
+            results := await client.fetch_rounds(node, self._last_rounds[node.name]) if is_finished else []
+        ) is None:
             return False
-        for result in results:
-            self._last_round = result.round
-            if self._record_opening(result.opened_at) and result.training:
-                self._add_round(result)
+        self._record_results(node, results)
         if status.round_opened_at is not None:
             self._record_opening(status.round_opened_at)
         self._observer.show_status(status)
-        return status.phase == "finished"
+        return is_finished
+
+    async def _follow_results(self, client: NodeClient, node: Node) -> None:
+        """Only the coordinator that closed a round has its result, so that is fetched at once."""
+        while True:
+            results = await client.fetch_rounds(node, self._last_rounds[node.name], _RESULT_WAIT_S)
+            if results is None:
+                await asyncio.sleep(_POLL_INTERVAL_S)
+            self._record_results(node, results or [])
+
+    def _record_results(self, node: Node, results: list[RoundResult]) -> None:
+        for result in results:
+            if result.round > self._last_rounds[node.name]:
+                self._last_rounds[node.name] = result.round
+                if self._record_opening(result.opened_at) and result.training:
+                    self._add_round(result)
 
     def _record_opening(self, opened_at: float) -> bool:
         """Return False for a round that an earlier run on this state opened."""
@@ -184,9 +206,9 @@ class _Run:
 
     def _add_round(self, result: RoundResult) -> None:
         round_report = compute_round_report(result, self._workload, self.report.faults)
-        self.report.rounds.append(round_report)
+        insort(self.report.rounds, round_report, key=lambda item: item.round)
         if self.report.round_results is not msgspec.UNSET:
-            self.report.round_results.append(result)
+            insort(self.report.round_results, result, key=lambda item: item.round)
         self._observer.show_round(round_report, self.report)
 
     def _write_report(self) -> None:
