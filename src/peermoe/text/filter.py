@@ -4,11 +4,13 @@ A removed span leaves no placeholder, so the result does not show how many words
 """
 
 import re
+from bisect import bisect_left, bisect_right
 from collections.abc import Sequence
+from itertools import accumulate
 from typing import Final
 
 from peermoe.text.normalisation import normalise_text
-from peermoe.text.tokens import split_tokens
+from peermoe.text.tokens import classify_tokens, list_tokens
 from peermoe.text.vocabulary import Vocabulary
 
 _CACHED_CHUNK_COUNT: Final = 16384
@@ -21,7 +23,9 @@ _NAME_PART: Final = r"(?:[NABMS]|i\.|i(?![dnm/:-])|p{1,2}(?=[NABMS]))"
 _NAME: Final = rf"{_NAME_PART}(?:-?{_NAME_PART}|,(?=[NBM]|i\.){_NAME_PART})*"
 _LOWER_CASE_NAME: Final = r"[ubp](?:[-,]?[ubp])*"
 _SPAN_PATTERN: Final = re.compile(
-    rf"""(?P<dose>DU)
+    rf"""# This lookahead only saves time: it names every token at which an alternative can start.
+    (?=[DR\#My+(XTKNABSipub] | [-dn][-/.wdn()]{{0,9}}+[MyNABXD] | ddddd)
+    (?:(?P<dose>DU)
     | (?P<identifier>
         # A label with its number.
         (?:R[KL]?(?:f\.?|w(?=[:#]))?[:#.-]{{0,2}}|\#)(?:[NAiwu]-?)??\+?(?:\([dnXD]\))?[dnmXD](?:[-/][dnmXD]|[nXD])*
@@ -39,13 +43,13 @@ _SPAN_PATTERN: Final = re.compile(
         K:(?:T\.?)?{_NAME},{_NAME} | (?:T\.?|K:){{1,3}}(?:{_NAME}|{_LOWER_CASE_NAME}|[wLyU])?
     )
     | (?P<name>{_NAME})
-    | (?P<lower_case_name>{_LOWER_CASE_NAME})""",
+    | (?P<lower_case_name>{_LOWER_CASE_NAME}))""",
     re.VERBOSE,
 )
 _LABEL_PATTERN: Final = re.compile(r"[LK][:,(]?$")
 _VERB_PATTERN: Final = re.compile(r",?[Vm]|[,(]d")
-_LEFTOVER_PATTERN: Final = re.compile(r"\( *\)| +(?=[.,;:](?: |$))")
-_REPEATED_PUNCTUATION_PATTERN: Final = re.compile(r"^[ .,;:|]+|(?<=[.,;:])[.,;:]+(?= |$)")
+_DETACHED_PUNCTUATION_PATTERN: Final = re.compile(r"  ?(?=[.,;:](?: |$))")
+_REPEATED_PUNCTUATION_PATTERN: Final = re.compile(r"([.,;:])[.,;:]{1,9}(?= |$)")
 
 
 def _is_removed(match: re.Match[str]) -> bool:
@@ -68,10 +72,10 @@ class _ChunkClasses(dict[str, str]):
     """Caches the token classes of each chunk, a run of characters between spaces."""
 
     def __init__(self, additions: frozenset[str]) -> None:
-        self.additions = additions
+        self._additions = additions
 
     def __missing__(self, chunk: str) -> str:
-        classes, _ = split_tokens(chunk, self.additions)
+        classes = classify_tokens(chunk, self._additions)
         if len(self) >= _CACHED_CHUNK_COUNT:
             self.clear()
         if len(chunk) <= _MAX_CACHED_CHUNK_LENGTH:
@@ -92,27 +96,33 @@ class TextFilter:
         if not self._is_closed:
             return text
         chunks = text.split()
-        classes = "".join(map(self._classes.__getitem__, chunks))
+        chunk_classes = list(map(self._classes.__getitem__, chunks))
+        classes = "".join(chunk_classes)
         if not _TRIGGER_PATTERN.search(classes):
             return text
-        is_kept = bytearray(b"\1") * len(classes)
-        for match in filter(_is_removed, _SPAN_PATTERN.finditer(classes)):
-            is_kept[match.start() : match.end()] = bytes(len(match[0]))
-        return text if all(is_kept) else self._join_kept_tokens(chunks, is_kept)
+        spans = [match.span() for match in _SPAN_PATTERN.finditer(classes) if _is_removed(match)]
+        return self._remove_spans(chunks, chunk_classes, spans) if spans else text
 
     def measure_kept_share(self, texts: Sequence[str]) -> float:
         """Return the share of the words of `texts` that pass. A low one suggests another language."""
         word_count = sum(len(normalise_text(text).split()) for text in texts)
         return sum(len(self.filter_text(text).split()) for text in texts) / word_count if word_count else 1.0
 
-    def _join_kept_tokens(self, chunks: list[str], is_kept: bytearray) -> str:
-        stop = 0
-        for index, chunk in enumerate(chunks):
-            start, stop = stop, stop + len(self._classes[chunk])
-            if 1 not in (flags := is_kept[start:stop]):
-                chunks[index] = ""
-            elif 0 in flags:
-                _, tokens = split_tokens(chunk, self._classes.additions)
-                chunks[index] = "".join(t if flag else " " for t, flag in zip(tokens, flags, strict=True))
-        text = _LEFTOVER_PATTERN.sub("", " ".join(" ".join(chunks).split()))
-        return " ".join(_REPEATED_PUNCTUATION_PATTERN.sub("", text).split())
+    def _remove_spans(self, chunks: list[str], chunk_classes: list[str], spans: list[tuple[int, int]]) -> str:
+        """`spans` are ranges of token indices. Only a chunk that keeps some of its tokens is split again."""
+        offsets = [0, *accumulate(map(len, chunk_classes))]
+        split_chunks: dict[int, list[str]] = {}
+        for start, stop in spans:
+            for index in range(bisect_right(offsets, start) - 1, bisect_left(offsets, stop)):
+                first, last = max(start - offsets[index], 0), min(stop, offsets[index + 1]) - offsets[index]
+                if last - first == len(chunk_classes[index]):
+                    chunks[index] = ""
+                    continue
+                if index not in split_chunks:
+                    split_chunks[index] = list_tokens(chunks[index])
+                split_chunks[index][first:last] = " " * (last - first)
+        for index, tokens in split_chunks.items():
+            chunks[index] = "".join(tokens)
+        text = " ".join(" ".join(chunks).split()).replace("( )", "").replace("()", "")
+        text = _REPEATED_PUNCTUATION_PATTERN.sub(r"\1", _DETACHED_PUNCTUATION_PATTERN.sub("", text))
+        return text.lstrip(" .,;:|").rstrip().replace("  ", " ")

@@ -106,9 +106,13 @@ def _classify_number(token: str, additions: Set[str]) -> str:
     return "m" if words else "n"
 
 
-def split_tokens(chunk: str, additions: Set[str]) -> tuple[str, list[str]]:
-    """Return the classes and the tokens of `chunk`, which has no white space."""
-    classes, tokens = [], []
+def list_tokens(chunk: str) -> list[str]:
+    return [match[0] for match in _TOKEN_PATTERN.finditer(chunk)]
+
+
+def classify_tokens(chunk: str, additions: Set[str]) -> str:
+    """Return the class of each token of `chunk`, which has no white space."""
+    classes = []
     for match in _TOKEN_PATTERN.finditer(chunk):
         token = match[0]
         if match["word"]:
@@ -124,5 +128,4 @@ def split_tokens(chunk: str, additions: Set[str]) -> tuple[str, list[str]]:
         else:
             name = token if token in ".,:-()/#+" else "o"
         classes.append(name)
-        tokens.append(token)
-    return "".join(classes), tokens
+    return "".join(classes)

@@ -10,9 +10,10 @@ from peermoe.data.generate import LABELS
 from peermoe.errors import InputError
 from peermoe.matching import DEFAULT_STRATEGY, create_matcher
 from peermoe.model import registry
+from peermoe.model.builtin.gate import compute_gate_inputs
 from peermoe.model.export import load_offline_model, write_model_file
 from peermoe.model.layout import ModelLayout
-from peermoe.model.neural import encoder
+from peermoe.model.neural import encoder, gate
 from peermoe.model.neural.embeddings import Embedder
 from peermoe.simulation.network import SimulatedNetwork
 
@@ -143,3 +144,14 @@ def test_disk_cache_holds_training_notes_only_and_survives_damage(tmp_path):
     for damage in (lambda content: content[:20], lambda content: content[:-1] + bytes([content[-1] ^ 1])):
         path.write_bytes(damage(path.read_bytes()))
         assert list_encoded_texts(["rash"], "other digest") == ["rash"]
+
+
+def test_new_topic_of_the_word_gate_keeps_its_notes(network):
+    shared, trainer = dict(network.shared), network.trainers["clinic-0"]
+    texts = ["itchy rash. overnight", "wheezing. overnight"]
+    before = trainer.route_texts(texts, shared).trainer_batch
+    expert = next(e for e in range(63, 0, -1) if e not in before.routes)
+    prototypes = shared["prototypes"].copy()
+    prototypes[expert] = 2 * compute_gate_inputs(before.features.words, shared)[0]
+    shared |= gate.fit_gate(shared, {}, prototypes) | {"prototypes": prototypes}
+    assert trainer.route_texts(texts, shared).trainer_batch.routes[0] == expert

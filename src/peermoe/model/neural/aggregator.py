@@ -14,4 +14,5 @@ class NeuralAggregator(BuiltinAggregator):
     def apply_sums(
         self, round_number: int, shared: Tensors, summaries: Sequence[UpdateSummary], sums: Tensors
     ) -> Tensors:
-        return {**super().apply_sums(round_number, shared, summaries, sums), **gate.fit_gate(shared, sums)}
+        result = super().apply_sums(round_number, shared, summaries, sums)
+        return {**result, **gate.fit_gate(shared, sums, result["prototypes"])}

@@ -13,7 +13,9 @@ from peermoe.model.protocol import Tensors, Vector
 # Hidden units per product. For few notes, small blocks use a BLAS kernel that does not repack the weights.
 _SMALL_BLOCK_LENGTH, _LARGE_BLOCK_LENGTH, _MAX_SMALL_NOTE_COUNT = 256, 2048, 8
 _ITERATION_COUNT: Final = 4
-_HIDDEN_PROXIMAL: Final = 1.0
+# The hidden layer's proximal precision relative to the output layer's, times the label count. The layer has
+# no prior, so faster steps overfit noisy labels. See journal/neural-model.md.
+_HIDDEN_PROXIMAL: Final = 40.0
 
 
 def _get_scale(weights: Tensors) -> np.float32:
@@ -62,10 +64,15 @@ def compute_dense_deltas(
     prior: float,
     proximal: float,
 ) -> dict[str, Vector | Factors]:
-    """`prior` and `proximal` are precisions per note. Updates `logits`."""
+    """Solve a proximal step on the output layer, then take one gradient step on the hidden layer.
+
+    `prior` and `proximal` are precisions per note. The output moves along the columns of `basis`, of shape
+    (labels, directions). `logits` is updated.
+    """
     scale, output = _get_scale(weights), weights["output"]
     activations = weights["hidden"] @ inputs.T
     np.maximum(activations, 0, out=activations)
+    # Prior and proximal term combine into one quadratic, centred on the decayed weights.
     decay = np.float32(prior / (3 * prior + proximal))
     logits -= decay * scale * (output @ activations)
     precision = np.float32(len(labels) * (3 * prior + proximal))
@@ -74,6 +81,8 @@ def compute_dense_deltas(
     )
     output_delta = step - decay * output
 
+    # The gradient is `gradients @ inputs`. Its length follows from a Newton line search on the linearised
+    # network, which needs only the Gram matrix of the inputs and no second pass over the weights.
     output = output + output_delta
     probabilities = compute_probabilities(logits)
     is_active = activations > 0
@@ -84,7 +93,9 @@ def compute_dense_deltas(
     changes *= is_active
     change = scale * (output @ changes)
     curvature = float((probabilities * np.square(change - (probabilities * change).sum(axis=0))).sum())
-    hidden_precision = _HIDDEN_PROXIMAL * float(precision) * float(scale**2 * np.vdot(output, output)) / 2
+    hidden_precision = (
+        _HIDDEN_PROXIMAL / len(logits) * float(precision) * float(scale**2 * np.vdot(output, output)) / 2
+    )
     rate = squared_norm / (curvature + hidden_precision * squared_norm + 1e-30)
     logits -= rate * change
     return {"output": output_delta, "hidden": Factors(gradients, inputs * np.float32(-rate))}

@@ -20,6 +20,7 @@ from peermoe.model.protocol import Shapes, Tensors, Vector
 _TAUGHT_UPDATE_COUNT: Final = 5
 # After this one the axes and the mean are fixed, because the experts' inputs depend on them.
 _FITTING_UPDATE_COUNT: Final = 12
+# Of the word gate's cosines, relative to the centroids'.
 _WORD_WEIGHT: Final = 0.1
 # Relative to the mean variance of a unit vector's elements.
 _VARIANCE_FLOOR: Final = 0.25
@@ -31,7 +32,13 @@ def is_centred(shared: Tensors) -> bool:
 
 
 def is_unchanged(previous: Tensors, shared: Tensors) -> bool:
-    return all(np.array_equal(previous[n], shared[n]) for n in ("centroids", "axes", "axis_variances"))
+    return _uses_centroids(previous) == _uses_centroids(shared) and all(
+        np.array_equal(previous[name], shared[name]) for name in ("centroids", "axes", "axis_variances")
+    )
+
+
+def _uses_centroids(shared: Tensors) -> bool:
+    return bool(shared["update_count"][0] >= _TAUGHT_UPDATE_COUNT)
 
 
 def _shrink_axes(embeddings: Embeddings | Vector, shared: Tensors, exponent: float) -> Vector:
@@ -50,11 +57,14 @@ def compute_inputs(embeddings: Embeddings, shared: Tensors) -> Vector:
 
 def route_notes(words: HashRows, embeddings: Embeddings, shared: Tensors) -> Indices:
     scores = gate.compute_gate_inputs(words, shared) @ shared["prototypes"].T
-    if shared["update_count"][0] >= _TAUGHT_UPDATE_COUNT:
-        similarities = _shrink_axes(embeddings, shared, 1) @ _shrink_axes(shared["centroids"], shared, 1).T
-        scores = _WORD_WEIGHT * scores + similarities
-    routes: Indices = scores.argmax(axis=1)
-    return routes
+    word_routes: Indices = scores.argmax(axis=1)
+    if not _uses_centroids(shared):
+        return word_routes
+    centroids = _shrink_axes(shared["centroids"], shared, 1)
+    routes = (_WORD_WEIGHT * scores + _shrink_axes(embeddings, shared, 1) @ centroids.T).argmax(axis=1)
+    # An expert without a centroid, such as a new topic's, keeps the notes that the word gate gives it.
+    is_kept = ~centroids[word_routes].any(axis=1) & (word_routes != GENERAL_EXPERT)
+    return np.where(is_kept, word_routes, routes)
 
 
 def get_update_shapes(shared: Tensors) -> Shapes:
@@ -75,12 +85,14 @@ def sum_statistics(embeddings: Embeddings, routes: Indices, shared: Tensors) -> 
     return {"centroids": sums, "axes": (deviations @ axes.T).T @ deviations}
 
 
-def fit_gate(shared: Tensors, sums: Tensors) -> dict[str, Vector]:
+def fit_gate(shared: Tensors, sums: Tensors, next_prototypes: Vector) -> dict[str, Vector]:
     if "centroids" not in sums:
-        return {}
+        # The word gate moves a prototype only to give a new topic an expert.
+        is_moved = (next_prototypes != shared["prototypes"]).any(axis=1, keepdims=True)
+        return {"centroids": np.where(is_moved, shared["centroids"][GENERAL_EXPERT], shared["centroids"])}
     counts = np.maximum(sums["note_counts"], 0)[:, None]
     mean = sums["centroids"][GENERAL_EXPERT] / max(counts[GENERAL_EXPERT, 0], 1)
-    # An expert at the mean has a zero input, and attracts notes only through the word gate.
+    # The mean, which is also the general expert's row, stands for no centroid.
     centroids = np.where(counts >= _MIN_NOTE_COUNT, sums["centroids"] / np.maximum(counts, 1), mean)
     centroids[GENERAL_EXPERT] = mean
     _, variances, axes = np.linalg.svd(sums["axes"] / max(counts[GENERAL_EXPERT, 0], 1), full_matrices=False)

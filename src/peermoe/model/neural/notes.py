@@ -33,22 +33,11 @@ def route_embedded_notes(routed: RoutedNotes, embeddings: Embeddings, shared: Te
     return EmbeddedNotes(routed.features, routed.measurements, routed.terms, routes, inputs)
 
 
-class _DenseLogits:
-    """One version of one expert on a clinic's notes. A pass over its weights is the main cost of a round."""
-
-    def __init__(self, weights: Tensors, note_count: int) -> None:
-        self._hidden = weakref.ref(weights["hidden"])
-        # A served version's buffer can be updated in place.
-        self._checksum = zlib.crc32(weights["output"].data)
-        self._values = np.full((len(weights["output"]), note_count), np.nan, np.float32)
-
-    def is_current(self, weights: Tensors) -> bool:
-        return self._hidden() is weights["hidden"] and self._checksum == zlib.crc32(weights["output"].data)
-
-    def get_logits(self, rows: Indices, inputs: Vector, weights: Tensors) -> Vector:
-        if len(missing := rows[np.isnan(self._values[0, rows])]):
-            self._values[:, missing] = compute_dense_logits(inputs[missing], weights)
-        return self._values[:, rows]
+class _DenseLogits(NamedTuple):
+    hidden: weakref.ref[Vector]
+    checksum: int
+    # Of shape (labels, notes), and NaN where not yet computed.
+    values: Vector
 
 
 class _Routing(NamedTuple):
@@ -56,6 +45,7 @@ class _Routing(NamedTuple):
     by_words: RoutedNotes
     notes: EmbeddedNotes
     shortened_terms: HashRows
+    # By the identity of the version's hidden layer.
     dense_logits: dict[int, _DenseLogits]
 
 
@@ -79,12 +69,20 @@ class NeuralNotes(Notes):
     def get_routed(self, shared: Tensors) -> EmbeddedNotes:
         return self._get_routing(shared).notes
 
-    def get_dense_logits(self, rows: Indices, shared: Tensors, expert: int, weights: Tensors) -> Vector:
-        routing = self._get_routing(shared)
-        cached = routing.dense_logits.get(expert)
-        if cached is None or not cached.is_current(weights):
-            cached = routing.dense_logits[expert] = _DenseLogits(weights, self.count)
-        return cached.get_logits(rows, routing.notes.inputs, weights)
+    def get_dense_logits(self, rows: Indices, shared: Tensors, weights: Tensors) -> Vector:
+        """A pass over an expert's weights is the main cost of a round, so each note takes one per version."""
+        routing, hidden, output = self._get_routing(shared), weights["hidden"], weights["output"]
+        # A served version's buffer can be updated in place.
+        checksum = zlib.crc32(output.data)
+        cached = routing.dense_logits.get(id(hidden))
+        if cached is None or cached.hidden() is not hidden or cached.checksum != checksum:
+            for key in [key for key, entry in routing.dense_logits.items() if entry.hidden() is None]:
+                del routing.dense_logits[key]
+            values = np.full((len(output), self.count), np.nan, np.float32)
+            cached = routing.dense_logits[id(hidden)] = _DenseLogits(weakref.ref(hidden), checksum, values)
+        if len(missing := rows[np.isnan(cached.values[0, rows])]):
+            cached.values[:, missing] = compute_dense_logits(routing.notes.inputs[missing], weights)
+        return cached.values[:, rows]
 
     def get_shortened_terms(self, shared: Tensors) -> HashRows:
         """Return each note's terms without those of its first phrase."""

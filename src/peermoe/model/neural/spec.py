@@ -26,7 +26,7 @@ class Options(builtin.Options, frozen=True, kw_only=True):
     # These two are filled in when the network is created. A given value must match.
     encoder_revision: str = ""
     encoder_digest: str = ""
-    max_training_note_count: builtin.Count = 768
+    max_training_note_count: builtin.Count = 512
     # With False, the dense tensors keep their initial values. It exists to measure what they gain.
     train_dense: bool = True
 

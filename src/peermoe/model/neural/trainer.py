@@ -23,11 +23,14 @@ from peermoe.model.protocol import SHARED, ExpertLoader, ModelSpec, RoutedBatch,
 
 # For each expert and round. The step's time and memory grow with it.
 _MAX_DENSE_NOTE_COUNT: Final = 192
-# Precisions of the prior on the output layer, and of the proximal term per note.
+# Of the Gaussian prior on an output layer.
 _PRIOR_PRECISION: Final = 0.02
-_GENERAL_PROXIMAL: Final = 0.05
-_ROUTED_PROXIMAL: Final = 0.03
-_PHRASE_DROPOUT_RATE: Final = 1.0
+# Precisions of the proximal term, per note. The general expert's is divided by the squared label count: with
+# many labels the loss is flatter, and the merge dilutes each label's step with clinics that lack the label.
+_GENERAL_PROXIMAL: Final = 0.75
+_ROUTED_PROXIMAL: Final = 0.1
+# The share of notes whose first phrase's terms are hidden from the dense networks' loss.
+_PHRASE_DROPOUT_RATE: Final = 0.5
 
 
 def _iterate_readers(routes: Indices) -> Iterator[tuple[int, int, Indices]]:
@@ -112,11 +115,11 @@ class NeuralTrainer(BuiltinTrainer):
         self, logits: Vector, rows: Indices, shared: Tensors, load_expert: ExpertLoader
     ) -> None:
         for layer, expert, positions in _iterate_readers(self._notes.get_routed(shared).routes[rows]):
-            dense_logits = self._notes.get_dense_logits(rows[positions], shared, expert, load_expert(expert))
+            dense_logits = self._notes.get_dense_logits(rows[positions], shared, load_expert(expert))
             logits[layer][:, positions] += dense_logits
 
     def _compute_expert_logits(self, rows: Indices, shared: Tensors, weights: Tensors) -> Vector:
-        dense_logits = compute_dense_logits(self._notes.get_routed(shared).inputs[rows], weights)
+        dense_logits = self._notes.get_dense_logits(rows, shared, weights)
         return super()._compute_expert_logits(rows, shared, weights) + dense_logits
 
     def _compute_other_deltas(
@@ -130,7 +133,7 @@ class NeuralTrainer(BuiltinTrainer):
             # Where the embedding has seen all that the terms have, the general network must suffice alone.
             # Otherwise the terms memorise each note before it has learned from it.
             is_alone = self._notes.is_single_phrase[rows]
-            logits[:, is_alone] = self._notes.get_dense_logits(rows[is_alone], shared, expert, weights)
+            logits[:, is_alone] = self._notes.get_dense_logits(rows[is_alone], shared, weights)
         initial_logits, variances = logits.copy(), get_label_variances(shared)
         deltas = compute_dense_deltas(
             self._notes.get_routed(shared).inputs[rows],
@@ -139,7 +142,7 @@ class NeuralTrainer(BuiltinTrainer):
             weights,
             get_label_basis(len(logits))[:, : len(variances)] * np.sqrt(variances),
             _PRIOR_PRECISION * compute_prior_scale(expert, shared),
-            _GENERAL_PROXIMAL / len(logits) if expert == GENERAL_EXPERT else _ROUTED_PROXIMAL,
+            _GENERAL_PROXIMAL / len(logits) ** 2 if expert == GENERAL_EXPERT else _ROUTED_PROXIMAL,
         )
         # The next expert fits what this one leaves.
         batch.logits[:, positions] += logits - initial_logits

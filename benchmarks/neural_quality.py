@@ -1,0 +1,73 @@
+"""Accuracy of the neural model against the built-in one, in the simulator. See docs/neural.md.
+
+Usage: python -m benchmarks.neural_quality DATA MODEL [options]. It prints one line.
+DATA is `first/SCENARIO` or `second/SCENARIO`, `first/wordings`, `second/wordings`, or BANKING77's directory.
+"""
+
+import argparse
+import time
+from pathlib import Path
+
+import numpy as np
+
+from benchmarks.quality.datasets import Dataset, generate_dataset, partition_banking77
+from benchmarks.wordings import hold_out_wordings
+from peermoe.blobs.codec import DEFAULT_ENCODING
+from peermoe.cli.options import parse_size
+from peermoe.matching import DEFAULT_STRATEGY, create_matcher
+from peermoe.model import registry
+from peermoe.simulation.network import Settings, SimulatedNetwork
+
+
+def load_dataset(name: str, clinic_count: int, seed: int) -> Dataset:
+    generator, _, scenario = name.partition("/")
+    if generator not in ("first", "second"):
+        return partition_banking77(Path(name), clinic_count, seed)
+    if scenario == "wordings":
+        return hold_out_wordings(generate_dataset(generator, "skew", clinic_count, seed), generator, seed)
+    return generate_dataset(generator, scenario, clinic_count, seed)
+
+
+def format_accuracy(network: SimulatedNetwork, dataset: Dataset) -> str:
+    """An abstention counts as wrong."""
+    outcomes = [
+        network.answer_texts(clinic.name, clinic.test_texts).label_indices == clinic.test_labels
+        for clinic in dataset.scored_clinics
+    ]
+    clinic_mean, note_mean = np.mean([row.mean() for row in outcomes]), np.concatenate(outcomes).mean()
+    return f"{100 * clinic_mean:.2f}% per clinic, {100 * note_mean:.2f}% per note"
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("data")
+    parser.add_argument("model", choices=("builtin", "neural", "frozen"), help="frozen: no dense training")
+    parser.add_argument("--clinics", type=int, default=200)
+    parser.add_argument("--rounds", type=int, default=40)
+    parser.add_argument("--seed", type=int, default=103)
+    parser.add_argument("--expert-size", type=parse_size)
+    parser.add_argument("--encoding", default=DEFAULT_ENCODING)
+    parser.add_argument("--vocabulary", help="a file of further words, or none")
+    arguments = parser.parse_args()
+
+    dataset = load_dataset(arguments.data, arguments.clinics, arguments.seed)
+    model, options = (
+        ("neural", {"train_dense": False}) if arguments.model == "frozen" else (arguments.model, {})
+    )
+    spec = registry.create_spec(model, dataset.labels, arguments.expert_size, options=options)
+    network = SimulatedNetwork(
+        registry.load_model(spec, vocabulary=arguments.vocabulary),
+        registry.create_aggregator(spec),
+        create_matcher(DEFAULT_STRATEGY, spec),
+        Settings(arguments.encoding),
+    )
+    for clinic in dataset.clinics:
+        network.add_clinic(clinic.name, clinic.train_texts, clinic.train_labels.tolist())
+    for round_number in range(1, arguments.rounds + 1):
+        network.run_round(is_last=round_number == arguments.rounds)
+    settings = " ".join(str(value) for value in vars(arguments).values())
+    print(f"{settings}: {format_accuracy(network, dataset)}, {time.process_time():.0f} CPU-s")
+
+
+if __name__ == "__main__":
+    main()
