@@ -37,3 +37,38 @@ The learned gate's gain is within the noise, and moving routes cost bytes. Top-2
 
 **Choice.** Word vectors from co-occurrence, top-1 routing, and a fixed gate. The gate does not collapse: the exponential of
 the entropy of its usage is above 40 of 63 experts in every scenario and on both generators.
+
+## Under masking, and on the second generator
+
+The coordinator no longer sees each clinic's sums by expert, which k-means used as its points. Clinics now sum over eight cells per prototype, cut by random
+hyperplanes; purity on the first generator is 0.93 (0.93 with 32 cells, 0.94 with seven steps instead of three).
+
+The second generator's purity turned out to be 0.78: about ten experts had clustered a writing style, whose words predict each other. That, and not the
+matcher, limited it under conflict. With the true groups the model reached 87.2% at round 24, against 87.0% at round 20 with the found ones and 91.1% without conflict.
+
+| Each change by itself | First generator | Second, two seeds | BANKING77 (by label) |
+|---|---|---|---|
+| None | 0.93 | 0.78, 0.81 | 0.30 |
+| Word vectors x IDF; x IDF squared | 0.93; 0.95 | 0.85, 0.86; 0.86, 0.88 | 0.30; 0.25 |
+| Contexts x IDF squared | 0.92 | 0.85, 0.87 | 0.31 |
+| Word vectors x association with the label | 0.92 | 0.82, 0.84 | 0.35 |
+| Label's weight in a context 0.4; 0.8 | 0.92; 0.93 | 0.82, 0.84; 0.80, 0.84 | 0.44; 0.50 |
+| Own phrase's weight 0; 0.3 | 0.85; 0.86 | 0.76, 0.76; 0.62, 0.65 | 0.30; 0.28 |
+| 48 dimensions; 4,096 buckets (both too large for three clinics' allowance) | 0.92; 0.91 | 0.83, 0.88; 0.78, 0.85 | 0.35; 0.34 |
+| **Both IDF powers 1.5, label 0.4, softer whitening and shrinkage** | 0.94 | 0.85, 0.86 | 0.40 |
+
+Accuracy under conflict on the second generator rose from 87.1% to 88.3%, together with smaller changes to the priors. Top-2 routing and the learned gate were removed.
+
+## New topics
+
+Two complaints first appear after round 40, on 50 clinics. Their notes had only boilerplate to be routed by, and scattered over experts whose biases belong to
+other complaints. The general expert cannot cancel a different bias for each.
+
+| Accuracy on them, ten rounds later | First generator | Second generator |
+|---|---|---|
+| Fixed gate, shared parts in one round of eight | 66.1 | 78.9 |
+| **The least used experts move to the new words; shared parts in every round** | 70.9 | 88.5 |
+| The same model, pooled and retrained | 73.5 | 90.4 |
+
+Refitting the whole gate was not tried: it would reroute every note. Comparing with the previous round's frequencies would miss a topic that arrives over
+many rounds, so the shared parts keep each word's frequency from when it got its vector.

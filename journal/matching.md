@@ -29,8 +29,7 @@ Wrong guesses:
   lineage is 40 rounds old, the threshold's constant is 8. The same run now has 66.4% at round 280 and 65.2% at round 320. This was found and
   checked on a reported seed, and affects no 40-round figure.
 - *The general expert should split too.* It gained the clinics -0.3 to 0.5 points, but the exported model took one cohort's bias: under-triage was
-  47.9% against 39.8% on noisy conflicting labels, and 37.1% against 29.1% after a spurious split of 24 near-IID clinics. It stays
-  available as `split_general_expert`.
+  47.9% against 39.8% on noisy conflicting labels, and 37.1% against 29.1% after a spurious split of 24 near-IID clinics.
 
 **Ablations before [the last tuning](quality-tuning.md)** (`conflict`, 200 clinics, 40 rounds, one seed, points of accuracy):
 
@@ -47,5 +46,22 @@ Proxies cannot see this conflict, because the groups write the same notes.
 
 **Cost,** measured on one core of a loaded VM: a refit takes 1.2 s for 1,200 clinics and 10.4 s for 12,000, in one round of four.
 
-**Open.** Clinics with few notes have few experts with three notes, and are misplaced more often: under conflict the smallest quarter is
-about 4 points below the mean on the first generator.
+## Small clinics, and splits by style
+
+Measured on residuals from round 8, 200 clinics: clinics in the right group under `conflict`, and groups found without conflict.
+
+| Residual of | Fewest notes | First generator | Second, two seeds | Groups in `iid`, `skew` |
+|---|---|---|---|---|
+| Shared layer | 3 | 180 | 166, 163 | 2, 2 |
+| **Shared layer and general expert** | 3 | 182 | 167, 166 | 1, 1 |
+| The same | 1 | 199 | 188, 189 | 1, 1 |
+| All layers | 3 | 185 | 163, 168 | 1, 1 |
+
+The two layers divide a term's weight arbitrarily, so the shared layer's residual depended on how a clinic spells its vital signs. The general expert is never
+split, and can be included.
+
+Signatures of single notes would place the small clinics, but disclose one patient's acuity. Instead the matcher publishes the groups' means, and a clinic returns
+one log-likelihood per group, summed over at least three such notes. That places 181 to 186 clinics on the first seed, and gained 0.5 points together with the change above.
+
+**Cost.** Searching the groups among the 300 clinics with the most notes took a refit of 1,200 from 0.71-0.80 s to 0.25-0.32 s of CPU, with the same number of splits,
+on synthetic signatures and a loaded machine.

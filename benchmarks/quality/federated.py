@@ -3,6 +3,7 @@
 import functools
 import time
 from collections.abc import Mapping, Sequence
+from unittest import mock
 
 import msgspec
 import numpy as np
@@ -12,7 +13,7 @@ from benchmarks.quality.metrics import score_clinics, select_best
 from peermoe.blobs.codec import DEFAULT_ENCODING
 from peermoe.blobs.merge_rule import compute_coefficients
 from peermoe.matching import DEFAULT_STRATEGY, create_matcher
-from peermoe.model.builtin import create_aggregator, create_model, create_spec
+from peermoe.model.builtin import create_aggregator, create_model, create_spec, local_update, personal
 from peermoe.model.layout import ModelLayout
 from peermoe.model.prediction import Predictions, compute_predictions
 from peermoe.model.protocol import ModelSpec, Tensors, Trainer
@@ -23,7 +24,9 @@ _EARLY_CURVE_ROUNDS = (2, 4, 8)
 _POOLED_SHARD_COUNT = 3
 # Every note trains, every used expert is sent, and every clinic sends the shared parts.
 FULL_PARTICIPATION = {"min_note_count": 1, "held_out_fraction": 0.0, "sample_size": 65536}
-_FEDAVG_SETTINGS = ({"momentum": 0.85},)
+# The best of the settings in journal/quality-tuning.md, together with steps that are not annealed.
+_FEDAVG_MOMENTUM = 0.5
+_FINE_TUNING_FACTORS = (0, 0.4)
 
 
 def is_curve_round(round_number: int, round_count: int) -> bool:
@@ -132,14 +135,14 @@ def run_pooled_moe(dataset: Dataset, round_count: int = 30) -> dict:
     return select_best(scores)
 
 
-def run_fedavg(dataset: Dataset) -> dict:
-    """Full-model FedAvg with server momentum, on the product's model and local solver."""
-    return select_best([_run_fedavg_setting(dataset, **setting) for setting in _FEDAVG_SETTINGS])
+@mock.patch.object(local_update, "_MIN_ANNEALING", 1.0)
+def run_fedavg(dataset: Dataset, momentum: float = _FEDAVG_MOMENTUM, **options: object) -> dict:
+    """Full-model FedAvg with server momentum, on the product's model and local solver.
 
-
-def _run_fedavg_setting(dataset: Dataset, momentum: float, **options: object) -> dict:
-    """The score has the best fine-tuning, and its `untuned` entry has none."""
-    spec = _create_full_spec(dataset, **options)
+    The score has the best fine-tuning. `without_shifts` has the best of those that do not use the product's
+    shifts of single topics, and `untuned` has none.
+    """
+    spec = _create_full_spec(dataset, personalise=False, **options)
     merge_rule = functools.partial(compute_coefficients, max_scale=1.0)
     settings = Settings("float32", expert_momentum=momentum, merge_rule=merge_rule)
     network = create_network(spec, dataset.clinics, "usage", settings)
@@ -148,28 +151,48 @@ def _run_fedavg_setting(dataset: Dataset, momentum: float, **options: object) ->
     result["curve"] = [
         [number, accuracy, 0, number * round_bytes] for number, accuracy, *_ in result["curve"]
     ]
-    experts = network.export_experts()
-    scores = [
-        score_clinics(
-            dataset.scored_clinics, functools.partial(_predict_fine_tuned, network, experts, factor)
-        )
-        for factor in (0.3, 0.6)
-    ]
-    untuned = score_clinics(dataset.scored_clinics, _create_shared_predictor(network))
-    return result | select_best([result, untuned, *scores]) | {"untuned": untuned}
+    experts, scores = network.export_experts(), []
+    for factor in _FINE_TUNING_FACTORS:
+        variants = {c.name: _predict_fine_tuned(network, experts, factor, c) for c in dataset.scored_clinics}
+        scores += [
+            score_clinics(
+                dataset.scored_clinics, lambda c, index=index, results=variants: results[c.name][index]
+            )
+            | {"setting": f"momentum {momentum}, factor {factor}, offsets {name}"}
+            for index, name in enumerate(("none", "Newton", "shifts"))
+        ]
+    return (
+        result
+        | select_best([result, *scores])
+        | {
+            "untuned": scores[0],
+            "without_shifts": select_best([s for s in scores if "shifts" not in s["setting"]]),
+        }
+    )
 
 
 def _predict_fine_tuned(
     network: SimulatedNetwork, experts: Mapping[int, Tensors], factor: float, clinic: Clinic
-) -> Predictions:
-    """Add `factor` x one local update to every expert, then fit the personal offsets."""
-    trainer = network.model.create_trainer(clinic.name)
-    trainer.set_notes(clinic.train_texts, clinic.train_labels.tolist())
-    tuned = dict(experts)
-    selected = sorted(trainer.select_experts(0, network.shared))
-    for update in trainer.train_experts(0, network.shared, selected, experts.__getitem__):
-        tuned[update.expert] = {
-            name: w + factor * update.delta[name] for name, w in experts[update.expert].items()
-        }
-    trainer.personalise_model(0, network.shared, tuned.__getitem__)
-    return predict_labels(trainer, network.shared, tuned, clinic)
+) -> list[np.ndarray]:
+    """Add `factor` x one local update to every expert. Predict without offsets, and with each kind."""
+    trainer, shared, tuned = network.trainers[clinic.name], network.shared, dict(experts)
+    trainer.import_personal({})
+    selected = sorted(trainer.select_experts(0, shared)) if factor else []
+    for update in trainer.train_experts(0, shared, selected, experts.__getitem__):
+        tuned[update.expert] = {"linear": experts[update.expert]["linear"] + factor * update.delta["linear"]}
+
+    def compute_logits(texts: list[str]) -> tuple[np.ndarray, np.ndarray]:
+        batch = trainer.route_texts(texts, shared)
+        return np.log(trainer.predict_batch(batch, shared, tuned).T + 1e-30), np.array(
+            [r[-1] for r in batch.experts]
+        )
+
+    (logits, routes), test = compute_logits(clinic.train_texts), compute_logits(clinic.test_texts)
+    offsets = (
+        personal.fit_offsets(logits, clinic.train_labels, routes, min_gain=0.0),
+        personal.fit_offsets(logits, clinic.train_labels, routes, is_ordered=True),
+    )
+    return [
+        test[0].argmax(axis=0),
+        *(personal.apply_offsets(*test, values).argmax(axis=0) for values in offsets),
+    ]

@@ -38,7 +38,13 @@ def _measure_decline(result: dict) -> float:
 _SCENARIO_ROWS = [
     _show("**peermoe**, simulated", "product"),
     _show("**peermoe**, real cluster", "cluster"),
-    _compare("Minus fine-tuned FedAvg", "product", "fedavg"),
+    (
+        "Minus fine-tuned FedAvg",
+        ["product", "fedavg"],
+        lambda a, b: a["accuracy"] - b["without_shifts"]["accuracy"],
+        "+z.1f",
+    ),
+    _compare("Minus FedAvg with peermoe's personal shifts too", "product", "fedavg"),
     _compare("Minus the same model without experts", "product", "no-experts"),
     _compare("Minus pooled logistic regression", "product", "logistic"),
     _compare("Minus pooled MoE", "product", "pooled-moe"),

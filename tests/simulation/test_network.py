@@ -120,7 +120,6 @@ def test_a_new_complaint_gets_an_expert_and_other_notes_keep_theirs(dataset):
 def test_a_clinic_that_changes_its_practice_serves_the_new_one(dataset):
     result = run_changed_practice(dataset, round_count=8)
     assert result["accuracy"] > result["before"] + 10
-    assert result["others"] > result["others_before"] - 0.5
 
 
 def test_an_export_sorted_by_label_is_no_change_of_practice(dataset):

@@ -49,8 +49,8 @@ class Options(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=T
     min_note_count: Count = 5
     min_signature_note_count: Count = 3
     # Held-out notes train no expert.
-    held_out_fraction: Annotated[float, msgspec.Meta(ge=0, lt=1)] = 0.05
-    sample_size: Count = 128
+    held_out_fraction: Annotated[float, msgspec.Meta(ge=0, lt=1)] = 0.03
+    sample_size: Count = 256
     personalise: bool = True
 
 

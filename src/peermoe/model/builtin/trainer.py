@@ -4,9 +4,10 @@ from collections.abc import Iterator, Mapping, Sequence
 from typing import Final, NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
 from peermoe.errors import InputError
-from peermoe.model.builtin import gate, layers, personal
+from peermoe.model.builtin import gate, layers, personal, selection
 from peermoe.model.builtin.familiarity import FamiliarityTest
 from peermoe.model.builtin.features import Indices
 from peermoe.model.builtin.label_order import get_label_basis, get_label_variances
@@ -67,13 +68,9 @@ class BuiltinTrainer:
         return _filter_counts(count_routes(self._notes.get_routed(shared).routes), 1)
 
     def select_experts(self, round_number: int, shared: Tensors) -> dict[int, int]:
-        counts = _filter_counts(self._notes.count_training_notes(shared), self._options.min_note_count)
-        # Weighted sampling without replacement. Dividing by an expert's popularity feeds rare experts.
-        keys = self._create_generator(round_number, "experts").exponential(size=EXPERT_COUNT)
-        keys *= np.sqrt(shared["note_counts"] + 1)
-        keys[GENERAL_EXPERT] = 0
-        ranked = sorted(counts, key=lambda expert: keys[expert] / counts[expert])
-        return {expert: counts[expert] for expert in sorted(ranked[: self._spec.experts_per_round])}
+        counts, probabilities = self._count_examples(shared)
+        phase = self._create_generator(0, "experts").random()
+        return {e: int(counts[e]) for e in selection.sample_experts(probabilities, phase, round_number)}
 
     def train_experts(
         self, round_number: int, shared: Tensors, experts: Sequence[int], load_expert: ExpertLoader
@@ -81,7 +78,7 @@ class BuiltinTrainer:
         if not experts or self._notes.get_validation_mask(shared).all():
             return
         self._solution = solution = self._solve_round(round_number, shared, experts, load_expert)
-        counts = self._notes.count_training_notes(shared)
+        counts, _ = self._count_examples(shared)
         for expert in experts:
             delta: dict[str, Vector | Factors] = {"linear": solution.deltas.pop(expert)}
             delta |= self._compute_other_deltas(solution.batch, expert, shared, load_expert(expert))
@@ -117,8 +114,10 @@ class BuiltinTrainer:
         start = personal.find_practice_change(logits, labels, routes) if notes.is_chronological else 0
         self._first_current_row = int(rows[start]) if start else 0
         if self._options.personalise:
-            fit_offsets = personal.fit_shifts if start else personal.fit_offsets
-            self._offsets = fit_offsets(logits[:, start:], labels[start:], routes[start:])
+            is_ordered = bool(shared["label_order"][0] > 0.5)
+            self._offsets = personal.fit_offsets(
+                logits[:, start:], labels[start:], routes[start:], is_ordered
+            )
 
     def compute_signatures(self, shared: Tensors, load_expert: ExpertLoader) -> dict[int, Signature]:
         """Residuals leave out the routed experts, so that they are comparable between cohorts.
@@ -232,6 +231,19 @@ class BuiltinTrainer:
 
     def _create_generator(self, round_number: int, purpose: str) -> np.random.Generator:
         return create_generator(self._spec.seed, self._clinic, round_number, purpose)
+
+    def _count_examples(self, shared: Tensors) -> tuple[Indices, NDArray[np.float64]]:
+        """Return each expert's example count and its probability of being selected.
+
+        A large clinic trains each expert in few rounds. Its counts are scaled up by the inverse probability's
+        square root, a compromise between its notes' fair weight and the noise of one round.
+        """
+        counts = self._notes.count_training_notes(shared)
+        probabilities = selection.compute_inclusion_probabilities(
+            counts, shared["note_counts"], self._options.min_note_count, self._spec.experts_per_round
+        )
+        scales = np.sqrt(np.where(probabilities > 0, probabilities, 1))
+        return np.rint(counts / scales).astype(np.intp), probabilities
 
     def _solve_round(
         self, round_number: int, shared: Tensors, experts: Sequence[int], load_expert: ExpertLoader
