@@ -103,7 +103,10 @@ def test_rule_modules_do_no_io(pattern):
 
 def test_only_events_and_the_view_cross_the_boundary_of_the_coordinators_core():
     prefix = "peermoe.coordinator.core."
-    allowed = tuple(prefix + name for name in ("events", "views.", "machine.CoordinatorMachine"))
+    allowed = tuple(
+        prefix + name
+        for name in ("events", "views.", "machine.CoordinatorMachine", "scheduler.MIN_INBOUND_CLINICS")
+    )
     for path in PACKAGE_DIRECTORY.glob("**/*.py"):
         names = [name for name in list_imports(path) if name.startswith(prefix)]
         if path.parent == PACKAGE_DIRECTORY / "coordinator" / "core":
@@ -112,8 +115,8 @@ def test_only_events_and_the_view_cross_the_boundary_of_the_coordinators_core():
             assert not [name for name in imported if ".archive." in name], path
             continue
         assert [name for name in names if not name.startswith(allowed)] == [], path
-        # The ledger driver builds an epoch's state before the core exists.
-        if path.parent.name != "coordinator" or path.name == "ledger_driver.py":
+        # These two build an epoch's state before the core exists.
+        if path.parent.name != "coordinator" or path.name in ("ledger_driver.py", "replica.py"):
             continue
         for node in ast.walk(ast.parse(path.read_text())):
             if isinstance(node, ast.Attribute) and re.search(
@@ -134,3 +137,9 @@ def test_the_coordinators_core_has_one_entry_and_reading_it_has_no_effect():
             member(*["a"] * len(inspect.signature(member).parameters))
     (commit,) = driver.send_event(Flush())
     assert (commit.output.records, commit.output.messages, driver.view.state) == ([], {}, state)
+
+
+def test_only_the_mutations_patch_code_in_the_deterministic_simulation():
+    for path in (ROOT_DIRECTORY / "tests" / "deterministic").glob("*.py"):
+        if path.name != "mutations.py":
+            assert not re.search(r"mock|monkeypatch|setattr", path.read_text()), path

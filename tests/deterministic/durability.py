@@ -1,7 +1,6 @@
 """The schedule's actions and rules for `under_replicated_count`, repair, releases and rollbacks."""
 
 import contextlib
-from unittest import mock
 
 import numpy as np
 
@@ -27,32 +26,44 @@ def _list_retained(schedule):
                 merge_count += version.digest != (chain[index - 1].digest if index else initial_digest)
             else:
                 merge_count += bool(version.contributions) or lineage == SHARED
-    released = (head for heads, _ in _list_releases(schedule.oracle).values() for head in heads.values())
+    released = (head for heads, _ in schedule.observer.releases.values() for head in heads.values())
     return [*retained, *filter(None, released)]
 
 
-def _list_releases(oracle):
-    """Return the heads' records and the clinics' lineages of each release that exists."""
-    releases, heads, assignments = {}, {}, {}
-    for record in oracle.records.values():
+class ReleaseModel:
+    """The releases that the acknowledged records define."""
+
+    def __init__(self):
+        # name -> the heads' records by lineage, and the lineages by (clinic, expert)
+        self.releases = {}
+        self._heads, self._assignments = {}, {}
+
+    def apply_record(self, record):
         match record:
             case records.VersionCommitted() | records.VersionRolledBack():
-                heads[record.lineage] = record
+                self._heads[record.lineage] = record
             case records.LineageClosed():
-                del heads[record.lineage]
+                del self._heads[record.lineage]
             case records.ClinicsMoved():
-                assignments |= {(clinic, record.expert): record.lineage for clinic in record.clinics}
+                self._assignments |= {(clinic, record.expert): record.lineage for clinic in record.clinics}
             case records.ReleaseCreated():
-                releases[record.name] = dict(heads), dict(assignments)
+                self.releases[record.name] = dict(self._heads), dict(self._assignments)
             case records.ReleaseDeleted():
-                del releases[record.name]
-    return releases
+                del self.releases[record.name]
+
+
+def check_releases_held(schedule):
+    held = {pin.digest for node in schedule.clinics.values() for pin in node.pins}
+    for name, (heads, _) in schedule.observer.releases.items():
+        assert all(head.digest in held for head in heads.values()), (
+            f"P1: a version of {name} has no copy left"
+        )
 
 
 def control_releases(schedule):
     """Create or delete a release, or roll back to one."""
     name = schedule.random.choice(("first", "second"))
-    if name not in _list_releases(schedule.oracle):
+    if name not in schedule.observer.releases:
         event = events.ReleaseRequested(name)
     elif schedule.random.random() < 0.15:
         event = events.ReleaseDeletionRequested(name)
@@ -64,7 +75,7 @@ def control_releases(schedule):
 def _check_restored_release(schedule, name):
     """Every clinic has the weights that it had in the release."""
     oracle = schedule.oracle
-    if name not in (releases := _list_releases(oracle)):
+    if name not in (releases := schedule.observer.releases):
         return
     heads, assignments = releases[name]
     oracle.counts["restored_releases"] += 1
@@ -152,23 +163,10 @@ class StatefulAggregator(MeanAggregator):
         return self.last_result
 
 
-@contextlib.contextmanager
-def observe_rollbacks(schedule):
+def check_rollbacks(schedule, new_records, earlier_ids):
     """Nothing that was computed before a rollback may take effect after it."""
-    oracle, acknowledge_records = schedule.oracle, schedule.oracle.acknowledge_records
-
-    def check_batch(numbered_records):
-        numbered_records = list(numbered_records)
-        new_records = [record for sequence, record in numbered_records if sequence not in oracle.records]
-        earlier_ids = set(oracle.pending)
-        acknowledge_records(numbered_records)
-        if rollbacks := [record for record in new_records if isinstance(record, records.VersionRolledBack)]:
-            if not any(isinstance(record, records.VersionCommitted) for record in new_records):
-                _check_restored_release(schedule, rollbacks[-1].release)
-            survivors = earlier_ids & oracle.pending.keys()
-            assert not survivors, f"{sorted(survivors)} are still unmerged after a rollback"
-
-    with (
-        mock.patch.object(oracle, "acknowledge_records", check_batch),
-    ):
-        yield
+    if rollbacks := [record for record in new_records if isinstance(record, records.VersionRolledBack)]:
+        if not any(isinstance(record, records.VersionCommitted) for record in new_records):
+            _check_restored_release(schedule, rollbacks[-1].release)
+        survivors = earlier_ids & schedule.oracle.pending.keys()
+        assert not survivors, f"{sorted(survivors)} are still unmerged after a rollback"

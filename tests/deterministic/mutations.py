@@ -104,9 +104,9 @@ def _skip_unchanged_rollback(original, outbox, record):
     return original(outbox, record)
 
 
-def _ignore_releases(original, holdings, pin):
+def _ignore_releases(original, holdings, expert):
     with mock.patch.object(holdings._state.releases, "versions", {}):
-        return original(holdings, pin)
+        return original(holdings, expert)
 
 
 _WITNESS_LINK = "peermoe.clinic.witness_link.WitnessLink"
@@ -186,7 +186,7 @@ MUTATIONS = {
     ),
     "release-not-pinned": Mutation(
         "system",
-        f"{_CORE}.holdings.Holdings._is_obsolete",
+        f"{_CORE}.holdings.Holdings._list_retained_digests",
         _ignore_releases,
         ("control_releases", "read_replica_count"),
     ),

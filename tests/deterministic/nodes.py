@@ -8,6 +8,7 @@ from peermoe.coordinator.service import CoordinatorService
 from peermoe.ledger.witness import Promise, Witness
 from peermoe.runtime.tasks import TaskOwner
 from tests.deterministic.durability import StatefulAggregator
+from tests.deterministic.observer import ObservedClinicNode
 from tests.deterministic.runtime import Process
 from tests.deterministic.substitutes import Disk, SimulatedEnvironment
 
@@ -30,6 +31,8 @@ def _create_common_fields(role, name, directory):
 class Node:
     def __init__(self, world, name, config, genesis):
         self.name = name
+        # Set by the schedule before the first start.
+        self.observer = None
         self.genesis = genesis
         self.config = config
         self.process = self.service = self.tasks = None
@@ -67,13 +70,12 @@ class Node:
 
 
 class Coordinator(Node):
-    def __init__(self, world, name, directory, genesis, rounds, matcher, oracle):
+    def __init__(self, world, name, directory, genesis, rounds, matcher):
         fields = _create_common_fields("coordinator", "coordinator", directory)
         super().__init__(
             world, name, CoordinatorConfig(**fields, listen_address=f"{name}:1", rounds=rounds), genesis
         )
         self._matcher = matcher
-        self._oracle = oracle
 
     def _create_service(self):
         service = CoordinatorService(
@@ -81,18 +83,11 @@ class Coordinator(Node):
             self.genesis,
             self._matcher,
             self.tasks,
-            SimulatedEnvironment(self.process),
+            SimulatedEnvironment(self.process, self.observer),
             min_tail_bytes=0,
             create_aggregator=StatefulAggregator,
         )
-        add_batch = service.archive.add_batch
-
-        # The ledger driver gives the archive each batch as soon as it counts as committed.
-        def acknowledge_batch(batch, *arguments, **keywords):
-            self._oracle.acknowledge_records(batch.decode_records())
-            add_batch(batch, *arguments, **keywords)
-
-        service.archive.add_batch = acknowledge_batch
+        service.archive.on_batch = self.observer.check_batch
         return service
 
 
@@ -119,4 +114,9 @@ class Clinic(Node):
         return Witness(self.process.disk.open_database("witness.sqlite")).handle_request(Promise(0, ""))
 
     def _create_service(self):
-        return ClinicNode(self.config, self.genesis, self.tasks, SimulatedEnvironment(self.process))
+        arguments = (self.config, self.genesis, self.tasks, SimulatedEnvironment(self.process, self.observer))
+        return (
+            ObservedClinicNode(self.observer, *arguments)
+            if self.observer.checks_promises
+            else ClinicNode(*arguments)
+        )

@@ -1,11 +1,7 @@
 """The threads, sockets, certificates and disks that simulated nodes are given."""
 
 import asyncio
-import contextlib
-import logging
-import random
 import sqlite3
-from unittest import mock
 
 from peermoe.config import split_address
 from peermoe.environment import Environment
@@ -77,21 +73,14 @@ class RandomMatcher:
         return changes
 
 
-class _ErrorCollector(logging.Handler):
-    """A logged traceback is a failure, although the product carries on."""
-
-    def emit(self, record):
-        if record.exc_info:
-            asyncio.get_running_loop().report_error(record.exc_info[1])
-
-
 class _Worker(Worker):
-    def __init__(self):
-        pass
+    def __init__(self, on_start):
+        self._on_start = on_start
 
     async def run_function(self, function, *arguments, **keywords):
         """A crash during the first delay loses the write; during the second, only its acknowledgement."""
         world = asyncio.get_running_loop().world
+        self._on_start(function)
         await asyncio.sleep(world.draw_delay(0.002))
         result = function(*arguments, **keywords)
         await asyncio.sleep(world.draw_delay(0.001))
@@ -121,16 +110,28 @@ class _Network:
 
 
 class SimulatedEnvironment(Environment):
-    def __init__(self, process):
+    def __init__(self, process, observer):
         self.network = _Network(process)
+        self._observer = observer
         self._process = process
 
     def create_worker(self, name, thread_count=1, niceness=0):
-        return _Worker()
+        def record_step(function):
+            if name == "blob-writer" and "write" in function.__name__:
+                self._observer.last_steps["put_blobs"] = self._process.node
+
+        return _Worker(record_step)
 
     def open_database(self, path, schema, *, is_durable, check=None):
         database = self._process.disk.open_database(path.name)
         prepare_database(database, path, schema, is_durable, check)
+        if path.name == "blobs.sqlite":
+            # The oracle needs a blob's content after every holder has released it.
+            database.create_function("record_blob", 2, self._observer.record_blob)
+            database.execute(
+                "CREATE TEMP TRIGGER record AFTER INSERT ON blobs "
+                "BEGIN SELECT record_blob(new.digest, new.content); END"
+            )
         return database
 
     def open_cache(self, path):
@@ -144,15 +145,3 @@ class SimulatedEnvironment(Environment):
 
     def get_wall_time(self):
         return self._process.time()
-
-
-@contextlib.contextmanager
-def substitute_environment(world):
-    replacements = {}
-    logger = logging.getLogger("peermoe")
-    random.seed(world.random.random())
-    with contextlib.ExitStack() as stack:
-        for target, replacement in replacements.items():
-            stack.enter_context(mock.patch(target, replacement))
-        stack.enter_context(mock.patch.multiple(logger, handlers=[_ErrorCollector()], propagate=False))
-        yield

@@ -2,30 +2,29 @@
 
 import asyncio
 import contextlib
+import logging
+import random
 import tempfile
 from collections import Counter
 from pathlib import Path
-from unittest import mock
 
 import msgspec
 import numpy as np
 
-from peermoe.blobs.store import BlobStore, compute_digest
-from peermoe.clinic.node import ClinicNode
+from peermoe.blobs.store import compute_digest
 from peermoe.config import RoundConfig
 from peermoe.coordinator.core.events import RevocationRequested, RollbackRequested
 from peermoe.enrolment.genesis import ModelSettings, create_genesis
 from peermoe.errors import RefusalError
 from peermoe.model.layout import ModelLayout
 from peermoe.model.registry import load_model
-from peermoe.protocol.control import Declaration, Release
-from peermoe.serving.local_model import LocalModel
+from peermoe.protocol.control import Declaration
 from tests.deterministic import durability, failover, server_bytes, witness_faults
-from tests.deterministic.masking import observe_unmasking
 from tests.deterministic.nodes import COORDINATOR_NAMES, Clinic, Coordinator
+from tests.deterministic.observer import LogChecker, Observer
 from tests.deterministic.oracle import Oracle
 from tests.deterministic.runtime import World
-from tests.deterministic.substitutes import RandomMatcher, substitute_environment
+from tests.deterministic.substitutes import RandomMatcher
 
 EXPERT_COUNT = 2
 FAULT_NAMES = (
@@ -52,7 +51,7 @@ SETTLE_TIMEOUT_S = 120.0
 
 
 class SystemSchedule:
-    def __init__(self, seed, directory, has_real_allowance=False):
+    def __init__(self, seed, directory, has_real_allowance=False, checks_promises=True):
         self.world = world = World(seed)
         self.random = generator = world.random
         names = [f"clinic-{index}" for index in range(generator.choice((5, 6, 7)))]
@@ -96,52 +95,19 @@ class SystemSchedule:
             start_timeout_s=10,
         )
         self.coordinators = [
-            Coordinator(world, name, directory, self.genesis, rounds, self.matcher, self.oracle)
+            Coordinator(world, name, directory, self.genesis, rounds, self.matcher)
             for name in COORDINATOR_NAMES
         ]
         period_s = rounds.interval_s + 2 * rounds.deadline_s
         world.count_bytes = server_bytes.ServerTraffic(self, clinic_bytes * len(names), period_s).count_bytes
         self.trace = []
         self._submissions = []
-        self._last_steps = {}
+        self.observer = Observer(self, checks_promises)
+        for node in (*self.clinics.values(), *self.coordinators):
+            node.observer = self.observer
         self._active_clinic = self._active_coordinator = None
         # The clinic whose loss is not yet repaired, and a predicate that tells when the ledger knows of it.
         self._loss = None
-
-    @contextlib.contextmanager
-    def observe_nodes(self):
-        oracle, blobs = self.oracle, self.blobs
-        put_blobs, handle_message, finish_update = (
-            BlobStore.put_blobs,
-            ClinicNode.handle_message,
-            LocalModel._finish_update,
-        )
-
-        def record_blobs(store, entries):
-            blobs.update({entry.pin.digest: bytes(entry.data) for entry in entries})
-            self._last_steps["put_blobs"] = asyncio.get_running_loop().node
-            return put_blobs(store, entries)
-
-        def check_message(node, message):
-            oracle.check_message(node.context.name, message)
-            self._last_steps[type(message).__name__] = node.context.name
-            handle_message(node, message)
-            if isinstance(message, Release):
-                oracle.check_holdings()
-
-        def check_update(model, update, error):
-            finish_update(model, update, error)
-            assert error is None or error.code != "step_rejected", error
-            # A read applies the pending steps, so some updates must go unread.
-            if self.random.random() < 0.6:
-                self.read_expert(asyncio.get_running_loop().node, model, update.head.expert)
-
-        with (
-            mock.patch.object(BlobStore, "put_blobs", record_blobs),
-            mock.patch.object(ClinicNode, "handle_message", check_message),
-            mock.patch.object(LocalModel, "_finish_update", check_update),
-        ):
-            yield
 
     def read_expert(self, name, model, expert):
         """Return the served version's number, or None."""
@@ -176,11 +142,11 @@ class SystemSchedule:
 
     def wait_for_step(self, step_name):
         """Most of a round is idle, so a fault follows a protocol step closely, and often hits its clinic."""
-        self._last_steps.clear()
+        self.observer.last_steps.clear()
         deadline = self.world.now + 1.0
-        while step_name and step_name not in self._last_steps and self.world.now < deadline:
+        while step_name and step_name not in self.observer.last_steps and self.world.now < deadline:
             self.world.run_until(self.world.now + 0.005)
-        self._active_clinic = self.clinics.get(self._last_steps.get(step_name))
+        self._active_clinic = self.clinics.get(self.observer.last_steps.get(step_name))
         self.world.run_until(self.world.now + self.random.expovariate(1 / 0.02))
 
     def choose_node(self, nodes):
@@ -372,34 +338,31 @@ class SystemSchedule:
 
 
 @contextlib.contextmanager
-def open_schedule(seed, has_real_allowance=False):
+def open_schedule(seed, has_real_allowance=False, checks_promises=True):
     """Start the nodes of `seed`. An exception gets the faults so far as a note."""
     with tempfile.TemporaryDirectory() as directory:
-        schedule = SystemSchedule(seed, Path(directory), has_real_allowance)
-        with substitute_environment(schedule.world):
-            try:
-                for node in (schedule.coordinators[0], *schedule.clinics.values()):
-                    node.start_process({})
-                yield schedule
-            except Exception as error:
-                error.add_note(
-                    "\n".join([f"seed {seed} failed at {schedule.world.now:.3f} s", *schedule.trace])
-                )
-                raise
-            finally:
-                for node in schedule.list_nodes():
-                    node.stop_process()
+        schedule = SystemSchedule(seed, Path(directory), has_real_allowance, checks_promises)
+        # The product draws its jitter from this generator.
+        random.seed(schedule.random.random())
+        logger, log_checker = logging.getLogger("peermoe"), LogChecker(schedule.observer)
+        logger.addHandler(log_checker)
+        try:
+            for node in (schedule.coordinators[0], *schedule.clinics.values()):
+                node.start_process({})
+            yield schedule
+        except Exception as error:
+            error.add_note("\n".join([f"seed {seed} failed at {schedule.world.now:.3f} s", *schedule.trace]))
+            raise
+        finally:
+            for node in schedule.list_nodes():
+                node.stop_process()
+            logger.removeHandler(log_checker)
 
 
 def run_system_schedule(seed: int, fault_names: tuple[str, ...] = ()) -> Counter[str]:
     """Return event counts. Any exception is a violation."""
     has_real_allowance = not server_bytes.ACTIONS.keys().isdisjoint(fault_names)
-    with (
-        open_schedule(seed, has_real_allowance) as schedule,
-        schedule.observe_nodes(),
-        durability.observe_rollbacks(schedule),
-        observe_unmasking(schedule.oracle),
-    ):
+    with open_schedule(seed, has_real_allowance) as schedule:
         schedule.run_faults(fault_names)
         schedule.check_liveness()
     return schedule.oracle.counts + Counter(virtual_ms=round(1000 * schedule.world.now))

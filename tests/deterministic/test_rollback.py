@@ -15,7 +15,7 @@ def run_rounds(schedule, round_count):
 
 @pytest.mark.parametrize("seed", range(3))
 def test_clinics_reach_a_release_although_the_step_to_it_is_no_longer_held(seed):
-    with open_schedule(seed) as schedule, schedule.observe_nodes():
+    with open_schedule(seed) as schedule:
         for name in ("parent", "child"):
             run_rounds(schedule, 1)
             assert schedule.call_coordinator(ReleaseRequested(name))

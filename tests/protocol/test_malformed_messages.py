@@ -70,9 +70,8 @@ def corrupt_frame(generator, frame):
 def run_with_faulty_clinic(seed, change_frame):
     """Return the number of rounds that closed after the clinic had stopped sending changed frames."""
     write_data = Stream.write_data
-    with open_schedule(seed) as schedule:
-        # A clinic that lies about its blobs is outside the promises, so the oracle only counts records.
-        schedule.oracle._apply_record = lambda _: None
+    # A clinic that lies about its blobs is outside the promises, so the oracle only counts records.
+    with open_schedule(seed, checks_promises=False) as schedule:
         faulty, world = (
             max(
                 schedule.clinics.values(),

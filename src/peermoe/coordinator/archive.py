@@ -4,7 +4,7 @@ import asyncio
 import functools
 import logging
 import sqlite3
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from itertools import chain
 from pathlib import Path
 from typing import TypeGuard
@@ -45,6 +45,8 @@ class Archive:
         if replay_batches(self._read_tail()[:1]).genesis != replay_batches([genesis]).genesis:
             raise InputError(f"{path} belongs to another network than the configured genesis file")
         self._worker = environment.create_worker("archive")
+        # Called with each batch as soon as this node knows that it is committed.
+        self.on_batch: Callable[[Batch], None] = lambda _: None
         self._unwritten: list[tuple[Batch, NumberedRecords, bool]] = []
         # Retries come in bursts, and mostly concern the same few batches.
         self._decode_batch = functools.lru_cache(_CACHED_BATCH_COUNT)(self._decode_stored_batch)
@@ -65,6 +67,7 @@ class Archive:
         return self.first_index
 
     def add_batch(self, batch: Batch, records: NumberedRecords, *, starts_at_snapshot: bool = False) -> None:
+        self.on_batch(batch)
         self._unwritten.append((batch, records, starts_at_snapshot))
 
     async def prepend_history(self, batches: Sequence[Batch]) -> None:
