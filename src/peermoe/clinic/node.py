@@ -17,6 +17,7 @@ from peermoe.clinic.context import ClinicContext
 from peermoe.clinic.coordinator_dialer import CoordinatorDialer
 from peermoe.clinic.coordinator_link import CoordinatorLink
 from peermoe.clinic.dial_debt import DialDebt
+from peermoe.clinic.health import HealthReporter
 from peermoe.clinic.holder import Holder
 from peermoe.clinic.merge_root import MergeRoot
 from peermoe.clinic.renewal import renew_certificates
@@ -121,8 +122,10 @@ class ClinicNode:
                 bind_columns(config.notes, genesis.model.columns or ()),
             )
         )
+        witness_name = environment.network.load_identity(config.witness).name if config.witness else None
+        self._health = HealthReporter(context.link, witness_name)
         self.training = Training(
-            context, self.model, self._definition.create_trainer(name), exports, config.train
+            context, self.model, self._definition.create_trainer(name), exports, config.train, self._health
         )
         self._merge_root = MergeRoot(context, self.reducer, self.holder, self.training)
         self.rounds = RoundRunner(context, self.model, self.training, self.author)
@@ -142,6 +145,8 @@ class ClinicNode:
         if config.listen_address:
             self.endpoint.start_listening(config.listen_address)
         tasks.start_service(self._join_network())
+        if exports:
+            tasks.start_service(self.rounds.watch_exports())
         if config.enrolment_addresses:
             tasks.start_service(renew_certificates(config, self.endpoint.reload_credentials))
 
@@ -169,6 +174,7 @@ class ClinicNode:
             case control.Welcome():
                 self.endpoint.revoke_keys(set(message.revoked_keys))
                 context.link.handle_welcome(message)
+                self._health.send_health()
                 self.model.handle_welcome(message.floors)
                 self.rounds.handle_welcome(message)
                 self.author.handle_event(message)

@@ -11,6 +11,7 @@ from peermoe.clinic.context import ClinicContext
 from peermoe.clinic.core.author import RoundStarted, Stage, TrainingEnded
 from peermoe.clinic.shared_updates import SharedUpdates
 from peermoe.clinic.training import Selection, Training, Update
+from peermoe.data.exports import SETTLE_SECONDS
 from peermoe.errors import RefusalError
 from peermoe.matching.protocol import MatchReport
 from peermoe.model.protocol import SHARED
@@ -50,6 +51,7 @@ class RoundRunner:
         self._training = training
         self._author = author
         self._task: asyncio.Task[None] | None = None
+        self._is_closed = False
         self._work: _Work | None = None
         self._reported_usage: dict[int, int] | None = None
         self._reported_upload_bytes = 0
@@ -71,11 +73,20 @@ class RoundRunner:
 
     def handle_message(self, message: RoundOpen | RoundClosing) -> None:
         if message.round >= self.round_number:
-            self.round_number = message.round
+            self.round_number, self._is_closed = message.round, isinstance(message, RoundClosing)
             self.shared_updates.end_offers()
             self._replace_task(
                 self._run_round(message) if isinstance(message, RoundOpen) else self._close_round(message)
             )
+
+    async def watch_exports(self) -> None:
+        """Between rounds, so that a broken or repaired export shows on the dashboard without one."""
+        while True:
+            await asyncio.sleep(SETTLE_SECONDS)
+            if self._task is None or (self._is_closed and self._task.done()):
+                await self._training.watchdog.wait_until_idle()
+                with self._report_failure():
+                    await self._training.reload_notes()
 
     def follow_expert(self, expert: int) -> None:
         self.followed.add(expert)

@@ -13,6 +13,7 @@ import numpy as np
 
 from peermoe.blobs.store import compute_digest
 from peermoe.clinic.context import ClinicContext
+from peermoe.clinic.health import HealthReporter
 from peermoe.clinic.watchdog import TrainerWatchdog
 from peermoe.data.exports import ExportDirectory
 from peermoe.data.notes import Notes
@@ -60,6 +61,7 @@ class Training:
         trainer: Trainer,
         exports: ExportDirectory | None,
         is_enabled: bool,
+        health: HealthReporter,
     ) -> None:
         self.trainer = trainer
         self.is_enabled = is_enabled
@@ -67,6 +69,7 @@ class Training:
         self._context = context
         self._model = model
         self._exports = exports
+        self._health = health
         self._test_notes: Notes | None = None
         self._used_experts: Collection[int] = model.experts
         self._update_job_count = 0
@@ -221,6 +224,7 @@ class Training:
             return
         self.trainer.set_notes(snapshot.train.texts, snapshot.train.label_indices)
         self._test_notes = snapshot.test
+        self._loop.call_soon_threadsafe(self._health.handle_exports, snapshot, self.is_enabled)
         for error in snapshot.errors:
             # The details stay in the clinic's own log.
             logger.warning("bad_export: %s", error)

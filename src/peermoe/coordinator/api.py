@@ -1,6 +1,5 @@
 """The coordinator's HTTP API."""
 
-import asyncio
 import contextlib
 from typing import Annotated
 
@@ -9,6 +8,7 @@ from aiohttp import web
 
 from peermoe.coordinator.core import events
 from peermoe.coordinator.dashboard.routes import Dashboard
+from peermoe.coordinator.monitor import Monitor
 from peermoe.coordinator.release_api import ReleaseApi
 from peermoe.coordinator.service import CoordinatorService
 from peermoe.errors import RefusalError
@@ -19,8 +19,6 @@ from peermoe.transport.api_server import ApiServer, create_json_response, decode
 from peermoe.transport.api_tokens import Scope
 
 _PAGE_BYTES = 256 << 10
-# A commit that takes longer than this is reported as an outage.
-_SLOW_COMMIT_S = 2.0
 
 
 class _Page(msgspec.Struct):
@@ -44,6 +42,8 @@ class _Revocation(msgspec.Struct):
 class CoordinatorApi:
     def __init__(self, service: CoordinatorService) -> None:
         self._service = service
+        self._monitor = Monitor(service)
+        self.dashboard = Dashboard(self._monitor, service.config.state_directory)
         self.server = ApiServer(service.config, service.endpoint, self._get_metrics)
         self.server.application.add_routes(
             [
@@ -54,43 +54,14 @@ class CoordinatorApi:
                 web.get("/v1/fleet", self._get_fleet),
                 web.post("/v1/revocations", self._revoke_node),
                 *ReleaseApi(service).list_routes(),
-                *Dashboard(service.results, self._build_status, self._build_fleet).list_routes(),
+                *self.dashboard.list_routes(),
             ]
         )
         self.server.check_ready = service.get_core
 
-    def _build_status(self) -> Status:
-        service = self._service
-        view = service.get_core().view
-        state, current, budget = view.state, view.get_round(), view.get_budget()
-        live_count, live_inbound_count = view.count_live_clinics()
-        expected_count, saved_count = view.count_contributions()
-        now = asyncio.get_running_loop().time()
-        is_stuck = now - (service.commit_started_at or now) > _SLOW_COMMIT_S
-        return Status(
-            **service.progress._asdict(),
-            epoch=state.epoch,
-            server_bytes=service.meter.count_bytes(),
-            detail=service.ledger.describe_wait() if is_stuck else view.wait_reason,
-            round_opened_at=current.opened_at_unix if current else None,
-            round_deadline_s=view.deadline_s,
-            clinic_count=len(state.keys.get("clinic", ())),
-            live_clinic_count=live_count,
-            live_inbound_count=live_inbound_count,
-            connected_witnesses=sorted(service.ledger.connections),
-            witness_count=len(state.genesis.witnesses),
-            expected_contribution_count=expected_count,
-            saved_contribution_count=saved_count,
-            unmerged_contribution_count=sum(len(chain.pending) for chain in state.lineages.values()),
-            under_replicated_count=len(view.list_under_replicated()),
-            full_model_exchange_bytes=budget.full_exchange_bytes,
-            allowance_bytes=budget.allowance_bytes,
-            is_paused=state.is_paused,
-        )
-
     async def _confirm_status(self) -> Status:
         subjects = await self._service.list_under_replicated()
-        status = self._build_status()
+        status = self._monitor.build_status()
         status.under_replicated_count = status.under_replicated_count or len(subjects)
         return status
 
@@ -117,7 +88,9 @@ class CoordinatorApi:
     )
     async def _get_status(self, request: web.Request) -> web.Response:
         is_confirmed = decode_query(request, _StatusQuery).confirm
-        return create_json_response(await self._confirm_status() if is_confirmed else self._build_status())
+        return create_json_response(
+            await self._confirm_status() if is_confirmed else self._monitor.build_status()
+        )
 
     @Operation("The next page of ledger records", (Scope.MONITOR,), query=_Page, is_polled=True)
     async def _get_records(self, request: web.Request) -> web.Response:
@@ -154,19 +127,9 @@ class CoordinatorApi:
     @Operation("Clinics, lineages and repairs", (Scope.MONITOR,), FleetView, is_polled=True)
     async def _get_fleet(self, _: web.Request) -> web.Response:
         subjects = await self._service.list_under_replicated()
-        fleet = await self._build_fleet()
+        fleet = await self._monitor.build_fleet()
         fleet.under_replicated = fleet.under_replicated or subjects
         return create_json_response(fleet)
-
-    async def _build_fleet(self) -> FleetView:
-        fleet = self._service.get_core().view.describe_fleet()
-        try:
-            async with asyncio.timeout(_SLOW_COMMIT_S):
-                await self._service.wait_for_commit()
-        except (TimeoutError, RefusalError):
-            # The clinics' states still help to diagnose the outage; uncommitted heads must not be shown.
-            fleet.lineages = []
-        return fleet
 
     @Operation("Revoke a clinic or a witness", body=_Revocation)
     async def _revoke_node(self, request: web.Request) -> web.Response:

@@ -27,6 +27,8 @@ def run_coordinator(config_path: Path) -> None:
         service = CoordinatorService(config, genesis, matcher, tasks)
         if config.enrolment:
             await EnrolmentListener(service).start_serving(tasks)
-        await CoordinatorApi(service).server.start_serving(tasks)
+        api = CoordinatorApi(service)
+        await api.server.start_serving(tasks)
+        tasks.start_service(api.dashboard.record_history())
 
     run_node(config, start_node)

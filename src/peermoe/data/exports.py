@@ -4,8 +4,9 @@ import os
 import re
 import time
 from collections.abc import Callable, Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from pathlib import Path
+from typing import Literal
 
 from peermoe.config import NoteFormat
 from peermoe.data.duplicates import find_duplicates
@@ -29,6 +30,8 @@ _UNSUPPORTED_SUFFIXES = (
 )
 _NON_EXPORT_PATTERN = re.compile(r"\.|~\$|(readme|licen[cs]e|changelog|sha\d+sums)\.txt$", re.I)
 
+ExportProblem = Literal["missing", "empty", "unreadable", "invalid_rows"]
+
 
 @dataclass(frozen=True)
 class ExportSnapshot:
@@ -38,12 +41,17 @@ class ExportSnapshot:
     errors: list[str]
     # One message per file whose notes repeat another file's, and are counted once.
     notices: list[str] = field(default_factory=list)
+    # The kind of the worst fault. Unlike the messages, it may leave the clinic.
+    problem: ExportProblem | None = None
+    # The Unix time of the newest file's last change.
+    modified_at: float | None = None
 
 
 @dataclass
 class _ExportFile:
     fingerprint: tuple[int, ...] = ()
     changed_at: float = 0.0
+    size: int = 0
     # None once the content with this fingerprint has been read.
     read_at: float | None = None
     notes: Notes | None = None
@@ -136,7 +144,23 @@ class ExportDirectory:
             return None
         errors = [self._directory_error, *(file.error for file in self._files.values())]
         files = {path: file.notes for path, file in self._files.items() if file.notes}
-        return _build_snapshot(files, [error for error in errors if error])
+        snapshot = _build_snapshot(files, [error for error in errors if error])
+        modified_at = max((file.changed_at for file in self._files.values()), default=None)
+        return replace(snapshot, problem=self._classify_problem(snapshot), modified_at=modified_at)
+
+    def _classify_problem(self, snapshot: ExportSnapshot) -> ExportProblem | None:
+        if self._directory_error or all(map(_is_test_file, self._files)):
+            return "missing"
+        failed_files = [file for file in self._files.values() if file.error]
+        if any(file.size for file in failed_files):
+            return "unreadable"
+        return (
+            "empty"
+            if failed_files or not snapshot.train.texts
+            else "invalid_rows"
+            if snapshot.errors
+            else None
+        )
 
     def _update_files(self) -> bool:
         statuses = list_exports(self._directory)
@@ -149,6 +173,7 @@ class ExportDirectory:
             if fingerprint != file.fingerprint:
                 # A file server's clock may be ahead of this machine's.
                 file.fingerprint, file.changed_at = fingerprint, min(status.st_mtime, now)
+                file.size = status.st_size
                 file.read_at = now if self._is_first_poll else file.changed_at + SETTLE_SECONDS
             if file.read_at is not None and now >= file.read_at:
                 has_changed |= self._read_file(path, file, now)

@@ -13,6 +13,7 @@ from peermoe.blobs.messages import Count
 from peermoe.blobs.plan import MergePlan, Term
 from peermoe.blobs.store import Digest, Pin
 from peermoe.config import Address
+from peermoe.data.exports import ExportProblem
 from peermoe.matching.protocol import MatchReport, SignatureRequest
 from peermoe.model.aggregation import MAX_SCALAR_COUNT
 from peermoe.model.masking import Envelope, PublicKey, SumTerms
@@ -107,6 +108,18 @@ class Withdraw(_Message, frozen=True):
     is_serving: bool = False
 
 
+class Health(_Message, frozen=True):
+    """Sent in every session, and again when it changes."""
+
+    software_version: ShortText
+    # The name of the witness that this process hosts.
+    witness: ShortText | None = None
+    note_count: Count | None = None
+    # The Unix time of the newest export's last change.
+    exported_at: Count | None = None
+    export_problem: ExportProblem | None = None
+
+
 class Problem(_Message, frozen=True):
     code: Annotated[str, Meta(max_length=40)]
     message: ShortText
@@ -181,6 +194,7 @@ ClinicMessage = (
     | Intent
     | Withdraw
     | Problem
+    | Health
     | RequestHeads
     | Served
     | Merged

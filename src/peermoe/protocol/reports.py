@@ -95,6 +95,14 @@ class ClinicView(msgspec.Struct, kw_only=True):
     # The clinic's most recent failure or refusal, such as a bad export or a full disk.
     last_problem: str | None
     last_problem_round: int | None
+    # "missing", "empty", "unreadable" or "invalid_rows", until the clinic's exports are repaired
+    export_problem: str | None = None
+
+
+class CohortView(msgspec.Struct, kw_only=True):
+    expert: int
+    lineage: int
+    user_count: int
 
 
 class LineageView(msgspec.Struct, kw_only=True):

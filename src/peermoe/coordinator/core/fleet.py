@@ -5,7 +5,7 @@ from collections import Counter
 from collections.abc import Iterable
 from dataclasses import dataclass, field
 
-from peermoe.protocol.control import Hello
+from peermoe.protocol.control import Health, Hello
 from peermoe.transport.endpoint import Peer
 
 _DISK_FULL_BACKOFF_S = 30.0
@@ -36,6 +36,7 @@ class Member:
     usage: dict[int, int] = field(default_factory=dict)
     followed: set[int] = field(default_factory=set)
     served_versions: dict[int, int] = field(default_factory=dict)
+    health: Health | None = None
     last_problem: tuple[int, str] | None = None
 
     @property

@@ -266,6 +266,8 @@ class CoordinatorMachine:
                 self._context.holdings.remove_reports(name, message.pins)
             case control.Problem():
                 self._fleet.record_problem(member, self._state.round_number, message.code, message.message)
+            case control.Health():
+                member.health = message
             case control.Leave():
                 member.is_leaving = True
                 self._context.holdings.unchecked_clinics.add(name)

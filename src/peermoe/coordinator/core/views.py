@@ -9,10 +9,11 @@ from peermoe.coordinator.core.cohorts import count_users
 from peermoe.coordinator.core.context import Context
 from peermoe.coordinator.core.replicas import ReplicaIndex
 from peermoe.coordinator.core.scheduler import Scheduler
+from peermoe.errors import RefusalError
 from peermoe.ledger.records import format_expert
 from peermoe.model.protocol import SHARED
-from peermoe.protocol.control import SharedHeads
-from peermoe.protocol.reports import ClinicView, FleetView, LineageView
+from peermoe.protocol.control import Health, SharedHeads
+from peermoe.protocol.reports import ClinicView, CohortView, FleetView, LineageView
 
 
 class Progress(NamedTuple):
@@ -166,6 +167,24 @@ class CoreView:
             problem_counts=dict(self._fleet.problem_counts),
         )
 
+    def list_health(self) -> dict[str, Health | None]:
+        members = self._fleet.members
+        return {
+            name: members[name].health if name in members else None for name in self.state.joined_sequences
+        }
+
+    def describe_member(self, name: str) -> tuple[ClinicView, list[CohortView]]:
+        """Return the clinic's state, and its cohort for each expert that it uses."""
+        if name not in self.state.keys.get("clinic", ()):
+            raise RefusalError("unknown_node", f"no clinic is named {name[:64]!r}")
+        member, user_counts = self._fleet.members.get(name), count_users(self._context)
+        experts = sorted(member.usage.keys() | member.followed) if member else []
+        lineages = {expert: self.state.get_lineage(name, expert) for expert in experts}
+        return self._describe_clinic(name), [
+            CohortView(expert=expert, lineage=lineage, user_count=user_counts[lineage])
+            for expert, lineage in lineages.items()
+        ]
+
     def _describe_clinic(self, name: str) -> ClinicView:
         member = self._fleet.members.get(name)
         if member is None or not member.is_connected:
@@ -183,4 +202,5 @@ class CoreView:
             held_blob_count=len(self._context.holdings.pins_by_clinic.get(name, ())),
             last_problem=problem,
             last_problem_round=problem_round,
+            export_problem=member.health.export_problem if member and member.health else None,
         )

@@ -1,6 +1,5 @@
 """Reduces the coordinator's round results and fleet view to what the dashboard draws. Pure functions."""
 
-import statistics
 from collections import defaultdict
 from typing import Final
 
@@ -20,7 +19,10 @@ class RoundSummary(msgspec.Struct, kw_only=True):
     p99_s: float | None
     unfinished_clinic_count: int
     inclusion_rate: float | None
-    accuracy: float | None
+    # The mean of every clinic's latest accuracy, over that many clinics, of which this round measured some.
+    accuracy: float | None = None
+    accuracy_clinic_count: int = 0
+    measured_clinic_count: int
     server_bytes: int
     peer_bytes: int
     # Deferred lineages and clipped contributions.
@@ -39,10 +41,12 @@ class Overview(msgspec.Struct, kw_only=True):
     """GET /v1/overview"""
 
     status: Status
+    # Why training has stopped; empty otherwise.
+    alarm: str
     rounds: list[RoundSummary]
     experts: list[ExpertSummary]
     live_clinics: list[str]
-    # The clinics that are not live or have reported a problem.
+    # The clinics that are not live have a bad export, or had a problem in this round or the last.
     flagged_clinics: list[ClinicView]
     under_replicated: list[str]
     problem_counts: dict[str, int]
@@ -55,7 +59,6 @@ def summarise_round(result: RoundResult) -> RoundSummary:
     p50_s, p99_s = np.percentile(times, (50, 99), method="inverted_cdf").tolist() if times else (None, None)
     expected_count = sum(clinic.contribution_count for clinic in contributors)
     included_count = sum(clinic.included_count for clinic in contributors)
-    accuracies = [clinic.accuracy for clinic in clinics if clinic.accuracy is not None]
     notices = [
         f"expert {item.expert}, lineage {item.lineage} deferred: {item.deferral}"
         for item in result.lineages
@@ -72,21 +75,30 @@ def summarise_round(result: RoundResult) -> RoundSummary:
         p99_s=p99_s,
         unfinished_clinic_count=len(contributors) - len(times),
         inclusion_rate=included_count / expected_count if expected_count else None,
-        accuracy=statistics.fmean(accuracies) if accuracies else None,
+        measured_clinic_count=sum(clinic.accuracy is not None for clinic in clinics),
         server_bytes=result.server_bytes,
         peer_bytes=sum(clinic.upload_bytes for clinic in clinics),
         notices=notices[:_MAX_LISTED_COUNT],
     )
 
 
-def build_overview(status: Status, rounds: list[RoundSummary], fleet: FleetView) -> Overview:
+def _drop_past_problem(clinic: ClinicView, round_number: int) -> ClinicView:
+    """`export_problem` says whether an export is still bad."""
+    if clinic.last_problem is None or clinic.last_problem_round is None:
+        return clinic
+    is_past = clinic.last_problem_round < round_number - 1 or clinic.last_problem.startswith("bad_export")
+    return msgspec.structs.replace(clinic, last_problem=None, last_problem_round=None) if is_past else clinic
+
+
+def build_overview(status: Status, rounds: list[RoundSummary], fleet: FleetView, alarm: str) -> Overview:
+    clinics = [_drop_past_problem(clinic, status.round) for clinic in fleet.clinics]
     lineages_by_expert = defaultdict(list)
     for lineage in fleet.lineages:
         lineages_by_expert[lineage.expert].append(lineage)
     return Overview(
         status=status,
-        # The page shows only the last round's notices.
-        rounds=[*(msgspec.structs.replace(summary, notices=[]) for summary in rounds[:-1]), *rounds[-1:]],
+        alarm=alarm,
+        rounds=rounds,
         experts=[
             ExpertSummary(
                 expert=expert,
@@ -97,7 +109,11 @@ def build_overview(status: Status, rounds: list[RoundSummary], fleet: FleetView)
             for expert, lineages in lineages_by_expert.items()
         ],
         live_clinics=[clinic.name for clinic in fleet.clinics if clinic.state == "live"],
-        flagged_clinics=[clinic for clinic in fleet.clinics if clinic.state != "live" or clinic.last_problem],
+        flagged_clinics=[
+            clinic
+            for clinic in clinics
+            if clinic.state != "live" or clinic.last_problem or clinic.export_problem
+        ],
         under_replicated=fleet.under_replicated[:_MAX_LISTED_COUNT],
         problem_counts=fleet.problem_counts,
     )

@@ -37,7 +37,7 @@ function createFrame(width, height, ticks, format, transform = (value) => value)
   const [left, right, top, bottom] = [52, width - 10, 8, height - 20];
   const [lowest, highest] = [transform(ticks[0]), transform(ticks.at(-1))];
   const computeY = (value) => bottom - ((transform(value) - lowest) / (highest - lowest)) * (bottom - top);
-  const svg = createShape("svg", { viewBox: `0 0 ${width} ${height}`, role: "img" });
+  const svg = createShape("svg", { viewBox: `0 0 ${width} ${height}`, "aria-hidden": true });
   for (const tick of ticks) {
     const y = computeY(tick);
     svg.append(
@@ -51,15 +51,15 @@ function createFrame(width, height, ticks, format, transform = (value) => value)
 }
 
 // `series` is a list of {field, label, className}. `scale` is "zero", "fitted" or "logarithmic".
-export function createLineChart(rounds, series, format, scale) {
+export function createLineChart(width, rounds, series, format, scale) {
   const isPlotted = (value) => value !== null && (scale !== "logarithmic" || value > 0);
   const values = series.flatMap(({ field }) => rounds.map((round) => round[field])).filter(isPlotted);
   if (!values.length) return [createElement("p", { class: "muted" }, "No round has reported this yet.")];
   const [minimum, maximum] = [scale === "zero" ? 0 : Math.min(...values), Math.max(...values)];
   const { svg, left, right, computeY, addLabel } =
     scale === "logarithmic"
-      ? createFrame(420, 160, computeLogarithmicTicks(minimum, maximum), format, Math.log10)
-      : createFrame(420, 160, computeLinearTicks(minimum, maximum), format);
+      ? createFrame(width, 160, computeLogarithmicTicks(minimum, maximum), format, Math.log10)
+      : createFrame(width, 160, computeLinearTicks(minimum, maximum), format);
   const computeX = (index) => left + ((index + 0.5) / rounds.length) * (right - left);
   rounds.forEach(({ round }, index) => {
     if ((rounds.length - 1 - index) % Math.ceil(rounds.length / 8) === 0) addLabel(computeX(index), round);
@@ -80,11 +80,11 @@ export function createLineChart(rounds, series, format, scale) {
 }
 
 // One bar per expert, with one segment per cohort.
-export function createCohortChart(experts) {
+export function createCohortChart(width, experts) {
   if (!experts.length) return createElement("p", { class: "muted" }, "Shown while the ledger can commit.");
   const totals = experts.map(({ cohort_sizes }) => cohort_sizes.reduce((sum, size) => sum + size, 0));
   const ticks = computeLinearTicks(0, Math.max(4, ...totals));
-  const { svg, left, right, computeY, addLabel } = createFrame(660, 230, ticks, String);
+  const { svg, left, right, computeY, addLabel } = createFrame(width, 230, ticks, String);
   const slotWidth = (right - left) / experts.length;
   experts.forEach(({ expert, version, cohort_sizes, unmerged_count }, index) => {
     const x = left + index * slotWidth;

@@ -1,37 +1,19 @@
 // Polls /v1/overview and renders it.
 
 import { createCohortChart, createElement, createLineChart } from "./charts.js";
+import { moveGridFocus, renderClinics, renderDetails, renderFlagged } from "./clinics.js";
+import { formatBytes, formatCount, formatOptional, formatPercent, formatSeconds, formatState } from "./formats.js";
 
-const POLL_INTERVAL_MS = 2000;
+const POLL_INTERVAL_MS = 1000;
+const STALE_AFTER_MS = 2800;
 const REQUEST_TIMEOUT_MS = 10000;
-const MAX_TABLE_ROW_COUNT = 200;
-const STATE_REASONS = {
-  live: "",
-  unresponsive: "Connected, but answers no probe: paused, overloaded or cut off.",
-  disconnected: "No connection: the process is down or cannot reach the coordinator.",
-  never_connected: "Enrolled, but has not started yet.",
-  leaving: "Moving its replicas to other clinics before it leaves.",
-};
 
 let overview = null;
-let renderedClinicStates = "";
+let selectedName = null;
+let staleTimer = null;
+let renderedCharts = "";
 
 const getElement = (id) => document.getElementById(id);
-const formatCount = (count) => count.toLocaleString("en");
-const formatNumber = (value) => String(Number(value.toPrecision(3)));
-const formatPercent = (fraction) => `${formatNumber(100 * fraction)}%`;
-const formatState = (state) => state.replace("_", " ");
-const formatOptional = (value, format) => (value === null || value === undefined ? "–" : format(value));
-
-function formatBytes(byteCount) {
-  const exponent = Math.min(4, Math.floor(Math.log10(Math.max(1, byteCount)) / 3));
-  return `${formatNumber(byteCount / 1000 ** exponent)} ${["B", "kB", "MB", "GB", "TB"][exponent]}`;
-}
-
-function formatSeconds(seconds) {
-  if (seconds < 600) return `${formatNumber(seconds)} s`;
-  return seconds < 7200 ? `${Math.round(seconds / 60)} min` : `${formatNumber(seconds / 3600)} h`;
-}
 
 function createTile(label, value, detail, className = "") {
   return createElement(
@@ -51,7 +33,7 @@ function renderTiles({ status, rounds }) {
   const roundTile = createTile(
     `Round · ${status.phase}`,
     formatCount(status.round),
-    expectedCount ? `${formatCount(savedCount)} of ${formatCount(expectedCount)} saved` : "no saves expected",
+    expectedCount ? `${formatCount(savedCount)} of ${formatCount(expectedCount)} saved` : status.detail || "no saves expected",
   );
   roundTile.append(createElement("div", { class: "meter" }, progress));
   getElement("tiles").replaceChildren(
@@ -64,12 +46,13 @@ function renderTiles({ status, rounds }) {
     createTile(
       "Round time p99",
       formatOptional(last?.p99_s, formatSeconds),
-      last ? `unfinished clinics: ${formatCount(last.unfinished_clinic_count)}` : "no round has closed",
+      last ? `${formatCount(last.unfinished_clinic_count)} unfinished; ${formatOptional(last.inclusion_rate, formatPercent)} of updates merged`
+        : "no round has closed",
     ),
     createTile(
       "Accuracy",
-      formatOptional(rounds.findLast(({ accuracy }) => accuracy !== null)?.accuracy, formatPercent),
-      `${formatOptional(last?.inclusion_rate, formatPercent)} of updates merged`,
+      formatOptional(last?.accuracy, formatPercent),
+      last ? `mean of ${formatCount(last.accuracy_clinic_count)} clinics; ${formatCount(last.measured_clinic_count)} measured this round` : "",
     ),
     createTile(
       "Server share",
@@ -87,7 +70,7 @@ function renderTiles({ status, rounds }) {
 
 function renderCharts({ rounds, experts }) {
   const renderChart = (id, format, scale, ...series) =>
-    getElement(id).replaceChildren(...createLineChart(rounds, series, format, scale));
+    getElement(id).replaceChildren(...createLineChart(getElement(id).clientWidth, rounds, series, format, scale));
   renderChart(
     "time-chart", formatSeconds, "zero",
     { field: "p99_s", label: "p99", className: "primary" },
@@ -95,7 +78,7 @@ function renderCharts({ rounds, experts }) {
   );
   renderChart(
     "accuracy-chart", formatPercent, "fitted",
-    { field: "accuracy", label: "mean over clinics", className: "primary" },
+    { field: "accuracy", label: "mean of each clinic's latest", className: "primary" },
   );
   renderChart(
     "bytes-chart", formatBytes, "logarithmic",
@@ -105,53 +88,20 @@ function renderCharts({ rounds, experts }) {
   const routed = experts.filter(({ expert }) => typeof expert === "number");
   const cohortCount = routed.reduce((sum, { cohort_sizes }) => sum + cohort_sizes.length, 0);
   getElement("cohort-count").textContent = `${cohortCount} cohorts on ${routed.length} experts; clinics in each`;
-  getElement("experts").replaceChildren(createCohortChart(routed));
+  getElement("experts").replaceChildren(createCohortChart(getElement("experts").clientWidth, routed));
 }
 
-function renderClinics({ live_clinics, flagged_clinics }) {
-  const clinics = [
-    ...live_clinics.map((name) => [name, "live"]),
-    ...flagged_clinics.filter(({ state }) => state !== "live").map(({ name, state }) => [name, state]),
-  ].sort(([first], [second]) => (first < second ? -1 : 1));
-  // Rebuilding unchanged cells would close their tooltips.
-  const states = JSON.stringify(clinics);
-  if (states === renderedClinicStates) return;
-  renderedClinicStates = states;
-  const grid = getElement("clinics");
-  grid.style.setProperty("--cell-size", `${Math.min(32, Math.max(4, 300 / Math.sqrt(clinics.length)))}px`);
-  grid.replaceChildren(
-    ...clinics.map(([name, state]) => createElement("i", { class: state, title: `${name}: ${formatState(state)}` })),
-  );
-  getElement("clinic-legend").replaceChildren(
-    ...Object.keys(STATE_REASONS).flatMap((state) => {
-      const count = clinics.filter((clinic) => clinic[1] === state).length;
-      return count ? createElement("span", { class: state }, `${formatCount(count)} ${formatState(state)}`) : [];
-    }),
-  );
-}
-
-function renderFlagged({ flagged_clinics }) {
-  const filter = getElement("filter").value.toLowerCase();
-  const matches = flagged_clinics
-    .filter(({ name, state, last_problem }) =>
-      `${name} ${formatState(state)} ${last_problem ?? ""}`.toLowerCase().includes(filter))
-    .sort((first, second) => (second.absent_s ?? 0) - (first.absent_s ?? 0));
-  const rows = matches.slice(0, MAX_TABLE_ROW_COUNT).map((clinic) => {
-    const problem = clinic.last_problem ? `Round ${clinic.last_problem_round}: ${clinic.last_problem}` : "";
-    const cells = [
-      clinic.name,
-      createElement("span", { class: `badge ${clinic.state}` }, formatState(clinic.state)),
-      formatOptional(clinic.absent_s, formatSeconds),
-      `${STATE_REASONS[clinic.state]} ${problem}`,
-    ];
-    return createElement("tr", {}, ...cells.map((cell) => createElement("td", {}, cell)));
-  });
-  const hiddenCount = matches.length - rows.length;
-  if (hiddenCount || !rows.length) {
-    const text = hiddenCount ? `${formatCount(hiddenCount)} more; use the filter.` : "None.";
-    rows.push(createElement("tr", {}, createElement("td", { colspan: 4, class: "muted" }, text)));
-  }
-  getElement("flagged").replaceChildren(...rows);
+// The charts' values, for a keyboard or a screen reader.
+function renderTables({ rounds, experts }) {
+  const renderRows = (id, rows) => getElement(id).replaceChildren(
+    ...rows.map((cells) => createElement("tr", {}, ...cells.map((cell) => createElement("td", {}, String(cell))))));
+  renderRows("round-rows", rounds.toReversed().map((item) => [
+    item.round,
+    `${formatOptional(item.p50_s, formatSeconds)}, ${formatOptional(item.p99_s, formatSeconds)}`,
+    `${formatOptional(item.accuracy, formatPercent)} (${item.measured_clinic_count})`,
+    `${formatBytes(item.peer_bytes)}, ${formatBytes(item.server_bytes)}`,
+  ]));
+  renderRows("expert-rows", experts.map((item) => [item.expert, item.version, item.cohort_sizes.join(", "), item.unmerged_count]));
 }
 
 function renderNotices({ rounds, under_replicated, problem_counts }) {
@@ -169,10 +119,12 @@ function renderNotices({ rounds, under_replicated, problem_counts }) {
   );
 }
 
-function showConnection(label, className, message) {
+function showConnection(label, className, message, isStale = className !== "good") {
   Object.assign(getElement("connection"), { textContent: label, className: `badge ${className}` });
-  Object.assign(getElement("alert"), { textContent: message, hidden: !message });
-  getElement("fleet").classList.toggle("stale", className !== "good");
+  // A screen reader announces every assignment.
+  if (getElement("alert").textContent !== message) getElement("alert").textContent = message;
+  Object.assign(getElement("alert"), { className, hidden: !message });
+  getElement("fleet").classList.toggle("stale", isStale);
 }
 
 // A browser never sends the fragment to a server. It is removed so that it stays out of copied links.
@@ -183,42 +135,90 @@ function takeFragmentToken() {
   history.replaceState(null, "", location.pathname);
 }
 
+async function fetchJson(path) {
+  const token = sessionStorage.getItem("token");
+  const response = await fetch(path, {
+    headers: token ? { Authorization: `Bearer ${token}` } : {},
+    signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS),
+  });
+  return [response, await response.json()];
+}
+
+async function refreshDetails() {
+  const name = selectedName;
+  const [response, content] = await fetchJson(`v1/clinics/${encodeURIComponent(name)}`);
+  if (name === selectedName && response.ok) renderDetails(content);
+}
+
+function selectClinic(name) {
+  selectedName = name;
+  getElement("details-name").textContent = name;
+  getElement("details-facts").replaceChildren();
+  getElement("details").showModal();
+  refreshDetails().catch(() => {});
+}
+
+// A frozen coordinator fails no request, so only the age of its last answer shows it.
+function restartStaleTimer() {
+  clearTimeout(staleTimer);
+  const message = `The coordinator has not answered since ${new Date().toLocaleTimeString()}. This page is out of date.`;
+  staleTimer = setTimeout(() => showConnection("stale", "bad", message), STALE_AFTER_MS);
+}
+
 async function refreshPage() {
   takeFragmentToken();
   const token = sessionStorage.getItem("token");
   let response, content;
   try {
-    response = await fetch("v1/overview", {
-      headers: token ? { Authorization: `Bearer ${token}` } : {},
-      signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS),
-    });
-    content = await response.json();
+    [response, content] = await fetchJson("v1/overview");
   } catch (error) {
+    clearTimeout(staleTimer);
     return showConnection("offline", "bad", `The coordinator does not answer: ${error.message}`);
   }
-  getElement("login").hidden = response.status !== 401;
-  if (response.status === 401) {
+  restartStaleTimer();
+  const isRefused = [401, 403].includes(response.status);
+  getElement("login").hidden = !isRefused;
+  if (isRefused) {
     getElement("fleet").hidden = true;
-    return showConnection("token required", "warning", token ? "The coordinator refused this token." : "");
+    return showConnection("token required", "warning", token ? "The coordinator refused this token. It needs the scope monitor." : "");
   }
   if (!response.ok) return showConnection(formatState(content.error), "warning", content.message);
-  overview = content;
-  const { epoch, sequence, detail } = overview.status;
+  // The answer has no experts while their versions wait for a commit.
+  overview = { ...content, experts: content.experts.length ? content.experts : (overview?.experts ?? []) };
+  const { epoch, sequence } = overview.status;
   getElement("position").textContent = `epoch ${epoch} · ledger sequence ${formatCount(sequence)}`;
-  showConnection("connected", "good", detail);
-  for (const render of [renderTiles, renderCharts, renderClinics, renderFlagged, renderNotices]) render(overview);
+  if (overview.alarm) showConnection("training stopped", "bad", overview.alarm, false);
+  else showConnection("connected", "good", "");
   getElement("fleet").hidden = false;
+  for (const render of [renderTiles, renderClinics, renderFlagged, renderNotices]) render(overview);
+  const charts = JSON.stringify([overview.rounds, overview.experts, innerWidth]);
+  if (charts !== renderedCharts) for (const render of [renderCharts, renderTables]) render(overview);
+  renderedCharts = charts;
+  if (selectedName) refreshDetails().catch(() => {});
 }
 
 async function pollOverview() {
   try {
-    if (!document.hidden) await refreshPage();
+    if (document.hidden) restartStaleTimer();
+    else await refreshPage();
   } finally {
     setTimeout(pollOverview, POLL_INTERVAL_MS);
   }
 }
 
 getElement("filter").addEventListener("input", () => renderFlagged(overview));
+for (const id of ["clinics", "flagged"]) {
+  getElement(id).addEventListener("click", ({ target }) => target.value && selectClinic(target.value));
+}
+getElement("clinics").addEventListener("keydown", moveGridFocus);
+getElement("details").addEventListener("close", () => (selectedName = null));
+getElement("find").addEventListener("submit", (event) => {
+  event.preventDefault();
+  const text = getElement("find-name").value.trim().toLowerCase();
+  const names = [...getElement("clinics").children].map(({ value }) => value);
+  const name = names.find((other) => other.toLowerCase() === text) ?? names.find((other) => other.toLowerCase().includes(text));
+  if (name) selectClinic(name);
+});
 getElement("login").addEventListener("submit", (event) => {
   event.preventDefault();
   sessionStorage.setItem("token", getElement("token").value.trim());

@@ -1,0 +1,29 @@
+"""Keeps the coordinator informed of this clinic's software and the state of its exports."""
+
+from importlib.metadata import version
+
+import msgspec
+
+from peermoe.clinic.coordinator_link import CoordinatorLink
+from peermoe.data.exports import ExportSnapshot
+from peermoe.protocol.control import Health
+
+_SOFTWARE_VERSION = version("peermoe")
+
+
+class HealthReporter:
+    def __init__(self, link: CoordinatorLink, witness: str | None) -> None:
+        self._link = link
+        self._health = Health(_SOFTWARE_VERSION, witness)
+
+    def send_health(self) -> None:
+        self._link.send_message(self._health)
+
+    def handle_exports(self, snapshot: ExportSnapshot, is_training: bool) -> None:
+        self._health = msgspec.structs.replace(
+            self._health,
+            note_count=len(snapshot.train.texts),
+            exported_at=None if snapshot.modified_at is None else max(int(snapshot.modified_at), 0),
+            export_problem=snapshot.problem if is_training else None,
+        )
+        self.send_health()
