@@ -34,3 +34,36 @@ at most once per probe interval.
 **An expired certificate.** Following the runbook by hand showed another leak. TLS 1.3 delivers the coordinator's alert after the
 client's handshake, so it looked like a lost connection and was redialled every 0.3 s: 10.8 kB/s measured, or 38 MB an hour
 against an allowance of 2.5 MB. Rejections and refusals now back off to 5 minutes.
+
+## One limit at the link
+
+**Problem.** Each leak above got its own limit, and two more reached 13 to 20%: reads retried against peers that reset
+connections, and a coordinator in a crash loop, at 0.3 MB a restart on three clinics.
+
+**Requests.** The broadcast throttle depended on every caller asking, and lagged the meter by up to 1.2 s. A fixed quota had
+been rejected above. Credit has neither fault: the link charges each message that a round does not reserve, and asks for more
+when half is spent. A clinic's total may not exceed what remains for the others, so one flood takes at most about half.
+Repeats of `Held` are dropped instead of queued, because a late one could overtake the report of that blob's loss.
+
+**Restarts.**
+
+| Option | Verdict |
+|---|---|
+| Long restart delays in the systemd units | It depended on the service manager, and still exceeded small allowances. Removed. |
+| The coordinator stores its meter on its disk | The disk may be lost, and a standby does not have it. |
+| A ledger record of the use | It would move sequence numbers at arbitrary times. |
+| A field in each batch's header | Chosen. The shared parts' transfers are written ahead. |
+| The coordinator refuses clinics | The handshake is already paid for, and a stopped coordinator's resets count too. |
+| Each clinic has a fixed share for reconnections | It would delay a clinic's third restart while the network had megabytes to spare. |
+| A debt at the clinic, which the coordinator settles while it has room | Chosen. The clinic stores it, which also bounds its own crash loop. |
+
+Most of a restart was the reload of the shared parts, which now needs room in the allowance. A Hello goes only to an active
+coordinator and is compressed, and recovery reads only the batches that the local copy lacks.
+
+**Wrong guesses, all caught by the simulation's byte count.** The debt limit first came from the coordinator, which a crash
+loop never lets speak; it now follows from the genesis record. A settlement forgave attempts that no meter had seen; the
+clinic now reports them. The limit's floor of 16 KB was not deducted from the budget.
+
+**Reservation.** Rounds now measure 37 to 39 kB a clinic, with all 64 heads (8 and 60 clinics, 16 KB experts, no shared
+updates). The estimates are 10 KB a clinic, 2 KB a contribution, 4 KB a merge and 0.3 KB a head: 49 to 77 kB. Probes get at
+most 30% of the rest.

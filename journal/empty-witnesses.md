@@ -1,0 +1,37 @@
+# An empty witness does not vote
+
+**Problem.** Recovery asked a majority plus one, which covers one witness that forgot. With two wiped witnesses, a wiped
+coordinator and the only current witness paused, four witnesses answered and none had the last records: saves vanished, and
+a version got two digests. Two wiped witnesses also forget their promises, so they could give a superseded coordinator a
+majority again. The second fault was found by reading the first, and has a test of its own.
+
+**Decision.** A witness stores whether it is a voter, and a new database is not. A non-voter counts towards neither a
+recovery nor a commit. The active coordinator admits it once it has the log as of its return, and a majority of the voters
+has confirmed the epoch after that return.
+
+**Options for the three hard cases.**
+
+| Case | Option | Verdict |
+|---|---|---|
+| Two of five are wiped, so four voters never answer | Wait for ever | No. When every witness has answered, no other copy exists, so recovery proceeds. |
+| | Let three voters suffice if the fourth answer is an empty witness | Safe for one loss, but not for an empty and an old disk together. Rejected; it would only have spared a wait. |
+| Founding, when all are empty | Found if four empty witnesses answer | It cannot be told from four wiped witnesses and a paused fifth. |
+| | Require all five | Safe, and what `cluster up` does. It would break the documented start with four. |
+| | `join` creates a voter's database when it receives a founding key | Chosen. The key is handed out only until that witness first connects, so it has never voted. |
+| An old disk | Treat every restart as a loss | After three witnesses restart, saves would wait for all five. Rejected. |
+| | Keep the extra promise | Chosen. One old disk is covered beside any number of empty ones. Two look exactly like two slow witnesses. |
+
+A database of the first release is a voter if it has a batch.
+
+**A wrong guess.** We first thought that admission closed every hole. But two witnesses can promise to a candidate, lose
+their disks, be admitted by the old coordinator and help it commit, all before the candidate's quorum is complete. Expiring
+promises after 10 s would have narrowed that. Recovery now asks for the positions in a second poll, after the quorum has
+promised, which needs no clock and costs one round trip.
+
+**What the simulation needed.** Random ledger schedules took 685 seeds to catch an empty witness that votes. A system action
+that builds the whole situation (`wipe_witnesses`) catches it on the first.
+
+**The genesis hash.** The first batch was compressed with zlib level 0, whose block boundaries differ between builds, and
+each coordinator derived its hash anew. Writing the stored blocks by hand would have helped only new networks, and any new
+field of the record would still have changed the hash. Now the chain's own first batch is authoritative and is compared by
+its decoded record, and batch format 2 hashes content before compression.
