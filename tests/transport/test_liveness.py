@@ -117,9 +117,26 @@ def test_coordinator_withholds_verdicts_while_nobody_answers():
     node.world.run_until(10)
     assert not changes
     node.process.run_function(targets[1].lease.renew)
-    node.world.run_until(10.1)
+    node.world.run_until(13)
     assert targets[0].stall_times
     assert not targets[1].stall_times
+
+
+def test_byte_from_just_before_a_partition_does_not_condemn_a_probed_clinic():
+    node = Node(COORDINATOR_POLICY)
+    probed, other = node.add_target(), node.add_target(None, 0)
+    node.world.run_until(0.21)
+    assert probed.lease.probed_at
+    node.process.run_function(other.lease.renew)
+    node.world.run_until(3)
+    assert not probed.stall_times
+
+
+def test_lease_of_a_paused_clinic_expires_in_half_a_second():
+    node = Node(COORDINATOR_POLICY)
+    paused, _ = node.add_target(), node.add_target(ROUND_TRIP_S, 0)
+    node.world.run_until(0.7)
+    assert paused.stall_times
 
 
 def run_pool(dial_node, use_pool):

@@ -101,8 +101,8 @@ class BlobExchange:
         if transfer := self._find_complete(key, priority):
             return transfer
         if (transfer := self._downloads.get(key)) is None:
-            if size > self._max_blob_bytes:
-                message = f"{size} bytes exceed the limit of {self._max_blob_bytes}"
+            if not 0 <= size <= self._max_blob_bytes:
+                message = f"the size {size} is not between 0 and {self._max_blob_bytes} bytes"
                 raise RefusalError("blob_too_large", message)
             transfer = self._downloads[key] = Transfer(digest, size, priority, None, access_key)
             # The first callback, so that any other may start the same transfer again.

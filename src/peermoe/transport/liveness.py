@@ -295,15 +295,8 @@ class FailureDetector:
                 lease.repeat_probe()
         self._detect_overload(now, sum(lease.is_probe_delivered for lease in suspects))
         overdue = [lease for lease in suspects if lease.silence_s > self._compute_limit(lease, now)]
-        if overdue and policy.suspects_own_link and self.heard_at <= min(map(_get_probe_time, overdue)):
-            # One answer proves that the link works, so a few probes a tick are enough.
-            unprobed = (lease for lease in self.leases if lease.probed_at is None)
-            for lease in list(itertools.islice(unprobed, _MIN_OVERLOAD_COUNT)):
-                self.probe_lease(lease)
-            for lease in overdue:
-                if lease.silence_s >= (lease.close_after_s or _DEFAULT_CLOSE_S):
-                    self._expire_lease(lease)
-            return
+        if policy.suspects_own_link:
+            overdue = self._exclude_unproven(now, suspects, overdue)
         for lease in overdue:
             if lease in self._probed:
                 del self._probed[lease]
@@ -312,6 +305,25 @@ class FailureDetector:
                 lease.target.handle_stall()
                 if lease.on_change:
                     lease.on_change(False)
+
+    def _exclude_unproven(self, now: float, suspects: list[Lease], overdue: list[Lease]) -> list[Lease]:
+        """A verdict needs proof that this node's link worked: a byte from anyone, well after the probe."""
+        proven_until = self.heard_at - self._policy.margin_s / 2
+        if any((lease.probed_at or 0.0) > proven_until for lease in suspects):
+            # One answer is enough, so only a few more probes are sent in each tick.
+            unprobed = (lease for lease in self.leases if lease.probed_at is None)
+            for lease in list(itertools.islice(unprobed, _MIN_OVERLOAD_COUNT)):
+                self.probe_lease(lease)
+        proven = []
+        for lease in overdue:
+            if (probed_at := lease.probed_at or 0.0) <= proven_until:
+                proven.append(lease)
+            elif now - probed_at >= (lease.close_after_s or _DEFAULT_CLOSE_S):
+                self._expire_lease(lease)
+            else:
+                # When the link returns, this answer needs as long as the first one.
+                lease.silence_s = self._policy.margin_s / 2 + lease.round_trip_s
+        return proven
 
     def _detect_overload(self, now: float, suspect_count: int) -> None:
         if suspect_count >= _MIN_OVERLOAD_COUNT:
@@ -328,7 +340,3 @@ class FailureDetector:
             limit_s += _RETRANSMISSION_S + lease.round_trip_s
             is_excused = self._is_uplink_congested()
         return limit_s * _OVERLOAD_FACTOR if is_excused else limit_s
-
-
-def _get_probe_time(lease: Lease) -> float:
-    return lease.probed_at or 0.0

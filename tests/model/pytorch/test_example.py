@@ -66,6 +66,7 @@ def test_checkpoint_of_one_clinic_spreads_through_peers(start_cluster, tmp_path,
             np.testing.assert_array_equal(tensor, expected.float().numpy())
         assert cluster.wait_for_json(name, "/v1/experts/shared")["version"] == 0
     name = cluster.clinic_names[0]
+    cluster.wait_for_response(name, "/v1/model?scope=personal")
     shared = safetensors.numpy.load(cluster.send_request(name, "GET", "/v1/experts/shared/weights").body)
     assert "embedding.weight" not in shared
     for scope in ("personal", "shared"):
