@@ -88,3 +88,81 @@ Both federated baselines use the product's model, so the new defaults changed th
 
 Without clipping of expert deltas, 5% of clinics sending 100-fold updates drive values past the codec's limit of 1e12 on all three seeds. That run has
 no score and was removed from the benchmark.
+
+# The second tuning
+
+**Problem.** On 1,000 short, noisy rows the model was 2.3 points behind pooled regression, lost up to 3.9 points with more rounds, and had a calibration error of up
+to 0.34. On `iid` it was 1.4 behind FedAvg. Everything here is measured in the simulator, on seeds 0 to 6 of all three generators and a fifth of BANKING77's training
+queries. The second generator is therefore no longer independent of the settings. Most figures are single runs, so differences under 0.3 are noise.
+
+## Large networks
+
+| Each change by itself; 60 clinics, round 24 | First generator, `iid` | Second, `skew` |
+|---|---|---|
+| None | 75.5 | 87.7 |
+| Prior variance follows the weight: shared layer and general expert | 75.7 | 88.4 |
+| A routed expert's follows the general expert's weight | 77.0 | 88.4 |
+| A routed expert's follows its own weight | 75.9 | 87.7 |
+| **All three** | 77.4 | 88.9 |
+| **Steps x 0.7 with half the proximal term** | 76.3 | 87.6 |
+| All of these, **with squared weights** | 78.2 | 89.4 |
+| No bigrams (kept for real text) | 76.5 | 88.8 |
+| Five solver iterations | 75.6 | 87.8 |
+
+| 200 clinics, round 40; points against the settings of the moment | First generator, `iid` | Second, `conflict` |
+|---|---|---|
+| All 64 experts in every round (too many bytes) | +0.8 | +0.6 |
+| **Every clinic in the shared sample, and 2 to 3% held out instead of 5%** | +0.3 to +0.4 | +0.6 |
+| **Steps anneal to 30%** | +0.2 | +0.4 |
+| Contributions from three notes instead of five (rejected for privacy) | -0.2 and +0.2 | +0.2 |
+| **Experts take turns, with counts scaled for skipped rounds** | +0.1 | |
+| Proximal term x 2; x 0.4 | 0.0; -0.9 | 0.0; -0.1 |
+| Shared momentum 0.85 | -0.2 | |
+| Stronger relevance | 0.0 | -0.1 |
+| Priors allowed 3 times weaker | 0.0 | |
+| **Personal shifts of single topics** | 0.0 | +0.7 |
+
+On 24 clinics under conflict, where groups are rarely found, the shifts gain 2.2 points on the second generator and 5.5 on the first.
+
+Wrong guesses:
+
+- *With ordered labels, one direction is enough.* It makes the solver four times smaller and gains 0.4 on the first generator, but costs 0.9 on the second. A variance of
+  0.08 for the other directions costs 3.0 on the first. The variance now comes from a correspondence analysis of the labels, and the small solver runs only if it is under 0.003.
+  The old estimate, from the weights, found no order at all in short rows.
+- *Large clinics are underweighted in routed experts, because they train few of theirs in a round.* They are, but correcting it gains 0.1.
+
+## Short, noisy rows
+
+| Change, in order | Text | With columns | Calibration error, worst seed |
+|---|---|---|---|
+| Release 0.1 | 51.3 | 56.1 | 0.34 |
+| Relevance, quantile terms, 20% validation notes for 16 rounds | 51.5 | 59.0 | 0.19 |
+| A noise margin for the few validation notes that remain; offsets need 4 nats instead of 1 | 51.9 | 59.0 | 0.09 |
+| Variance for the other label directions under noise | 52.3 | 59.3 | 0.08 |
+| Relevance fades under noise; routed experts average over more rounds | 52.6 | 59.4 | 0.07 |
+| *The same on six seeds* | 53.0 | 60.2 | 0.06 |
+| Routed priors up to 11 times stronger under noise | 53.5 | 60.6 | 0.05 |
+| *Seven seeds:* a small network starts with strong priors; annealing | 53.7 | 61.2 | 0.07 |
+| Pooled regression, tuned on the test rows (five and four seeds) | 53.0 | 60.0 | |
+
+Wrong guess: that TF-IDF's length normalisation was the regression's advantage. Pooled fits of the model's own terms gained 0 to 0.5 from it.
+
+On the 207 labelled visits of the MIMIC-IV-ED demo (4 clinics, two five-fold splits; standard error 3.4 points), the model has 59.7% against the tuned regression's 59.9% on
+complaints alone, and 58.0% against 59.7% with vital signs. Its under-triage is 21.9% against 22.0%, and 29.0% against 30.6%. With vital signs, round 4 was 2.2 points better than round 40.
+
+## A changed practice
+
+A clinic's exports keep its old notes, which outnumber the new ones: ten rounds after a change it served 42.4% instead of 77.7%. Noting when each note arrived would be lost in a restart,
+so the order of the rows stands for time, unless neighbouring labels show that the export is sorted. A chi-square scan over the last rows finds the change. At a threshold of
+5 standard deviations it fired at none of 600 unchanged clinics and at 209 of 234 changed ones; at 4, at 6 and 218. The clinic then served 73.6%.
+
+## The FedAvg baseline
+
+It shares every change to the model. Momentum 0.5 without annealing beat 0.85 with it by 0.1 on `iid` and 0.6 under conflict. Wrong guess: that its fine-tuning had been tuned
+enough. One Newton step cannot shift a topic by a level. With converged shifts it went from 82.9% to 87.2% under conflict on the second generator, part of which is the better gate,
+and the product then adopted the shifts. No method can lead that by 5 points: the model reaches about 91% without any conflict. The benchmark reports both fine-tunings.
+
+## CPU
+
+A clinic of 341 notes takes 14.2 ms a round instead of 21.0 for selection, training, the shared update, personalisation and evaluation; training alone 6.2 instead of 11.2 (one run
+each, first generator). The gains come from one gather for all routed experts and from the smaller solver.

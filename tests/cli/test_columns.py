@@ -8,6 +8,7 @@ import pytest
 from benchmarks.short_rows import COLUMNS, write_data_directory
 from tests.support.cluster import LocalCluster
 from tests.support.commands import run_peermoe
+from tests.support.deployment import Deployment
 
 CLINIC = "site-0000"
 RECORD = dict(zip(COLUMNS, ["cough", 50, "walk in", 98.1, 80, 17, 98, 134, 76, 3], strict=True))
@@ -79,3 +80,19 @@ def test_evaluate_agrees_with_predict_for_a_clinic_and_its_export(cluster):
             1 - sum(p in ("1", "2") for p in urgent) / len(urgent)
         )
     assert f"Accuracy           {result['accuracy']:.1%}" in run_peermoe("evaluate", *arguments).stdout
+
+
+def test_join_refuses_other_columns_and_by_default_takes_those_of_the_network(tmp_path):
+    columns = ("--text-column", "complaint", "--text-column", "heartrate")
+    with Deployment(tmp_path, *columns, clinic_count=3) as deployment:
+        deployment.start_coordinator()
+        name = deployment.clinic_names[0]
+        token = deployment.invite_clinics(f"--witness=witness-1={name}")[name]
+        assert "'complaint'" in deployment.join_clinic(name, token, expected_code=2).stderr
+        (tmp_path / "data" / name / "test.csv").unlink()
+        (tmp_path / "data" / name / "train.csv").write_text(
+            "Heart Rate,complaint,sbp,label\n90,cough,120,4\n"
+        )
+        refusal = deployment.join_clinic(name, token, *columns[:3], "sbp", expected_code=2).stderr
+        assert "are ['complaint', 'sbp'], but this network's are ['complaint', 'heartrate']" in refusal
+        assert f"Enrolled {name}" in deployment.join_clinic(name, token).stdout
