@@ -38,9 +38,9 @@ class Exchange:
 
 
 @contextlib.asynccontextmanager
-async def open_model(directory, chains, downlink_bytes_per_s=1000):
+async def open_model(directory, chains, downlink_bytes_per_s=1000, resident_count=1):
     tasks, exchange = TaskOwner(), Exchange(chains.blobs)
-    store = chains.open_store(directory)
+    store = chains.open_store(directory, resident_count)
     model = LocalModel(store, exchange, Mock(), tasks, HOST_ENVIRONMENT, downlink_bytes_per_s)
     model.handle_welcome({expert: head.version for expert, head in chains.heads.items()})
     model.handle_heads(chains.heads.values())
@@ -97,3 +97,22 @@ async def test_restarted_clinic_predicts_only_once_every_expert_has_reached_its_
             model.load_version(3)
         await exchange.deliver_until(lambda: model.is_caught_up)
         await model.wait_until_readable({3: 1})
+
+
+@pytest.mark.parametrize("is_requested", [False, True])
+async def test_small_experts_that_are_not_trained_wait_for_the_closing_or_a_request(tmp_path, is_requested):
+    chains = Chains(4096)
+    async with open_model(tmp_path, chains, 1e6, resident_count=100) as (model, exchange):
+        await exchange.deliver_until(lambda: model.is_caught_up)
+        model.set_priorities([0])
+        model.handle_heads([chains.commit_version(expert) for expert in range(3)])
+        assert await exchange.deliver_until(lambda: model.get_version(0) == 1) == 1
+        assert exchange.transfers == []
+        if is_requested:
+            request = asyncio.ensure_future(model.wait_until_readable({2: 1}))
+            await exchange.deliver_until(request.done)
+            await request
+        else:
+            model.report_when_current(1)
+            await exchange.deliver_until(lambda: model.current_round == 1)
+        assert model.get_version(2) == 1

@@ -42,7 +42,7 @@ async def export_model(node: ClinicNode, is_personal: bool) -> Export:
     for expert in sorted(set(node.model.experts) - tensors.keys()):
         served = await node.model.read_version(expert)
         tensors[expert], versions[expert] = served.tensors, served.version
-    personal = await node.training.run_trainer(node.training.trainer.export_personal) if is_personal else None
+    personal = await node.training.export_personal() if is_personal else None
     shared = tensors.pop(SHARED)
     return Export(list_model_file_parts(node.spec, shared, tensors, personal, versions), own_cohorts)
 

@@ -71,6 +71,7 @@ class Training:
         self._exports = exports
         self._health = health
         self._test_notes: Notes | None = None
+        self._personal: Tensors | None = None
         self._used_experts: Collection[int] = model.experts
         self._update_job_count = 0
         self._updates_done = Signal()
@@ -92,6 +93,12 @@ class Training:
 
     async def reload_notes(self) -> None:
         await self.run_trainer(self._poll_exports)
+
+    async def export_personal(self) -> Tensors:
+        """While the trainer is busy, return the parts as they were when it last personalised."""
+        if self.watchdog.is_busy and self._personal is not None:
+            return self._personal
+        return await self.run_trainer(self._copy_personal)
 
     async def select_experts(self, round_number: int, shared: Tensors) -> Selection:
         def select() -> Selection:
@@ -171,6 +178,8 @@ class Training:
             # A failed download is reported by the model, and need not concern this clinic's notes.
             with contextlib.suppress(RefusalError):
                 await model.wait_until_current(model.experts, is_urgent=False)
+        else:
+            await model.wait_for_quick_refresh()
         if not self.is_enabled:
             return None, MatchReport()
         await model.wait_until_current(())
@@ -182,6 +191,9 @@ class Training:
             snapshot = Snapshot(model.load_version) if closing.refreshes_all else self._create_snapshot()
             shared, load_expert, report = snapshot[SHARED].tensors, _create_loader(snapshot), MatchReport()
             self.trainer.personalise_model(closing.round, shared, load_expert)
+            # Only an export needs them, and it reports the failure.
+            with contextlib.suppress(Exception):
+                self._copy_personal()
             if closing.signature_request:
                 signatures = self.trainer.compute_signatures(shared, load_expert)
                 report = create_signature_report(
@@ -217,6 +229,10 @@ class Training:
         """An expert that is only read may lag, so that no backlog of steps delays the round."""
         model = self._model
         return Snapshot(lambda e: model.load_version(e) if e in trained else model.load_recent_version(e))
+
+    def _copy_personal(self) -> Tensors:
+        self._personal = {name: np.array(tensor) for name, tensor in self.trainer.export_personal().items()}
+        return self._personal
 
     def _poll_exports(self) -> None:
         snapshot = self._exports.poll_notes() if self._exports else None

@@ -26,6 +26,10 @@ class TrainerWatchdog:
         self._changed = Signal()
 
     @property
+    def is_busy(self) -> bool:
+        return self._job_count > 0
+
+    @property
     def is_hung(self) -> bool:
         """Its result would be refused as stale, so no round should wait for it."""
         return self.is_overdue and self._round_number - self._started_round > MAX_STALENESS

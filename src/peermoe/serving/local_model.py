@@ -24,6 +24,7 @@ from peermoe.serving.weights import WeightStore
 _HEAD_TIMEOUT_S = 1.0
 # Downloads in flight take about this long.
 _WINDOW_S = _HEAD_TIMEOUT_S
+_MAX_DEFERRAL_S = 3 * _WINDOW_S
 _MIN_RETRY_S = 0.25
 _MAX_RETRY_DOUBLINGS = 5
 # After this many failures in a row, nothing waits for the download. It is still retried.
@@ -76,6 +77,9 @@ class LocalModel:
         self._round_started_at = -math.inf
         # Whether the downlink needs longer for one step of every expert than a round takes.
         self._is_overloaded = False
+        # Whether background downloads wait for the round's end, and the timer that limits their wait.
+        self._is_deferring = False
+        self._deferral_timer: asyncio.TimerHandle | None = None
         self.heads: Mapping[int, Head] = self._planner.heads
         self._common = [expert for expert in self.experts if expert < 0]
         self._priorities: list[int] = []
@@ -136,6 +140,10 @@ class LocalModel:
         now, step_bytes = self._loop.time(), sum(head.step_size for head in self.heads.values())
         self._is_overloaded = step_bytes > (now - self._round_started_at) * self._downlink_bytes_per_s
         self._round_started_at, self._attempt_count = now, 0
+        self._end_deferral()
+        # A quick refresh gains nothing from overlapping with the merges, and would take their CPU time.
+        is_quick = self._store.has_small_experts and step_bytes <= self._planner.window_bytes
+        self._is_deferring = is_quick and self.is_caught_up and bool(experts)
         self._downloader.upcoming_experts = sorted(upcoming)
         self._replace_priorities(experts)
 
@@ -154,6 +162,7 @@ class LocalModel:
 
     def report_when_current(self, round_number: int) -> None:
         """Tell the coordinator once every head that is known now is served."""
+        self._end_deferral()
         if len(self.heads) == len(self.experts):
             self._closed_rounds.append((round_number, self.list_known_versions()))
             self._report_versions()
@@ -165,6 +174,14 @@ class LocalModel:
             for expert in (*self._common, *experts)
         }
         await self.wait_for_versions(versions, is_urgent=is_urgent)
+
+    async def wait_for_quick_refresh(self) -> None:
+        """Give a small model's deferred refresh a moment, so that it does not run into the next round."""
+        planner = self._planner
+        if self._store.has_small_experts:
+            await self._changed.wait_until(
+                lambda: planner.stale.keys() <= planner.failure_counts.keys(), _WINDOW_S
+            )
 
     async def wait_for_bases(self, experts: Collection[int], is_used: Callable[[int, int], bool]) -> None:
         """Wait for the heads of `experts`, or if those are far, for versions that are valid bases.
@@ -249,6 +266,8 @@ class LocalModel:
                 required = dict.fromkeys(() if self.is_caught_up else self.experts, 0) | dict(min_versions)
                 return [e for e, version in required.items() if self.get_version(e) < max(version, 0)]
 
+            if list_missing():
+                self._end_deferral()
             missing = await self._wait_briefly(list_missing)
             self.check_caught_up()
             if missing:
@@ -353,16 +372,27 @@ class LocalModel:
 
     def _advance_refresh(self) -> None:
         self._is_advance_scheduled = False
-        # A full downlink delays the acknowledgements of uploads, and this refresh cannot keep up anyway.
-        others = () if self._is_overloaded and self.is_uploading() else self._planner.stale
-        for update in self._planner.take_updates(
-            [*self._common, *self._waiter_counts, *self._priorities],
-            [*self._downloader.upcoming_experts, *others],
-        ):
+        urgent = [*self._common, *self._waiter_counts, *self._priorities]
+        for update in self._planner.take_updates(urgent, self._list_background()):
             self._downloader.start_update(update)
         self.is_caught_up = self.is_caught_up or min(map(self.get_version, self.experts)) >= 0
         self._report_versions()
         self._changed.notify_waiters()
+
+    def _list_background(self) -> list[int]:
+        if self._is_deferring:
+            if self._planner.stale and self._deferral_timer is None:
+                self._deferral_timer = self._loop.call_later(_MAX_DEFERRAL_S, self._end_deferral)
+            return []
+        # A full downlink delays the acknowledgements of uploads, and this refresh cannot keep up anyway.
+        others = () if self._is_overloaded and self.is_uploading() else self._planner.stale
+        return [*self._downloader.upcoming_experts, *others]
+
+    def _end_deferral(self) -> None:
+        if self._deferral_timer:
+            self._deferral_timer.cancel()
+        self._is_deferring, self._deferral_timer = False, None
+        self._schedule_advance()
 
     def _finish_update(self, update: Update, error: RefusalError | None) -> None:
         expert, planner = update.head.expert, self._planner
