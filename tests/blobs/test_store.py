@@ -242,7 +242,7 @@ async def test_released_file_outlives_its_committed_pin(tmp_path):
 
 @pytest.mark.parametrize("is_suspended", [True, False])
 async def test_write_times_out_only_while_the_process_runs(tmp_path, monkeypatch, is_suspended):
-    monkeypatch.setattr("peermoe.blobs.store._WRITE_TIMEOUT_S", 0.4)
+    monkeypatch.setattr("peermoe.blobs.store.OPERATION_TIMEOUT_S", 0.4)
     entry, may_finish, disk_usage = create_entry(10), threading.Event(), shutil.disk_usage
     monkeypatch.setattr("shutil.disk_usage", lambda path: may_finish.wait() and disk_usage(path))
     async with open_store(tmp_path) as store:

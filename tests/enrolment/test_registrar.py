@@ -87,7 +87,7 @@ class Network:
 
 @pytest.fixture
 def network(tmp_path, monkeypatch):
-    monkeypatch.setattr(registrar, "_POLL_S", 0)
+    monkeypatch.setattr(registrar, "POLL_S", 0)
     return Network(tmp_path)
 
 

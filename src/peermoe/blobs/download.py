@@ -6,6 +6,7 @@ from typing import Final, NamedTuple, Protocol
 
 from peermoe.blobs.access import PUBLIC, is_expected_content
 from peermoe.blobs.messages import Fetch, Sources
+from peermoe.durations import OPERATION_TIMEOUT_S
 from peermoe.errors import RefusalError
 from peermoe.runtime.tasks import Signal, Worker
 from peermoe.runtime.timeouts import Countdown
@@ -24,7 +25,6 @@ _FORWARD_BYTES: Final = 32 << 10
 _RETRY_TICKS: Final = 5
 # A source that answers with one of these codes is alive, so it is asked again for this long.
 _TEMPORARY_CODES: Final = ("busy", "no_progress")
-_TEMPORARY_TIMEOUT_S: Final = 20.0
 _NO_UPSTREAM: Final = Sources()
 
 
@@ -157,7 +157,7 @@ class Transfer:
                     if error.code == "not_found" and not source.upstream.holders:
                         code = error.code
             if countdowns is None or self.received > received:
-                countdowns = Countdown(retry_s), Countdown(_TEMPORARY_TIMEOUT_S)
+                countdowns = Countdown(retry_s), Countdown(2 * OPERATION_TIMEOUT_S)
             if [countdown.has_expired() for countdown in countdowns][is_temporary]:
                 self.fail(RefusalError(code, f"cannot fetch blob {self.digest}: {reason}"))
                 return

@@ -6,7 +6,6 @@ from collections import Counter
 from collections.abc import Awaitable, Callable, Iterator, Sequence
 from dataclasses import dataclass
 from functools import partial
-from typing import Final
 
 import numpy as np
 
@@ -15,6 +14,7 @@ from peermoe.blobs.download import SMALL_BLOB_BYTES, Source, Transfer, list_sour
 from peermoe.blobs.messages import Fetch, OfferedBlob, Priority, Sources
 from peermoe.blobs.offer import Offer as Offer
 from peermoe.blobs.offer import TransferFlow
+from peermoe.durations import DEFERRAL_S
 from peermoe.errors import RefusalError
 from peermoe.runtime.tasks import TaskOwner, Worker
 from peermoe.transport.connection import BulkData, Connection
@@ -23,9 +23,6 @@ from peermoe.transport.endpoint import Endpoint
 # Returns the verified blob with a digest from this node's memory or disk, or None.
 LocalReader = Callable[[str], Awaitable[bytes | memoryview | None]]
 _Key = tuple[str, int, bytes]
-
-# An unused blob stays cached for two of these periods, and a relay waits for another for one or two.
-_SWEEP_S: Final = 2.5
 
 
 @dataclass(slots=True)
@@ -213,7 +210,9 @@ class BlobExchange:
     async def _sweep_periodically(self) -> None:
         progress: dict[_Key, int] = {}
         while True:
-            await asyncio.sleep(_SWEEP_S)
+            # An unused blob stays cached for two of these periods, and a relay waits for another for one or
+            # two.
+            await asyncio.sleep(DEFERRAL_S)
             self._trim_cache()
             # Stale routes can make two relays fetch from each other. Their requesters then go on.
             relayed = {key: transfer for key, transfer in self._downloads.items() if _is_relayed(transfer)}
@@ -226,7 +225,7 @@ class BlobExchange:
             progress = {key: transfer.received for key, transfer in relayed.items()}
 
     def _trim_cache(self) -> None:
-        oldest = self._loop.time() - 2 * _SWEEP_S
+        oldest = self._loop.time() - 2 * DEFERRAL_S
         while self._cache:
             key, cached = next(iter(self._cache.items()))
             if self._cached_bytes <= self._cache_bytes and cached.used_at > oldest:

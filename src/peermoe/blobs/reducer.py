@@ -15,6 +15,7 @@ from peermoe.blobs.plan import SumNode, Term, compute_plan_hash
 from peermoe.blobs.running_sums import RunningSums
 from peermoe.blobs.store import compute_digest
 from peermoe.blobs.update_codec import UpdateCodec, UpdateSum
+from peermoe.durations import POLL_S, STALL_S
 from peermoe.errors import RefusalError
 from peermoe.runtime.crash_points import reach_crash_point
 from peermoe.runtime.tasks import TaskOwner, Worker, discard_futures
@@ -27,8 +28,6 @@ T = TypeVar("T")
 # The code of a refusal whose message is the id of a contribution that no holder delivers.
 UNAVAILABLE_CODE = "contribution_unavailable"
 
-# A result stays in memory for the other roots until none has downloaded from it for this long.
-_RETENTION_S = 3.0
 # Contributions are summed in batches of this size, while the next batch is read.
 _BATCH_BYTES = 6 << 20
 # Sums of contributions are bound by the CPU, so running many at once would only multiply their memory.
@@ -187,7 +186,8 @@ class Reducer:
         future = self._results[key]
         try:
             future.set_result(await self._compute_encoded_sum(node))
-            await asyncio.sleep(_RETENTION_S)
+            # A result stays in memory for the other roots until none has downloaded from it for this long.
+            await asyncio.sleep(STALL_S + POLL_S)
         except RefusalError as error:
             future.set_result(error)
         finally:
@@ -217,7 +217,7 @@ async def _withdraw_idle_offer(offer: Offer, registration: contextlib.ExitStack)
         served_bytes = -1
         while offer.served_bytes > served_bytes:
             served_bytes = offer.served_bytes
-            await asyncio.sleep(_RETENTION_S)
+            await asyncio.sleep(STALL_S + POLL_S)
 
 
 def _split_batches(terms: Sequence[Term]) -> list[list[Term]]:

@@ -14,6 +14,7 @@ from typing import Annotated, NamedTuple
 import msgspec
 from blake3 import blake3
 
+from peermoe.durations import DEFERRAL_S, OPERATION_TIMEOUT_S
 from peermoe.environment import HOST_ENVIRONMENT, Environment
 from peermoe.errors import InputError, RefusalError
 from peermoe.runtime.tasks import Signal, TaskOwner
@@ -33,13 +34,9 @@ CREATE TABLE blobs (digest TEXT PRIMARY KEY, size INTEGER, content BLOB)
 _MAX_INLINE_BYTES = 48 << 10
 # Left free so that releases and the witness's log can still be written.
 _RESERVED_BYTES = 16 << 20
-# A commit that takes longer is refused, so that the sender turns to another holder. It may still complete.
-_WRITE_TIMEOUT_S = 10.0
 _MIN_WRITE_BYTES_PER_S = 2 << 20
 # Any other error of a read, such as EMFILE or EACCES, says nothing about the stored bytes.
 _DAMAGE_ERRNOS = (errno.ENOENT, errno.EIO, errno.EBADMSG, errno.EUCLEAN)
-# A release waits this long for a put whose commit it can share.
-_RELEASE_DELAY_S = 2.0
 _MIN_SCRUB_PERIOD_S = 30.0
 _SCRUB_BYTES_PER_S = 2 << 20
 
@@ -176,7 +173,8 @@ class BlobStore:
 
     async def _commit_writes(self) -> None:
         while await self._queued.wait_until(lambda: self._puts or self._releases):
-            await self._queued.wait_until(lambda: self._puts, _RELEASE_DELAY_S)
+            # A release waits this long for a put whose commit it can share.
+            await self._queued.wait_until(lambda: self._puts, DEFERRAL_S)
             puts, self._puts = self._puts, []
             releases, self._releases = self._releases, set()
             freed = self.sizes.keys() - {pin.digest for pin in self.pins} if releases else set()
@@ -187,7 +185,9 @@ class BlobStore:
                 entry.pin.digest: entry.data for entry in entries if entry.pin.digest not in self.sizes
             }
             used_bytes = sum(self.sizes.values())
-            timeout_s = _WRITE_TIMEOUT_S + sum(map(len, new_blobs.values())) / _MIN_WRITE_BYTES_PER_S
+            # A commit that takes longer is refused, so that the sender turns to another holder. It may still
+            # complete.
+            timeout_s = OPERATION_TIMEOUT_S + sum(map(len, new_blobs.values())) / _MIN_WRITE_BYTES_PER_S
             timer = Timer(timeout_s, lambda: self._stalled.set_result(None))
             error = await self._writer.run_function(
                 self._write_batch, releases, freed, entries, new_blobs, used_bytes

@@ -6,6 +6,7 @@ from typing import NamedTuple
 from peermoe.blobs.codec import Buffer
 from peermoe.clinic.node import ClinicNode
 from peermoe.clinic.request_limit import HEAD_BYTES, MESSAGE_BYTES
+from peermoe.durations import STALL_S
 from peermoe.errors import RefusalError
 from peermoe.model.export import list_model_file_parts
 from peermoe.model.protocol import SHARED, Tensors
@@ -13,8 +14,6 @@ from peermoe.protocol.control import Head, ListSharedHeads, SharedHeads
 from peermoe.runtime.timeouts import limit_running_time
 
 logger = logging.getLogger(__name__)
-
-_LISTING_TIMEOUT_S = 2.0
 
 
 class Export(NamedTuple):
@@ -49,5 +48,5 @@ async def export_model(node: ClinicNode, is_personal: bool) -> Export:
 
 async def _list_largest_heads(node: ClinicNode) -> list[Head]:
     byte_count = MESSAGE_BYTES + HEAD_BYTES * len(node.model.experts)
-    async with limit_running_time(_LISTING_TIMEOUT_S):
+    async with limit_running_time(STALL_S):
         return (await node.context.link.call_coordinator(ListSharedHeads(), SharedHeads, byte_count)).heads

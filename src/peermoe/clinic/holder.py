@@ -14,15 +14,13 @@ from peermoe.blobs.messages import OfferedBlob, Priority, Store, Stored
 from peermoe.blobs.store import Entry, Pin
 from peermoe.blobs.upload import place_blobs
 from peermoe.clinic.context import ClinicContext
+from peermoe.durations import POLL_S, STALL_S
 from peermoe.errors import RefusalError
 from peermoe.protocol.control import Held, Lost, Replicate
 from peermoe.runtime.crash_points import reach_crash_point
 from peermoe.transport.connection import Connection
 
 logger = logging.getLogger(__name__)
-
-# A partial blob is kept this long after its sender fails, so that the author can resume the upload here.
-_RESUME_WINDOW_S = 3.0
 
 
 class Holder:
@@ -140,7 +138,9 @@ class Holder:
             raise RefusalError("bad_request", f"{context.name} cannot hold {pin}")
         if pin.clinic and blob.size > context.codec.max_size:
             raise RefusalError("invalid_delta", f"{blob.size} bytes are too many for a contribution")
-        return context.exchange.receive_blob(connection, blob, priority, _RESUME_WINDOW_S)
+        # A partial blob is kept this long after its sender fails, so that the author can resume the upload
+        # here.
+        return context.exchange.receive_blob(connection, blob, priority, STALL_S + POLL_S)
 
     async def _measure_contribution(self, data: memoryview) -> float:
         context = self._context

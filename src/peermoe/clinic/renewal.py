@@ -5,9 +5,9 @@ import logging
 import random
 import time
 from collections.abc import Callable
-from typing import Final
 
 from peermoe.config import ClinicConfig, Credentials
+from peermoe.durations import MAX_SLEEP_S, POLL_S
 from peermoe.enrolment.authority import compute_renewal_time, load_certificate
 from peermoe.enrolment.client import EnrolmentClient, create_node_context
 from peermoe.enrolment.messages import IssuedCertificate
@@ -15,10 +15,6 @@ from peermoe.errors import InputError, RefusalError
 from peermoe.storage.files import replace_file
 
 logger = logging.getLogger(__name__)
-
-# Timers do not follow a clock that is set or a machine that is suspended, so no sleep is longer.
-_MAX_SLEEP_S: Final = 3600.0
-_MIN_RETRY_S: Final = 1.0
 
 
 def _renew_certificate(config: ClinicConfig, credentials: Credentials) -> None:
@@ -31,13 +27,13 @@ def _renew_certificate(config: ClinicConfig, credentials: Credentials) -> None:
 async def _keep_renewed(
     config: ClinicConfig, credentials: Credentials, reload_credentials: Callable[[], None]
 ) -> None:
-    retry_s = _MIN_RETRY_S
+    retry_s = POLL_S
     while True:
         try:
             renewal_time = compute_renewal_time(load_certificate(credentials.certificate_file))
             if time.time() < renewal_time:
-                retry_s = _MIN_RETRY_S
-                await asyncio.sleep(min(_MAX_SLEEP_S, renewal_time - time.time()))
+                retry_s = POLL_S
+                await asyncio.sleep(min(MAX_SLEEP_S, renewal_time - time.time()))
                 continue
             await asyncio.to_thread(_renew_certificate, config, credentials)
             reload_credentials()
@@ -46,7 +42,7 @@ async def _keep_renewed(
             logger.warning("cannot renew %s: %s", credentials.certificate_file, error)
         # Also after a success: on a clock that is far ahead, every certificate is due at once.
         await asyncio.sleep(retry_s * random.uniform(0.5, 1))
-        retry_s = min(2 * retry_s, _MAX_SLEEP_S)
+        retry_s = min(2 * retry_s, MAX_SLEEP_S)
 
 
 async def renew_certificates(config: ClinicConfig, reload_credentials: Callable[[], None]) -> None:

@@ -23,8 +23,6 @@ from peermoe.runtime.tasks import TaskOwner
 from peermoe.runtime.timeouts import Timer
 from peermoe.transport.connection import Connection
 
-# Longer than a clinic's: a witness that leaves a merely busy coordinator queues behind every clinic.
-_SILENCE_TIMEOUT_S = 3 * SILENCE_TIMEOUT_S
 # These apply while a coordinator recovers the ledger, until it states its own.
 _INITIAL_TERMS = RenewLease(probe_after_s=1.0, grace_s=3.0)
 
@@ -81,9 +79,10 @@ class WitnessLink:
         if self._holder:
             # An idle holder is probed rarely, and the newcomer may have been started because it hangs.
             self._holder.probe_peer()
+        # Longer than a clinic's: a witness that leaves a merely busy coordinator queues behind every clinic.
         await self._dialer.wait_for_disconnect(
             connection,
-            _SILENCE_TIMEOUT_S,
+            3 * SILENCE_TIMEOUT_S,
             partial(self._get_probe_interval, connection),
             partial(self._handle_liveness, connection),
         )

@@ -17,6 +17,7 @@ from cryptography.hazmat.primitives.asymmetric.ec import EllipticCurvePublicKey
 from peermoe.config import format_address
 from peermoe.coordinator.core.events import EnrolmentDecided
 from peermoe.coordinator.service import CoordinatorService
+from peermoe.durations import HTTP_TIMEOUT_S, MAX_SLEEP_S, OPERATION_TIMEOUT_S
 from peermoe.enrolment import authority, messages
 from peermoe.enrolment.registrar import Registrar
 from peermoe.errors import InputError, RefusalError
@@ -28,15 +29,12 @@ from peermoe.transport import tls
 from peermoe.transport.api_server import create_json_response, create_runner, decode_body
 from peermoe.transport.connection import PROTOCOL_VERSION
 from peermoe.transport.dial import connect_socket, create_listener
+from peermoe.transport.liveness import TICK_S
 
 logger = logging.getLogger(__name__)
 
 # Anyone can connect, so the number and the lifetime of connections are bounded.
 _MAX_CONNECTION_COUNT: Final = 256
-_CONNECTION_TIMEOUT_S: Final = 30.0
-_CLOSE_POLL_S: Final = 0.1
-_PROBE_TIMEOUT_S: Final = 5.0
-_MAX_SLEEP_S: Final = 3600.0
 _STATUS_BY_CODE: Final = {
     "bad_request": 400,
     "request_too_large": 413,
@@ -146,8 +144,8 @@ class EnrolmentListener:
                 sleep_s = self._renew_own_certificate() - time.time()
             except InputError as error:
                 logger.error("cannot renew the coordinator's certificate: %s", error)
-                sleep_s = _MAX_SLEEP_S
-            await asyncio.sleep(min(max(1, sleep_s), _MAX_SLEEP_S))
+                sleep_s = MAX_SLEEP_S
+            await asyncio.sleep(min(max(1, sleep_s), MAX_SLEEP_S))
 
     async def _accept_connections(
         self, listener: socket.socket, runner: web.AppRunner, tasks: TaskOwner
@@ -160,7 +158,7 @@ class EnrolmentListener:
                 except OSError as error:
                     logger.warning("cannot accept an enrolment connection: %s", error)
                     self._connection_slots.release()
-                    await asyncio.sleep(_CLOSE_POLL_S)
+                    await asyncio.sleep(2 * TICK_S)
                 else:
                     tasks.start_task(self._serve_socket(accepted, runner))
         finally:
@@ -176,13 +174,13 @@ class EnrolmentListener:
             self._meter.track_socket(duplicate)
             cleanup.callback(self._meter.release_socket, duplicate)
             loop, handler = asyncio.get_running_loop(), runner.server()
-            async with limit_running_time(_CONNECTION_TIMEOUT_S):
+            async with limit_running_time(HTTP_TIMEOUT_S):
                 transport, _ = await loop.connect_accepted_socket(
                     lambda: handler, accepted, ssl=self._context
                 )
                 try:
                     while handler.connected:
-                        await asyncio.sleep(_CLOSE_POLL_S)
+                        await asyncio.sleep(2 * TICK_S)
                 finally:
                     if handler.connected:
                         transport.abort()
@@ -229,7 +227,7 @@ class EnrolmentListener:
         self._authenticate_node(request)
         port = (await decode_body(request, messages.ProbeRequest)).port
         try:
-            async with limit_running_time(_PROBE_TIMEOUT_S):
+            async with limit_running_time(OPERATION_TIMEOUT_S / 2):
                 (await connect_socket(format_address(_get_remote_host(request), port))).close()
         except OSError:
             return create_json_response(messages.ProbeReply(is_reachable=False))

@@ -4,12 +4,10 @@ import asyncio
 from collections.abc import Collection, Iterable
 
 from peermoe.coordinator.service import CoordinatorService
+from peermoe.durations import STALL_S
 from peermoe.errors import RefusalError
 from peermoe.protocol.control import Health
 from peermoe.protocol.reports import ClinicView, CohortView, FleetView, RoundResult, Status
-
-# A commit that takes longer than this is reported as an outage.
-_SLOW_COMMIT_S = 2.0
 
 
 class Monitor:
@@ -27,7 +25,8 @@ class Monitor:
 
     def is_committing(self) -> bool:
         now = asyncio.get_running_loop().time()
-        return now - (self._service.commit_started_at or now) <= _SLOW_COMMIT_S
+        # A commit that takes longer than this is reported as an outage.
+        return now - (self._service.commit_started_at or now) <= STALL_S
 
     def build_clinic(self, name: str) -> tuple[ClinicView, list[CohortView]]:
         return self._service.get_core().view.describe_member(name)
@@ -59,7 +58,7 @@ class Monitor:
             is_paused=state.is_paused,
         )
 
-    async def build_fleet(self, timeout_s: float = _SLOW_COMMIT_S) -> FleetView:
+    async def build_fleet(self, timeout_s: float = STALL_S) -> FleetView:
         fleet = self._service.get_core().view.describe_fleet()
         try:
             async with asyncio.timeout(timeout_s):

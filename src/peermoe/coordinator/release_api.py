@@ -7,6 +7,7 @@ from aiohttp import web
 
 from peermoe.coordinator.core import events
 from peermoe.coordinator.service import CoordinatorService
+from peermoe.durations import POLL_S
 from peermoe.errors import RefusalError
 from peermoe.ledger.records import VersionRolledBack, format_record
 from peermoe.ledger.releases import Release
@@ -15,9 +16,8 @@ from peermoe.transport.api_operations import Operation
 from peermoe.transport.api_server import create_json_response, decode_body
 from peermoe.transport.api_tokens import Scope
 
-_ROLLBACK_RETRY_S = 0.5
-_HOLDER_ATTEMPTS = 120
-_MAX_ATTEMPTS = 1200
+_HOLDER_ATTEMPTS = 60
+_MAX_ATTEMPTS = 600
 
 
 class _NewRelease(msgspec.Struct):
@@ -92,7 +92,7 @@ class ReleaseApi:
         attempt_count, target = 0, body.release if body.release is not None else body.round or 0
         for _ in range(_MAX_ATTEMPTS):
             core = self._service.get_core()
-            match core.send_event(events.RollbackRequested(target, 4 * _ROLLBACK_RETRY_S)):
+            match core.send_event(events.RollbackRequested(target, 2 * POLL_S)):
                 case [events.Recorded(records)]:
                     # A rollback to a release appends splits and moves between its versions.
                     answer = [
@@ -104,5 +104,5 @@ class ReleaseApi:
                 raise RefusalError(
                     "peers_unreachable", "a version of that model has no two reachable holders"
                 )
-            await asyncio.sleep(_ROLLBACK_RETRY_S)
+            await asyncio.sleep(POLL_S)
         raise RefusalError("peers_unreachable", "the open round has not closed; ask again later")

@@ -14,8 +14,6 @@ from peermoe.transport.endpoint import Endpoint
 
 logger = logging.getLogger(__name__)
 
-# A takeover reads from a witness what was committed in this time.
-_FOLLOW_PAUSE_S = WRITE_PERIOD_S / 2
 _MAX_REDIAL_DOUBLINGS = 10
 
 
@@ -56,7 +54,7 @@ class Replica:
                 failure_count = 1 + failure_count * (self.tail[-1].index == last_index)
                 if failure_count.bit_count() == 1:
                     logger.info("cannot follow the coordinator at %s: %s", address, error)
-            await asyncio.sleep(_FOLLOW_PAUSE_S * 2 ** min(failure_count, _MAX_REDIAL_DOUBLINGS))
+            await asyncio.sleep(WRITE_PERIOD_S / 2 * 2 ** min(failure_count, _MAX_REDIAL_DOUBLINGS))
 
     def adopt_log(self, adopted: list[Batch]) -> list[tuple[Batch, NumberedRecords, bool]]:
         """Advance the state to the end of `adopted`, and return what the archive lacks of it.
@@ -102,4 +100,5 @@ class Replica:
                 endpoint.revoke_keys(self.state.revoked_keys)
             if reply.history:
                 await self._archive.prepend_history(reply.history)
-            await asyncio.sleep(_FOLLOW_PAUSE_S)
+            # A takeover reads from a witness what was committed in this time.
+            await asyncio.sleep(WRITE_PERIOD_S / 2)

@@ -19,6 +19,7 @@ from peermoe.coordinator.ledger_driver import MIN_TAIL_BYTES, LedgerDriver
 from peermoe.coordinator.sessions import Sessions
 from peermoe.coordinator.shared_reducer import AggregatorFactory
 from peermoe.coordinator.standby_feed import StandbyFeed
+from peermoe.durations import OPERATION_TIMEOUT_S
 from peermoe.environment import HOST_ENVIRONMENT, Environment
 from peermoe.errors import FencedError, InputError, RefusalError
 from peermoe.ledger.batch import create_genesis_batch
@@ -42,6 +43,7 @@ from peermoe.runtime.tasks import Signal, TaskOwner
 from peermoe.transport import tls
 from peermoe.transport.connection import Connection
 from peermoe.transport.endpoint import Endpoint
+from peermoe.transport.liveness import TICK_S
 from peermoe.transport.meter import ByteMeter
 
 logger = logging.getLogger(__name__)
@@ -50,13 +52,11 @@ logger = logging.getLogger(__name__)
 _FLUSH_PAUSE_S_PER_CLINIC = 0.00002
 # A long round can also spare this share of its elapsed time.
 _FLUSH_PAUSE_SHARE = 0.004
-_MIN_FLUSH_PAUSE_S, _MAX_FLUSH_PAUSE_S = 0.003, 0.1
-_COMMIT_TIMEOUT_S = 10.0
-_SUPERSEDED_RESTART_S = 15.0
+_MIN_FLUSH_PAUSE_S = 0.003
 _RESULT_COUNT = 64
 # The allowance's use is committed, even without records, once it has risen by this much.
 _USE_COMMIT_SHARE, _MIN_USE_COMMIT_BYTES = 0.02, 32 << 10
-_MIN_METER_PERIOD_S, _METER_PERIOD_S_PER_CLINIC = 0.1, 0.001
+_METER_PERIOD_S_PER_CLINIC = 0.001
 
 
 class CoordinatorService:
@@ -134,7 +134,7 @@ class CoordinatorService:
         """Wait until everything applied so far is committed. A RefusalError leaves the outcome unknown."""
         epoch, count = self._epoch, self._taken_count + 1
         is_committed = await self._committed.wait_until(
-            lambda: self._committed_count >= count, _COMMIT_TIMEOUT_S
+            lambda: self._committed_count >= count, OPERATION_TIMEOUT_S
         )
         if not is_committed or epoch is None or epoch is not self._epoch:
             raise RefusalError("ledger_unavailable", self.ledger.describe_wait())
@@ -230,7 +230,11 @@ class CoordinatorService:
             self.progress, self._committed_count = progress, self._taken_count
             self._committed.notify_waiters()
             sessions.flushed.notify_waiters()
-            if output.needs_commit and superseded_at and started_at - superseded_at > _SUPERSEDED_RESTART_S:
+            if (
+                output.needs_commit
+                and superseded_at
+                and started_at - superseded_at > 1.5 * OPERATION_TIMEOUT_S
+            ):
                 epoch_tasks.stop_node()
             await asyncio.sleep(max(0.001, started_at + _compute_flush_pause(view) - self._loop.time()))
 
@@ -274,9 +278,7 @@ class CoordinatorService:
         allowance, view = sessions.allowance, core.view
         while True:
             # Reading the meter takes a system call per connection.
-            await asyncio.sleep(
-                max(_MIN_METER_PERIOD_S, _METER_PERIOD_S_PER_CLINIC * len(sessions.connections))
-            )
+            await asyncio.sleep(max(2 * TICK_S, _METER_PERIOD_S_PER_CLINIC * len(sessions.connections)))
             now, total_bytes = self._loop.time(), self.meter.count_bytes()
             allowance.record_reading(total_bytes)
             if now - allowance.period_started_at > view.get_budget().period_s:
@@ -309,7 +311,7 @@ def _compute_flush_pause(view: CoreView) -> float:
     current = view.get_round()
     fleet_pause_s = view.member_count * _FLUSH_PAUSE_S_PER_CLINIC
     round_pause_s = min(_FLUSH_PAUSE_SHARE * current.elapsed_s, 4 * fleet_pause_s) if current else 0.0
-    return min(max(fleet_pause_s, round_pause_s, _MIN_FLUSH_PAUSE_S), _MAX_FLUSH_PAUSE_S)
+    return min(max(fleet_pause_s, round_pause_s, _MIN_FLUSH_PAUSE_S), 2 * TICK_S)
 
 
 def _reach_record_points(records: list[Record], save_point: CrashPoint, version_point: CrashPoint) -> None:

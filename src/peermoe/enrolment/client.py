@@ -9,6 +9,7 @@ from typing import Any, Final, TypeVar
 import msgspec
 
 from peermoe.config import Credentials, split_address
+from peermoe.durations import HTTP_TIMEOUT_S, OPERATION_TIMEOUT_S
 from peermoe.enrolment.messages import ErrorReply, NetworkDescription, NetworkQuery
 from peermoe.errors import RefusalError
 from peermoe.transport import tls
@@ -17,8 +18,6 @@ from peermoe.transport.dial import connect_blocking_socket
 
 T = TypeVar("T")
 
-_CONNECT_TIMEOUT_S: Final = 5.0
-_REPLY_TIMEOUT_S: Final = 30.0
 _MAX_REPLY_BYTES: Final = 16 << 20
 
 
@@ -43,7 +42,7 @@ def connect_coordinator(
     """Raises OSError, with advice, unless the node at `address` proves that it is a coordinator."""
     connection = http.client.HTTPSConnection(*split_address(address), context=context)
     try:
-        with connect_blocking_socket(address, source_host, _CONNECT_TIMEOUT_S) as plain:
+        with connect_blocking_socket(address, source_host, OPERATION_TIMEOUT_S / 2) as plain:
             connection.sock = context.wrap_socket(plain)
         certificate: Any = connection.sock.getpeercert()
     except ssl.SSLCertVerificationError as error:
@@ -80,7 +79,7 @@ class EnrolmentClient:
         for address in self._addresses:
             try:
                 with closing(connect_coordinator(address, self._context, self._source_host)) as connection:
-                    connection.sock.settimeout(_REPLY_TIMEOUT_S)
+                    connection.sock.settimeout(HTTP_TIMEOUT_S)
                     connection.request("POST", path, msgspec.json.encode(body), {"Connection": "close"})
                     response = connection.getresponse()
                     content = response.read(_MAX_REPLY_BYTES)

@@ -5,11 +5,12 @@ import contextlib
 import logging
 import time
 from collections.abc import Collection, Mapping
-from typing import Final, Protocol
+from typing import Protocol
 
 from cryptography.hazmat.primitives.asymmetric.ec import EllipticCurvePublicKey
 
 from peermoe.config import EnrolmentConfig
+from peermoe.durations import POLL_S
 from peermoe.enrolment import authority
 from peermoe.enrolment.claims import Claim, ClaimStore
 from peermoe.enrolment.cutoffs import CutoffStore, select_later_cutoffs
@@ -22,8 +23,6 @@ from peermoe.storage.files import read_file
 from peermoe.transport.tls import CLINIC_ROLE, WITNESS_ROLE, Identity
 
 logger = logging.getLogger(__name__)
-
-_POLL_S: Final = 1.0
 
 
 class Ledger(Protocol):
@@ -163,7 +162,7 @@ class Registrar:
         """Move claims into the ledger, and delete each founding key once its witness runs or is revoked."""
         waiting_names = set(self._founding_keys)
         while True:
-            await asyncio.sleep(_POLL_S)
+            await asyncio.sleep(POLL_S)
             if (state := self._ledger.get_state()) is None:
                 continue
             with contextlib.suppress(RefusalError):
@@ -179,7 +178,7 @@ class Registrar:
     async def synchronise_cutoffs(self) -> None:
         """Copy later cutoffs from the file to the ledger and from the ledger to the file, until cancelled."""
         while True:
-            await asyncio.sleep(_POLL_S)
+            await asyncio.sleep(POLL_S)
             try:
                 local_ms = await asyncio.to_thread(self._cutoffs.read_cutoffs)
                 ledger_ms = self._require_state().invitation_cutoffs_ms
@@ -191,7 +190,7 @@ class Registrar:
                 continue
             except InputError as error:
                 logger.error("cannot synchronise the invitation cutoffs: %s", error)
-                await asyncio.sleep(10 * _POLL_S)
+                await asyncio.sleep(10 * POLL_S)
 
     async def _enrol_witness(
         self, invitation: Invitation, name: str, clinic_record: NodeEnrolled, signing_request: bytes | None

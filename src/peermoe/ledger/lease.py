@@ -10,6 +10,7 @@ from collections import Counter, deque
 
 import msgspec
 
+from peermoe.durations import STALL_S
 from peermoe.ledger.recovery import count_majority
 from peermoe.ledger.witness import RenewLease
 from peermoe.transport.liveness import TICK_S
@@ -20,8 +21,6 @@ _MIN_PROBE_S = 5 * TICK_S
 _MIN_GRACE_S = 2 * _MIN_PROBE_S
 # The coordinator's event loop can be busy for about this long for each clinic, when all of them send at once.
 _BURST_S_PER_CLINIC = 0.0005
-# A longer delay of the event loop is a pause, not load.
-_MAX_STALL_S = 4 * _MIN_GRACE_S
 _STALL_SAMPLE_COUNT = 100
 
 
@@ -70,7 +69,8 @@ class LeaseTerms:
         self._stalls = deque([_BURST_S_PER_CLINIC * clinic_count], maxlen=_STALL_SAMPLE_COUNT)
 
     def add_stall(self, delay_s: float) -> None:
-        self._stalls.append(min(delay_s, _MAX_STALL_S))
+        # A longer delay of the event loop is a pause, not load.
+        self._stalls.append(min(delay_s, 2 * STALL_S))
 
     def create_renewal(self, clinic_count: int, round_age_s: float, probe_count: float) -> RenewLease:
         """Probes thin out with the time since a round opened, so that a period has at most `probe_count`.

@@ -8,6 +8,7 @@ from typing import Protocol
 
 from peermoe.blobs.codec import Buffer
 from peermoe.blobs.exchange import BlobExchange
+from peermoe.durations import POLL_S
 from peermoe.environment import Environment
 from peermoe.errors import RefusalError
 from peermoe.ledger.records import MAX_STALENESS, format_expert
@@ -20,12 +21,6 @@ from peermoe.serving.refresh import RefreshPlanner, Update
 from peermoe.serving.versions import Label, ServedVersion
 from peermoe.serving.weights import WeightStore
 
-# A client that names a version has seen it elsewhere, so its head is about to arrive here too.
-_HEAD_TIMEOUT_S = 1.0
-# Downloads in flight take about this long.
-_WINDOW_S = _HEAD_TIMEOUT_S
-_MAX_DEFERRAL_S = 3 * _WINDOW_S
-_MIN_RETRY_S = 0.25
 _MAX_RETRY_DOUBLINGS = 5
 # After this many failures in a row, nothing waits for the download. It is still retried.
 _MAX_FAILURE_COUNT = 4
@@ -72,7 +67,8 @@ class LocalModel:
             store, exchange, self._worker, tasks, self._is_urgent, self._finish_update
         )
         sizes = {expert: store.layout.get_layout(expert).file_size for expert in self.experts}
-        self._planner = RefreshPlanner(sizes, store.get_label, _WINDOW_S * downlink_bytes_per_s)
+        # The window is what the downlink carries in that time.
+        self._planner = RefreshPlanner(sizes, store.get_label, POLL_S * downlink_bytes_per_s)
         self._downlink_bytes_per_s = downlink_bytes_per_s
         self._round_started_at = -math.inf
         # Whether the downlink needs longer for one step of every expert than a round takes.
@@ -180,7 +176,7 @@ class LocalModel:
         planner = self._planner
         if self._store.has_small_experts:
             await self._changed.wait_until(
-                lambda: planner.stale.keys() <= planner.failure_counts.keys(), _WINDOW_S
+                lambda: planner.stale.keys() <= planner.failure_counts.keys(), POLL_S
             )
 
     async def wait_for_bases(self, experts: Collection[int], is_used: Callable[[int, int], bool]) -> None:
@@ -332,7 +328,8 @@ class LocalModel:
 
     async def _wait_briefly(self, list_missing: Callable[[], list[int]]) -> list[int]:
         if self._timed_out.isdisjoint(list_missing()):
-            await self._changed.wait_until(lambda: not list_missing(), _HEAD_TIMEOUT_S)
+            # A client that names a version has seen it elsewhere, so its head is about to arrive here too.
+            await self._changed.wait_until(lambda: not list_missing(), POLL_S)
         self._timed_out.update(missing := list_missing())
         return missing
 
@@ -382,7 +379,7 @@ class LocalModel:
     def _list_background(self) -> list[int]:
         if self._is_deferring:
             if self._planner.stale and self._deferral_timer is None:
-                self._deferral_timer = self._loop.call_later(_MAX_DEFERRAL_S, self._end_deferral)
+                self._deferral_timer = self._loop.call_later(3 * POLL_S, self._end_deferral)
             return []
         # A full downlink delays the acknowledgements of uploads, and this refresh cannot keep up anyway.
         others = () if self._is_overloaded and self.is_uploading() else self._planner.stale
@@ -424,7 +421,7 @@ class LocalModel:
         awaited = (expert for expert in self._priorities if expert not in self._planner.failure_counts)
         is_urgent = self._has_urgent_report and stale.keys().isdisjoint(awaited)
         if is_urgent or current_round is not None or (self._unreported and not stale):
-            delay_s = 0.0 if is_urgent or current_round is not None else _HEAD_TIMEOUT_S
+            delay_s = 0.0 if is_urgent or current_round is not None else POLL_S
             self._link.send_message(Served(self._unreported, current_round), delay_s)
             self._unreported, self._has_urgent_report = {}, False
 
@@ -457,9 +454,12 @@ class LocalModel:
             count = min(
                 (planner.failure_counts[expert] for expert in planner.failed), default=self._attempt_count
             )
+            # Downloads from stalled peers fail without any I/O, so only this sleep bounds the retry rate.
+            await asyncio.sleep(POLL_S / 4)
+            count = min(count, _MAX_RETRY_DOUBLINGS + 1)
             await self._has_failure.wait_until(
                 lambda: any(planner.failure_counts[expert] < count for expert in planner.failed),  # noqa: B023
-                _MIN_RETRY_S * 2 ** min(max(count - 1, 0), _MAX_RETRY_DOUBLINGS),
+                POLL_S / 4 * (2 ** max(count - 1, 0) - 1),
             )
             self._attempt_count += 1
             experts = sorted(planner.failed | self._doubtful_heads)

@@ -18,6 +18,7 @@ from prometheus_client.process_collector import ProcessCollector
 from prometheus_client.registry import Collector
 
 from peermoe.config import ApiConfig, ApiTlsConfig, NodeConfig, format_address, split_address
+from peermoe.durations import HTTP_TIMEOUT_S
 from peermoe.errors import InputError, RefusalError
 from peermoe.runtime.crash_points import CrashPoint, armed_points
 from peermoe.runtime.tasks import TaskOwner
@@ -31,8 +32,6 @@ access_logger = logging.getLogger("peermoe.access")
 
 T = TypeVar("T")
 
-# aiohttp has no timeout for a body, and never wakes the reader of one with a malformed chunk.
-_BODY_TIMEOUT_S = 30.0
 _PARSER_ERRORS = (HttpProcessingError, web.RequestPayloadError)
 # Any other refusal is temporary, and answered with 503.
 _STATUS_BY_CODE = {
@@ -99,12 +98,13 @@ async def read_body(request: web.Request, max_bytes: int) -> bytes:
             "bad_request", f"Content-Encoding is {encoding[:40]!r}; send the body uncompressed"
         )
     try:
-        async with limit_running_time(_BODY_TIMEOUT_S):
+        # aiohttp has no timeout for a body, and never wakes the reader of one with a malformed chunk.
+        async with limit_running_time(HTTP_TIMEOUT_S):
             return await request.clone(client_max_size=max_bytes + 1).read()
     except web.HTTPRequestEntityTooLarge as error:
         raise too_large from error
     except (OSError, *_PARSER_ERRORS) as error:
-        message = f"the body is malformed, or incomplete after {_BODY_TIMEOUT_S:g} s ({type(error).__name__})"
+        message = f"the body is malformed, or incomplete after {HTTP_TIMEOUT_S:g} s ({type(error).__name__})"
         raise RefusalError("bad_request", message) from None
 
 

@@ -6,6 +6,7 @@ from collections.abc import AsyncIterator, Callable, Mapping
 from typing import Final, Literal
 
 from peermoe.config import Credentials, LinkConfig
+from peermoe.durations import OPERATION_TIMEOUT_S
 from peermoe.errors import RefusalError
 from peermoe.runtime.tasks import TaskOwner
 from peermoe.runtime.timeouts import limit_running_time
@@ -24,7 +25,6 @@ from peermoe.transport.uplink import Uplink
 
 PartitionScope = Literal["all", "peers", "none"]
 
-_CONNECT_TIMEOUT_S: Final = 10.0
 # Nobody waits for such a handshake, and repeating it would add to the load that has delayed it.
 _BACKGROUND_TIMEOUT_RATIO: Final = 3
 # The share of a link's rate that is left after TCP/IP and Ethernet headers.
@@ -92,13 +92,13 @@ class Endpoint:
         self,
         address: str,
         credentials: Credentials | None = None,
-        handshake_timeout_s: float = _CONNECT_TIMEOUT_S,
+        handshake_timeout_s: float = OPERATION_TIMEOUT_S,
         on_connect: Callable[[], None] = lambda: None,
     ) -> Connection:
         """Open a connection outside the pool. Raises OSError, or RefusalError if either side refuses."""
         if self._partition == "all":
             raise ConnectionRefusedError("this node is partitioned")
-        async with limit_running_time(_CONNECT_TIMEOUT_S):
+        async with limit_running_time(OPERATION_TIMEOUT_S):
             stream = await self._streams.connect_stream(
                 address, credentials or self._credentials, self._source_host
             )
@@ -166,7 +166,7 @@ class Endpoint:
     async def _dial_peer(self, address: str, on_connect: Callable[[], None]) -> Connection:
         # Behind an injected partition, the peer's machine must look unreachable although TCP connects.
         callback = on_connect if self._partition == "none" else lambda: None
-        return await self.dial_node(address, None, _BACKGROUND_TIMEOUT_RATIO * _CONNECT_TIMEOUT_S, callback)
+        return await self.dial_node(address, None, _BACKGROUND_TIMEOUT_RATIO * OPERATION_TIMEOUT_S, callback)
 
     async def _accept_connections(self, streams: AsyncIterator[TlsStream]) -> None:
         async for stream in streams:
@@ -174,7 +174,7 @@ class Endpoint:
 
     async def _serve_stream(self, stream: TlsStream) -> None:
         with contextlib.suppress(OSError):
-            async with limit_running_time(_BACKGROUND_TIMEOUT_RATIO * _CONNECT_TIMEOUT_S):
+            async with limit_running_time(_BACKGROUND_TIMEOUT_RATIO * OPERATION_TIMEOUT_S):
                 await self._open_connection(stream)
 
     async def _open_connection(self, stream: TlsStream) -> Connection:

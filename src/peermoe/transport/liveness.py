@@ -11,6 +11,7 @@ import math
 from collections.abc import Callable
 from typing import Final, NamedTuple, Protocol
 
+from peermoe.durations import OPERATION_TIMEOUT_S
 from peermoe.transport.meter import TcpStatistics
 
 TICK_S: Final = 0.05
@@ -30,8 +31,6 @@ _MIN_OVERLOAD_COUNT: Final = 3
 _OVERLOAD_FACTOR: Final = 6
 # A stalled connection is checked only this often.
 _STALLED_TICK_COUNT: Final = 20
-# TCP backs off exponentially in a partition, so after this long a new connection recovers sooner.
-_DEFAULT_CLOSE_S: Final = 200 * TICK_S
 # A peer that was busy in one round is given the same time in the next few.
 _DELAY_MEMORY_RATIO: Final = 3
 
@@ -118,7 +117,7 @@ class Lease:
     def compute_excess_delay(self, now: float) -> float:
         delay_s, measured_at = self.longest_delay
         return (
-            delay_s * math.exp((measured_at - now) / (_DELAY_MEMORY_RATIO * _DEFAULT_CLOSE_S))
+            delay_s * math.exp((measured_at - now) / (_DELAY_MEMORY_RATIO * OPERATION_TIMEOUT_S))
             if delay_s
             else 0.0
         )
@@ -272,13 +271,14 @@ class FailureDetector:
 
     def _check_stalled(self, lease: Lease, now: float) -> None:
         lease.count_silence(_STALLED_TICK_COUNT * TICK_S)
-        if lease.silence_s >= (lease.close_after_s or _DEFAULT_CLOSE_S):
+        # TCP backs off exponentially in a partition, so after this long a new connection recovers sooner.
+        if lease.silence_s >= (lease.close_after_s or OPERATION_TIMEOUT_S):
             if lease.close_after_s or not lease.is_probe_delivered:
                 self._expire_lease(lease)
                 return
             # The process is paused. Its connection is worth keeping for as long as its machine answers.
             lease.send_probe(-math.inf)
-            lease.silence_s = _DEFAULT_CLOSE_S / 2
+            lease.silence_s = OPERATION_TIMEOUT_S / 2
         self._push_lease(lease, now + _STALLED_TICK_COUNT * TICK_S)
 
     def _expire_lease(self, lease: Lease) -> None:
@@ -318,7 +318,7 @@ class FailureDetector:
         for lease in overdue:
             if (probed_at := lease.probed_at or 0.0) <= proven_until:
                 proven.append(lease)
-            elif now - probed_at >= (lease.close_after_s or _DEFAULT_CLOSE_S):
+            elif now - probed_at >= (lease.close_after_s or OPERATION_TIMEOUT_S):
                 self._expire_lease(lease)
             else:
                 # When the link returns, this answer needs as long as the first one.

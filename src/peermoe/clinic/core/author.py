@@ -8,6 +8,7 @@ from typing import NamedTuple
 
 from peermoe.blobs.messages import Priority
 from peermoe.blobs.store import Pin
+from peermoe.durations import POLL_S
 from peermoe.errors import RefusalError
 from peermoe.protocol.control import (
     MAX_RECEIPT_DELAY_S,
@@ -23,11 +24,7 @@ from peermoe.protocol.control import (
 )
 from peermoe.transport.endpoint import Peer
 
-# The wait for a receipt, and the unit of the back-off after a failed upload.
-_RETRY_S = 1.0
 _MAX_BACKOFF_EXPONENT = 3
-# Early declarations let the largest cohorts seal while their members still train other experts.
-_DECLARE_DELAY_S = _RETRY_S / 2
 # After this many passes over the candidates without two holders, the round stops waiting.
 _BLOCKED_ATTEMPT_COUNT = 2
 _ATTEMPTS_PER_QUERY = 16
@@ -267,7 +264,7 @@ class AuthorCore:
                 self._start_upload(submission, message.candidates)
         elif message.code == "catching_up":
             if submission.stage == Stage.ASKING:
-                submission.stage, submission.due_at = Stage.WAITING, self._now + _RETRY_S
+                submission.stage, submission.due_at = Stage.WAITING, self._now + POLL_S
         elif 0 < message.sequence <= submission.overridden_sequence:
             return
         elif message.sequence and submission.open_request_count:
@@ -302,11 +299,11 @@ class AuthorCore:
         if holder_count >= 2:
             submission.failed_attempt_count = 0
             receipt_delay_s = 0.0 if submission.declaration.is_external else MAX_RECEIPT_DELAY_S
-            submission.due_at = self._now + _RETRY_S + receipt_delay_s
+            submission.due_at = self._now + POLL_S + receipt_delay_s
             return
         submission.failed_attempt_count += 1
         exponent = min(submission.failed_attempt_count - 3, _MAX_BACKOFF_EXPONENT)
-        submission.due_at = self._now + _RETRY_S * 2.0**exponent
+        submission.due_at = self._now + POLL_S * 2.0**exponent
         if submission.failed_attempt_count == _BLOCKED_ATTEMPT_COUNT:
             self._withdraw_from_round(submission)
 
@@ -352,4 +349,5 @@ class AuthorCore:
             submission.overridden_sequence,
             submission.round_number,
         )
-        self._effects.append(Send(message, 0.0 if is_urgent else _DECLARE_DELAY_S))
+        # Early declarations let the largest cohorts seal while their members still train other experts.
+        self._effects.append(Send(message, 0.0 if is_urgent else POLL_S / 2))

@@ -11,6 +11,7 @@ from peermoe.coordinator.core.repair import Repairer
 from peermoe.coordinator.core.saves import SaveTracker
 from peermoe.coordinator.core.scheduler import Scheduler
 from peermoe.coordinator.core.views import CoreView
+from peermoe.durations import POLL_S, STALL_S
 from peermoe.errors import RefusalError
 from peermoe.ledger.records import ClinicJoined, NodeRevoked, VersionCommitted
 from peermoe.ledger.state import LedgerState
@@ -20,9 +21,6 @@ from peermoe.model.protocol import SHARED
 from peermoe.model.registry import describe_spec_mismatch
 from peermoe.protocol import control
 from peermoe.protocol.reports import RoundResult
-
-_REPAIR_PERIOD_S = 1.0
-_MAX_TICK_GAP_S = 2 * _REPAIR_PERIOD_S
 
 
 class CoordinatorMachine:
@@ -98,7 +96,7 @@ class CoordinatorMachine:
 
     def _set_time(self, now: float) -> None:
         # The driver ticks many times a second, so a gap is a pause of this process, and no clinic's fault.
-        if now - self._fleet.now > _MAX_TICK_GAP_S:
+        if now - self._fleet.now > STALL_S:
             self._scheduler.postpone_deadlines(now - self._fleet.now)
         self._fleet.now = now
 
@@ -108,7 +106,7 @@ class CoordinatorMachine:
         # Nobody waits for a release, so it must not delay the round's remaining merges.
         if not self._scheduler.merges.list_merging_lineages():
             self._context.holdings.release_changed_pins()
-        if self._fleet.now - self._repaired_at >= _REPAIR_PERIOD_S:
+        if self._fleet.now - self._repaired_at >= POLL_S:
             self._repaired_at = self._fleet.now
             self._repairer.repair_holdings(self._scheduler.merges.list_merging_lineages())
             for member in self._fleet.members.values():

@@ -8,14 +8,13 @@ from peermoe.blobs.store import Pin
 from peermoe.coordinator.core.context import Context
 from peermoe.coordinator.core.replicas import ReplicaIndex
 from peermoe.coordinator.core.saves import get_pending_pin
+from peermoe.durations import POLL_S
 from peermoe.ledger.records import HoldersChanged, ReleaseHoldersChanged
 from peermoe.ledger.releases import ReleasedVersion
 from peermoe.ledger.state import Pending, Version
 from peermoe.protocol.control import Replicate
 
-# How long a holder may be silent before it is replaced. No merge can start while both holders of a head are
-# away, so heads are repaired early; a contribution usually merges before its repair would finish.
-_HEAD_GRACE_S = 1.0
+# How long a holder may be silent before it is replaced. A contribution usually merges sooner.
 _GRACE_S = 8.0
 # A request is repeated after half the grace period, and the delay doubles up to this many times.
 _MAX_BACKOFF_COUNT = 7
@@ -37,9 +36,6 @@ class Repairer:
         self._return_count = 0
         # Keyed by the first pin of a repair.
         self._requests: dict[Pin, _Request] = {}
-
-    def list_under_replicated(self) -> list[str]:
-        return self.replicas.list_under_replicated()
 
     def repair_holdings(self, merging_lineages: Collection[int]) -> None:
         deficits = self.replicas.list_deficits()
@@ -90,7 +86,8 @@ class Repairer:
 
     def _repair_head(self, lineage: int, head: Version) -> None:
         confirmed = self.replicas.find_reporters(lineage, head)
-        if head.holders and all(self._may_return(name, confirmed, _HEAD_GRACE_S) for name in head.holders):
+        # No merge can start while both holders of a head are away, so a head gets a shorter grace period.
+        if head.holders and all(self._may_return(name, confirmed, POLL_S) for name in head.holders):
             return
         is_remainder_lost = (
             head.remainder_digest is not None

@@ -8,14 +8,12 @@ from peermoe.coordinator.core.context import Context
 from peermoe.coordinator.core.fleet import Member
 from peermoe.coordinator.core.merges import MergeOutcome, MergeTracker
 from peermoe.coordinator.core.stragglers import StragglerTimer
+from peermoe.durations import STALL_S
 from peermoe.ledger.records import RoundOpened, format_contribution_id, format_expert
 from peermoe.protocol.control import Assignment, Declare, Intent, Withdraw
 from peermoe.protocol.reports import ClinicResult, LineageResult, RoundResult
 from peermoe.transport.endpoint import Peer
 
-# A clinic that returns after a longer absence is no longer awaited: its remaining uploads would hold up
-# every lineage that it belongs to. Its work enters the next merge.
-_MAX_ABSENCE_S = 2.0
 _LAST_MEMBER_SHARE = 0.15
 # An absent clinic's examples are expected for this many rounds after its last Intent.
 _EXPECTED_ROUND_COUNT = 2
@@ -141,7 +139,9 @@ class Round:
         return clinic in self._saving or clinic not in self.participants
 
     def handle_return(self, clinic: str, absence_s: float, is_new_process: bool) -> None:
-        if absence_s > _MAX_ABSENCE_S or (is_new_process and self.has_all_intents):
+        # A clinic that returns after a longer absence is no longer awaited: its remaining uploads would hold
+        # up every lineage that it belongs to. Its work enters the next merge.
+        if absence_s > STALL_S or (is_new_process and self.has_all_intents):
             self._late.add(clinic)
 
     def handle_intent(self, member: Member, intent: Intent) -> None:

@@ -15,19 +15,13 @@ from peermoe.coordinator.core.releases import rotate_checkpoints
 from peermoe.coordinator.core.round import Round
 from peermoe.coordinator.core.shared_sample import choose_sample
 from peermoe.coordinator.core.stragglers import StragglerTimer
+from peermoe.durations import OPERATION_TIMEOUT_S, POLL_S
 from peermoe.ledger.records import RoundClosed, RoundOpened
 from peermoe.matching.protocol import Matcher, MatchReport, MatchRequest, Move, Split
 from peermoe.protocol.control import Finished, RoundClosing, RoundOpen, Served
 from peermoe.protocol.reports import RoundResult
 
 MIN_INBOUND_CLINICS = 3
-
-# A round in which nobody trains takes no time, so such rounds start at most this often.
-_MIN_IDLE_PERIOD_S = 1.0
-# After a restart, the coordinator goes on once no clinic has reconnected for this long.
-_RECONNECT_QUIET_S = 1.0
-# The handshakes of a whole fleet take several seconds. A clinic that is away for longer is not among them.
-_MAX_RECONNECT_S = 20.0
 
 
 @dataclass
@@ -198,10 +192,13 @@ class Scheduler:
         """Sealing while many sessions are down for a moment would waste the round."""
         fleet = self._fleet
         quiet_s = fleet.now - max(fleet.last_disconnected_at, fleet.last_connected_at)
-        if quiet_s >= _RECONNECT_QUIET_S or fleet.now >= current.seal_deadline:
+        # After a restart, the coordinator goes on once no clinic has reconnected for this long.
+        if quiet_s >= POLL_S or fleet.now >= current.seal_deadline:
             return False
+        # The handshakes of a whole fleet take several seconds. A clinic that is away for longer is not among
+        # them.
         dropped_count = sum(
-            not member.is_connected and fleet.now - member.absent_since < _MAX_RECONNECT_S
+            not member.is_connected and fleet.now - member.absent_since < 2 * OPERATION_TIMEOUT_S
             for member in fleet.members.values()
         )
         return dropped_count > max(1, len(fleet.members) // 10)
@@ -214,8 +211,9 @@ class Scheduler:
 
     def _get_period_s(self, current: Round) -> float:
         if not current.record.training:
-            return _MIN_IDLE_PERIOD_S
-        return max(self._config.interval_s, 0.0 if self._has_trainers(current) else _MIN_IDLE_PERIOD_S)
+            # A round in which nobody trains takes no time, so such rounds start at most this often.
+            return POLL_S
+        return max(self._config.interval_s, 0.0 if self._has_trainers(current) else POLL_S)
 
     def _has_trainers(self, current: Round) -> bool:
         return any(self._fleet.members[clinic].example_counts for clinic in current.participants)
@@ -260,7 +258,7 @@ class Scheduler:
                 "the initial weights are not on two holders yet; a clinic that has them, "
                 "from `join --from-export` or its model's checkpoint, must be running"
             )
-        is_quiet = connected and fleet.now - fleet.last_connected_at >= _RECONNECT_QUIET_S
+        is_quiet = connected and fleet.now - fleet.last_connected_at >= POLL_S
         if len(connected) < len(self._state.joined_sequences) and not is_quiet and not is_expired:
             return f"{len(connected)} of {len(self._state.joined_sequences)} clinics have reconnected"
         return ""

@@ -15,6 +15,7 @@ from aiohttp import web
 from peermoe.coordinator.dashboard.alarms import describe_alarm, describe_witnesses
 from peermoe.coordinator.dashboard.history import ClinicHistory, load_history
 from peermoe.coordinator.dashboard.overview import Overview, build_overview
+from peermoe.durations import POLL_S
 from peermoe.errors import InputError, RefusalError
 from peermoe.protocol.control import Health
 from peermoe.protocol.reports import ClinicView, CohortView, FleetView, RoundResult, Status
@@ -25,7 +26,6 @@ from peermoe.transport.api_tokens import Scope
 
 logger = logging.getLogger(__name__)
 
-_POLL_PERIOD_S = 1.0
 # request path -> file name and content type
 _STATIC_FILES: Final = {
     "/": ("index.html", "text/html"),
@@ -96,7 +96,7 @@ class Dashboard:
     async def record_history(self) -> None:
         """Runs whether or not a browser is open."""
         while True:
-            await asyncio.sleep(_POLL_PERIOD_S)
+            await asyncio.sleep(POLL_S)
             with contextlib.suppress(RefusalError):
                 self._update_history()
             if not self._is_saved:
@@ -132,7 +132,7 @@ class Dashboard:
             raise RefusalError(
                 error.code, f"Training has stopped: {error}. Start or reconnect {hosts}."
             ) from None
-        fleet, status = await source.build_fleet(_POLL_PERIOD_S / 2), source.build_status()
+        fleet, status = await source.build_fleet(POLL_S / 2), source.build_status()
         alarm = describe_alarm(
             status, source.list_absent_witnesses(), self._map_witness_hosts(), source.is_committing()
         )

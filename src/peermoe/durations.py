@@ -1,0 +1,19 @@
+"""Durations that several parts of a node share, in seconds. See journal/durations.md.
+
+Those below a second derive from the failure detector's tick, in `transport.liveness`.
+"""
+
+from typing import Final
+
+# How often a condition that raises no event is checked, and the first delay of a back-off.
+POLL_S: Final = 1.0
+# A healthy exchange between nodes takes less, even under load. A longer one suggests a pause or an outage.
+STALL_S: Final = 2.0
+# Work that nobody waits for is held back this long, to share a frame, an fsync or a timer.
+DEFERRAL_S: Final = 2.5
+# One connection attempt, disk write or commit has failed after this long.
+OPERATION_TIMEOUT_S: Final = 10.0
+# The limit for a whole HTTP request, which may include a connection, a write and a commit.
+HTTP_TIMEOUT_S: Final = 3 * OPERATION_TIMEOUT_S
+# Timers do not follow a clock that is set or a machine that is suspended, so no sleep is longer.
+MAX_SLEEP_S: Final = 3600.0
