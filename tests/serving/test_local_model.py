@@ -116,3 +116,19 @@ async def test_small_experts_that_are_not_trained_wait_for_the_closing_or_a_requ
             model.report_when_current(1)
             await exchange.deliver_until(lambda: model.current_round == 1)
         assert model.get_version(2) == 1
+
+
+async def test_retries_wait_even_if_the_experts_have_failed_different_numbers_of_times(tmp_path):
+    chains = Chains(4096)
+    async with open_model(tmp_path, chains, 1e9) as (model, exchange):
+        model.handle_heads([chains.commit_version(expert) for expert in range(2)])
+        model._planner.failure_counts.update({0: 30, 1: 20})
+        failure_count = 0
+        for _ in range(200):
+            await asyncio.sleep(0)
+            if exchange.transfers:
+                exchange.transfers.pop(0).fail(RefusalError("peers_unreachable", ""))
+                failure_count += 1
+                for _ in range(8):
+                    await asyncio.sleep(0)
+        assert failure_count == 2

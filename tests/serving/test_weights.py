@@ -86,9 +86,12 @@ def test_compaction_takes_the_oldest_checkpoint_and_bounds_the_steps(chains, tmp
         if (expert := store.choose_compaction(is_due=False)) is not None:
             store.compact_expert(expert)
     assert len(list(tmp_path.glob("v2.1.*.safetensors"))) == 1
-    assert len(list(tmp_path.glob("v2.1.*.step"))) < 1.5 * MAX_STEP_COUNT
+    assert (
+        sum(path.stat().st_size for path in tmp_path.glob("v2.1.*.step"))
+        < 1.5 * chains.layout.expert.file_size
+    )
     # A paused peer gets its steps, although they are part of the checkpoint by now.
-    for head in heads[-MAX_STEP_COUNT:]:
+    for head in heads[-12:]:
         assert store.find_expert(head.step_digest) == 1
         assert store.read_blob(1, head.step_digest) == chains.blobs[head.step_digest]
 

@@ -46,6 +46,7 @@ class ExpertFiles:
         self.steps: list[StepFile] = []
         # The bytes of the steps that follow the checkpoint.
         self.uncompacted_bytes = 0
+        self._step_size = 1
         self._directory = directory
         self._expert = expert
 
@@ -92,17 +93,20 @@ class ExpertFiles:
             self._directory.write_file(files[-1].name, blob)
             self.steps = [*self.steps, files[-1]]
             self.uncompacted_bytes += len(blob)
+            self._step_size = len(blob)
         return files
 
     def write_checkpoint(self, version: int, digest: str, weights: Buffer, keeps_steps: bool) -> memoryview:
         """Return the weights as read from the new file. Raises OSError.
 
-        With `keeps_steps`, the latest steps stay for peers that have fallen behind.
+        With `keeps_steps`, the latest steps stay for peers that have fallen behind, as far as they are
+        smaller than the weights.
         """
         name = f"v2.{self._expert}.{version}.{digest}.safetensors"
         self._directory.write_file(name, weights)
         self._replace_checkpoints([_Checkpoint(version, digest, name)])
-        self._keep_steps(self.steps[-MAX_STEP_COUNT:] if keeps_steps else [])
+        kept_count = min(MAX_STEP_COUNT, len(weights) // self._step_size) if keeps_steps else 0
+        self._keep_steps(self.steps[-kept_count:] if kept_count else [])
         self.uncompacted_bytes = 0
         return self._directory.map_file(name)
 

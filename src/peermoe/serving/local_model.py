@@ -447,19 +447,20 @@ class LocalModel:
                 self._planner.mark_restored(expert)
             self._schedule_advance()
 
+    def _count_retry_delays(self) -> int:
+        counts = (self._planner.failure_counts[expert] for expert in self._planner.failed)
+        return 1 << min(max(min(counts, default=self._attempt_count) - 1, 0), _MAX_RETRY_DOUBLINGS)
+
     async def _retry_failures(self) -> None:
         """The holders may have changed. Asking costs server bytes, so that backs off without limit."""
         planner = self._planner
         while await self._has_failure.wait_until(lambda: planner.failed or self._doubtful_heads):
-            count = min(
-                (planner.failure_counts[expert] for expert in planner.failed), default=self._attempt_count
-            )
-            # Downloads from stalled peers fail without any I/O, so only this sleep bounds the retry rate.
+            # Each failure in a row doubles the delay, and a new one may shorten it, but never to nothing.
             await asyncio.sleep(POLL_S / 4)
-            count = min(count, _MAX_RETRY_DOUBLINGS + 1)
+            delay_count = self._count_retry_delays()
             await self._has_failure.wait_until(
-                lambda: any(planner.failure_counts[expert] < count for expert in planner.failed),  # noqa: B023
-                POLL_S / 4 * (2 ** max(count - 1, 0) - 1),
+                lambda: self._count_retry_delays() < delay_count,  # noqa: B023
+                (delay_count - 1) * POLL_S / 4,
             )
             self._attempt_count += 1
             experts = sorted(planner.failed | self._doubtful_heads)
