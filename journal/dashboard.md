@@ -24,3 +24,15 @@ security policy forbids inline scripts as a second barrier.
 | The URL fragment or a prompt, kept in `sessionStorage` | Chosen. The fragment is never sent, and the page removes it from the address bar. |
 
 The launcher prints the fragment only to a terminal, because its output is often redirected to a world-readable log.
+
+## What an operator could not see
+
+| Fault | Choice |
+|---|---|
+| A broken export was an event: lost in a coordinator restart, and never cleared. A missing or empty one was no event at all. | The clinic reports a state in every session and on every change, and polls its exports between rounds too. Only the kind of fault leaves the clinic. |
+| Pausing the least accurate clinics raised the mean. | Each clinic counts with its latest accuracy. A mean over the clinics present in every round would shrink to nobody. |
+| Charts were empty after a restart. | One JSON file in the state directory. The ledger would carry it to a standby, but every witness would keep it for ever. |
+| Lost witnesses had no clinic's name. | Clinics say which witness they host, and the file remembers it, because a coordinator without a majority has no sessions. |
+| A frozen coordinator looked live until the request timed out. | A timer on the age of the last answer. |
+
+The tests moved from dumping the page once to Playwright, because every one of these is a sequence of steps.

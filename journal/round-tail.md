@@ -38,3 +38,25 @@ rate over 5 s, against its limit of 1.15, because each of eight downloads kept c
 paced. The chunk size is now divided among the downloads: 1.14 to 1.15 in three runs, which passes with no margin. A window of
 three chunks failed one run of two. `scaled` took 25.94 s before and 25.93 s after (one run each, shared machine); the later
 run's first round took 38.6 s, after a start-up twice as long as usual, for a reason that we did not establish.
+
+## Waiting for no clinic that others can replace
+
+At 200 clinics with rounds of 1.5 s, release 0.1.0 had three tails that were the coordinator's own doing. Deferring a lineage for one
+paused contributor cut the others' inclusion to 96%. One clinic that was cut off from its peers held every round for 10 s. And a live
+clinic could be dismissed only if under 0.25% of the contributions were outstanding, a figure taken from the benchmark's rule, which
+one clinic exceeds in any network of fewer than 400.
+
+| Change | Reason |
+|---|---|
+| No deferral; coefficients are scaled by the saved share of the expected examples | In a large cohort this equals a merge in which the absent deltas were zero, so their late arrival completes the step. |
+| One timer for saving, serving and closing, started when nine tenths have finished | The fleet itself shows how long the work takes, on any link and model. |
+| A clinic that was dismissed with nothing saved is not awaited until it saves | A hung trainer or a cut link then costs one round, not every round. |
+| The coordinator sends new candidates when a holder's lease ends | A holder can pause between its answer and its report. The author noticed only after 3.5 s. |
+| Training starts before the assignment arrives | It removes a round trip and a coordinator flush. |
+
+These went in together, so none has a figure by itself. Two wrong guesses followed, both about clinics that wake shortly before a round.
+
+1. Such a clinic was not awaited if it lacked a base. At 200 clinics one rural clinic is 2% of its tier, and a full-size run lost 1.7% of
+   that tier in one round of five. The rule is gone. A clinic now trains on the valid base that it has.
+2. The last tenth first got twice the others' time. Clinics that woke 0 to 3 s before the opening saved at 3.7 to 4.3 s, and the round sealed at
+   2.9 to 3.2 s: 98.8% inclusion in one round of ten, and 97.6% of the rural tier in another. They now get three times.

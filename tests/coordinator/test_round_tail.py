@@ -47,13 +47,13 @@ class RoundDriver(Driver):
         return next((merge.plan for _, merge in self.list_messages(control.Merge)), None)
 
 
-def test_last_clinics_get_as_long_again_as_the_others_took():
+def test_last_clinics_get_three_times_the_time_of_the_others():
     driver = RoundDriver()
     driver.advance_to(3.0)
     driver.save_contributions(AUTHORS[:-1])
-    driver.advance_to(5.9)
+    driver.advance_to(8.9)
     assert driver.find_plan() is None
-    driver.advance_to(6.1)
+    driver.advance_to(9.1)
     assert len(driver.find_plan().root.list_terms()) == len(AUTHORS) - 1
 
 

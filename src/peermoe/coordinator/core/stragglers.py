@@ -9,7 +9,7 @@ _MIN_GRACE_S = 1.5
 
 
 class StragglerTimer:
-    """The last tenth of the clinics gets as long again as the others took, or until the next round is due."""
+    """The last tenth of the clinics gets three times the others' time, or until the next round is due."""
 
     def __init__(self, started_at: float, next_round_at: float) -> None:
         self._started_at = started_at
@@ -18,5 +18,5 @@ class StragglerTimer:
 
     def has_expired(self, now: float, finished_count: int, awaited_count: int) -> bool:
         if self._deadline == math.inf and finished_count >= _FINISHED_RATIO * max(awaited_count, 1):
-            self._deadline = now + max(now - self._started_at, _MIN_GRACE_S)
+            self._deadline = now + max(2 * (now - self._started_at), _MIN_GRACE_S)
         return now >= max(self._deadline, self._next_round_at)
