@@ -30,6 +30,11 @@ class _Job:
     is_spare: bool
     is_superseded: bool = False
 
+    @property
+    def is_urgent(self) -> bool:
+        """Partial sums take longer than any other stage, and need this core only when they arrive."""
+        return bool(self.plan.root.children) and not self.is_spare
+
 
 class MergeRoot:
     """Shares a core with the trainer, whose updates have more stages ahead of them than a merge has."""
@@ -65,7 +70,8 @@ class MergeRoot:
         self._changed.notify_waiters()
         try:
             if self._context.layout.expert.file_size > _MAX_QUICK_EXPERT_BYTES:
-                await self._training.wait_for_updates(MAX_ROOT_DELAY_S)
+                if not job.is_urgent:
+                    await self._training.wait_for_updates(MAX_ROOT_DELAY_S)
                 await self._changed.wait_until(lambda: job.is_superseded or self._can_start(job))
         finally:
             self._waiting.remove(job)
@@ -82,10 +88,10 @@ class MergeRoot:
 
     def _can_start(self, job: _Job) -> bool:
         """Spare merges run one at a time, when no other does, and never take another's slot."""
-        if min(self._waiting, key=lambda other: other.is_spare) is not job:
+        if min(self._waiting, key=lambda other: (other.is_spare, not other.is_urgent)) is not job:
             return False
         running_count = sum(job.is_spare or not other.is_spare for other in self._running)
-        return running_count < (1 if job.is_spare else self._slot_count)
+        return running_count < (1 if job.is_spare else self._slot_count + job.is_urgent)
 
     async def _execute_job(self, job: _Job) -> None:
         context, plan, plan_hash = self._context, job.plan, job.plan_hash

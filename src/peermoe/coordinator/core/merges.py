@@ -19,8 +19,9 @@ from peermoe.ledger.records import MergedContribution, VersionCommitted
 from peermoe.ledger.state import Pending
 from peermoe.protocol.control import Merge, Merged, MergeFailed, MergeResult, Replicate
 
-# A tree node has at most this many bits of partial sums to receive per bit/s of its downlink.
-_GATHER_RATIO = 0.5
+# A tree node has at most this many bits of partial sums to receive per bit/s of its downlink. A further
+# level would take as long, with its round trips, encoding and TCP slow start.
+_GATHER_RATIO = 0.8
 _MIN_FAN_IN, _MAX_FAN_IN = 3, 32
 _MAX_ROOTS = 6
 _MAX_PLANS = 4
