@@ -110,6 +110,9 @@ class RoundRunner:
             # A new session repeats the opening, while the training goes on.
             self._send_intent(opening.round, work.selection)
         else:
+            if work and not self._training.watchdog.is_busy:
+                # It may still be waiting for its bases, after a pause. This round's training replaces it.
+                work.training.cancel()
             self._work = work = await self._start_work(opening)
         await asyncio.wait([work.training])
         if opening.unmasking_keys:
@@ -164,10 +167,9 @@ class RoundRunner:
         experts = [expert for expert in uploads if expert in self._author.core.untrained_experts]
         if shared and experts:
             with self._report_failure():
+                await self._training.wait_for_inputs(experts, self._author.core.is_base_used)
                 await self._training.watchdog.run_job(
-                    self._training.train_experts(
-                        round_number, shared.tensors, experts, submit_updates, self._author.core.is_base_used
-                    )
+                    self._training.train_experts(round_number, shared.tensors, experts, submit_updates)
                 )
         self._author.handle_event(TrainingEnded(round_number))
 
@@ -182,6 +184,11 @@ class RoundRunner:
 
     async def _close_round(self, closing: RoundClosing) -> None:
         self._model.report_when_current(closing.round)
+        has_joined_round = self._work is not None and self._work.round_number == closing.round
+        if not (has_joined_round or closing.refreshes_all or self._training.watchdog.is_overdue):
+            # The clinic was away, so nobody waits for its report, and the next round opens at once.
+            self._send_finished(closing.round, None, MatchReport())
+            return
         if not await self._training.watchdog.wait_unless_overdue():
             # A clinic that is always late still personalises and reports, one round behind.
             self._skipped_closing = closing

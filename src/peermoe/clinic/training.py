@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import threading
 from collections import defaultdict
 from collections.abc import Callable, Collection, Sequence
 from functools import partial
@@ -85,7 +86,8 @@ class Training:
 
         if self.watchdog.is_hung:
             raise RefusalError("trainer_overdue", "the trainer does not return; restart the clinic")
-        return await self.watchdog.run_job(self._worker.run_function(run_job))
+        with self._model.suspend_compaction():
+            return await self.watchdog.run_job(self._worker.run_function(run_job))
 
     async def wait_for_updates(self, timeout_s: float | None = None) -> None:
         """Return once no expert is being trained, or after `timeout_s`."""
@@ -122,17 +124,19 @@ class Training:
         self._model.set_read_experts(self._used_experts)
         return selection
 
+    async def wait_for_inputs(self, experts: Sequence[int], is_base_used: Callable[[int, int], bool]) -> None:
+        """Call this before `train_experts`."""
+        await self._model.wait_for_bases(experts, is_base_used)
+        await self._wait_for_used_experts()
+
     async def train_experts(
         self,
         round_number: int,
         shared: Tensors,
         experts: Sequence[int],
         on_updates: Callable[[list[Update]], None],
-        is_base_used: Callable[[int, int], bool],
     ) -> None:
         """`on_updates` runs on the event loop while the next expert trains."""
-        await self._model.wait_for_bases(experts, is_base_used)
-        await self._wait_for_used_experts()
         ready: list[Update] = []
 
         def flush_updates() -> None:
@@ -154,8 +158,7 @@ class Training:
 
         self._update_job_count += 1
         try:
-            with self._model.suspend_compaction():
-                await self.run_trainer(train)
+            await self.run_trainer(train)
         finally:
             flush_updates()
             self._update_job_count -= 1
@@ -184,7 +187,7 @@ class Training:
             return None, MatchReport()
         await model.wait_until_current(())
         await self._wait_for_used_experts()
-        is_caught_up = model.is_caught_up
+        is_caught_up, is_superseded = model.is_caught_up, threading.Event()
 
         def finish() -> tuple[Tensors, float | None, MatchReport]:
             self._poll_exports()
@@ -194,18 +197,22 @@ class Training:
             # Only an export needs them, and it reports the failure.
             with contextlib.suppress(Exception):
                 self._copy_personal()
-            if closing.signature_request:
+            if closing.signature_request and not is_superseded.is_set():
                 signatures = self.trainer.compute_signatures(shared, load_expert)
                 report = create_signature_report(
                     signatures, closing.signature_request, self._context.genesis.model
                 )
             return (
                 shared,
-                self._evaluate_accuracy(snapshot) if is_caught_up else None,
+                self._evaluate_accuracy(snapshot, is_superseded) if is_caught_up else None,
                 report,
             )
 
-        shared, accuracy, report = await self.run_trainer(finish)
+        try:
+            shared, accuracy, report = await self.run_trainer(finish)
+        finally:
+            # If the next round has cancelled this task, its training must not wait for an unread report.
+            is_superseded.set()
         scores: dict[int, dict[int, HeldOutScore]] = defaultdict(dict)
         for head in closing.candidates:
             try:
@@ -258,11 +265,13 @@ class Training:
         base, count = bases[update.expert], min(max(int(update.example_count), 1), MAX_EXAMPLE_COUNT)
         return Declaration(int(update.expert), base.version, base.digest, compute_digest(data), count), data
 
-    def _evaluate_accuracy(self, snapshot: Snapshot) -> float | None:
+    def _evaluate_accuracy(self, snapshot: Snapshot, is_superseded: threading.Event) -> float | None:
         notes, shared, correct_count = self._test_notes, snapshot[SHARED].tensors, 0
         if not notes or not notes.texts:
             return None
         for start in range(0, len(notes.texts), _EVALUATION_BATCH):
+            if is_superseded.is_set():
+                return None
             rows = slice(start, start + _EVALUATION_BATCH)
             batch = self.trainer.route_texts(notes.texts[rows], shared)
             experts = {expert: snapshot[expert].tensors for expert in set[int]().union(*batch.experts)}

@@ -33,11 +33,12 @@ class Compactor:
         store, loop = self._store, asyncio.get_running_loop()
         due_at = loop.time() + CHECKPOINT_PERIOD_S
         while True:
-            await self.changed.wait_until(lambda: not self._suspension_count or store.list_evictions())
             if evictions := store.list_evictions():
                 await self._worker.run_function(store.evict_experts)
                 has_failed = store.list_evictions() == evictions
-            elif (expert := store.choose_compaction(loop.time() >= due_at)) is not None:
+            elif (
+                expert := store.choose_compaction(loop.time() >= due_at, self._suspension_count > 0)
+            ) is not None:
                 has_failed = not await self._worker.run_function(store.compact_expert, expert)
                 due_at = loop.time() + CHECKPOINT_PERIOD_S
             else:

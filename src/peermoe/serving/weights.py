@@ -167,15 +167,20 @@ class WeightStore:
     def list_evictions(self) -> list[int]:
         return sorted(self._resident.difference(self.hot_experts))
 
-    def choose_compaction(self, is_due: bool) -> int | None:
-        """Return an expert that exceeds a limit, or if `is_due` the one with the oldest checkpoint."""
+    def choose_compaction(self, is_due: bool, is_suspended: bool = False) -> int | None:
+        """Return an expert that exceeds a limit, or if `is_due` the one with the oldest checkpoint.
+
+        If `is_suspended`, only the limit on disk space counts.
+        """
         dirty = list(self._dirty)
         for expert in () if self.has_small_experts else dirty:
             replica = self._replicas.get(expert)
             is_lagging = replica and expert in self.read_experts and self._is_lagging(expert, replica)
-            if is_lagging or 2 * self._files[expert].uncompacted_bytes > self.layout.expert.file_size:
+            if (is_lagging and not is_suspended) or 2 * self._files[
+                expert
+            ].uncompacted_bytes > self.layout.expert.file_size:
                 return expert
-        return dirty[0] if is_due and dirty else None
+        return dirty[0] if is_due and dirty and not is_suspended else None
 
     def compact_expert(self, expert: int) -> bool:
         """Verify the newest version and make it the checkpoint. Return False if it cannot be written."""
