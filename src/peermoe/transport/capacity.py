@@ -88,6 +88,7 @@ class CapacityEstimator:
         elif self._saturated_rate:
             self._resume_rate()
         elif is_limiting and is_clear and len(flows) >= _MIN_BURST_FLOW_COUNT:
+            self._increase = max(self._increase, 1 - _MIN_PEAK_RATIO)
             self._increase_rate(self.bytes_per_s)
         elif is_limiting and (delay_s < _TARGET_DELAY_S / 3 or trend_s <= 0):
             self._increase_rate(delivered_rate)
