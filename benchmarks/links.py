@@ -168,9 +168,10 @@ def count_retransmitted_bytes(node: Node) -> int:
 
 
 async def run_clinic(node: Node, sites: list[Site], pids: list[int], options: argparse.Namespace) -> None:
-    *peers, control_peer = [Peer(site.name, f"{site.address}:{_PORT}") for site in sites[1:]]
+    *peers, control_peer, idle_peer = [Peer(site.name, f"{site.address}:{_PORT}") for site in sites[1:]]
     await asyncio.sleep(1)
     control = await node.endpoint.connect_peer(control_peer)
+    await node.endpoint.connect_peer(idle_peer)
     for index in range(options.runs):
         await asyncio.sleep(options.idle_s if index else 0)
         delays_ms: list[float] = []
@@ -203,7 +204,7 @@ def main() -> None:
     parser.add_argument("--runs", type=int, default=4, help="the first also opens the connections")
     parser.add_argument("--idle-s", type=float, default=1, help="between runs")
     options = parser.parse_args()
-    rates = [options.mbps, *[options.peer_mbps] * options.peers, [1000, 1000]]
+    rates = [options.mbps, *[options.peer_mbps] * options.peers, [1000, 1000], [1000, 1000]]
     sites = [
         Site(
             name=f"node-{index}",

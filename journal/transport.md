@@ -68,6 +68,9 @@ Wrong guesses, in order:
   overrides the floor.
 - **A majority is enough.** A 400 Mbps relay whose clinics all had full downlinks cut itself to 160 Mbps. One connection without a
   queue now proves that the uplink is clear.
+- **Busy connections are enough evidence.** Under CUBIC every rural downlink is always full, so a 1 Gbps relay settled at 210 Mbps
+  and its last clinic took 5.9 to 6.7 s instead of 4.1. It now probes an idle peer, whose prompt answer proves the same: 4.4 to
+  4.9 s. A slow event loop can only make that answer late, never falsely prompt.
 - **A larger target uses the link better.** At 4 Mbps, targets of 30, 45 and 60 ms gave 9.0 to 9.5, 9.3 to 9.5 and 9.0 s against
   8.9 s on the wire, while control frames waited 22, 27 and 46 ms. It stays at 30 ms.
 
@@ -75,7 +78,10 @@ Wrong guesses, in order:
 
 Receiver-driven windows need a rate and waste credit on relays that are still waiting for their own source. Clamping the TCP
 window would hold up control frames on the same connection. Suspending background flows by one frame needs no estimate. Eight
-urgent blobs from two peers, against 56 background ones from a third, take 0.59 to 0.90 s on 25 Mbps; the wire needs 0.54 s.
+urgent blobs from two peers, against 56 background ones from a third, take 0.58 to 0.61 s on 25 Mbps; the wire needs 0.54 s.
+
+Background flows resume when the urgent ones use too little of the link. With a quarter as the threshold, a CUBIC flow in slow start
+never reached it, and the urgent blobs took 1.5 to 4.3 s. With a sixteenth they take 1.1 to 2.0 s.
 
 The sender's congestion control still decides the downlink's queue. With one BBR flow, control frames from other nodes wait 25 to
 45 ms in the median and up to the queue's 100 ms.

@@ -39,3 +39,13 @@ def test_estimate_follows_a_changed_link(ratio):
     utilisation, delay_s = run_link(estimator, ratio * 1e6, 240)
     assert utilisation > 0.95
     assert delay_s < 0.035
+
+
+def test_fast_probe_of_an_idle_peer_excuses_queues_on_all_busy_connections():
+    rates = []
+    for idle_delay_s in (0.002, 0.09):
+        estimator = CapacityEstimator(1e7)
+        for _ in range(10):
+            estimator.add_sample(5e6, 5e6, [FlowSample(0.09, True)] * 8, idle_delay_s)
+        rates.append(estimator.bytes_per_s)
+    assert rates[0] == 1e7 > 2 * rates[1]

@@ -4,6 +4,7 @@ The uplink is congested only if nearly all busy connections see a queue or a los
 affects that peer's connection alone. See journal/transport.md.
 """
 
+import math
 from collections import deque
 from collections.abc import Sequence
 from typing import Final, NamedTuple
@@ -21,7 +22,7 @@ _INCREASE_GROWTH: Final = 1.4
 # In samples. A queue that drains in the other direction delivers acknowledgements faster than the link.
 _AVERAGE_LENGTH, _HISTORY_LENGTH = 5, 100
 # With this many busy connections the node is a relay or holder, whose bursts are too short to verify a rate.
-_MIN_BURST_FLOW_COUNT: Final = 4
+MIN_BURST_FLOW_COUNT: Final = 4
 _MIN_BYTES_PER_S: Final = 8_000.0
 _MAX_BYTES_PER_S: Final = 1e10
 
@@ -33,6 +34,10 @@ class FlowSample(NamedTuple):
     has_loss: bool
     # Whether enough segments were acknowledged in this sample for the kernel's average to be current.
     is_fresh: bool = True
+
+    @property
+    def is_clear(self) -> bool:
+        return self.is_fresh and not self.has_loss and self.queue_delay_s < _TARGET_DELAY_S / 3
 
 
 class CapacityEstimator:
@@ -54,8 +59,17 @@ class CapacityEstimator:
         self._recent_rates.clear()
         self._resume_rate()
 
-    def add_sample(self, sent_rate: float, delivered_rate: float, flows: Sequence[FlowSample]) -> None:
-        """The rates are those of all connections together, in bytes per second since the last sample."""
+    def add_sample(
+        self,
+        sent_rate: float,
+        delivered_rate: float,
+        flows: Sequence[FlowSample],
+        idle_delay_s: float = math.inf,
+    ) -> None:
+        """The rates are those of all connections together, in bytes per second since the last sample.
+
+        `idle_delay_s` is the queueing delay that a probe met on a connection without bulk data.
+        """
         recent = self._recent_rates
         recent.append(delivered_rate)
         rate = sum(recent) / len(recent)
@@ -65,9 +79,7 @@ class CapacityEstimator:
         trend_s, self._last_delay_s = delay_s - self._last_delay_s, delay_s
         is_limiting = sent_rate >= _MIN_PEAK_RATIO * self.bytes_per_s
         # Every connection passes this node's queue, so one that sees none proves that it is empty.
-        is_clear = any(
-            flow.is_fresh and not flow.has_loss and flow.queue_delay_s < _TARGET_DELAY_S / 3 for flow in flows
-        )
+        is_clear = idle_delay_s < _TARGET_DELAY_S / 3 or any(flow.is_clear for flow in flows)
         congested_count = sum(flow.has_loss or flow.queue_delay_s > _TARGET_DELAY_S for flow in flows)
         # A single connection cannot show where its bottleneck is, and needs no ordering.
         is_attributable = (len(flows) > 1 or is_limiting) and rate >= peak / 2 and not is_clear
@@ -87,7 +99,7 @@ class CapacityEstimator:
                 self._increase_rate(delivered_rate)
         elif self._saturated_rate:
             self._resume_rate()
-        elif is_limiting and is_clear and len(flows) >= _MIN_BURST_FLOW_COUNT:
+        elif is_limiting and is_clear and len(flows) >= MIN_BURST_FLOW_COUNT:
             self._increase = max(self._increase, 1 - _MIN_PEAK_RATIO)
             self._increase_rate(self.bytes_per_s)
         elif is_limiting and (delay_s < _TARGET_DELAY_S / 3 or trend_s <= 0):

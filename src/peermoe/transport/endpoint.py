@@ -64,6 +64,7 @@ class Endpoint:
             COORDINATOR_POLICY if self.identity.role == tls.COORDINATOR_ROLE else CLINIC_POLICY,
             lambda: uplink.estimator.is_congested,
         )
+        uplink.sample_idle_path = self.detector.sample_idle_path
         self.link = Link(
             Greeting(PROTOCOL_VERSION, network, downlink_rate if link.enforce else None),
             uplink,

@@ -15,9 +15,10 @@ from peermoe.transport.pacer import Pacer
 from peermoe.transport.uplink import SAMPLE_S
 
 # The periods that a new urgent download gets for its round trip and TCP's start.
-_START_PERIOD_COUNT: Final = 3
-# Urgent downloads that use less of the downlink's peak rate are limited by their sources.
-_MIN_URGENT_SHARE: Final = 0.25
+_START_PERIOD_COUNT: Final = 4
+# Urgent downloads that use less of the downlink's peak rate are limited by their sources. A flow in
+# slow start uses little more, and would never grow beside a background flow that fills the queue.
+_MIN_URGENT_SHARE: Final = 1 / 16
 # Under a bandwidth cap, the periods of data that may wait behind the sockets.
 _MAX_BACKLOG_PERIOD_COUNT: Final = 3
 

@@ -86,6 +86,7 @@ class Lease:
         self.probed_at: float | None = None
         self.silence_s = 0.0
         self.round_trip_s = 0.0
+        self.min_round_trip_s = math.inf
         # The longest recent delay of an answer beyond the round trip, and when it occurred.
         self.longest_delay = (0.0, 0.0)
         # Whether the peer's kernel has acknowledged the outstanding probe.
@@ -95,6 +96,10 @@ class Lease:
         self._probe_backoff = 1
         self._probe_offset = self._suspect_ticks = 0
         self._statistics: TcpStatistics | None = None
+
+    @property
+    def is_idle(self) -> bool:
+        return not (self.target.count_awaited() or self.target.count_uploads())
 
     def renew(self) -> None:
         self.heard_at = self._detector.heard_at = self._detector.loop.time()
@@ -138,6 +143,7 @@ class Lease:
             # The kernel counts the SYN as an acknowledged byte.
             self._probe_offset = statistics.written_bytes + 2
             self.round_trip_s = statistics.round_trip_us / 1e6
+            self.min_round_trip_s = statistics.min_round_trip_us / 1e6
         self._statistics = statistics
         self.target.send_probe()
 
@@ -180,6 +186,7 @@ class FailureDetector:
         self._samples: dict[int, float] = {}
         self._common_delay_s: float | None = None
         self._overloaded_until = -math.inf
+        self._idle_queue_delay_s = math.inf
         self._timer: asyncio.TimerHandle | None = None
         self._timer_due_at = math.inf
 
@@ -205,6 +212,10 @@ class FailureDetector:
 
     def handle_answer(self, lease: Lease) -> None:
         assert lease.probed_at is not None
+        queue_delay_s = lease.heard_at - lease.probed_at - lease.min_round_trip_s
+        # A byte that arrives sooner than a round trip is not the answer.
+        if queue_delay_s > -lease.min_round_trip_s / 10 and lease.is_idle:
+            self._idle_queue_delay_s = min(self._idle_queue_delay_s, queue_delay_s)
         delay_s = max(min(lease.heard_at - lease.probed_at, lease.silence_s + TICK_S) - lease.round_trip_s, 0)
         if delay_s < _MAX_SAMPLE_RATIO * self._policy.margin_s:
             if delay_s > lease.compute_excess_delay(lease.heard_at):
@@ -222,6 +233,17 @@ class FailureDetector:
             lease.is_stalled = False
             if lease.on_change:
                 lease.on_change(True)
+
+    def sample_idle_path(self) -> float:
+        """Probe an idle peer. Return the least queueing delay of such probes since the last call."""
+        peers = (
+            lease for lease in self.leases if lease.close_after_s is None and lease.probe_after_s < math.inf
+        )
+        idle = (lease for lease in peers if lease.probed_at is None and lease.is_idle)
+        if lease := min(idle, key=lambda lease: lease.heard_at, default=None):
+            self.probe_lease(lease)
+        delay_s, self._idle_queue_delay_s = self._idle_queue_delay_s, math.inf
+        return delay_s
 
     def compute_timeout(self, lease: Lease | None = None) -> float:
         """Return how long the answer to a delivered probe may take; without `lease`, on a typical path."""

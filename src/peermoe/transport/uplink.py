@@ -5,11 +5,12 @@ and not in the modem. A connection whose kernel queue is full is skipped, so a s
 """
 
 import asyncio
+import math
 import operator
 from collections.abc import Callable
 from typing import TYPE_CHECKING, Final
 
-from peermoe.transport.capacity import CapacityEstimator, FlowSample
+from peermoe.transport.capacity import MIN_BURST_FLOW_COUNT, CapacityEstimator, FlowSample
 from peermoe.transport.liveness import TICK_S
 from peermoe.transport.meter import TcpStatistics
 from peermoe.transport.pacer import estimate_wire_bytes
@@ -43,6 +44,8 @@ class Uplink:
         self.estimator = CapacityEstimator(bytes_per_s)
         self._is_capped = is_capped
         self._on_backlog = on_backlog
+        self.sample_idle_path: Callable[[], float] = lambda: math.inf
+        self._is_sampling_idle_path = False
         self._loop = asyncio.get_running_loop()
         self._dirty: dict[Outflows, None] = {}
         self._ready: dict[Outflows, None] = {}
@@ -129,6 +132,15 @@ class Uplink:
                 self._loop.call_later(SAMPLE_S, self._take_sample)
             self._active[outflows] = statistics
 
+    def _measure_idle_path(self, flows: list[FlowSample]) -> float:
+        """A relay whose receivers all fill their own downlinks sees a queue on every busy connection."""
+        was_sampling = self._is_sampling_idle_path
+        self._is_sampling_idle_path = len(flows) >= MIN_BURST_FLOW_COUNT and not any(
+            flow.is_clear for flow in flows
+        )
+        delay_s = self.sample_idle_path() if self._is_sampling_idle_path else math.inf
+        return delay_s if was_sampling else math.inf
+
     def _take_sample(self) -> None:
         now, delivered_bytes, flows = self._loop.time(), 0, []
         active, self._active = self._active, {}
@@ -145,7 +157,10 @@ class Uplink:
                 self._active[outflows] = after
         if not self._is_capped:
             elapsed_s = max(now - self._sampled_at, SAMPLE_S)
-            self.estimator.add_sample(self._sent_bytes / elapsed_s, delivered_bytes / elapsed_s, flows)
+            idle_delay_s = self._measure_idle_path(flows)
+            self.estimator.add_sample(
+                self._sent_bytes / elapsed_s, delivered_bytes / elapsed_s, flows, idle_delay_s
+            )
         urgent_bytes = sum(outflows.count_urgent_bytes() for outflows in {*self._active, *self._ready})
         is_saturated = (
             2 * self._sent_bytes > self.estimator.bytes_per_s * SAMPLE_S or self.estimator.is_congested
@@ -157,5 +172,6 @@ class Uplink:
         if self._active:
             self._loop.call_later(SAMPLE_S, self._take_sample)
         else:
+            self._is_sampling_idle_path = False
             self.estimator.end_burst()
             self._on_backlog(False)
