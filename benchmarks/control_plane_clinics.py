@@ -50,6 +50,11 @@ class Setup:
     driver_count: int
     # The time that the slowest link takes to upload a round's contributions.
     spread_s: float
+    standby_addresses: tuple[str, ...] = ()
+
+    @property
+    def addresses(self) -> list[str]:
+        return [self.coordinator_address, *self.standby_addresses]
 
     def get_driver_index(self, clinic: str) -> int:
         return zlib.crc32(clinic.encode()) % self.driver_count
@@ -87,7 +92,7 @@ class SimulatedClinic:
         directory = setup.files.directory / "clinics" / name
         directory.mkdir(parents=True)
         dialer = CoordinatorDialer(endpoint, DialDebt(directory, tasks, HOST_ENVIRONMENT))
-        self._link = CoordinatorLink(dialer, [setup.coordinator_address])
+        self._link = CoordinatorLink(dialer, setup.addresses)
         tasks.start_service(self._link.maintain_session(self._create_hello))
 
     def hold_pin(self, pin: Pin) -> None:
@@ -255,8 +260,6 @@ async def run_witnesses(setup: Setup) -> None:
         directory.mkdir()
         endpoint = Endpoint(setup.genesis.network, credentials, LinkConfig(), tasks)
         dialer = CoordinatorDialer(endpoint, DialDebt(directory, tasks, HOST_ENVIRONMENT))
-        witness = WitnessLink(
-            directory, credentials, [setup.coordinator_address], dialer, tasks, HOST_ENVIRONMENT
-        )
+        witness = WitnessLink(directory, credentials, setup.addresses, dialer, tasks, HOST_ENVIRONMENT)
         endpoint.handlers = {COORDINATOR_ROLE: _WitnessHandler(witness)}
     await tasks.stopped

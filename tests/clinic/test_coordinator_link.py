@@ -1,6 +1,7 @@
 """Redialling on a virtual clock, and the limit on requests."""
 
 import asyncio
+import random
 from collections import defaultdict
 from itertools import pairwise
 from pathlib import Path
@@ -29,12 +30,14 @@ def create_debt(world, disk=None):
     process = Process(world, "clinic")
     process.disk = disk or Disk()
     tasks = process.run_function(TaskOwner)
-    return process, DialDebt(Path(), tasks, SimulatedEnvironment(process), 10_000)
+    return process, DialDebt(Path(), tasks, SimulatedEnvironment(process, None), 10_000)
 
 
 def list_dial_times(errors, duration_s):
     """`errors` maps each address to the error of every attempt. A timeout takes 10 s."""
     world, times = World(0), defaultdict(list)
+    # The dialer's jitter.
+    random.seed(0)
     process, debt = create_debt(world)
 
     async def dial_node(address, _):
