@@ -7,12 +7,17 @@ and reduces. Among 12 clinics that one takes part in nearly every merge.
 """
 
 import argparse
+import contextlib
+import multiprocessing
 import statistics
 import tempfile
 import time
 from collections import Counter
+from collections.abc import Iterator
 from itertools import cycle, islice
 from pathlib import Path
+
+import msgspec
 
 from benchmarks.faults.harness import run_cluster
 from benchmarks.node_client import measure_prediction, wait_for_status
@@ -37,17 +42,42 @@ def measure_requests(
     return times, correct_count / (len(times) * batch_length)
 
 
+@contextlib.contextmanager
+def send_large_requests(clinic: NodeApi, texts: list[str]) -> Iterator[None]:
+    """Keep a request of the maximum size open, from another process."""
+    note = " ".join(texts)[:320]
+    body = {"texts": [note] * min(100_000, ((32 << 20) - 20) // (len(msgspec.json.encode(note)) + 1))}
+    process = multiprocessing.Process(target=repeat_request, args=(clinic, body))
+    process.start()
+    try:
+        yield
+    finally:
+        is_failed = not process.is_alive()
+        process.terminate()
+        process.join()
+    if is_failed:
+        raise SystemExit("the large request failed")
+
+
+def repeat_request(clinic: NodeApi, body: object) -> None:
+    while True:
+        clinic.send_request("POST", "/v1/predict", body, timeout_s=600)
+
+
 def measure_clinic(cluster_file: Path, data: GeneratedClinic, options: argparse.Namespace) -> None:
     coordinator, clinic = find_node(None, cluster_file), find_node(None, cluster_file, data.name)
     notes = list(zip(data.test_texts, data.test_labels, strict=True))
     majority_accuracy = max(Counter(data.test_labels).values()) / len(notes)
     wait_for_status(coordinator, lambda status: status["round"] > _WARM_UP_ROUND_COUNT)
-    for batch_length in options.runs * [1, options.batch_length]:
+    cases = options.runs * [(1, False), (options.batch_length, False)] + options.runs * [(1, True)]
+    for batch_length, is_loaded in cases:
         first_round = coordinator.request_json("GET", "/v1/status")["round"]
-        times, accuracy = measure_requests(clinic, notes, batch_length, options.duration)
+        with send_large_requests(clinic, data.test_texts) if is_loaded else contextlib.nullcontext():
+            times, accuracy = measure_requests(clinic, notes, batch_length, options.duration)
         round_count = coordinator.request_json("GET", "/v1/status")["round"] - first_round
         print(
-            f"{'inbound' if data.link.inbound else 'outbound-only'}, batch length {batch_length}: "
+            f"{'inbound' if data.link.inbound else 'outbound-only'}, batch length {batch_length}"
+            f"{' beside 32 MiB requests' * is_loaded}: "
             f"{len(times)} requests during {round_count} rounds, "
             f"p50 {1000 * statistics.median(times):.2f} ms, "
             f"p99 {1000 * compute_percentile(times, 99):.2f} ms, "

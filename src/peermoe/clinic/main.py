@@ -16,7 +16,7 @@ def run_clinic(config_path: Path) -> None:
 
     async def start_node(tasks: TaskOwner) -> None:
         await ClinicApi(ClinicNode(config, load_genesis(config.genesis_file), tasks)).server.start_serving(
-            tasks
+            tasks, has_own_thread=True
         )
 
     run_node(config, start_node)

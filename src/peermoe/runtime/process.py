@@ -3,6 +3,7 @@
 import asyncio
 import ctypes
 import fcntl
+import gc
 import json
 import logging
 import os
@@ -85,6 +86,8 @@ async def _serve_until_stopped(start_node: Callable[[TaskOwner], Awaitable[None]
         asyncio.get_running_loop().add_signal_handler(signal_number, tasks.stop_node)
     try:
         await start_node(tasks)
+        # A full collection holds the GIL, and would spend most of its time on modules.
+        gc.freeze()
         await tasks.stopped
     finally:
         await tasks.cancel_tasks()

@@ -15,6 +15,7 @@ from peermoe.errors import InputError, RefusalError
 from peermoe.ledger.records import format_expert
 from peermoe.model.protocol import SHARED, ModelSpec
 from peermoe.protocol.answers import Predictions
+from peermoe.runtime.loops import run_on_loop
 from peermoe.serving.prediction import Predictor
 from peermoe.transport.api_operations import Operation
 from peermoe.transport.api_server import create_json_response, decode_body
@@ -57,13 +58,17 @@ async def send_parts(
         return web.Response(body=b"".join(parts), content_type=content_type, headers=headers)
     response = web.StreamResponse(headers=headers)
     response.content_type, response.content_length = content_type, size
+    await run_on_loop(request.task.get_loop(), _write_parts(request, response, parts))
+    return response
+
+
+async def _write_parts(request: web.Request, response: web.StreamResponse, parts: Sequence[Buffer]) -> None:
     with contextlib.suppress(ConnectionError):
         await response.prepare(request)
         for part in () if request.method == "HEAD" else [memoryview(part) for part in parts]:
             for start in range(0, len(part), _CHUNK_BYTES):
                 await response.write(part[start : start + _CHUNK_BYTES])
                 await asyncio.sleep(0)
-    return response
 
 
 class PredictionApi:
@@ -84,7 +89,9 @@ class PredictionApi:
     def list_routes(self) -> list[web.RouteDef]:
         return [web.post("/v1/predict", self.answer_request), web.get("/v1/schema", self._get_schema)]
 
-    @Operation("Predict `texts` or `records`", (Scope.PREDICT,), Predictions, _PredictBody)
+    @Operation(
+        "Predict `texts` or `records`", (Scope.PREDICT,), Predictions, _PredictBody, is_thread_safe=True
+    )
     async def answer_request(self, request: web.Request) -> web.StreamResponse:
         is_large = _MAX_CONCURRENT_BODY_BYTES < (request.content_length or 0) <= _MAX_PREDICT_BYTES
         async with self._large_request_lock if is_large else contextlib.nullcontext():
@@ -111,7 +118,9 @@ class PredictionApi:
             raise RefusalError("bad_request", str(error)) from None
         return texts
 
-    @Operation("The labels and the columns", (Scope.PREDICT, Scope.CONTRIBUTE, Scope.MONITOR))
+    @Operation(
+        "The labels and the columns", (Scope.PREDICT, Scope.CONTRIBUTE, Scope.MONITOR), is_thread_safe=True
+    )
     async def _get_schema(self, _: web.Request) -> web.Response:
         schema = {"labels": self._spec.labels, "columns": self._spec.columns or ()}
         return create_json_response(schema | msgspec.structs.asdict(self._note_format))

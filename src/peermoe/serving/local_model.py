@@ -14,6 +14,7 @@ from peermoe.errors import RefusalError
 from peermoe.ledger.records import MAX_STALENESS, format_expert
 from peermoe.model.protocol import FROZEN, SHARED, Tensors
 from peermoe.protocol.control import ClinicMessage, Head, Relays, RequestHeads, Served
+from peermoe.runtime.loops import run_on_loop
 from peermoe.runtime.tasks import Signal, TaskOwner
 from peermoe.serving.compaction import CHECKPOINT_PERIOD_S, Compactor
 from peermoe.serving.downloader import Downloader
@@ -36,7 +37,7 @@ class ControlLink(Protocol):
 
 
 class LocalModel:
-    """Only `get_version` and the `load_` methods may be called from other threads."""
+    """Only `get_version`, `wait_until_readable` and the `load_` methods may be called from other threads."""
 
     def __init__(
         self,
@@ -254,20 +255,22 @@ class LocalModel:
             raise RefusalError("catching_up", f"this clinic is still fetching the experts {missing}")
 
     async def wait_until_readable(self, min_versions: Mapping[int, int]) -> None:
-        """For a prediction. It waits only briefly, and only for versions that the client has named."""
-        if min_versions or not self.is_caught_up:
+        """For a prediction, on any event loop. Raises RefusalError if a brief wait is not enough."""
+
+        def list_missing() -> list[int]:
+            required = dict.fromkeys(() if self.is_caught_up else self.experts, 0) | dict(min_versions)
+            return [e for e, version in required.items() if self.get_version(e) < max(version, 0)]
+
+        async def wait_for_missing() -> None:
             self.check_joined()
-
-            def list_missing() -> list[int]:
-                required = dict.fromkeys(() if self.is_caught_up else self.experts, 0) | dict(min_versions)
-                return [e for e, version in required.items() if self.get_version(e) < max(version, 0)]
-
-            if list_missing():
-                self._end_deferral()
+            self._end_deferral()
             missing = await self._wait_briefly(list_missing)
             self.check_caught_up()
             if missing:
                 raise self._describe_missing(missing[0], min_versions.get(missing[0], 0))
+
+        if list_missing():
+            await run_on_loop(self._loop, wait_for_missing())
 
     def get_version(self, expert: int) -> int:
         """Return the number of the served version, or -1 if there is none."""

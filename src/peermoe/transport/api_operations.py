@@ -33,6 +33,8 @@ class Operation:
     statuses: tuple[int, ...] = (200,)
     # A successful call is left out of the access log.
     is_polled: bool = False
+    # The handler may run on the server's own thread.
+    is_thread_safe: bool = False
 
     def __call__(self, handler: HandlerT) -> HandlerT:
         handler.__dict__["operation"] = self

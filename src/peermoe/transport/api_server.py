@@ -21,6 +21,7 @@ from peermoe.config import ApiConfig, ApiTlsConfig, NodeConfig, format_address, 
 from peermoe.durations import HTTP_TIMEOUT_S
 from peermoe.errors import InputError, RefusalError
 from peermoe.runtime.crash_points import CrashPoint, armed_points
+from peermoe.runtime.loops import run_on_loop, start_loop_thread
 from peermoe.runtime.tasks import TaskOwner
 from peermoe.runtime.timeouts import limit_running_time
 from peermoe.transport.api_operations import Operation, build_openapi, get_operation
@@ -90,6 +91,10 @@ def decode_query(request: web.Request, query_type: type[T]) -> T:
 
 
 async def read_body(request: web.Request, max_bytes: int) -> bytes:
+    return await run_on_loop(request.task.get_loop(), _read_body(request, max_bytes))
+
+
+async def _read_body(request: web.Request, max_bytes: int) -> bytes:
     too_large = RefusalError("request_too_large", f"the body exceeds the limit of {max_bytes} bytes")
     if (request.content_length or 0) > max_bytes:
         raise too_large
@@ -133,6 +138,10 @@ async def _start_site(runner: web.AppRunner, address: str, context: ssl.SSLConte
         raise InputError(f"cannot serve the API on {address}: {error}") from error
 
 
+async def _call_handler(handler: Handler, request: web.Request) -> web.StreamResponse:
+    return await handler(request)
+
+
 def _log_access(
     request: web.Request, response: web.StreamResponse, token: Token | None, duration_s: float
 ) -> None:
@@ -161,6 +170,7 @@ class HttpServer(Collector):
         self._get_metrics = get_metrics
         self._metrics: Mapping[str, float] = {}
         self._api_bytes = 0
+        self._node_loop = asyncio.get_running_loop()
 
         @web.middleware
         async def guard_request(request: web.Request, handler: Handler) -> web.StreamResponse:
@@ -181,24 +191,31 @@ class HttpServer(Collector):
             ]
         )
 
-    async def start_serving(self, tasks: TaskOwner) -> None:
-        runner = await create_runner(self.application)
-        await _start_site(runner, format_address("127.0.0.1", self._config.port), None)
+    async def start_serving(self, tasks: TaskOwner, *, has_own_thread: bool = False) -> None:
+        """With `has_own_thread`, a thread-safe operation never waits for the node's event loop.
+
+        Other handlers still run on that loop, and use the request's connection only through `run_on_loop`.
+        """
+        loop = start_loop_thread("api") if has_own_thread else self._node_loop
+        runner = await run_on_loop(loop, create_runner(self.application))
+        await run_on_loop(loop, _start_site(runner, format_address("127.0.0.1", self._config.port), None))
         if tls := self._config.tls:
-            await _start_site(runner, tls.listen_address, _create_tls_context(tls))
-        tasks.start_service(self._clean_up_on_stop(runner))
+            await run_on_loop(loop, _start_site(runner, tls.listen_address, _create_tls_context(tls)))
+        tasks.start_service(self._clean_up_on_stop(loop, runner))
 
     def collect(self) -> Iterable[Metric]:
         for name, value in {**self._metrics, "api_bytes_total": self._api_bytes}.items():
             family = _METRIC_FAMILIES.get(name.rpartition("_")[2], GaugeMetricFamily)
             yield family(f"peermoe_{name}", name.replace("_", " "), value)
 
-    async def _clean_up_on_stop(self, runner: web.AppRunner) -> None:
+    async def _clean_up_on_stop(self, loop: asyncio.AbstractEventLoop, runner: web.AppRunner) -> None:
         try:
             await asyncio.Event().wait()
         finally:
             self._close_connections()
-            await runner.cleanup()
+            await run_on_loop(loop, runner.cleanup())
+            if loop is not self._node_loop:
+                loop.call_soon_threadsafe(loop.stop)
 
     def _close_connections(self) -> None:
         """Called when the server stops, before it waits for the open requests."""
@@ -215,7 +232,9 @@ class HttpServer(Collector):
                     raise RefusalError(
                         "insufficient_scope", f"the token {token.name!r} lacks the scope {scopes}"
                     )
-            return await handler(request), token
+            if operation.is_thread_safe:
+                return await handler(request), token
+            return await run_on_loop(self._node_loop, _call_handler(handler, request)), token
         except RefusalError as error:
             code, message, status = error.code, str(error), _STATUS_BY_CODE.get(error.code, 503)
         except web.HTTPException as error:
