@@ -16,6 +16,9 @@ from peermoe.errors import InputError
 
 Embeddings = NDArray[np.float16]
 
+DEFAULT_ENCODER: Final = "Xenova/all-MiniLM-L6-v2"
+# The commit on which the defaults were tuned.
+_DEFAULT_REVISION: Final = "751bff37182d3f1213fa05d7196b954e230abad9"
 _TOKENIZER_FILE: Final = "tokenizer.json"
 # In order of preference. The quantised file is a quarter of the size and three times as fast.
 _MODEL_FILES: Final = ("onnx/model_quantized.onnx", "onnx/model.onnx", "model_quantized.onnx", "model.onnx")
@@ -57,7 +60,7 @@ def find_encoder_files(source: str, revision: str = "") -> EncoderFiles:
             raise InputError(
                 f"the encoder {source!r} is neither a directory nor a hub name such as owner/model"
             )
-        return _download_files(source, revision)
+        return _download_files(source, revision or (_DEFAULT_REVISION if source == DEFAULT_ENCODER else ""))
     model = next((directory / name for name in _MODEL_FILES if (directory / name).is_file()), None)
     if model is None or not (directory / _TOKENIZER_FILE).is_file():
         raise InputError(

@@ -8,7 +8,7 @@ import msgspec
 
 from peermoe.errors import InputError
 from peermoe.model.builtin import spec as builtin
-from peermoe.model.neural.encoder import Encoder, find_encoder_files
+from peermoe.model.neural.encoder import DEFAULT_ENCODER, Encoder, find_encoder_files
 from peermoe.model.protocol import ModelSpec
 
 MODEL_NAME: Final = "neural"
@@ -22,7 +22,7 @@ _AXIS_COUNT: Final = 32
 
 class Options(builtin.Options, frozen=True, kw_only=True):
     # A hub name or a directory.
-    encoder: str = "Xenova/all-MiniLM-L6-v2"
+    encoder: str = DEFAULT_ENCODER
     # These two are filled in when the network is created. A given value must match.
     encoder_revision: str = ""
     encoder_digest: str = ""

@@ -28,7 +28,7 @@ _PRIOR_PRECISION: Final = 0.02
 # Precisions of the proximal term, per note. The general expert's is divided by the squared label count: with
 # many labels the loss is flatter, and the merge dilutes each label's step with clinics that lack the label.
 _GENERAL_PROXIMAL: Final = 0.75
-_ROUTED_PROXIMAL: Final = 0.1
+_ROUTED_PROXIMAL: Final = 0.01
 # The share of notes whose first phrase's terms are hidden from the dense networks' loss.
 _PHRASE_DROPOUT_RATE: Final = 0.5
 
@@ -142,7 +142,9 @@ class NeuralTrainer(BuiltinTrainer):
             weights,
             get_label_basis(len(logits))[:, : len(variances)] * np.sqrt(variances),
             _PRIOR_PRECISION * compute_prior_scale(expert, shared),
-            _GENERAL_PROXIMAL / len(logits) ** 2 if expert == GENERAL_EXPERT else _ROUTED_PROXIMAL,
+            _GENERAL_PROXIMAL / len(logits) ** 2
+            if expert == GENERAL_EXPERT
+            else _ROUTED_PROXIMAL * len(logits),
         )
         # The next expert fits what this one leaves.
         batch.logits[:, positions] += logits - initial_logits
