@@ -72,8 +72,8 @@ class NeuralNotes(Notes):
     def get_dense_logits(self, rows: Indices, shared: Tensors, weights: Tensors) -> Vector:
         """A pass over an expert's weights is the main cost of a round, so each note takes one per version."""
         routing, hidden, output = self._get_routing(shared), weights["hidden"], weights["output"]
-        # A served version's buffer can be updated in place.
-        checksum = zlib.crc32(output.data)
+        # A served version's buffer can be updated in place. Every trained step changes every row.
+        checksum = zlib.crc32(output[0].data)
         cached = routing.dense_logits.get(id(hidden))
         if cached is None or cached.hidden() is not hidden or cached.checksum != checksum:
             for key in [key for key, entry in routing.dense_logits.items() if entry.hidden() is None]:
