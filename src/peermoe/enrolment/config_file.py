@@ -27,7 +27,7 @@ _COMMENTS: Final = {
     "vocabulary": 'A file of words to keep besides the network\'s. With "none", names reach the model.',
     "encoder_directory": "A local copy of the neural model's encoder, which then needs no model hub.",
     "initial_model_file": "The export that the network was created from. Needed until its first round.",
-    "upload_slots": "The most concurrent uploads to peers.",
+    "upload_slots": "The most peers that are sent large blobs at a time.",
     "disk_limit_mb": "Above this size of stored blobs the node refuses new replicas.",
     "credentials": "The node's identity. Keep the key private, and outside state_directory.",
     "witness": "This node also keeps a copy of the ledger, under these credentials.",
