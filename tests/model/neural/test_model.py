@@ -1,7 +1,5 @@
 """These tests download the default encoder from the model hub, once."""
 
-import shutil
-
 import msgspec
 import numpy as np
 import pytest
@@ -13,7 +11,8 @@ from peermoe.model import registry
 from peermoe.model.builtin.gate import compute_gate_inputs
 from peermoe.model.export import load_offline_model, write_model_file
 from peermoe.model.layout import ModelLayout
-from peermoe.model.neural import encoder, gate
+from peermoe.model.neural import gate
+from peermoe.model.neural.dense import compute_dense_logits
 from peermoe.model.neural.embeddings import Embedder
 from peermoe.simulation.network import SimulatedNetwork
 
@@ -47,20 +46,6 @@ def train_network(**options):
 @pytest.fixture(scope="module")
 def network():
     return train_network()
-
-
-@pytest.fixture(scope="module")
-def files():
-    return encoder.find_encoder_files("Xenova/all-MiniLM-L6-v2")
-
-
-@pytest.fixture
-def encoder_directory(files, tmp_path):
-    directory = tmp_path / "encoder"
-    directory.mkdir()
-    for path in (files.model, files.tokenizer):
-        shutil.copyfile(path, directory / path.name)
-    return directory
 
 
 def test_default_expert_has_20_megabytes_of_mostly_dense_weights():
@@ -155,3 +140,13 @@ def test_new_topic_of_the_word_gate_keeps_its_notes(network):
     prototypes[expert] = 2 * compute_gate_inputs(before.features.words, shared)[0]
     shared |= gate.fit_gate(shared, {}, prototypes) | {"prototypes": prototypes}
     assert trainer.route_texts(texts, shared).trainer_batch.routes[0] == expert
+
+
+def test_cached_dense_logits_follow_rows_and_changes_in_place(network):
+    notes, shared = network.trainers["clinic-0"]._notes, network.shared
+    weights = {name: tensor.copy() for name, tensor in network.export_experts()[0].items()}
+    for rows, factor in (([7, 3], 1), ([9, 3, 0], 1), ([3, 9], 2), ([], 1)):
+        weights["output"] *= factor
+        rows = np.array(rows, np.intp)
+        expected = compute_dense_logits(notes.get_routed(shared).inputs[rows], weights)
+        np.testing.assert_allclose(notes.get_dense_logits(rows, shared, weights), expected, atol=1e-5)

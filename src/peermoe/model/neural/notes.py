@@ -36,7 +36,9 @@ def route_embedded_notes(routed: RoutedNotes, embeddings: Embeddings, shared: Te
 class _DenseLogits(NamedTuple):
     hidden: weakref.ref[Vector]
     checksum: int
-    # Of shape (labels, notes), and NaN where not yet computed.
+    # Sorted.
+    rows: Indices
+    # Of shape (labels, rows).
     values: Vector
 
 
@@ -78,11 +80,13 @@ class NeuralNotes(Notes):
         if cached is None or cached.hidden() is not hidden or cached.checksum != checksum:
             for key in [key for key, entry in routing.dense_logits.items() if entry.hidden() is None]:
                 del routing.dense_logits[key]
-            values = np.full((len(output), self.count), np.nan, np.float32)
-            cached = routing.dense_logits[id(hidden)] = _DenseLogits(weakref.ref(hidden), checksum, values)
-        if len(missing := rows[np.isnan(cached.values[0, rows])]):
-            cached.values[:, missing] = compute_dense_logits(routing.notes.inputs[missing], weights)
-        return cached.values[:, rows]
+            cached = _DenseLogits(weakref.ref(hidden), checksum, rows[:0], output[:, :0].copy())
+        if len(missing := np.setdiff1d(rows, cached.rows)):
+            values = np.hstack([cached.values, compute_dense_logits(routing.notes.inputs[missing], weights)])
+            order = np.argsort(known_rows := np.append(cached.rows, missing))
+            cached = cached._replace(rows=known_rows[order], values=values[:, order])
+        routing.dense_logits[id(hidden)] = cached
+        return cached.values[:, np.searchsorted(cached.rows, rows)]
 
     def get_shortened_terms(self, shared: Tensors) -> HashRows:
         """Return each note's terms without those of its first phrase."""
