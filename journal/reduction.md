@@ -73,6 +73,12 @@ common grid known in advance, and a correction for every clipped term. A batch h
 limits, with weights that differ from their coefficients by the merge's common scale. If one is clipped after all, the plan omits its
 batch and the root starts again, so the merge rule is unchanged.
 
+**Partial sums before the seal.** On 200 clinics with one core each, the expert that every clinic trains took 1.1 to 1.9 s from seal to
+commit, against a median of 0.55 s. One 10 MB partial sum costs about 0.4 s rather than 0.21, presumably through TCP's slow start. Further groups now send
+theirs when 80% of the cohort has saved, and the roots fetch the later contributions as they are. With 200 contributors on the shared machine, the
+median of five rounds fell from 0.82 to 0.64 s with log-normal training times (two of the five took 1.0 s), and from 0.83 to 0.74 s with even ones.
+A root also takes up to nine partial sums itself, instead of six, which spares a cohort of 1,000 a second level.
+
 Not built: finding the step from the factors, and folding them into the dense remainder after the commit. It needs five passes over
 88 MB of unpacked codes, about 0.15 s (calculated), which is more than the last batch costs, and it saves no CPU time.
 

@@ -185,3 +185,19 @@ async def test_a_sum_started_before_the_plan_has_the_same_bits(tmp_path, is_root
     assert len({bytes(codec.encode_sum(item.total)) for item in sums}) == 1
     check_coverage(plan, whole.contribution_ids)
     np.testing.assert_allclose(codec.decode_sum(codec.encode_sum(whole.total)), expected, atol=5e-4, rtol=0)
+
+
+async def test_a_prefetched_partial_sum_is_scaled_and_requested_once(tmp_path):
+    codec = create_codec(SHAPES)
+    async with open_network(tmp_path) as network:
+        (root, holder, other, *_), terms, expected = distribute_terms(network, codec)
+        weighted = tuple(replace(term, coefficient=3 * term.coefficient) for term in terms[:20])
+        child = SumNode(reducers=(holder.peer,), prepared=PreparedTerms((weighted,)))
+        plan = build_reduction(terms, [root.peer.name], 3, 1, {root.peer: PreparedTerms((), 1 / 3, (child,))})
+        plan = replace(plan, terms=tuple(terms[20:]), children=())
+        root.reducer.prefetch_sums(1, [child])
+        total, contribution_ids = await root.reducer.sum_node(plan)
+        assert holder.reduce_count == 1
+        assert codec.encode_sum((await other.reducer.sum_node(plan)).total) == codec.encode_sum(total)
+    check_coverage(plan, contribution_ids)
+    np.testing.assert_allclose(codec.decode_sum(codec.encode_sum(total)), expected, atol=5e-4, rtol=0)

@@ -34,12 +34,11 @@ class Cohort:
         self.context.fleet.connect_member(name, hello).is_live = True
         self.context.placement.add_peer(name)
 
-    def save_contributions(self, count, **fields):
+    def save_contributions(self, count, holders=None, **fields):
+        holders = tuple(holders or self.roots[:2])
         for _ in range(count):
             self.join_clinic(author := f"author-{self.state.sequence}")
-            self.state.apply_record(
-                record := build_save(self.state, author, holders=tuple(self.roots[:2]), **fields)
-            )
+            self.state.apply_record(record := build_save(self.state, author, holders=holders, **fields))
             for holder in record.holders:
                 self.context.holdings.add_report(
                     holder, Pin(0, 0, record.digest, author), record.norm, size=9000
@@ -100,3 +99,18 @@ def test_norm_history_survives_a_snapshot_and_bounds_a_lone_api_contribution(coh
     assert replay_batches([snapshot]).get_norm_context(0) == cohort.state.get_norm_context(0)
     (term,) = cohort.seal_lineage()[cohort.roots[0]].plan.root.terms
     assert 1000 * term.coefficient == pytest.approx(0.5)
+
+
+def test_a_further_group_sends_its_partial_sum_before_the_seal(cohort):
+    for index in range(100):
+        cohort.context.placement.join_group(f"member-{index}", 0)
+    others = sorted(set("abcd") - set(cohort.roots[:2]))
+    cohort.save_contributions(40)
+    cohort.save_contributions(60, others)
+    sent = [message for name, message in cohort.take_messages() if name == cohort.roots[0]]
+    root = cohort.seal_lineage()[cohort.roots[0]].plan.root
+    ((child,),) = [message.children for message in sent if message.children]
+    assert (root.prepared.children, root.children) == ((child,), ())
+    assert ([peer.name for peer in child.reducers], len(child.list_terms())) == (others, 40)
+    assert list(root.prepared.batches) == [message.terms for message in sent if message.terms]
+    assert len({term.contribution_id for term in root.list_terms()}) == len(root.list_terms()) == 100

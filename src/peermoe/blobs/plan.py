@@ -30,13 +30,15 @@ class Term(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
 
 class PreparedTerms(msgspec.Struct, frozen=True, array_like=True):
-    """`scale` x the sum of `batches`, which their holders may have summed before the scale was known."""
+    """`scale` x the sum of `batches` and `children`, which may be ready before the scale is known."""
 
     batches: tuple[tuple[Term, ...], ...] = ()
     scale: float = 1.0
+    children: tuple["SumNode", ...] = ()
 
     def list_terms(self) -> list[Term]:
-        return [term for batch in self.batches for term in batch]
+        nested = (child.list_terms() for child in self.children)
+        return [term for terms in (*self.batches, *nested) for term in terms]
 
 
 NOT_PREPARED = PreparedTerms()
@@ -101,7 +103,7 @@ def build_reduction(
         unprepared = [term for term in held if term.contribution_id not in prepared_reducers]
         is_own = all(holder.name in roots for term in held for holder in term.holders)
         limit = sum_size * (_OWN_BYTES_RATIO if is_own else 1)
-        if reducer.name in roots and reducer in prepared and not direct_prepared.batches:
+        if reducer.name in roots and reducer in prepared and direct_prepared is NOT_PREPARED:
             direct_prepared = prepared[reducer]
             direct_terms += unprepared
         elif len(held) == 1 or sum(term.size for term in held) < limit // (

@@ -32,7 +32,7 @@ UNAVAILABLE_CODE = "contribution_unavailable"
 _BATCH_BYTES = 6 << 20
 # Sums of contributions are bound by the CPU, so running many at once would only multiply their memory.
 _MAX_LEAF_BYTES, _MIN_LEAF_SLOT_COUNT = 48 << 20, 2
-_MAX_RUNNING_BYTES = 64 << 20
+_MAX_RUNNING_BYTES, _MAX_PREFETCHED_BYTES = 64 << 20, 96 << 20
 _MAX_HEDGED_BYTES = 128 << 10
 _HEDGE_AFTER_S = 0.3
 
@@ -64,6 +64,8 @@ class Reducer:
         self._worker = worker
         self._vector_bytes = codec.layout.file_size
         self._results: dict[bytes, asyncio.Future[_EncodedSum | RefusalError]] = {}
+        # node hash -> the round and the download
+        self._prefetched: dict[bytes, tuple[int, asyncio.Future[_EncodedSum]]] = {}
         self._leaf_slots = asyncio.Semaphore(max(_MIN_LEAF_SLOT_COUNT, _MAX_LEAF_BYTES // self._vector_bytes))
         self.running_sums = RunningSums(
             max(_MIN_LEAF_SLOT_COUNT, _MAX_RUNNING_BYTES // self._vector_bytes),
@@ -82,22 +84,52 @@ class Reducer:
         self._tasks.start_task(_withdraw_idle_offer(offer, registration))
         return PartialSum(transfer.digest, transfer.size, contribution_ids)
 
+    def prefetch_sums(self, round_number: int, nodes: Sequence[SumNode]) -> None:
+        """Start to download partial sums that a plan of this round will probably contain."""
+        outdated = [key for key, (number, _) in self._prefetched.items() if number < round_number]
+        discard_futures([self._prefetched.pop(key)[1] for key in outdated])
+        for node in nodes:
+            key = compute_plan_hash(node)
+            if (
+                key not in self._prefetched
+                and (len(self._prefetched) + 1) * self._codec.typical_sum_size <= _MAX_PREFETCHED_BYTES
+            ):
+                self._prefetched[key] = (
+                    round_number,
+                    asyncio.ensure_future(self._obtain_partial_sum(node, Priority.SPARE_MERGE)),
+                )
+
     async def sum_node(self, node: SumNode, priority: int = Priority.MERGE) -> Sum:
-        sums = [asyncio.ensure_future(self._obtain_partial_sum(child, priority)) for child in node.children]
-        try:
-            total, added_count = await self.running_sums.take_sum(node.prepared.batches)
-            await self._add_batches(total, node.prepared.batches[added_count:], priority)
-            if node.prepared.batches:
-                await self._run_pass(1, self._codec.scale_sum, total, node.prepared.scale)
-            await self._add_batches(total, _split_batches(node.terms), priority)
-            contribution_ids = [term.contribution_id for term in (*node.prepared.list_terms(), *node.terms)]
-            while sums:
-                result = await sums.pop(0)
+        prepared = node.prepared
+        sums = deque(
+            self._start_partial_sum(child, priority) for child in (*prepared.children, *node.children)
+        )
+        contribution_ids = [
+            term.contribution_id for terms in (*prepared.batches, node.terms) for term in terms
+        ]
+
+        async def add_partial_sums(count: int) -> None:
+            for _ in range(count):
+                result = await sums.popleft()
                 await self._run_pass(1, self._codec.add_sum, total, result.transfer.data)
-                contribution_ids += result.contribution_ids
+                contribution_ids.extend(result.contribution_ids)
+
+        try:
+            total, added_count = await self.running_sums.take_sum(prepared.batches)
+            await self._add_batches(total, prepared.batches[added_count:], priority)
+            await add_partial_sums(len(prepared.children))
+            if prepared.scale != 1:
+                await self._run_pass(1, self._codec.scale_sum, total, prepared.scale)
+            await self._add_batches(total, _split_batches(node.terms), priority)
+            await add_partial_sums(len(node.children))
             return Sum(total, contribution_ids)
         finally:
             discard_futures(sums)
+
+    def _start_partial_sum(self, node: SumNode, priority: int) -> asyncio.Future[_EncodedSum]:
+        if self._prefetched and (entry := self._prefetched.pop(compute_plan_hash(node), None)):
+            return entry[1]
+        return asyncio.ensure_future(self._obtain_partial_sum(node, priority))
 
     async def _add_batches(self, total: UpdateSum, batches: Sequence[Sequence[Term]], priority: int) -> None:
         unread = chain.from_iterable(batches)
@@ -207,7 +239,7 @@ class Reducer:
     def _is_local_leaf(self, node: SumNode) -> bool:
         """Such a sum waits for no peer, so a pause cannot keep its slot occupied."""
         name = self._exchange.endpoint.identity.name
-        return not node.children and all(
+        return not (node.children or node.prepared.children) and all(
             any(peer.name == name for peer in term.holders) for term in node.list_terms()
         )
 

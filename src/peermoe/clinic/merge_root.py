@@ -33,7 +33,7 @@ class _Job:
     @property
     def is_urgent(self) -> bool:
         """Partial sums take longer than any other stage, and need this core only when they arrive."""
-        return bool(self.plan.root.children) and not self.is_spare
+        return bool(self.plan.root.children or self.plan.root.prepared.children) and not self.is_spare
 
 
 class MergeRoot:
@@ -53,9 +53,15 @@ class MergeRoot:
         self._changed = Signal()
 
     async def prepare_sum(self, message: Prepare) -> None:
-        await self._reducer.running_sums.add_batch(
-            message.round, message.first_digest, message.index, message.terms, self._training.wait_for_updates
-        )
+        self._reducer.prefetch_sums(message.round, message.children)
+        if message.terms:
+            await self._reducer.running_sums.add_batch(
+                message.round,
+                message.first_digest,
+                message.index,
+                message.terms,
+                self._training.wait_for_updates,
+            )
 
     async def run_merge(self, message: Merge) -> None:
         """A repeated plan only changes whether the merge is a spare one."""

@@ -10,7 +10,7 @@ from msgspec import Meta
 
 from peermoe.blobs.access import PUBLIC, AccessKey
 from peermoe.blobs.messages import Count
-from peermoe.blobs.plan import MergePlan, Term
+from peermoe.blobs.plan import MergePlan, SumNode, Term
 from peermoe.blobs.store import Digest, Pin
 from peermoe.config import Address
 from peermoe.data.exports import ExportProblem
@@ -344,13 +344,14 @@ class Release(_Message, frozen=True):
 
 
 class Prepare(_Message, frozen=True):
-    """Batch `index` of a sum that a later merge plan will probably contain."""
+    """Parts of a sum that a later merge plan will probably contain: batch `index`, or partial sums."""
 
     round: int
     # Of the first contribution of batch 0.
-    first_digest: Digest
-    index: Count
-    terms: Annotated[tuple[Term, ...], Meta(min_length=1)]
+    first_digest: ShortText = ""
+    index: Count = 0
+    terms: tuple[Term, ...] = ()
+    children: tuple[SumNode, ...] = ()
 
 
 class Merge(_Message, frozen=True):

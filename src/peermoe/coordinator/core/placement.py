@@ -153,6 +153,9 @@ class Placement:
             while groups and not groups[-1].member_count:
                 self._change_loads(groups.pop().get_loads(), {})
 
+    def count_contributors(self, lineage: int) -> int:
+        return sum(len(group.active) for group in self._groups[lineage])
+
     def list_first_holders(self, lineage: int) -> list[str]:
         groups = self._groups[lineage]
         return self._refresh_candidates(groups[0])[:2] if groups else []

@@ -8,11 +8,11 @@ import math
 import statistics
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
-from itertools import islice
+from itertools import islice, takewhile
 
 from msgspec.structs import replace
 
-from peermoe.blobs.plan import PreparedTerms, Term
+from peermoe.blobs.plan import PreparedTerms, SumNode, Term
 from peermoe.coordinator.core.context import Context
 from peermoe.ledger.state import Pending
 from peermoe.protocol.control import Prepare
@@ -20,8 +20,11 @@ from peermoe.transport.endpoint import Peer
 
 # Each batch costs a pass over the expert, a tenth of the time of its product.
 _BATCH_SIZE = 16
+_MIN_PARTIAL_BATCH_COUNT = 2
 # Multiples of the medians so far, a margin below the merge rule's limits.
 _MAX_NORM_RATIO, _MAX_COUNT_RATIO = 2.5, 7
+# With this share of the cohort saved, further groups send their partial sums, and the roots sum the rest.
+_GATHER_SHARE = 0.8
 # Coefficients are rounded to float32.
 _WEIGHT_TOLERANCE = 1e-6
 
@@ -31,14 +34,18 @@ class _Chain:
     """The contributions that one pair of peers holds."""
 
     recipients: list[str]
+    is_root: bool
     batches: list[tuple[Term, ...]] = field(default_factory=list)
     waiting: list[Pending] = field(default_factory=list)
+    children: list[SumNode] = field(default_factory=list)
 
 
 @dataclass(slots=True)
 class _Progress:
     round_number: int
     seen_count: int = 0
+    # Once set, every further contribution joins this chain.
+    gathering_chain: _Chain | None = None
     chains: dict[frozenset[str], _Chain] = field(default_factory=dict)
 
 
@@ -63,13 +70,16 @@ class Preparation:
         full_chains = []
         for entry in islice(pending.values(), progress.seen_count, None):
             if not entry.record.is_external:
-                chain = self._get_chain(lineage, progress, entry.holders)
+                chain = progress.gathering_chain or self._get_chain(lineage, progress, entry.holders)
                 chain.waiting.append(entry)
                 if len(chain.waiting) == _BATCH_SIZE:
                     full_chains.append(chain)
         progress.seen_count = len(pending)
         for chain in full_chains:
             self._send_waiting(lineage, chain)
+        expected_count = self._context.placement.count_contributors(lineage)
+        if not progress.gathering_chain and len(pending) >= _GATHER_SHARE * expected_count:
+            self._gather_chains(lineage, progress)
 
     def take_prepared_terms(self, lineage: int, terms: Sequence[Term]) -> dict[Peer, PreparedTerms]:
         """Return, by reducer, the leading batches whose weights agree with the coefficients of `terms`."""
@@ -80,7 +90,7 @@ class Preparation:
         prepared: dict[Peer, PreparedTerms] = {}
         for chain in sorted(progress.chains.values(), key=lambda chain: len(chain.batches)):
             live = self._context.fleet.list_peers(filter(self._context.fleet.is_live, chain.recipients[:2]))
-            if live and (matching := _match_batches(chain.batches, final_terms)):
+            if live and (matching := _match_chain(chain, final_terms)):
                 prepared[live[0]] = matching
         return prepared
 
@@ -88,9 +98,35 @@ class Preparation:
         key = frozenset(holders)
         if key not in progress.chains:
             roots = self._context.placement.choose_roots(lineage, ())
-            recipients = roots if key == set(roots[:2]) else [min(holders)]
-            progress.chains[key] = _Chain(recipients)
+            is_root = key == set(roots[:2])
+            progress.chains[key] = _Chain(roots if is_root else [min(holders)], is_root)
         return progress.chains[key]
+
+    def _gather_chains(self, lineage: int, progress: _Progress) -> None:
+        """Start the transfers to the roots while the cohort's slowest members are still uploading."""
+        context, roots = self._context, self._context.placement.choose_roots(lineage, ())
+        if len(roots) < 2:
+            return
+        progress.gathering_chain = target = self._get_chain(lineage, progress, roots[:2])
+        for holders, chain in list(progress.chains.items()):
+            if chain.is_root:
+                continue
+            del progress.chains[holders]
+            # The products of a few contributions take less time than a partial sum's transfer.
+            if len(chain.batches) < _MIN_PARTIAL_BATCH_COUNT:
+                for batch in chain.batches:
+                    self._send_batch(target, batch)
+                target.waiting += chain.waiting
+            else:
+                self._send_waiting(lineage, chain)
+                reducers = tuple(context.fleet.list_peers(sorted(holders)))
+                target.children.append(
+                    SumNode(reducers=reducers, prepared=PreparedTerms(tuple(chain.batches)))
+                )
+        if target.children:
+            self._send_message(target, Prepare(self._state.round_number, children=tuple(target.children)))
+        if len(target.waiting) >= _BATCH_SIZE:
+            self._send_waiting(lineage, target)
 
     def _send_waiting(self, lineage: int, chain: _Chain) -> None:
         records = [entry.record for entry in self._state.lineages[lineage].pending.values()]
@@ -106,24 +142,35 @@ class Preparation:
                 )
         chain.waiting = []
         if terms:
-            chain.batches.append(tuple(terms))
-            first_digest, index = chain.batches[0][0].digest, len(chain.batches) - 1
-            message = Prepare(self._state.round_number, first_digest, index, tuple(terms))
-            for name in filter(self._context.fleet.is_live, chain.recipients):
-                self._context.outbox.send_message(name, message)
+            self._send_batch(chain, tuple(terms))
+
+    def _send_batch(self, chain: _Chain, terms: tuple[Term, ...]) -> None:
+        chain.batches.append(terms)
+        first_digest, index = chain.batches[0][0].digest, len(chain.batches) - 1
+        self._send_message(chain, Prepare(self._state.round_number, first_digest, index, terms))
+
+    def _send_message(self, chain: _Chain, message: Prepare) -> None:
+        for name in filter(self._context.fleet.is_live, chain.recipients):
+            self._context.outbox.send_message(name, message)
 
 
-def _match_batches(batches: Sequence[Sequence[Term]], final_terms: dict[str, Term]) -> PreparedTerms | None:
-    matched: list[tuple[Term, ...]] = []
-    scale = 0.0
-    for batch in batches:
-        terms = []
-        for term in batch:
-            final = final_terms.get(term.contribution_id)
-            scale = scale or (final.coefficient / term.coefficient if final else 0.0)
-            if final and math.isclose(final.coefficient, scale * term.coefficient, rel_tol=_WEIGHT_TOLERANCE):
-                terms.append(replace(final, coefficient=term.coefficient))
-        if len(terms) < len(batch):
-            break
-        matched.append(tuple(terms))
-    return PreparedTerms(tuple(matched), scale) if matched else None
+def _match_chain(chain: _Chain, final_terms: dict[str, Term]) -> PreparedTerms | None:
+    first = (*chain.batches, *(child.list_terms() for child in chain.children))[:1]
+    if not first or first[0][0].contribution_id not in final_terms:
+        return None
+    scale = final_terms[first[0][0].contribution_id].coefficient / first[0][0].coefficient
+
+    def is_matching(terms: Sequence[Term]) -> bool:
+        return all(
+            (final := final_terms.get(term.contribution_id))
+            and math.isclose(final.coefficient, scale * term.coefficient, rel_tol=_WEIGHT_TOLERANCE)
+            for term in terms
+        )
+
+    # The final terms name the holders that are live now.
+    batches = tuple(
+        tuple(replace(final_terms[term.contribution_id], coefficient=term.coefficient) for term in batch)
+        for batch in takewhile(is_matching, chain.batches)
+    )
+    children = tuple(child for child in chain.children if is_matching(child.list_terms()))
+    return PreparedTerms(batches, scale, children) if batches or children else None
