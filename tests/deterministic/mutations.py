@@ -113,7 +113,7 @@ _WITNESS_LINK = "peermoe.clinic.witness_link.WitnessLink"
 _CORE = "peermoe.coordinator.core"
 MUTATIONS = {
     "majority-promise": Mutation(
-        "ledger", "peermoe.ledger.recovery.Recovery.__init__", _lower_promise_quorum
+        "system", "peermoe.ledger.recovery.Recovery.__init__", _lower_promise_quorum, ("wipe_witnesses",)
     ),
     "minority-commit": Mutation(
         "ledger", "peermoe.ledger.replication.Replication.__init__", _lower_commit_quorum
@@ -147,7 +147,7 @@ MUTATIONS = {
         "system",
         f"{_WITNESS_LINK}._set_holder",
         lambda original, link, _: original(link, None),
-        ("partition_one_way",),
+        ("fail_active_coordinator",),
     ),
     "longest-log-wins": Mutation(
         "ledger", "peermoe.ledger.recovery.Recovery.handle_reply", _ignore_last_epoch
