@@ -37,6 +37,7 @@ _LOCAL_POLL_INTERVAL_S: Final = 0.5
 _POLL_S_PER_HOST: Final = 0.03
 # The other machines stop once no coordinator has answered for this long.
 _SILENCE_S: Final = 12.0
+_RESERVE_BYTES: Final = 64 << 20
 _LOG_TAIL_BYTES: Final = 16 * 1024
 # The checker only reads, because its contributions would change the workload.
 _CHECKER_OPTIONS: Final = "--duration 86400 --readers 1 --traced-experts 1 --settle-timeout 60"
@@ -98,7 +99,7 @@ class _HostRun:
                 self._manifest, self._running.supervisor, client, self._record.faults
             )
             async with asyncio.TaskGroup() as self._tasks:
-                self._start_task(monitor.sample_usage(self._running, self._record))
+                self._start_task(monitor.sample_usage(self._running, self._record, self._state_directory))
                 for node in self._manifest.clinics:
                     if self._running.emulator and node.name in self._record.nodes:
                         self._start_task(
@@ -245,6 +246,8 @@ def run_host(
         raise InputError(f"--state {state_directory} exists; expected a new directory")
     shutil.copytree(bundle / "network", state_directory / "network")
     output_directory.mkdir(parents=True, exist_ok=True)
+    # Keeps room for the record, in case the nodes fill the disk.
+    (reserve_file := state_directory / "reserve").write_bytes(bytes(_RESERVE_BYTES))
     # In another process, so that forked nodes do not inherit the memory of all clinics' notes.
     generator = multiprocessing.Process(target=write_notes, args=(plan, host, state_directory / "data"))
     generator.start()
@@ -260,6 +263,7 @@ def run_host(
         try:
             uvloop.run(_HostRun(plan, running, record, state_directory).run_until_stopped(timeout_s))
         finally:
+            reserve_file.unlink()
             record.updated_at = record.updated_at or time.time()
             for node in nodes:
                 record.nodes[node.name].state_bytes = monitor.measure_directory(Path(node.state_directory))

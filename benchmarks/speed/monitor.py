@@ -55,12 +55,14 @@ def measure_directory(directory: Path) -> int:
     return byte_count
 
 
-async def sample_usage(running: OpenCluster, record: HostRecord) -> None:
+async def sample_usage(running: OpenCluster, record: HostRecord, state_directory: Path) -> None:
     psutil.cpu_percent()
     while True:
         await asyncio.sleep(max(_USAGE_INTERVAL_S, _INTERVAL_S_PER_NODE * len(record.nodes)))
         emulator_ms = sum(map(_read_cpu_ms, running.emulator.pids)) if running.emulator else 0
         record.load.append((time.time(), psutil.cpu_percent(), emulator_ms))
+        free_bytes = psutil.disk_usage(str(state_directory)).free
+        record.least_free_disk_bytes = min(record.least_free_disk_bytes, free_bytes)
         for name, exit_code in running.supervisor.collect_exit_codes().items():
             record.nodes[name].exit_code = exit_code
         for name, node_record in record.nodes.items():

@@ -52,6 +52,7 @@ class HostRecord(msgspec.Struct, kw_only=True):
     congestion_control: str
     started_at: float
     updated_at: float = 0.0
+    least_free_disk_bytes: int = 1 << 62
     faults: list[FaultEvent] = []
     nodes: dict[str, NodeRecord] = {}
     # (time, the busy percentage of all cores since the previous sample, the emulator's CPU time in ms)

@@ -156,6 +156,7 @@ def describe_machines(run: Run) -> Iterator[str]:
             f"{'/'.join(map(str, late_ms))} ms late; {totals['received_batch_count']:,} tunnel batches, "
             f"{totals['slow_batch_count']:,} slow, {totals['lost_batch_count']:,} lost"
         )
+    yield f"least free disk space: {min(host.least_free_disk_bytes for host in run.hosts) / 1e9:.1f} GB"
     for name, node in run.nodes.items():
         if node.exit_code is not None:
             yield f"{name} exited with code {node.exit_code}"
