@@ -71,6 +71,9 @@ Wrong guesses, in order:
 - **Busy connections are enough evidence.** Under CUBIC every rural downlink is always full, so a 1 Gbps relay settled at 210 Mbps
   and its last clinic took 5.9 to 6.7 s instead of 4.1. It now probes an idle peer, whose prompt answer proves the same: 4.4 to
   4.9 s. A slow event loop can only make that answer late, never falsely prompt.
+- **Any retransmission is congestion.** With 1.2% of random loss, eight blobs of 1 MB took 7.3 to 9.6 s instead of 6.8. Loss now
+  counts from 10% of a sample, and a delay alone lowers the estimate to no less than 95% of its recent peak before the cut: 6.9 s
+  with loss and jitter. Blobs of 182 KB went from 1.4-1.7 s to 1.3-1.5 s.
 - **A larger target uses the link better.** At 4 Mbps, targets of 30, 45 and 60 ms gave 9.0 to 9.5, 9.3 to 9.5 and 9.0 s against
   8.9 s on the wire, while control frames waited 22, 27 and 46 ms. It stays at 30 ms.
 

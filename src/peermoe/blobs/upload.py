@@ -14,8 +14,6 @@ from peermoe.transport.endpoint import Peer
 
 logger = logging.getLogger(__name__)
 
-MAX_INLINE_BYTES = 256 << 10
-
 
 async def place_blobs(
     exchange: BlobExchange, offers: Mapping[Pin, Offer], candidates: Sequence[Peer], holder_count: int

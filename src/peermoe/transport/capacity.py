@@ -14,9 +14,13 @@ _TARGET_DELAY_S: Final = 0.03
 _MIN_CONGESTED_SHARE: Final = 0.75
 _DRAIN_RATIO: Final = 0.91
 _CRUISE_RATIO: Final = 0.99
-# A queue in the other direction delays acknowledgements too. This floor bounds what that mistake can cost.
-_MIN_PEAK_RATIO: Final = 0.75
+# Jitter, or a queue in the other direction, also delays acknowledgements. This share of the recent peak
+# bounds what that mistake can cost.
+_MIN_SATURATED_RATIO: Final = 0.95
+# The pacer, and not TCP or a lack of data, sets the rate if this share of it is used.
+_MIN_LIMITING_SHARE: Final = 0.75
 _FIRST_INCREASE: Final = 0.03
+_BURST_INCREASE: Final = 0.25
 _MAX_LAG_SHARE: Final = 0.1
 _INCREASE_GROWTH: Final = 1.4
 # In samples. A queue that drains in the other direction delivers acknowledgements faster than the link.
@@ -77,7 +81,7 @@ class CapacityEstimator:
         peak = max(self._delivered_rates)
         delay_s = sorted(flow.queue_delay_s for flow in flows)[len(flows) // 4] if flows else 0.0
         trend_s, self._last_delay_s = delay_s - self._last_delay_s, delay_s
-        is_limiting = sent_rate >= _MIN_PEAK_RATIO * self.bytes_per_s
+        is_limiting = sent_rate >= _MIN_LIMITING_SHARE * self.bytes_per_s
         # Every connection passes this node's queue, so one that sees none proves that it is empty.
         is_clear = idle_delay_s < _TARGET_DELAY_S / 3 or any(flow.is_clear for flow in flows)
         congested_count = sum(flow.has_loss or flow.queue_delay_s > _TARGET_DELAY_S for flow in flows)
@@ -89,9 +93,7 @@ class CapacityEstimator:
             if trend_s > _TARGET_DELAY_S / 6 or not is_limiting or has_loss:
                 # A burst's first samples include its slow start.
                 measured_rate = rate if len(recent) == _AVERAGE_LENGTH else max(rate, delivered_rate)
-                self._saturated_rate = max(
-                    measured_rate, 0 if has_loss else _MIN_PEAK_RATIO * peak / _DRAIN_RATIO
-                )
+                self._saturated_rate = max(measured_rate, 0 if has_loss else _MIN_SATURATED_RATIO * peak)
                 self._set_rate(min(self.bytes_per_s, _DRAIN_RATIO * self._saturated_rate))
                 self._increase, self._has_saturated = _FIRST_INCREASE, True
             elif trend_s > -_TARGET_DELAY_S / 6:
@@ -100,7 +102,7 @@ class CapacityEstimator:
         elif self._saturated_rate:
             self._resume_rate()
         elif is_limiting and is_clear and len(flows) >= MIN_BURST_FLOW_COUNT:
-            self._increase = max(self._increase, 1 - _MIN_PEAK_RATIO)
+            self._increase = max(self._increase, _BURST_INCREASE)
             self._increase_rate(self.bytes_per_s)
         elif is_limiting and (delay_s < _TARGET_DELAY_S / 3 or trend_s <= 0):
             self._increase_rate(delivered_rate)

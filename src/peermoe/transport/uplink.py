@@ -32,6 +32,8 @@ _MAX_FLUSH_BYTES: Final = 1 << 20
 # With fewer segments in flight, a delayed acknowledgement looks like a queue.
 _MIN_UNACKED_SEGMENTS: Final = 3
 _MIN_FRESH_SEGMENTS: Final = 32
+# A path may lose some packets at any rate. An overflowing queue loses more.
+_MAX_RANDOM_LOSS_SHARE: Final = 0.1
 get_rank: Final = operator.attrgetter("rank")
 
 
@@ -150,7 +152,10 @@ class Uplink:
             delivered_bytes += after.delivered_bytes - before.delivered_bytes
             outflows.adapt_chunk_size(after.delivery_bytes_per_s)
             if after.unacked_segments >= _MIN_UNACKED_SEGMENTS and after.sent_bytes > before.sent_bytes:
-                has_loss = after.retransmitted_bytes > before.retransmitted_bytes
+                lost_bytes = after.retransmitted_bytes - before.retransmitted_bytes
+                has_loss = lost_bytes > max(
+                    _MAX_RANDOM_LOSS_SHARE * (after.sent_bytes - before.sent_bytes), 2 * after.segment_bytes
+                )
                 is_fresh = after.acked_bytes - before.acked_bytes >= _MIN_FRESH_SEGMENTS * after.segment_bytes
                 flows.append(FlowSample(after.queue_delay_s, has_loss, is_fresh))
             if after.sent_bytes > before.sent_bytes and (after.unacked_segments or outflows in self._ready):
