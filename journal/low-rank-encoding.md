@@ -51,6 +51,8 @@ then lost 0.4, and five seeds 0.3 (docs/pytorch.md). That gain is within the noi
 
 Client error feedback was not built: it needs 20 MB for each expert that a clinic ever trains, and the study found it stale under
 partial participation. The neural model declares rank 16, because adaptive ranks would let one clinic's delta set the round's time.
+On 100 clinics and one seed (`python -m benchmarks.neural_quality`), it scored 91.2% under both `float32` and `lowrank` on BANKING77 with
+3 MB experts, and 73.7% and 73.9% under conflict with 1 MB.
 
 A convolution kernel was first reshaped to the squarest matrix, which multiplied its rank by the number of input channels that
 moved to the rows. It is now split after the first axis.
