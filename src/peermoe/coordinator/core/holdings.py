@@ -35,10 +35,15 @@ class Holdings:
         self.pins_by_clinic: dict[str, set[Pin]] = defaultdict(set)
 
     def add_report(self, clinic: str, pin: Pin, norm: float, access_key: bytes = b"", size: int = 0) -> None:
-        if self._is_obsolete(pin):
+        table = self._get_table(pin)
+        if (reports := table.get(pin)) is not None:
+            # If the pin is obsolete, the next release covers this report with the others.
+            reports[clinic] = norm
+        elif self._is_obsolete(pin):
             self._outbox.send_message(clinic, Release([pin]))
             return
-        self._get_table(pin).setdefault(pin, {})[clinic] = norm
+        else:
+            table[pin] = {clinic: norm}
         if access_key:
             self.access_keys[pin] = access_key
         if size:

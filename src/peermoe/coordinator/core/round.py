@@ -200,10 +200,11 @@ class Round:
             entry = self._lineages[self._state.get_lineage(clinic, message.expert)]
             self._stop_awaiting_save(clinic, participant, entry)
 
-    def handle_served(self, clinic: str, expert: int) -> None:
+    def handle_served(self, clinic: str, experts: Iterable[int]) -> None:
         participant = self.participants.get(clinic)
-        if participant and expert in participant.unserved:
-            self._check_served(clinic, participant, self._lineages[self._state.get_lineage(clinic, expert)])
+        for expert in participant.unserved.intersection(experts) if participant else ():
+            entry = self._lineages[self._state.get_lineage(clinic, expert)]
+            self._check_served(clinic, self.participants[clinic], entry)
 
     def handle_outcome(self, outcome: MergeOutcome) -> None:
         entry = self._lineages[outcome.lineage]

@@ -16,7 +16,7 @@ from peermoe.ledger.records import (
     format_contribution_id,
     format_delta_key,
 )
-from peermoe.ledger.state import Pending
+from peermoe.ledger.state import Pending, RuleViolationError
 from peermoe.protocol.control import Declaration, Declare, Holders, Receipt, Refusal
 
 
@@ -100,11 +100,13 @@ class SaveTracker:
         message = self._declarations[pin.clinic].get(pin) if pin.clinic in self._declarations else None
         if message is None:
             return
-        declaration = message.declaration
-        holders = tuple(self._context.holdings.list_contribution_holders(pin)[:2])
-        if len(holders) < 2 or self._answer_if_settled(pin, message):
+        declaration, reports = message.declaration, self._context.holdings.get_reports(pin)
+        if len(reports) - (pin.clinic in reports) < 2:
             return
-        reports = self._context.holdings.get_reports(pin)
+        holders = tuple(self._context.holdings.list_contribution_holders(pin)[:2])
+        # The ledger's own rules repeat every check that applies to a trainer's contribution.
+        if len(holders) < 2 or (declaration.is_external and self._answer_if_settled(pin, message)):
+            return
         record = ContributionSaved(
             contribution_id=format_contribution_id(pin.clinic, pin.expert, pin.base_version),
             clinic=pin.clinic,
@@ -116,11 +118,15 @@ class SaveTracker:
             holders=holders,
             example_count=declaration.example_count,
             is_external=declaration.is_external,
-            norm=_round_norm(max(reports[holder] for holder in holders)),
+            norm=_round_norm(max(reports[holders[0]], reports[holders[1]])),
         )
-        self._send_receipt(
-            pin, message, self._context.outbox.append_record(record), record, record.is_external
-        )
+        try:
+            sequence = self._context.outbox.append_record(record)
+        except RuleViolationError:
+            if not self._answer_if_settled(pin, message):
+                raise
+        else:
+            self._send_receipt(pin, message, sequence, record, record.is_external)
 
     def _send_holders(self, pin: Pin, declaration: Declaration) -> None:
         fleet, placement = self._context.fleet, self._context.placement

@@ -128,8 +128,7 @@ class Scheduler:
     def handle_served(self, clinic: str, message: Served) -> None:
         if self.round is None:
             return
-        for expert in message.versions:
-            self.round.handle_served(clinic, expert)
+        self.round.handle_served(clinic, message.versions)
         if message.current_round is not None and (participant := self.round.participants.get(clinic)):
             for number, opened_at in self._openings:
                 if number == message.current_round:
