@@ -79,3 +79,26 @@ commits too, and each of those delays the round.
 | A GIL switch interval of 0.05 ms | 22 to 23 ms | 6,000 to 6,800 | Dropped |
 | One merge starts every 2 ms, and one store and one blob pass per loop iteration | 15 ms | 7,300 | Dropped |
 | Quick batches run on the event loop | 18 ms | 17,100 | Kept. A client that sends batches without a pause slows that holder's rounds by a third. |
+
+## The five-second round
+
+With uploads spread over 1.2 s instead of 18, release 0.1.0 takes 2.5 to 2.9 CPU-seconds a round at 1,200 clinics: most of its earlier
+6 were probes and flushes during the long round. The target is 1.5.
+
+| Change | Effect |
+|---|---|
+| A round's declarations share a frame; the failure detector replaces the scan of all leases; `Served` is one message | 23,000 frames a round instead of 73,000 in an 18 s round |
+| Every clinic gets all 64 heads instead of 11 | Against that gain: 21 MB more to encode and encrypt, and 4 to 5 frames a clinic |
+| Pins are released once no merge is in flight, and cache their hash | Takes 6% of the profile off the path from a commit to its heads; no figure by itself |
+| A trainer's contribution is checked once by the ledger's rules, and `Served` looks only at awaited experts | The rules alone, in one process: 2.92 to 2.56 million calls, and 1.38 to 1.28 s on a loaded machine (one run each) |
+
+Three alternating runs on a dedicated 32-vCPU machine, before the last row: 2.65, 2.51 and 2.90 CPU-seconds for a601946, and 2.79, 2.16 and 3.27
+for 37556c2. **That is no gain, and a miss.** The third pair ran on a contended host.
+
+The profile is flat. Reading and writing frames is 35%, saves 16%, plans and commits 12%, releases 6% and the ledger 6%. A save is about 70
+Python calls but takes 57 us, so cache misses over 9,600 entries in five tables seem to dominate, not the calls; the collector takes 40 ms.
+
+Not built: one bundle, one declaration and one record per clinic. It would divide the rules' cost by about eight, but a bundle goes to one pair
+of holders, and the roots would then have to fetch every contribution after the seal. Uploading straight to the roots is what lets them sum during
+the uploads. Sending heads at most every 0.3 s would save about 0.15 CPU-seconds, and cost a rural clinic about 0.1 s at the end of the round (calculated).
+The next idea is to keep one columnar table per lineage, filled by a root's one report for many contributions.
