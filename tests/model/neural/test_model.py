@@ -150,3 +150,8 @@ def test_cached_dense_logits_follow_rows_and_changes_in_place(network):
         rows = np.array(rows, np.intp)
         expected = compute_dense_logits(notes.get_routed(shared).inputs[rows], weights)
         np.testing.assert_allclose(notes.get_dense_logits(rows, shared, weights), expected, atol=1e-5)
+
+
+def test_cached_encoder_needs_no_hub(network, monkeypatch):
+    monkeypatch.setattr("huggingface_hub.hf_hub_download", None)
+    assert registry.load_model(network.model.spec).spec == network.model.spec

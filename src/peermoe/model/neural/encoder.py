@@ -2,6 +2,7 @@
 
 import functools
 import importlib.util
+import os
 import re
 import threading
 from dataclasses import dataclass
@@ -70,16 +71,22 @@ def find_encoder_files(source: str, revision: str = "") -> EncoderFiles:
 
 
 def _download_files(name: str, revision: str) -> EncoderFiles:
-    from huggingface_hub import errors, hf_hub_download
+    # The client reads this when it loads.
+    os.environ.setdefault("HF_HUB_DISABLE_TELEMETRY", "1")
+    from huggingface_hub import errors, hf_hub_download, try_to_load_from_cache
+
+    def fetch_file(file_name: str) -> Path:
+        """Even for a cached file, `hf_hub_download` may contact the hub."""
+        cached = revision and try_to_load_from_cache(name, file_name, revision=revision)
+        is_cached = cached and isinstance(cached, str)
+        return Path(str(cached) if is_cached else hf_hub_download(name, file_name, revision=revision or None))
 
     try:
-        tokenizer = Path(hf_hub_download(name, _TOKENIZER_FILE, revision=revision or None))
+        tokenizer = fetch_file(_TOKENIZER_FILE)
         revision = tokenizer.parent.name
         for file_name in _MODEL_FILES:
             try:
-                return EncoderFiles(
-                    Path(hf_hub_download(name, file_name, revision=revision)), tokenizer, revision
-                )
+                return EncoderFiles(fetch_file(file_name), tokenizer, revision)
             except errors.RemoteEntryNotFoundError:
                 continue
     except Exception as error:
