@@ -74,10 +74,16 @@ limits, with weights that differ from their coefficients by the merge's common s
 batch and the root starts again, so the merge rule is unchanged.
 
 **Partial sums before the seal.** On 200 clinics with one core each, the expert that every clinic trains took 1.1 to 1.9 s from seal to
-commit, against a median of 0.55 s. One 10 MB partial sum costs about 0.4 s rather than 0.21, presumably through TCP's slow start. Further groups now send
-theirs when 80% of the cohort has saved, and the roots fetch the later contributions as they are. With 200 contributors on the shared machine, the
+commit, against a median of 0.55 s. One 10 MB partial sum costs about 0.4 s rather than 0.21, presumably through TCP's slow start. Further groups then sent
+theirs when 80% of the cohort had saved, and the roots fetched the later contributions as they are. With 200 contributors on the shared machine, the
 median of five rounds fell from 0.82 to 0.64 s with log-normal training times (two of the five took 1.0 s), and from 0.83 to 0.74 s with even ones.
 A root also takes up to nine partial sums itself, instead of six, which spares a cohort of 1,000 a second level.
+
+At 1,000 clinics that was wrong: the 955 contributions committed 2 to 4.7 s after an early seal, and alone set the round's time. Saves came in
+a burst, so 80% was only about 0.4 s before the seal, and a contribution costs a root about 5 ms to fetch and multiply. The roots received 135 to
+230 MB a round, of which partial sums and their own group explain 95. Besides the late 20%, they took over every small batch chain, and chains were
+keyed by the two actual holders, which hedged uploads vary. Chains now follow the groups, partial sums leave when at most 32 contributions
+are missing, and they count in their roots' load.
 
 Not built: finding the step from the factors, and folding them into the dense remainder after the commit. It needs five passes over
 88 MB of unpacked codes, about 0.15 s (calculated), which is more than the last batch costs, and it saves no CPU time.

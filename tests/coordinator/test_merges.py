@@ -34,16 +34,22 @@ class Cohort:
         self.context.fleet.connect_member(name, hello).is_live = True
         self.context.placement.add_peer(name)
 
-    def save_contributions(self, count, holders=None, **fields):
-        holders = tuple(holders or self.roots[:2])
-        for _ in range(count):
-            self.join_clinic(author := f"author-{self.state.sequence}")
-            self.state.apply_record(record := build_save(self.state, author, holders=holders, **fields))
-            for holder in record.holders:
-                self.context.holdings.add_report(
-                    holder, Pin(0, 0, record.digest, author), record.norm, size=9000
-                )
-            self.tracker.advance_merges()
+    def announce_authors(self, count):
+        authors = [f"author-{len(self.context.fleet.members)}-{index}" for index in range(count)]
+        for author in authors:
+            self.join_clinic(author)
+            self.context.placement.rank_holders(author, 0)
+        return authors
+
+    def save_contributions(self, count, **fields):
+        for author in self.announce_authors(count):
+            self.save_contribution(author, self.roots[:2], **fields)
+
+    def save_contribution(self, author, holders, **fields):
+        self.state.apply_record(record := build_save(self.state, author, holders=tuple(holders), **fields))
+        for holder in holders:
+            self.context.holdings.add_report(holder, Pin(0, 0, record.digest, author), record.norm, size=9000)
+        self.tracker.advance_merges()
 
     def take_messages(self):
         messages = self.context.outbox.take_output().messages
@@ -101,16 +107,16 @@ def test_norm_history_survives_a_snapshot_and_bounds_a_lone_api_contribution(coh
     assert 1000 * term.coefficient == pytest.approx(0.5)
 
 
-def test_a_further_group_sends_its_partial_sum_before_the_seal(cohort):
-    for index in range(100):
-        cohort.context.placement.join_group(f"member-{index}", 0)
-    others = sorted(set("abcd") - set(cohort.roots[:2]))
-    cohort.save_contributions(40)
-    cohort.save_contributions(60, others)
+def test_further_groups_send_their_partial_sums_before_the_seal(cohort):
+    """The roots fetch only the late contributions, even if hedged uploads end at other holders."""
+    cohort.context.placement.start_round()
+    authors = cohort.announce_authors(3 * 128)
+    for index, author in enumerate(authors):
+        first, second, third, _ = (peer.name for peer in cohort.context.placement.rank_holders(author, 0))
+        cohort.save_contribution(author, (first, second if index % 5 else third))
     sent = [message for name, message in cohort.take_messages() if name == cohort.roots[0]]
     root = cohort.seal_lineage()[cohort.roots[0]].plan.root
-    ((child,),) = [message.children for message in sent if message.children]
-    assert (root.prepared.children, root.children) == ((child,), ())
-    assert ([peer.name for peer in child.reducers], len(child.list_terms())) == (others, 40)
-    assert list(root.prepared.batches) == [message.terms for message in sent if message.terms]
-    assert len({term.contribution_id for term in root.list_terms()}) == len(root.list_terms()) == 100
+    (children,) = [message.children for message in sent if message.children]
+    assert (root.prepared.children, root.children) == (children, ())
+    assert [len(child.list_terms()) for child in children] == [128, 128 - 32]
+    assert len({term.contribution_id for term in root.list_terms()}) == len(root.list_terms()) == len(authors)

@@ -16,8 +16,8 @@ MAX_ROOT_DELAY_S = 2.0
 
 # Only a spare root has to download what the other roots hold, so that may be larger than a partial sum.
 _OWN_BYTES_RATIO = 3
-# A prepared partial sum spares the roots its products, which take about as long as its transfer.
-_PREPARED_RATIO = 2
+# A prepared partial sum spares the roots its products, which take several times as long as its transfer.
+_PREPARED_RATIO = 4
 
 
 class Term(msgspec.Struct, frozen=True, array_like=True, gc=False):

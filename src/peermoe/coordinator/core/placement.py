@@ -38,6 +38,8 @@ _SPARE_LOAD_SHARE, _SHARED_LOAD = 0.5, 0.25
 _LOAD_UNIT = 1 / 16
 # A holder's CPU time, as passes over an expert: one for each contribution, and more for the merge.
 _PASS_BYTES_PER_S, _MERGE_PASS_COUNT = 5e9, 40
+# Partial sums arrive after the seal, when every other merge on the core would delay them.
+_PARTIAL_SUM_PASS_COUNT = 40
 # Receiving and storing a contribution takes as long as a pass over this many bytes.
 _CONTRIBUTION_OVERHEAD_BYTES = 5e6
 
@@ -96,7 +98,7 @@ class Placement:
             # Every clinic downloads the shared parts in every round.
             for group in groups if lineage != SHARED else ():
                 group.size, group.active = len(group.active), set()
-                self._update_load(group)
+                self._update_load(group, 0 if group.index else len(groups) - 1)
         # A large group is the first to get a fast peer that has become free.
         for group in sorted(chain.from_iterable(self._groups.values()), key=lambda group: -group.load):
             self._replace_slow_holder(group)
@@ -152,6 +154,11 @@ class Placement:
             groups = self._groups[lineage]
             while groups and not groups[-1].member_count:
                 self._change_loads(groups.pop().get_loads(), {})
+
+    def get_group_holders(self, clinic: str, lineage: int) -> tuple[bool, tuple[str, ...]]:
+        """Return whether the clinic uploads to the roots, and its group's holders as last assigned."""
+        group = self._memberships.get((clinic, lineage))
+        return (group.index == 0, tuple(group.candidates[:2])) if group else (False, ())
 
     def count_contributors(self, lineage: int) -> int:
         return sum(len(group.active) for group in self._groups[lineage])
@@ -235,9 +242,10 @@ class Placement:
             )
         return group
 
-    def _update_load(self, group: _Group) -> None:
+    def _update_load(self, group: _Group, partial_sum_count: int) -> None:
         previous = group.get_loads()
-        load = (group.size + _MERGE_PASS_COUNT) / (self._typical_group_size + _MERGE_PASS_COUNT)
+        pass_count = group.size + _MERGE_PASS_COUNT + _PARTIAL_SUM_PASS_COUNT * partial_sum_count
+        load = pass_count / (self._typical_group_size + _MERGE_PASS_COUNT)
         group.load = _LOAD_UNIT * math.ceil(load / _LOAD_UNIT)
         self._change_loads(previous, group.get_loads())
 

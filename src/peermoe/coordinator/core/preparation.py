@@ -20,23 +20,27 @@ from peermoe.transport.endpoint import Peer
 
 # Each batch costs a pass over the expert, a tenth of the time of its product.
 _BATCH_SIZE = 16
-_MIN_PARTIAL_BATCH_COUNT = 2
-# Multiples of the medians so far, a margin below the merge rule's limits.
-_MAX_NORM_RATIO, _MAX_COUNT_RATIO = 2.5, 7
-# With this share of the cohort saved, further groups send their partial sums, and the roots sum the rest.
-_GATHER_SHARE = 0.8
+# Multiples of the medians so far, a margin below the merge rule's limits of 3 and 10. The medians are
+# almost final when the partial sums leave.
+_EARLY_RATIOS, _FINAL_RATIOS = (2.5, 7), (2.8, 9)
+# Further groups send their partial sums once this few contributions are missing, which the roots then fetch
+# and multiply themselves. Each costs a root a fifth of the CPU time of a partial sum.
+_MAX_LATE_COUNT = 32
 # Coefficients are rounded to float32.
 _WEIGHT_TOLERANCE = 1e-6
 
 
 @dataclass(slots=True)
 class _Chain:
-    """The contributions that one pair of peers holds."""
+    """The contributions of one group."""
 
+    holders: tuple[str, ...]
     recipients: list[str]
     is_root: bool
     batches: list[tuple[Term, ...]] = field(default_factory=list)
     waiting: list[Pending] = field(default_factory=list)
+    # Too close to the merge rule's limits so far.
+    doubtful: list[Pending] = field(default_factory=list)
     children: list[SumNode] = field(default_factory=list)
 
 
@@ -46,7 +50,7 @@ class _Progress:
     seen_count: int = 0
     # Once set, every further contribution joins this chain.
     gathering_chain: _Chain | None = None
-    chains: dict[frozenset[str], _Chain] = field(default_factory=dict)
+    chains: dict[tuple[bool, frozenset[str]], _Chain] = field(default_factory=dict)
 
 
 class Preparation:
@@ -67,19 +71,24 @@ class Preparation:
             progress = self._lineages[lineage] = _Progress(self._state.round_number)
         if len(pending) <= progress.seen_count:
             return
-        full_chains = []
+        placement = self._context.placement
         for entry in islice(pending.values(), progress.seen_count, None):
-            if not entry.record.is_external:
-                chain = progress.gathering_chain or self._get_chain(lineage, progress, entry.holders)
+            # By group, not by actual holders: hedged uploads would split a group into many small chains.
+            is_root, holders = placement.get_group_holders(entry.record.clinic, lineage)
+            if holders and not entry.record.is_external:
+                chain = progress.gathering_chain or self._get_chain(lineage, progress, is_root, holders)
                 chain.waiting.append(entry)
-                if len(chain.waiting) == _BATCH_SIZE:
-                    full_chains.append(chain)
         progress.seen_count = len(pending)
-        for chain in full_chains:
-            self._send_waiting(lineage, chain)
-        expected_count = self._context.placement.count_contributors(lineage)
-        if not progress.gathering_chain and len(pending) >= _GATHER_SHARE * expected_count:
+        if (
+            not progress.gathering_chain
+            and len(pending) >= placement.count_contributors(lineage) - _MAX_LATE_COUNT
+        ):
             self._gather_chains(lineage, progress)
+        for chain in progress.chains.values():
+            if len(chain.waiting) >= _BATCH_SIZE:
+                self._send_waiting(
+                    lineage, chain, _FINAL_RATIOS if progress.gathering_chain else _EARLY_RATIOS
+                )
 
     def take_prepared_terms(self, lineage: int, terms: Sequence[Term]) -> dict[Peer, PreparedTerms]:
         """Return, by reducer, the leading batches whose weights agree with the coefficients of `terms`."""
@@ -94,44 +103,46 @@ class Preparation:
                 prepared[live[0]] = matching
         return prepared
 
-    def _get_chain(self, lineage: int, progress: _Progress, holders: Sequence[str]) -> _Chain:
-        key = frozenset(holders)
+    def _get_chain(
+        self, lineage: int, progress: _Progress, is_root: bool, holders: tuple[str, ...]
+    ) -> _Chain:
+        key = is_root, frozenset(holders)
         if key not in progress.chains:
-            roots = self._context.placement.choose_roots(lineage, ())
-            is_root = key == set(roots[:2])
-            progress.chains[key] = _Chain(roots if is_root else [min(holders)], is_root)
+            recipients = self._context.placement.choose_roots(lineage, ()) if is_root else [holders[0]]
+            progress.chains[key] = _Chain(holders, recipients, is_root)
         return progress.chains[key]
 
     def _gather_chains(self, lineage: int, progress: _Progress) -> None:
         """Start the transfers to the roots while the cohort's slowest members are still uploading."""
         context, roots = self._context, self._context.placement.choose_roots(lineage, ())
-        if len(roots) < 2:
+        if all(chain.is_root for chain in progress.chains.values()) or len(roots) < 2:
             return
-        progress.gathering_chain = target = self._get_chain(lineage, progress, roots[:2])
-        for holders, chain in list(progress.chains.items()):
+        progress.gathering_chain = target = self._get_chain(lineage, progress, True, tuple(roots[:2]))
+        for key, chain in list(progress.chains.items()):
+            chain.waiting += chain.doubtful
+            chain.doubtful = []
             if chain.is_root:
                 continue
-            del progress.chains[holders]
-            # The products of a few contributions take less time than a partial sum's transfer.
-            if len(chain.batches) < _MIN_PARTIAL_BATCH_COUNT:
-                for batch in chain.batches:
-                    self._send_batch(target, batch)
-                target.waiting += chain.waiting
-            else:
-                self._send_waiting(lineage, chain)
-                reducers = tuple(context.fleet.list_peers(sorted(holders)))
+            del progress.chains[key]
+            if chain.batches or len(chain.waiting) >= _BATCH_SIZE:
+                self._send_waiting(lineage, chain, _FINAL_RATIOS)
+            if chain.batches:
+                reducers = tuple(
+                    context.fleet.list_peers(
+                        sorted(chain.holders, key=lambda name: not context.fleet.is_live(name))
+                    )
+                )
                 target.children.append(
                     SumNode(reducers=reducers, prepared=PreparedTerms(tuple(chain.batches)))
                 )
+            target.waiting += chain.waiting
         if target.children:
             self._send_message(target, Prepare(self._state.round_number, children=tuple(target.children)))
-        if len(target.waiting) >= _BATCH_SIZE:
-            self._send_waiting(lineage, target)
 
-    def _send_waiting(self, lineage: int, chain: _Chain) -> None:
+    def _send_waiting(self, lineage: int, chain: _Chain, ratios: tuple[float, float]) -> None:
         records = [entry.record for entry in self._state.lineages[lineage].pending.values()]
-        max_norm = _MAX_NORM_RATIO * statistics.median_low([record.norm for record in records])
-        max_count = _MAX_COUNT_RATIO * statistics.median_low([record.example_count for record in records])
+        max_norm = ratios[0] * statistics.median_low([record.norm for record in records])
+        max_count = ratios[1] * statistics.median_low([record.example_count for record in records])
         merge_count = self._state.get_head(lineage).merge_count
         terms = []
         for entry in chain.waiting:
@@ -140,6 +151,8 @@ class Preparation:
                 terms.append(
                     self._create_term(entry, entry.holders, example_count / math.sqrt(1 + staleness))
                 )
+            else:
+                chain.doubtful.append(entry)
         chain.waiting = []
         if terms:
             self._send_batch(chain, tuple(terms))
