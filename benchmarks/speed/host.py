@@ -136,7 +136,7 @@ class _HostRun:
             _LOCAL_POLL_INTERVAL_S, 0 if is_polling_often else _POLL_S_PER_HOST * len(self._plan.hosts)
         )
         while self._is_server_host or answered_at is None or time.time() < answered_at + _SILENCE_S:
-            if status := await self._fetch_json("/v1/status"):
+            if status := await self._fetch_json("/v1/status?confirm=false"):
                 answered_at, number = time.time(), status["round"]
                 if status["round_opened_at"] and number not in openings:
                     if not openings:

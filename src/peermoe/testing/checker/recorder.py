@@ -147,7 +147,7 @@ class Recorder:
 
     async def sample_traffic(self, get_outside_bytes: Callable[[], int] | None) -> None:
         async def read_status() -> history.Record | None:
-            response = await self._ask_coordinator("/v1/status", READ_TIMEOUT_S)
+            response = await self._ask_coordinator("/v1/status?confirm=false", READ_TIMEOUT_S)
             return response.decode_json() if response.status == 200 else None
 
         status, outside_bytes = await read_status(), None
