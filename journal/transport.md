@@ -98,6 +98,12 @@ The sender's congestion control still decides the downlink's queue. With one BBR
 With a slot per blob, a relay refused most of its clinics' 64 requests. They turned to six holders at once, which overflowed
 their downlinks.
 
+The target of 1.25 with 5% paused is not met. Twenty clinics at 20 MB on four machines gave 1.54, before the correction for random
+loss and on an emulator that lost packets. After it, 8 MB on links at 0.4 x gave rounds of 1.15 to 1.61 at a load average of 100 to 360.
+One run in which a tracing error had frozen the estimate at the right configured rate gave 1.21, at a load average of 40 to 60, so the
+estimator's cost in whole rounds is still unmeasured. With 200 clinics on links at 0.05 x, that frozen variant gave 1.90. The slowest
+clinics there had returned from a pause and fetched their bases first, and several steps committed together at the end of the round.
+
 ### CPU
 
 A download on a slow link woke its process for every packet, although TLS can use only whole records. `SO_RCVLOWAT` would need
