@@ -6,6 +6,7 @@ python -m benchmarks.faults.bugs --output DIRECTORY
 import argparse
 import json
 import os
+import shutil
 import sys
 from collections import Counter
 from pathlib import Path
@@ -13,25 +14,33 @@ from typing import NamedTuple
 
 from benchmarks.faults.harness import generate_data, run_checker, run_cluster
 
-CLUSTER_OPTIONS = "--model synthetic --expert-size 4MB --no-train --round-interval 1"
+_TRACERS_ONLY = "--model synthetic --expert-size 4MB --no-train"
+# With `row_count`, an expert is a matrix, so its steps have the sections of the lowrank encoding.
+WORKLOADS = {
+    "lowrank": f"{_TRACERS_ONLY} --model-option row_count=1000",
+    "float32": f"{_TRACERS_ONLY} --encoding float32",
+    "lowrank-training": "--model synthetic --expert-size 1MB --model-option row_count=500",
+    "default-training": "",
+}
 CHECKER_OPTIONS = "--duration 15 --contributors 4 --readers 4 --settle-timeout 30 --seed 1"
 FAULTS = [{"at_s": 8, "action": "rollback", "target": "clinic-0003", "duration_s": 1}]
 
 
 class Case(NamedTuple):
     bug: str
-    encoding: str
+    workload: str
     expected_rule: str | None
 
 
 CASES = [
-    Case("", "int4", None),
-    Case("one-holder", "int4", "P1 not_held"),
-    Case("double-merge", "int4", "P2 tracer_count"),
-    Case("double-merge", "float32", "P2 tracer_count"),
-    Case("old-disk", "int4", "P2 went_backwards"),
-    Case("accepted-fork", "int4", "P4 accepted_fork"),
-    Case("expert-bytes", "int4", "P3 expert_bytes_on_server"),
+    *(Case("", workload, None) for workload in WORKLOADS),
+    *(Case("double-merge", workload, "P2 tracer_count") for workload in WORKLOADS),
+    *(Case("lost-contribution", workload, "P2 tracer_count") for workload in WORKLOADS),
+    Case("old-disk", "lowrank", "P2 went_backwards"),
+    Case("old-disk", "default-training", "P2 went_backwards"),
+    Case("one-holder", "lowrank", "P1 not_held"),
+    Case("accepted-fork", "lowrank", "P4 accepted_fork"),
+    Case("expert-bytes", "lowrank", "P3 expert_bytes_on_server"),
 ]
 
 
@@ -42,7 +51,7 @@ def run_case(case: Case, directory: Path, checker_options: list[str]) -> Counter
     (faults_path := directory / "faults.json").write_text(json.dumps(FAULTS))
     search_path = filter(None, [str(Path(__file__).with_name("injected")), os.environ.get("PYTHONPATH")])
     environment = {**os.environ, "PYTHONPATH": os.pathsep.join(search_path), "PEERMOE_INJECTED_BUG": case.bug}
-    options = [*CLUSTER_OPTIONS.split(), "--encoding", case.encoding, "--faults", str(faults_path)]
+    options = [*WORKLOADS[case.workload].split(), "--round-interval", "1", "--faults", str(faults_path)]
     with run_cluster(directory, options, environment) as cluster_path:
         report = run_checker(cluster_path, directory, checker_options)
     return Counter(violation["rule"] for violation in report["violations"])
@@ -51,13 +60,18 @@ def run_case(case: Case, directory: Path, checker_options: list[str]) -> Counter
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--output", type=Path, required=True, help="a new directory for state and histories")
-    directory, failure_count = parser.parse_args().output.resolve(), 0
+    parser.add_argument("--match", default="", help="run only the cases whose name contains this")
+    options = parser.parse_args()
+    directory, failure_count = options.output.resolve(), 0
     for case in CASES:
-        name = f"{case.bug or 'no-bug'}-{case.encoding}"
+        name = f"{case.bug or 'no-bug'}-{case.workload}"
+        if options.match not in name:
+            continue
         rules = run_case(case, directory / name, [*CHECKER_OPTIONS.split(), "--count-bytes"])
+        shutil.rmtree(directory / name / "state" / "nodes")
         is_expected = case.expected_rule in rules if case.expected_rule else not rules
         failure_count += not is_expected
-        print(f"{name:22} {'as expected' if is_expected else 'UNEXPECTED'}  {dict(rules)}", flush=True)
+        print(f"{name:36} {'as expected' if is_expected else 'UNEXPECTED'}  {dict(rules)}", flush=True)
     sys.exit(1 if failure_count else 0)
 
 

@@ -1,11 +1,10 @@
 """Runs a local cluster and the history checker as separate processes, through the command line only."""
 
 import json
-import signal
 import subprocess
 import sys
 import time
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
@@ -43,21 +42,13 @@ def run_cluster(
         launcher.wait(STOP_TIMEOUT_S)
 
 
-def run_checker(
-    cluster_path: Path,
-    directory: Path,
-    options: Sequence[str],
-    is_finished: Callable[[], bool] = lambda: False,
-) -> dict[str, Any]:
-    """Run the checker with tracers until its duration or `is_finished`. Its files stay in `directory`."""
+def run_checker(cluster_path: Path, directory: Path, options: Sequence[str]) -> dict[str, Any]:
+    """Run the checker with tracers. Its files stay in `directory`."""
     report_path, log_path = directory / "check.json", directory / "check.txt"
     paths = ["--cluster", cluster_path, "--history", directory / "history.jsonl", "--report", report_path]
     with log_path.open("w") as log:
         command = [*PEERMOE, "check", "--disposable", *map(str, paths), *options]
-        with subprocess.Popen(command, stdout=log, stderr=log) as checker:
-            while checker.poll() is None and not is_finished():
-                time.sleep(0.2)
-            checker.send_signal(signal.SIGUSR1)
+        subprocess.run(command, stdout=log, stderr=log, check=False)
     if not report_path.exists():
         raise RuntimeError(f"The checker failed: {log_path.read_text()[-4000:]}")
     report: dict[str, Any] = json.loads(report_path.read_text())

@@ -5,17 +5,22 @@ python -m benchmarks.faults.soak --output DIRECTORY
 
 import argparse
 import json
+import random
 import signal
 import statistics
+import subprocess
 import sys
 import time
 from contextlib import suppress
 from pathlib import Path
+from typing import Any
 
 import psutil
 
 from benchmarks.faults.harness import find_tracebacks, generate_data, run_checker, run_cluster
-from benchmarks.faults.injector import Node, RoundInjector
+from benchmarks.faults.monitor import ClusterMonitor
+from peermoe.testing.cluster.node_state import replace_state
+from peermoe.testing.cluster.processes import kill_processes
 
 CLINIC_COUNT = 12
 SAMPLE_INTERVAL_ROUNDS = 5
@@ -27,6 +32,7 @@ WINDOW_COUNT = 5
 # A resource has levelled off if its last window's median is at most this multiple of the middle window's.
 GROWTH_LIMIT = 1.03
 Sample = dict[str, float]
+Node = dict[str, Any]
 
 
 def measure_files(node: Node, pattern: str) -> float:
@@ -58,8 +64,17 @@ def sample_resources(coordinator: Node, clinics: list[Node], stable_clinics: lis
     }
 
 
-def run_rounds(injector: RoundInjector, round_count: int) -> list[Sample]:
-    monitor, clinics = injector.monitor, list(injector.clinics.values())
+def restart_node(node: Node, *, is_wiped: bool) -> None:
+    """The launcher finds the new process through its pid file, and stops it with the others."""
+    kill_processes([get_process(node).pid])
+    if is_wiped:
+        replace_state(Path(node["state_directory"]), None)
+    with open(node["log_file"], "a") as log:
+        Path(node["pid_file"]).write_text(str(subprocess.Popen(node["command"], stdout=log, stderr=log).pid))
+
+
+def run_rounds(monitor: ClusterMonitor, round_count: int) -> list[Sample]:
+    clinics, generator = monitor.cluster["clinics"], random.Random(1)
     churned_clinics, stable_clinics = clinics[::2], clinics[1::2]
     samples = []
     for round_number in range(SAMPLE_INTERVAL_ROUNDS, round_count + 1, SAMPLE_INTERVAL_ROUNDS):
@@ -71,9 +86,9 @@ def run_rounds(injector: RoundInjector, round_count: int) -> list[Sample]:
         samples.append(sample_resources(monitor.cluster["coordinator"], clinics, stable_clinics))
         if round_number % CRASH_INTERVAL_ROUNDS == 0:
             is_wiped = round_number % WIPE_INTERVAL_ROUNDS == 0
-            injector.restart_node(injector.random.choice(churned_clinics), is_wiped=is_wiped)
+            restart_node(generator.choice(churned_clinics), is_wiped=is_wiped)
         else:
-            process = get_process(injector.random.choice(stable_clinics))
+            process = get_process(generator.choice(stable_clinics))
             process.send_signal(signal.SIGSTOP)
             time.sleep(PAUSE_S)
             process.send_signal(signal.SIGCONT)
@@ -107,13 +122,9 @@ def main() -> None:
     directory.mkdir(parents=True)
     generate_data(directory, "skew", CLINIC_COUNT, seed=1)
     with run_cluster(directory, ["--model", "synthetic", "--expert-size", "64KB"]) as cluster_path:
-        injector = RoundInjector(cluster_path, arguments.rounds, wipe_count=0, seed=1)
-        try:
-            samples = run_rounds(injector, arguments.rounds)
-            # The checker reads the ledger from its first record, so its rules cover the whole soak.
-            report = run_checker(cluster_path, directory, ["--duration", "5"])
-        finally:
-            injector.stop_processes()
+        samples = run_rounds(ClusterMonitor(cluster_path), arguments.rounds)
+        # The checker reads the ledger from its first record, so its rules cover the whole soak.
+        report = run_checker(cluster_path, directory, ["--duration", "5"])
     (directory / "samples.json").write_text(json.dumps(samples))
     print((directory / "check.txt").read_text())
     tracebacks = find_tracebacks(directory)

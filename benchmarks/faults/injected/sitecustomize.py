@@ -45,6 +45,15 @@ def inject_double_merge() -> None:
     wrap_method(UpdateCodec, "add_contributions", add_twice)
 
 
+def inject_lost_contribution() -> None:
+    """Both roots leave out one contribution in 16, which the ledger still lists as merged."""
+
+    def skip_terms(self: Any, original: Any, total: Any, terms: Any) -> None:
+        original(self, total, [term for term in terms if not compute_digest(term[0]).startswith("0")])
+
+    wrap_method(UpdateCodec, "add_contributions", skip_terms)
+
+
 def inject_old_disk() -> None:
     """A restarted clinic serves the version on its disk, whatever its floor."""
 
@@ -74,26 +83,31 @@ def inject_accepted_fork() -> None:
 def inject_expert_bytes() -> None:
     """Authors also upload each contribution to the coordinator: the first half of a relay."""
 
-    def upload_to_coordinator(self: Any, original: Any, declaration: Any, data: Any, priority: int) -> Any:
+    def upload_to_coordinator(self: Any, original: Any, submission: Any, data: Any) -> Any:
         if self._context.link.is_welcomed:
             for start in range(0, len(data), CHUNK_BYTES):
                 self._context.link.connection.send_notification(bytes(data[start : start + CHUNK_BYTES]))
-        return original(self, declaration, data, priority)
+        return original(self, submission, data)
 
     def accept_upload(self: Any, original: Any, connection: Any, body: bytes) -> None:
         if not isinstance(msgspec.msgpack.decode(body), bytes):
             original(self, connection, body)
 
-    wrap_method(Author, "_start_submission", upload_to_coordinator)
+    wrap_method(Author, "_add_submission", upload_to_coordinator)
     wrap_method(Sessions, "handle_notification", accept_upload)
 
 
 INJECTORS = {
     "one-holder": inject_one_holder,
     "double-merge": inject_double_merge,
+    "lost-contribution": inject_lost_contribution,
     "old-disk": inject_old_disk,
     "accepted-fork": inject_accepted_fork,
     "expert-bytes": inject_expert_bytes,
 }
 if bug_name := os.environ.get("PEERMOE_INJECTED_BUG"):
-    INJECTORS[bug_name]()
+    try:
+        INJECTORS[bug_name]()
+    except AttributeError as error:
+        # Python would only print an Exception from this module, and run the nodes without the bug.
+        raise SystemExit(f"cannot inject {bug_name}: {error}") from error
