@@ -159,8 +159,11 @@ class _HostRun:
             page = await self._fetch_json(f"/v1/rounds?after={round_number - 2}")
             self._ordinary_round = msgspec.convert(page["rounds"][0], RoundResult)
         elif remainder == 0 and 1 <= index <= len(preset.role_faults):
-            fleet, kind = await self._fetch_json("/v1/fleet"), preset.role_faults[index - 1]
-            faults = select_faults(kind, fleet, self._ordinary_round, self._servers[0].name)
+            kind, active_server = preset.role_faults[index - 1], self._servers[0].name
+            # Another machine may already have stopped the coordinator.
+            while not (fleet := await self._fetch_json("/v1/fleet")):
+                await asyncio.sleep(_LOCAL_POLL_INTERVAL_S)
+            faults = select_faults(kind, fleet, self._ordinary_round, active_server)
             await self._injector.run_schedule(faults, opened_at, self._state_directory)
 
     async def _fetch_results(self) -> None:
