@@ -56,6 +56,9 @@ class Submission:
     candidates: Sequence[Peer] = ()
     due_at: float = math.inf
     open_request_count: int = 0
+    # True from a request's start until the coordinator's next answer. A later refusal may be the client's
+    # answer to its retry at another clinic.
+    may_override_refusal: bool = False
     overridden_sequence: int = 0
 
     @property
@@ -183,6 +186,7 @@ class AuthorCore:
                 submission.open_request_count += 1 if is_open else -1
                 if is_open:
                     self._restart_attempts(submission)
+                    submission.may_override_refusal = submission.stage == Stage.ASKING
             case RoundStarted():
                 self._start_round(event)
             case TrainingEnded(self._round_number):
@@ -259,6 +263,8 @@ class AuthorCore:
         return [item for item in self.submissions if item.round_number == self._round_number]
 
     def _handle_answer(self, submission: Submission, message: Holders | Refusal) -> None:
+        may_override = submission.may_override_refusal and submission.open_request_count
+        submission.may_override_refusal = False
         if isinstance(message, Holders):
             if submission.stage != Stage.UPLOADING:
                 self._start_upload(submission, message.candidates)
@@ -267,7 +273,7 @@ class AuthorCore:
                 submission.stage, submission.due_at = Stage.WAITING, self._now + POLL_S
         elif 0 < message.sequence <= submission.overridden_sequence:
             return
-        elif message.sequence and submission.open_request_count:
+        elif message.sequence and may_override:
             submission.overridden_sequence = message.sequence
             self._send_declaration(submission, is_urgent=True)
         else:
