@@ -25,3 +25,7 @@ Deduplication alone leaves one hole: after a 409 a client may rebase the delta, 
 can still be saved. So the refusal is a record too. A submission must name the latest refusal's sequence to be saved, and
 only a clinic with an open request from a client does that. My first design stamped each submission with the sequence at
 which it was admitted; starting every submission at zero and raising it on demand needs nothing on disk.
+
+The independent check broke the first version. A client timed out after 0.5 s, got 409 elsewhere, and the first clinic still counted the
+request as open for 8 s, because aiohttp keeps a handler running after its client has gone. Handlers are now cancelled with their
+connection, and a request overrides only a refusal in the coordinator's first answer to it.

@@ -1,8 +1,13 @@
 """One delta on one base counts once, whichever clinics a client sends it to."""
 
+import contextlib
 from dataclasses import replace
 
+import pytest
+import safetensors.numpy
+
 from tests.faults.promises import check_promises
+from tests.faults.scripted_model import TENSOR_NAME
 
 CLUSTER_OPTIONS = {"encoding": "float32", "expert_bytes": 64 << 10}
 
@@ -34,4 +39,20 @@ def test_refusal_ends_the_attempts_of_another_clinic(cluster):
     assert not cluster.list_records("contribution_saved", expert=expert, clinic=first)
     # A client's new request is judged afresh.
     assert cluster.save_tracer(stranded) == 201
+    check_promises(cluster, expert)
+
+
+@pytest.mark.parametrize("scope", ["peers", "all"])
+def test_request_that_its_client_abandoned_is_not_saved_after_a_refusal(cluster, scope):
+    (first, second), expert = cluster.outbound_names, cluster.allocate_expert()
+    cluster.save_contribution(second, expert)
+    cluster.partition_node(first, scope)
+    abandoned = cluster.create_tracer(first, expert)
+    body = safetensors.numpy.save({TENSOR_NAME: abandoned.delta})
+    with contextlib.suppress(TimeoutError):
+        cluster.send_request(first, "POST", abandoned.path, body, timeout_s=0.5)
+    assert cluster.submit_tracer(replace(abandoned, clinic=second)).status == 409
+    cluster.partition_node(first, "none")
+    cluster.wait_for_json(first, "/v1/status", lambda status: not status["unsaved_contribution_count"])
+    assert not cluster.list_records("contribution_saved", expert=expert, clinic=first)
     check_promises(cluster, expert)

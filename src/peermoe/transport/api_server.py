@@ -33,6 +33,8 @@ access_logger = logging.getLogger("peermoe.access")
 
 T = TypeVar("T")
 
+# What the access log shows for a request whose client disconnected, as in nginx.
+_CLIENT_CLOSED_STATUS = 499
 _PARSER_ERRORS = (HttpProcessingError, web.RequestPayloadError)
 # Any other refusal is temporary, and answered with 503.
 _STATUS_BY_CODE = {
@@ -71,10 +73,16 @@ def _redact_parser_error(record: logging.LogRecord) -> bool:
     return True
 
 
-async def create_runner(application: web.Application) -> web.AppRunner:
+async def create_runner(application: web.Application, *, cancels_handlers: bool = False) -> web.AppRunner:
     logging.getLogger("aiohttp.server").addFilter(_redact_parser_error)
     # aiohttp would inflate a compressed body far beyond the size limit, even while it discards it.
-    runner = web.AppRunner(application, access_log=None, shutdown_timeout=0.2, auto_decompress=False)
+    runner = web.AppRunner(
+        application,
+        access_log=None,
+        shutdown_timeout=0.2,
+        auto_decompress=False,
+        handler_cancellation=cancels_handlers,
+    )
     await runner.setup()
     return runner
 
@@ -143,7 +151,7 @@ async def _call_handler(handler: Handler, request: web.Request) -> web.StreamRes
 
 
 def _log_access(
-    request: web.Request, response: web.StreamResponse, token: Token | None, duration_s: float
+    request: web.Request, response: web.StreamResponse, token: Token | None, duration_s: float | None
 ) -> None:
     """Only the route's pattern is logged, because a client can put a note into a path or a query."""
     resource = request.match_info.route.resource
@@ -154,7 +162,7 @@ def _log_access(
         "client": request.remote,
         "request_bytes": request.content_length,
         "response_bytes": response.content_length,
-        "duration_ms": round(1000 * duration_s, 1),
+        "duration_ms": duration_s and round(1000 * duration_s, 1),
     }
     access_logger.info(route, extra={"fields": fields})
 
@@ -197,7 +205,8 @@ class HttpServer(Collector):
         Other handlers still run on that loop, and use the request's connection only through `run_on_loop`.
         """
         loop = start_loop_thread("api") if has_own_thread else self._node_loop
-        runner = await run_on_loop(loop, create_runner(self.application))
+        # A request whose client has given up must not count as open, or it could override a later refusal.
+        runner = await run_on_loop(loop, create_runner(self.application, cancels_handlers=True))
         await run_on_loop(loop, _start_site(runner, format_address("127.0.0.1", self._config.port), None))
         if tls := self._config.tls:
             await run_on_loop(loop, _start_site(runner, tls.listen_address, _create_tls_context(tls)))
@@ -235,6 +244,10 @@ class HttpServer(Collector):
             if operation.is_thread_safe:
                 return await handler(request), token
             return await run_on_loop(self._node_loop, _call_handler(handler, request)), token
+        except asyncio.CancelledError:
+            if not operation.is_polled:
+                _log_access(request, web.Response(status=_CLIENT_CLOSED_STATUS), token, None)
+            raise
         except RefusalError as error:
             code, message, status = error.code, str(error), _STATUS_BY_CODE.get(error.code, 503)
         except web.HTTPException as error:
