@@ -15,6 +15,7 @@ MODEL_NAME: Final = "neural"
 DEFAULT_EXPERT_BYTES: Final = 20_000_000
 _MIN_WIDTH: Final = 16
 _UPDATE_RANK: Final = 16
+_TRIAGE_LABEL_COUNT: Final = 5
 _MAX_EXPERT_BYTES: Final = 256 << 20
 # The directions of the embedding space whose variance the gate measures.
 _AXIS_COUNT: Final = 32
@@ -45,6 +46,11 @@ def create_spec(
     """Needs the encoder, to pin its digest and to measure its dimension."""
     expert_bytes = DEFAULT_EXPERT_BYTES if expert_bytes is None else expert_bytes
     parsed = builtin.parse_options(options or {}, Options)
+    if "routed_precision" not in (options or {}):
+        # With many labels, a routed linear layer memorises which of them its few notes had, and then
+        # overrules the general network on a note that the gate sends to a neighbouring expert.
+        factor = max(len(labels) / _TRIAGE_LABEL_COUNT, 1) ** 3
+        parsed = msgspec.structs.replace(parsed, routed_precision=parsed.routed_precision * factor)
     linear_options = {name: getattr(parsed, name) for name in builtin.Options.__struct_fields__}
     spec = builtin.create_spec(labels, None, seed, linear_options, columns)
 
