@@ -41,3 +41,7 @@ A spare root needs only a downlink, so spares go to idle large clinics. Ranked b
 20 Mbps would then have to send the step after a failure; with a term for the uplink they went back to the hospitals. They now need
 a tenth of the fastest uplink. Half of a group uploads to each holder, which halves the first one's forwarding. Steps no longer
 return through a group's holders, but through each clinic's relay.
+
+At 400 clinics one cohort of 130 committed about 3 s after an early seal in every round, which is what its bytes take at 100 Mbps. Groups
+are placed before their size is known, and replacements were chosen among the best peers for a typical group, which need include no hospital.
+A large group on a slow link now considers every peer, and moves to a faster one without the usual margin.

@@ -98,3 +98,14 @@ def test_an_overloaded_holder_gives_up_groups_one_at_a_time():
     assert all(holders & set(placement.list_first_holders(lineage)) for lineage, holders in enumerate(before))
     placement.start_round()
     assert max(placement.loads.values()) < 3
+
+
+def test_a_cohort_that_turns_out_large_moves_to_fast_holders():
+    fleet, placement = create_placement(400, encoding="lowrank")
+    names = list(fleet.members)
+    for _ in range(3):
+        for lineage in range(64):
+            for name in names[: 125 if lineage == 63 else 45]:
+                placement.rank_holders(name, lineage)
+        placement.start_round()
+    assert [fleet.members[name].uplink_mbps for name in placement.list_first_holders(63)] == [1000, 1000]

@@ -210,10 +210,10 @@ class Placement:
         members = self._fleet.members
         self._heap = sorted(self._rank_peer(name) for name in self._peers if members[name].peer)
 
-    def _estimate_cost_s(self, name: str, load: float, total_load: float) -> float:
-        """Return when a peer with `total_load` has merged a group of `load`, if all seal together."""
+    def _estimate_cost_s(self, name: str, size_share: float, total_load: float) -> float:
+        """Return when a peer with `total_load` has merged `size_share` x a typical group."""
         link_s = self._group_megabits / self._fleet.members[name].bandwidth_mbps
-        return total_load * max(self._group_cpu_s, link_s) + load * link_s
+        return total_load * max(self._group_cpu_s, link_s) + size_share * link_s
 
     def _rank_peer(self, name: str) -> tuple[float, bytes, str]:
         cost_s = self._estimate_cost_s(name, 1, self.loads[name] + 1)
@@ -252,12 +252,24 @@ class Placement:
     def _replace_slow_holder(self, group: _Group) -> None:
         """Replace at most one holder in a round, so that the other still has the remainder."""
         holders = group.candidates[:2]
-        costs_s = {name: self._estimate_cost_s(name, group.load, self.loads[name]) for name in holders}
-        for name in self.choose_peers(_CANDIDATE_COUNT, holders):
-            costs_s[name] = self._estimate_cost_s(name, group.load, self.loads[name] + group.load)
+        size_share, members = max(group.size / self._typical_group_size, group.load), self._fleet.members
+        alternatives = self.choose_peers(_CANDIDATE_COUNT, holders)
+        # The ranking is for a typical group, and a larger one may need a faster peer than its first entries.
+        if size_share > 1 and any(members[name].bandwidth_mbps < self._best_mbps for name in holders):
+            alternatives = [
+                name for name in self._peers if name not in holders and self._fleet.can_hold(name)
+            ]
+        costs_s = {name: self._estimate_cost_s(name, size_share, self.loads[name]) for name in holders}
+        for name in alternatives:
+            costs_s[name] = self._estimate_cost_s(name, size_share, self.loads[name] + group.load)
         slowest = max(holders, key=costs_s.__getitem__, default=None)
         best = min((name for name in costs_s if name not in holders), key=costs_s.__getitem__, default=None)
-        if slowest and best and costs_s[slowest] > _REPLACEMENT_COST_RATIO * costs_s[best]:
+        if not (slowest and best):
+            return
+        # A large group moves to a much faster link for any gain. The way back needs the full ratio.
+        speedup = members[best].bandwidth_mbps / members[slowest].bandwidth_mbps
+        is_upgrade = min(size_share, speedup) > _REPLACEMENT_COST_RATIO
+        if costs_s[slowest] > (1 if is_upgrade else _REPLACEMENT_COST_RATIO) * costs_s[best]:
             self._set_candidates(group, [best if name == slowest else name for name in holders], group.spare)
 
     def _refresh_candidates(self, group: _Group) -> list[str]:
