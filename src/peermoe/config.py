@@ -9,6 +9,8 @@ from msgspec import Meta
 from peermoe.errors import InputError
 from peermoe.text_files import read_text
 
+BYTES_PER_MEGABIT = 125_000
+
 Positive = Annotated[float, Meta(gt=0)]
 NonNegative = Annotated[float, Meta(ge=0)]
 Address = Annotated[str, Meta(pattern=r"^([^\s:]+|\[[\w:.%-]+\]):\d{1,5}$", max_length=259)]

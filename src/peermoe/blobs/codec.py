@@ -29,8 +29,8 @@ MAX_SUM_MAGNITUDE: Final = 1e20
 LOW_RANK: Final = "lowrank"
 DEFAULT_ENCODING: Final = LOW_RANK
 
-_HEADER: Final = struct.Struct("<4sHHQ")  # magic, format version, bits, element count
-_MAGIC: Final = b"PMOE"
+HEADER: Final = struct.Struct("<4sHHQ")  # magic, format version, bits, element count
+MAGIC: Final = b"PMOE"
 # Elements per pass: the temporaries of one pass stay in the L2 cache.
 _PASS_LENGTH: Final = 1 << 16
 # Keeps products out of the subnormal range, where flush-to-zero settings would change the result.
@@ -59,17 +59,17 @@ class Encoding:
 
     def get_size(self, element_count: int) -> int:
         if self.is_lossless:
-            return _HEADER.size + 4 * element_count
-        return _HEADER.size + _count_blocks(element_count) * (2 + BLOCK_LENGTH * self.bits // 8)
+            return HEADER.size + 4 * element_count
+        return HEADER.size + _count_blocks(element_count) * (2 + BLOCK_LENGTH * self.bits // 8)
 
     @use_default_float_environment()
     def encode_vector(self, vector: Vector, limit: float = MAX_MAGNITUDE) -> memoryview:
         """Raises ValueError if a value is not finite or exceeds `limit`."""
         blob = np.empty(self.get_size(vector.size), np.uint8).data
-        _HEADER.pack_into(blob, 0, _MAGIC, FORMAT_VERSION, self.bits, vector.size)
+        HEADER.pack_into(blob, 0, MAGIC, FORMAT_VERSION, self.bits, vector.size)
         if self.is_lossless:
             _check_magnitude(vector, limit)
-            np.frombuffer(blob, np.float32, offset=_HEADER.size)[:] = vector
+            np.frombuffer(blob, np.float32, offset=HEADER.size)[:] = vector
             return blob.toreadonly()
         for start, scales, packed in self._iterate_passes(blob, vector.size):
             blocks = _pad_blocks(vector[start : start + _PASS_LENGTH])
@@ -106,14 +106,14 @@ class Encoding:
         return math.sqrt(square_sum)
 
     def _decode_passes(self, blob: Buffer, element_count: int) -> Iterator[tuple[int, Vector]]:
-        expected_header = _HEADER.pack(_MAGIC, FORMAT_VERSION, self.bits, element_count)
-        if len(blob) != self.get_size(element_count) or blob[: _HEADER.size] != expected_header:
+        expected_header = HEADER.pack(MAGIC, FORMAT_VERSION, self.bits, element_count)
+        if len(blob) != self.get_size(element_count) or blob[: HEADER.size] != expected_header:
             raise ValueError(
                 f"the blob of {len(blob)} bytes is not {element_count} elements "
                 f"in encoding {self.name}, format version {FORMAT_VERSION}"
             )
         if self.is_lossless:
-            vector = np.frombuffer(blob, np.float32, offset=_HEADER.size)
+            vector = np.frombuffer(blob, np.float32, offset=HEADER.size)
             for start in range(0, element_count, _PASS_LENGTH):
                 yield start, vector[start : start + _PASS_LENGTH]
             return
@@ -125,8 +125,8 @@ class Encoding:
     def _iterate_passes(
         self, blob: Buffer, element_count: int
     ) -> Iterator[tuple[int, NDArray[np.uint16], NDArray[np.uint8]]]:
-        scales = np.frombuffer(blob, np.uint16, _count_blocks(element_count), _HEADER.size)
-        packed = np.frombuffer(blob, np.uint8, offset=_HEADER.size + scales.nbytes)
+        scales = np.frombuffer(blob, np.uint16, _count_blocks(element_count), HEADER.size)
+        packed = np.frombuffer(blob, np.uint8, offset=HEADER.size + scales.nbytes)
         for start in range(0, element_count, _PASS_LENGTH):
             stop = start + _PASS_LENGTH
             yield (

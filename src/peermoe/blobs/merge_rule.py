@@ -9,7 +9,7 @@ import msgspec
 
 # An example count is self-reported, so it counts for at most this many times the cohort's median.
 _MAX_COUNT_RATIO: Final = 10
-_MAX_EXAMPLE_COUNT: Final = 10**9
+MAX_EXAMPLE_COUNT: Final = 10**9
 _CLIP_RATIO: Final = 3.0
 # An API contribution above this multiple of the trainers' typical norm is an outlier.
 _OUTLIER_RATIO: Final = 2.0
@@ -83,7 +83,7 @@ def compute_coefficients(
     A mean of many deltas is shorter than any of them, so it is scaled by the square root of the effective
     contributor count.
     """
-    counts = [min(max(entry.example_count, 1), _MAX_EXAMPLE_COUNT) for entry in inputs]
+    counts = [min(max(entry.example_count, 1), MAX_EXAMPLE_COUNT) for entry in inputs]
     count_limit = _MAX_COUNT_RATIO * statistics.median_low(counts)
     counts = [min(count, count_limit) for count in counts]
     scale = min(max_scale / sum(counts), 1 / math.hypot(*counts))

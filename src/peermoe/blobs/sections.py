@@ -5,7 +5,6 @@ are not all zero.
 """
 
 import math
-import struct
 from collections.abc import Mapping
 from typing import Annotated, Final, NamedTuple
 
@@ -17,7 +16,9 @@ from peermoe.blobs import factors
 from peermoe.blobs.codec import (
     BLOCK_LENGTH,
     ENCODINGS,
+    HEADER,
     LOW_RANK,
+    MAGIC,
     MAX_MAGNITUDE,
     MAX_SUM_MAGNITUDE,
     Buffer,
@@ -27,7 +28,6 @@ from peermoe.blobs.codec import (
 from peermoe.blobs.factors import BASE_RANK, QuantisedFactors
 from peermoe.model.protocol import Vector
 
-_HEADER: Final = struct.Struct("<4sHHQ")  # magic, format version, 0, element count
 _FORMAT_VERSION: Final = 2
 FLOAT32: Final = ENCODINGS["float32"]
 # A smaller tensor saves too few bytes to be worth an approximation.
@@ -79,7 +79,7 @@ class SectionFormat:
         self.block_count = -(-element_count // BLOCK_LENGTH)
         self._element_count = element_count
         self._matrices = matrices
-        self._header = _HEADER.pack(b"PMOE", _FORMAT_VERSION, 0, element_count)
+        self._header = HEADER.pack(MAGIC, _FORMAT_VERSION, 0, element_count)
 
     def decode_blocks(
         self, encoding: Encoding, sections: Sections, indices: NDArray[np.intp], coefficient: float = 1.0
@@ -118,13 +118,13 @@ class SectionFormat:
         return memoryview(blob).toreadonly()
 
     def unpack_sections(self, blob: Buffer) -> Sections:
-        if blob[: _HEADER.size] != self._header:
+        if blob[: HEADER.size] != self._header:
             raise ValueError(
                 f"the blob of {len(blob)} bytes is not {self._element_count} elements "
                 f"in format version {_FORMAT_VERSION}"
             )
         try:
-            return _SECTIONS_DECODER.decode(memoryview(blob)[_HEADER.size :])
+            return _SECTIONS_DECODER.decode(memoryview(blob)[HEADER.size :])
         except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
             raise ValueError(f"the blob is malformed: {error}") from error
 

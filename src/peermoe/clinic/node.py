@@ -24,7 +24,7 @@ from peermoe.clinic.renewal import renew_certificates
 from peermoe.clinic.rounds import RoundRunner
 from peermoe.clinic.training import Training
 from peermoe.clinic.witness_link import WitnessLink
-from peermoe.config import ClinicConfig
+from peermoe.config import BYTES_PER_MEGABIT, ClinicConfig
 from peermoe.data.exports import ExportDirectory
 from peermoe.data.schema import bind_columns
 from peermoe.environment import HOST_ENVIRONMENT, Environment
@@ -108,7 +108,7 @@ class ClinicNode:
             partial(apply_steps, codec),
         )
         self.model = LocalModel(
-            weights, exchange, link, tasks, environment, config.link.downlink_mbps * 125_000
+            weights, exchange, link, tasks, environment, config.link.downlink_mbps * BYTES_PER_MEGABIT
         )
         self.holder = Holder(context)
         self.author = Author(context, self.holder)

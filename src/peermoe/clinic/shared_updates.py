@@ -5,6 +5,7 @@ from collections.abc import Sequence
 
 from peermoe.blobs.download import Transfer
 from peermoe.blobs.exchange import Offer
+from peermoe.blobs.merge_rule import MAX_EXAMPLE_COUNT
 from peermoe.blobs.messages import Priority
 from peermoe.blobs.store import compute_digest
 from peermoe.clinic.context import ClinicContext
@@ -14,7 +15,7 @@ from peermoe.model.layout import Layout
 from peermoe.model.masking import KEY_BYTES, Unmasker, mask_values
 from peermoe.model.protocol import SHARED, SharedUpdate, Tensors
 from peermoe.model.registry import create_aggregator
-from peermoe.protocol.control import MAX_EXAMPLE_COUNT, MaskSum, SharedOffer, SumMasks, Withdraw
+from peermoe.protocol.control import MaskSum, SharedOffer, SumMasks, Withdraw
 
 _NICENESS = 5
 

@@ -12,6 +12,7 @@ from typing import NamedTuple, TypeVar
 import msgspec
 import numpy as np
 
+from peermoe.blobs.merge_rule import MAX_EXAMPLE_COUNT
 from peermoe.blobs.store import compute_digest
 from peermoe.clinic.context import ClinicContext
 from peermoe.clinic.health import HealthReporter
@@ -31,7 +32,7 @@ from peermoe.model.protocol import (
     Tensors,
     Trainer,
 )
-from peermoe.protocol.control import MAX_EXAMPLE_COUNT, Declaration, RoundClosing
+from peermoe.protocol.control import Declaration, RoundClosing
 from peermoe.runtime.tasks import Signal
 from peermoe.serving.local_model import LocalModel
 from peermoe.serving.prediction import Snapshot, redact_trainer_errors

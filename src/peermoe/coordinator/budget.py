@@ -4,7 +4,7 @@ import math
 from typing import NamedTuple
 
 from peermoe.blobs.codec import get_encoding
-from peermoe.config import RoundConfig
+from peermoe.config import BYTES_PER_MEGABIT, RoundConfig
 from peermoe.errors import InputError
 from peermoe.ledger.records import NetworkCreated
 from peermoe.model.layout import ModelLayout
@@ -69,7 +69,7 @@ def compute_deadline(genesis: NetworkCreated, rounds: RoundConfig, slowest_uplin
         return rounds.deadline_s
     element_count = ModelLayout(genesis.model).expert.element_count
     upload_bytes = genesis.model.experts_per_round * get_encoding(genesis.encoding).get_size(element_count)
-    upload_s = min(upload_bytes / (slowest_uplink_mbps * 125_000), _MAX_UPLOAD_S)
+    upload_s = min(upload_bytes / (slowest_uplink_mbps * BYTES_PER_MEGABIT), _MAX_UPLOAD_S)
     return max(_estimate_training_s(element_count) + 2 * upload_s, rounds.interval_s / 2)
 
 

@@ -111,6 +111,10 @@ class LedgerState(msgspec.Struct, kw_only=True):
         versions = (self.versions[chain.expert][number] for number in chain.ancestry)
         return [version for version in versions if version.merge_count >= oldest]
 
+    def are_heads_available(self) -> bool:
+        """False while initial weights that no clinic can compute from the seed have no holders."""
+        return self.genesis.model.seeded or all(self.get_head(lineage).holders for lineage in self.lineages)
+
     def list_lineages(self, expert: int) -> list[int]:
         return [lineage for lineage, chain in self.lineages.items() if chain.expert == expert]
 

@@ -9,6 +9,7 @@ import msgspec
 from msgspec import Meta
 
 from peermoe.blobs.access import PUBLIC, AccessKey
+from peermoe.blobs.merge_rule import MAX_EXAMPLE_COUNT
 from peermoe.blobs.messages import Count
 from peermoe.blobs.plan import MergePlan, SumNode, Term
 from peermoe.blobs.store import Digest, Pin
@@ -20,7 +21,6 @@ from peermoe.model.masking import Envelope, PublicKey, SumTerms
 from peermoe.model.protocol import ModelSpec
 from peermoe.transport.endpoint import Peer
 
-MAX_EXAMPLE_COUNT = 10**9
 MAX_RECEIPT_DELAY_S = 2.5
 # The most steps that a clinic applies in a row, rather than fetch the full weights.
 MAX_STEP_COUNT = 16

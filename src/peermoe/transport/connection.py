@@ -143,10 +143,6 @@ class Connection:
     def send_notification(self, content: object) -> None:
         self._outflows.add_frame(Kind.NOTIFICATION, msgspec.msgpack.encode(content))
 
-    def redeliver_notification(self, body: bytes) -> None:
-        """Pass a notification that the handler had set aside to it again."""
-        self._dispatch_frame(Kind.NOTIFICATION, CONTROL_PRIORITY, 0, body)
-
     def watch_liveness(
         self,
         probe_after_s: float,

@@ -5,7 +5,7 @@ import contextlib
 from collections.abc import AsyncIterator, Callable, Mapping
 from typing import Final, Literal
 
-from peermoe.config import Credentials, LinkConfig
+from peermoe.config import BYTES_PER_MEGABIT, Credentials, LinkConfig
 from peermoe.durations import OPERATION_TIMEOUT_S
 from peermoe.errors import RefusalError
 from peermoe.runtime.tasks import TaskOwner
@@ -53,7 +53,10 @@ class Endpoint:
         self._source_host = source_host
         self._partition: PartitionScope = "none"
         self._closed_peer_bytes = 0
-        uplink_rate, downlink_rate = link.uplink_mbps * 125_000, link.downlink_mbps * 125_000
+        uplink_rate, downlink_rate = (
+            link.uplink_mbps * BYTES_PER_MEGABIT,
+            link.downlink_mbps * BYTES_PER_MEGABIT,
+        )
         downlink = Downlink(Pacer(downlink_rate) if link.enforce else None)
         uplink = Uplink(
             uplink_rate * (1 if link.enforce else _PAYLOAD_SHARE),
@@ -75,11 +78,6 @@ class Endpoint:
             self._authorise_connection,
         )
         self._pool = PeerPool(self._dial_peer, self.detector, tasks)
-
-    @property
-    def is_isolated(self) -> bool:
-        """Whether this clinic seems to be cut off from all of its peers."""
-        return self._pool.is_isolated
 
     def start_listening(self, address: str, meter: ByteMeter | None = None) -> None:
         streams = self._streams.accept_streams(address, self._credentials, meter)

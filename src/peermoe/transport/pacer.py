@@ -8,7 +8,7 @@ from collections import Counter
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
-CONTROL_PRIORITY = 0
+from peermoe.transport.frames import CONTROL_PRIORITY
 
 # Credit that an idle link keeps. It covers the event loop's timer resolution.
 _BURST_S = 0.004

@@ -11,8 +11,8 @@ import numpy as np
 from peermoe.blobs.merge_rule import NormHistory, advance_history, compute_coefficients
 from peermoe.blobs.plan import MAX_ROOT_DELAY_S, MergePlan, Term, build_reduction, compute_plan_hash
 from peermoe.blobs.store import Pin
+from peermoe.config import BYTES_PER_MEGABIT
 from peermoe.coordinator.core.context import Context
-from peermoe.coordinator.core.placement import BYTES_PER_MEGABIT
 from peermoe.coordinator.core.preparation import Preparation
 from peermoe.coordinator.core.saves import get_pending_pin
 from peermoe.ledger.records import MergedContribution, VersionCommitted

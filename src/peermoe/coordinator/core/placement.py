@@ -15,12 +15,11 @@ from hashlib import blake2s
 from itertools import chain
 
 from peermoe.blobs.update_codec import UpdateCodec
+from peermoe.config import BYTES_PER_MEGABIT
 from peermoe.coordinator.core.fleet import Fleet
 from peermoe.ledger.state import LedgerState
 from peermoe.model.protocol import SHARED
 from peermoe.transport.endpoint import Peer
-
-BYTES_PER_MEGABIT = 125_000
 
 _MIN_GROUP_SIZE, _MAX_GROUP_SIZE = 24, 128
 # A group's contributions are at most this many bits per bit/s of the fastest holder's link.

@@ -48,7 +48,7 @@ def create_release(context: Context, name: str, wall_time: float) -> None:
             )
     elif sum(not release.is_daily for release in state.releases.by_name.values()) >= _MAX_NAMED_COUNT:
         raise RefusalError("bad_request", f"there are {_MAX_NAMED_COUNT} named releases; delete one first")
-    elif not all(state.get_head(lineage).holders or state.genesis.model.seeded for lineage in state.lineages):
+    elif not state.are_heads_available():
         raise RefusalError("peers_unreachable", "the initial weights are not on two holders yet")
     else:
         context.outbox.append_record(

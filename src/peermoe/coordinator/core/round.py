@@ -4,6 +4,7 @@ import enum
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
 
+from peermoe.config import BYTES_PER_MEGABIT
 from peermoe.coordinator.core.context import Context
 from peermoe.coordinator.core.fleet import Member
 from peermoe.coordinator.core.merges import MergeOutcome, MergeTracker
@@ -79,7 +80,7 @@ class Round:
         self._next_round_at = next_round_at
         self._saving_timer = StragglerTimer(self._fleet.now, next_round_at)
         self._serving_timer = StragglerTimer(self._fleet.now, next_round_at)
-        self._contribution_megabits = context.codec.typical_size / 125_000
+        self._contribution_megabits = context.codec.typical_size / BYTES_PER_MEGABIT
         self._undone: set[str] = set()
         # Clinics that will not serve this round's merges.
         self._given_up: set[str] = set()

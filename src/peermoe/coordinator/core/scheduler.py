@@ -249,10 +249,7 @@ class Scheduler:
         is_expired = fleet.now - fleet.started_at >= self._config.start_timeout_s
         if not self._is_same_run() and len(connected) < self._config.minimum_clinics and not is_expired:
             return f"{len(connected)} of {self._config.minimum_clinics} clinics are connected"
-        if not all(
-            self._state.get_head(lineage).holders or self._state.genesis.model.seeded
-            for lineage in self._state.lineages
-        ):
+        if not self._state.are_heads_available():
             return (
                 "the initial weights are not on two holders yet; a clinic that has them, "
                 "from `join --from-export` or its model's checkpoint, must be running"
@@ -313,10 +310,9 @@ class Scheduler:
         requests = (
             self._matcher.create_requests(current.number, cohorts, usage) if current.record.training else {}
         )
-        is_last = self._config.limit is not None and self._state.run_round_count >= self._config.limit
         period_s = self._get_period_s(current)
         idle_s = current.opened_at + period_s - self._fleet.now
-        refreshes_all = is_last or idle_s > 0 or not self._has_trainers(current)
+        refreshes_all = self._is_last_round() or idle_s > 0 or not self._has_trainers(current)
         connected = {name for name, member in self._fleet.members.items() if member.is_connected}
         for clinic in sorted(connected):
             self._context.heads.send_pending(clinic)
