@@ -6,6 +6,8 @@ from typing import Annotated
 import typer
 
 from peermoe.cli import options
+from peermoe.cli.conditions import Conditions
+from peermoe.cli.option_groups import expand_option_groups
 from peermoe.cli.progress import LinePrinter, create_temporary_directory
 from peermoe.data.generate import generate_clinics, write_data_directory
 from peermoe.data.links import LINK_PROFILES, assign_links
@@ -14,7 +16,6 @@ from peermoe.model.registry import SYNTHETIC_MODEL
 from peermoe.testing.cluster.launcher import run_cluster
 from peermoe.testing.cluster.options import ClinicInput, ClusterOptions, list_clinics
 from peermoe.testing.cluster.report import Report, compute_summary
-from peermoe.testing.cluster.schedule import load_faults
 
 app = typer.Typer(help="Measure the system on this machine.", no_args_is_help=True)
 
@@ -49,19 +50,14 @@ def create_clinics(
 
 
 @app.command("round")
+@expand_option_groups
 def measure_rounds(
+    *,
     clinics: Annotated[int, typer.Option(min=3, help="The number of clinic processes.")] = 200,
     rounds: Annotated[int, typer.Option(min=1, help="The number of rounds.")] = 10,
     expert_size: options.ExpertSizeOption = None,
     link_profile: Annotated[str, typer.Option(help=f"One of: {', '.join(LINK_PROFILES)}.")] = "reference",
-    shape_links: options.ShapeLinksOption = False,
-    emulate_links: options.EmulateLinksOption = False,
-    link_scale: options.LinkScaleOption = 1,
-    server_mbps: options.ServerRateOption = 2000,
-    latency_ms: options.LatencyOption = None,
-    standbys: options.StandbysOption = 0,
-    paused_fraction: options.PausedFractionOption = 0,
-    faults: options.FaultsOption = None,
+    conditions: Conditions,
     model: Annotated[str, typer.Option(help="Any other model trains on generated notes.")] = SYNTHETIC_MODEL,
     model_options: options.ModelOptionsOption = None,
     encoding: options.EncodingOption = None,
@@ -81,19 +77,11 @@ def measure_rounds(
                 model, model_options, None, expert_size, encoding, seed
             ),
             rounds=options.create_round_config(rounds, 0, round_deadline, matching),
-            shape_links=shape_links,
-            emulate_links=emulate_links,
-            link_scale=link_scale,
-            server_mbps=server_mbps,
-            round_trip_range_ms=options.parse_latency_range(latency_ms, emulate_links),
-            standby_count=standbys,
-            paused_fraction=paused_fraction,
-            faults=load_faults(faults) if faults else (),
             fail_on_node_exit=True,
             report_file=report,
             report_details=report_details,
         )
-        result = run_cluster(cluster_options, LinePrinter())
+        result = run_cluster(conditions.configure_cluster(cluster_options), LinePrinter())
     if not result.rounds:
         raise InputError("the benchmark was stopped before its first round ended")
     typer.echo(f"{len(result.rounds)} of {rounds} rounds, {clinics} clinics, encoding {result.encoding}")

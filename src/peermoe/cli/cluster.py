@@ -6,17 +6,20 @@ from typing import Annotated
 import typer
 
 from peermoe.cli import options
+from peermoe.cli.conditions import Conditions
+from peermoe.cli.option_groups import expand_option_groups
 from peermoe.cli.progress import LinePrinter
 from peermoe.errors import InputError
 from peermoe.testing.cluster.launcher import run_cluster
 from peermoe.testing.cluster.options import ClusterOptions, list_clinics
-from peermoe.testing.cluster.schedule import load_faults
 
 app = typer.Typer(help="Run a whole network on this machine.", no_args_is_help=True)
 
 
 @app.command("up")
+@expand_option_groups
 def start_cluster(
+    *,
     data: Annotated[Path, typer.Option(help="A directory with one subdirectory per clinic.")],
     state: Annotated[
         Path, typer.Option(help="Keys, configuration, logs and state. An existing one resumes.")
@@ -45,14 +48,7 @@ def start_cluster(
     label_column: options.LabelColumnOption = "label",
     file_encoding: options.FileEncodingOption = "utf-8",
     matching: options.MatchingOption = None,
-    shape_links: options.ShapeLinksOption = False,
-    emulate_links: options.EmulateLinksOption = False,
-    link_scale: options.LinkScaleOption = 1,
-    server_mbps: options.ServerRateOption = 2000,
-    latency_ms: options.LatencyOption = None,
-    standbys: options.StandbysOption = 0,
-    paused_fraction: options.PausedFractionOption = 0,
-    faults: options.FaultsOption = None,
+    conditions: Conditions,
     disk_limit_mb: options.DiskLimitOption = None,
     api_port: Annotated[
         int | None,
@@ -64,25 +60,17 @@ def start_cluster(
         raise InputError(f"--state {state} is inside --data {data}, where it would be taken for a clinic")
     cluster_options = ClusterOptions(
         state_directory=state.resolve(),
-        clinics=list_clinics(data, require_links=shape_links or emulate_links),
+        clinics=list_clinics(data, require_links=conditions.shape_links or conditions.emulate_links),
         model_overrides=options.parse_model_overrides(
             model, model_options, labels, expert_size, encoding, seed, vocabulary
         ),
         note_format=options.create_note_format(text_column, label_column, file_encoding),
         rounds=options.create_round_config(rounds, round_interval, round_deadline, matching),
         train=not no_train,
-        shape_links=shape_links,
-        emulate_links=emulate_links,
-        link_scale=link_scale,
-        server_mbps=server_mbps,
-        round_trip_range_ms=options.parse_latency_range(latency_ms, emulate_links),
         disk_limit_mb=disk_limit_mb,
         coordinator_api_port=api_port,
-        standby_count=standbys,
-        paused_fraction=paused_fraction,
-        faults=load_faults(faults) if faults else (),
         keep_running=keep_running,
         report_file=report,
         report_details=report_details,
     )
-    run_cluster(cluster_options, LinePrinter())
+    run_cluster(conditions.configure_cluster(cluster_options), LinePrinter())

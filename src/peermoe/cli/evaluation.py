@@ -8,8 +8,13 @@ import msgspec
 import typer
 
 from peermoe.cli import options
-from peermoe.cli.node_api import ClinicOption, ClusterOption, ConfigOption, load_node_config
-from peermoe.cli.predictor import FactoryOption, ModelFileOption, TextColumnOption, open_predictor
+from peermoe.cli.node_api import load_node_config
+from peermoe.cli.option_groups import expand_option_groups
+from peermoe.cli.predictor import (
+    ModelSource,
+    TextColumnOption,
+    open_predictor,
+)
 from peermoe.config import ClinicConfig, NoteFormat
 from peermoe.data.exports import check_exports
 from peermoe.data.notes import DEFAULT_LABELS, Notes, read_notes
@@ -22,17 +27,11 @@ from peermoe.testing.cluster.manifest import load_manifest
 _MAX_MATRIX_LABEL_COUNT = 12
 
 
-def _read_test_notes(
-    config: Path | None,
-    cluster: Path | None,
-    clinic: str | None,
-    labels: Sequence[str],
-    note_format: NoteFormat,
-) -> Notes:
-    if cluster:
-        config = next(
-            Path(node.config_file) for node in load_manifest(cluster).clinics if node.name == clinic
-        )
+def _read_test_notes(source: ModelSource, labels: Sequence[str], note_format: NoteFormat) -> Notes:
+    config = source.config
+    if source.cluster:
+        nodes = load_manifest(source.cluster).clinics
+        config = next(Path(node.config_file) for node in nodes if node.name == source.clinic)
     node_config = load_node_config(config) if config else None
     if not isinstance(node_config, ClinicConfig) or node_config.data_directory is None:
         raise InputError("give the labelled notes in --input FILE")
@@ -85,16 +84,13 @@ def _format_evaluation(result: Evaluation, labels: Sequence[str], urgent_indices
     return "\n".join([*lines, "", *_format_confusions(result.confusion_matrix, labels)])
 
 
+@expand_option_groups
 def evaluate_model(
+    *,
     input_file: Annotated[
         Path | None, typer.Option("--input", help="Labelled notes.", show_default="the clinic's test.csv")
     ] = None,
-    model_file: ModelFileOption = None,
-    factory: FactoryOption = None,
-    encoder: options.EncoderOption = None,
-    config: ConfigOption = None,
-    cluster: ClusterOption = None,
-    clinic: ClinicOption = None,
+    source: ModelSource,
     text_column: TextColumnOption = None,
     label_column: Annotated[str | None, typer.Option(show_default="the clinic's, or label")] = None,
     file_encoding: Annotated[str | None, typer.Option(show_default="the clinic's, or utf-8")] = None,
@@ -104,7 +100,7 @@ def evaluate_model(
     as_json: Annotated[bool, typer.Option("--json", help="Print one JSON object.")] = False,
 ) -> None:
     """Print accuracy, under-triage, calibration, abstentions and the confusion matrix."""
-    predictor = open_predictor(model_file, factory, config, cluster, clinic, encoder)
+    predictor = open_predictor(source)
     labels, note_format = (
         predictor.labels,
         predictor.create_note_format(text_column, label_column, file_encoding),
@@ -113,7 +109,7 @@ def evaluate_model(
     if input_file:
         notes = read_notes(input_file, labels, note_format)
     else:
-        notes = _read_test_notes(config, cluster, clinic, labels, note_format)
+        notes = _read_test_notes(source, labels, note_format)
     if not notes.texts:
         raise InputError(f"{input_file or 'test.csv'} has no row with both a text and a label")
     if notes.skipped_row_count:

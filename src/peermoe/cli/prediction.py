@@ -16,7 +16,12 @@ from peermoe.cli.node_api import (
     ConfigOption,
     find_clinic,
 )
-from peermoe.cli.predictor import FactoryOption, ModelFileOption, TextColumnOption, open_predictor
+from peermoe.cli.option_groups import expand_option_groups
+from peermoe.cli.predictor import (
+    ModelSource,
+    TextColumnOption,
+    open_predictor,
+)
 from peermoe.config import NoteFormat
 from peermoe.data.notes import join_cells
 from peermoe.data.table import iterate_rows
@@ -45,19 +50,16 @@ def _read_rows(
     return [(number, line.strip()) for number, line in enumerate(lines, 1) if line.strip()]
 
 
+@expand_option_groups
 def predict_notes(
+    *,
     texts: Annotated[
         list[str] | None, typer.Argument(help="Notes.", show_default="the lines of stdin")
     ] = None,
     input_file: Annotated[
         Path | None, typer.Option("--input", help="A CSV, TSV or .xlsx file of notes.")
     ] = None,
-    model_file: ModelFileOption = None,
-    factory: FactoryOption = None,
-    encoder: options.EncoderOption = None,
-    config: ConfigOption = None,
-    cluster: ClusterOption = None,
-    clinic: ClinicOption = None,
+    source: ModelSource,
     text_column: TextColumnOption = None,
     file_encoding: Annotated[
         str | None,
@@ -67,7 +69,7 @@ def predict_notes(
     ] = None,
 ) -> None:
     """Print one JSON line per note: its row, label and probabilities, or why the model abstains."""
-    predictor = open_predictor(model_file, factory, config, cluster, clinic, encoder)
+    predictor = open_predictor(source)
     encoding = file_encoding or (None if input_file else "utf-8")
     rows = _read_rows(texts or [], input_file, predictor.create_note_format(text_column, None, encoding))
     numbers = iter([number for number, _ in rows])

@@ -7,7 +7,8 @@ from typing import Annotated, Any, Final
 
 import typer
 
-from peermoe.cli.node_api import find_clinic
+from peermoe.cli.node_api import ClinicOption, ClusterOption, ConfigOption, find_clinic
+from peermoe.cli.options import EncoderOption
 from peermoe.config import NoteFormat
 from peermoe.data.schema import bind_columns
 from peermoe.errors import InputError
@@ -18,13 +19,23 @@ _BATCH_LENGTH: Final = 512
 
 Row = dict[str, Any]
 
-ModelFileOption = Annotated[
-    Path | None, typer.Option("--model-file", "--model", help="Use this export, without a network.")
-]
-FactoryOption = Annotated[str | None, typer.Option(help="With --model-file, a custom model's factory.")]
 TextColumnOption = Annotated[
     list[str] | None, typer.Option(help="Repeat for several columns.", show_default="the model's")
 ]
+
+
+@dataclass(frozen=True)
+class ModelSource:
+    """The options that select an export or a running clinic."""
+
+    model_file: Annotated[
+        Path | None, typer.Option("--model-file", "--model", help="Use this export, without a network.")
+    ] = None
+    factory: Annotated[str | None, typer.Option(help="With --model-file, a custom model's factory.")] = None
+    encoder: EncoderOption = None
+    config: ConfigOption = None
+    cluster: ClusterOption = None
+    clinic: ClinicOption = None
 
 
 @dataclass(frozen=True)
@@ -53,20 +64,15 @@ class Predictor:
             yield self.predict_batch(texts[start : start + _BATCH_LENGTH])
 
 
-def open_predictor(
-    model_file: Path | None,
-    factory: str | None,
-    config: Path | None,
-    cluster: Path | None,
-    clinic: str | None,
-    encoder: Path | None = None,
-) -> Predictor:
-    if bool(model_file) == bool(config or cluster):
+def open_predictor(source: ModelSource) -> Predictor:
+    if bool(source.model_file) == bool(source.config or source.cluster):
         raise InputError(
             "give either --model-file, or a running clinic with --config or --cluster and --clinic"
         )
-    if model_file:
-        model = load_offline_model(model_file, factory and resolve_factory(factory, Path.cwd()), encoder)
+    if source.model_file:
+        model = load_offline_model(
+            source.model_file, source.factory and resolve_factory(source.factory, Path.cwd()), source.encoder
+        )
         labels = model.spec.labels
         return Predictor(
             labels,
@@ -74,7 +80,7 @@ def open_predictor(
             NoteFormat(),
             lambda texts: model.predict_texts(texts).format_rows(labels),
         )
-    api = find_clinic(config, cluster, clinic)
+    api = find_clinic(source.config, source.cluster, source.clinic)
     schema = api.request_json("GET", "/v1/schema")
     return Predictor(
         schema["labels"],
