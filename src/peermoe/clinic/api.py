@@ -14,6 +14,7 @@ from peermoe.clinic.node import ClinicNode
 from peermoe.errors import RefusalError
 from peermoe.ledger.records import format_contribution_id, format_expert
 from peermoe.model.protocol import SHARED
+from peermoe.model.registry import BUILTIN_MODEL
 from peermoe.protocol.answers import SavedContribution, ServedExpert, ServedExperts
 from peermoe.protocol.control import Declaration, ExampleCount, Leave
 from peermoe.serving.api import PredictionApi, VersionNumber, parse_expert, send_parts
@@ -57,6 +58,7 @@ class ClinicApi:
         self._predictor = Predictor(
             model.load_version, node.training.trainer, spec.labels, node.context.environment
         )
+        self._predictor.is_inline = spec.name == BUILTIN_MODEL and model.has_small_experts
         prediction = PredictionApi(spec, self._predictor, model.wait_until_readable, node.config.notes)
         self.server = ApiServer(node.config, node.endpoint, self._get_metrics)
         self.server.check_ready = model.check_caught_up

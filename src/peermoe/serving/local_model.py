@@ -48,6 +48,7 @@ class LocalModel:
         environment: Environment,
         downlink_bytes_per_s: float,
     ) -> None:
+        self.has_small_experts = store.has_small_experts
         self.experts = list(store.get_stored_versions())
         # Whether every expert has reached its floor. Only then may the clinic predict.
         self.is_caught_up = False

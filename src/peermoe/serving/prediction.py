@@ -60,6 +60,8 @@ class Predictor:
         environment: Environment,
     ) -> None:
         self.note_count = 0
+        # Whether small requests skip the hand-off to a thread. Only for a model and weights that never wait.
+        self.is_inline = False
         self._load_version = load_version
         self._trainer = trainer
         self._labels = labels
@@ -72,7 +74,10 @@ class Predictor:
         for batch, cost in _split_batches(texts):
             is_interactive = len(batch) == len(texts) and cost <= _MAX_INTERACTIVE_COST
             worker = self._interactive if is_interactive else self._bulk
-            rows = await worker.run_function(self._predict_batch, batch, snapshot)
+            if is_interactive and self.is_inline:
+                rows = self._predict_batch(batch, snapshot)
+            else:
+                rows = await worker.run_function(self._predict_batch, batch, snapshot)
             parts += [b",", rows] if len(parts) > 1 else [rows]
             self.note_count += len(batch)
         return [*parts, b'],"shared_version":%d}' % snapshot[SHARED].version]
