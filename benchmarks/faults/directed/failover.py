@@ -1,8 +1,11 @@
 """P1, P2 and P4 while the coordinator changes."""
 
+import sqlite3
 import time
+from contextlib import closing
+from pathlib import Path
 
-from benchmarks.faults.directed import register_schedule
+from benchmarks.faults.directed import model, register_schedule
 from benchmarks.faults.directed.network import TIMEOUT_S
 from tests.support.commands import wait_until
 
@@ -111,3 +114,47 @@ def alternate_coordinators_rapidly(network):
             network.replace_disks({old_name: copies.pop(old_name, None) if action == "old" else None})
             wait_for_takeover(network, new_name)
             network.start_nodes(old_name)
+
+
+@register_schedule()
+def pause_witness_majority(network):
+    """Without a majority nothing is called saved, and a rollback that got 503 is whole or absent."""
+    tracer = network.create_tracer(17, network.get_head(17))
+    round_number, name = network.get_status()["round"], network.get_active_name()
+    with network.pause_nodes(*network.witness_host_names[:3]):
+        assert network.submit_tracer(tracer, network.outbound_names[0], timeout_s=4) in (0, 503)
+        assert network.call_node(name, "POST", "/v1/rollbacks", {"round": round_number}, 2)[0] in (0, 503)
+        network.wipe_nodes(name)
+    network.wait_for_rounds(2)
+    rollback_count = len(network.list_records("version_rolled_back"))
+    network.expect(
+        rollback_count in (0, model.EXPERT_COUNT + 1), f"{rollback_count} lineages were rolled back"
+    )
+
+
+def count_segments(network, name):
+    path = Path(network.nodes[name].state_directory, "witness.sqlite")
+    with closing(sqlite3.connect(f"file:{path}?mode=ro", uri=True)) as database:
+        return database.execute("SELECT count(*) FROM segments").fetchone()[0]
+
+
+@register_schedule(interval_s=0)
+def lose_disks_after_compaction(network):
+    """History that survives only in the witnesses' segments is served whole, and still yields receipts."""
+    author, hosts = network.outbound_names[0], network.witness_host_names
+    tracer = network.save_tracer(author, 17)
+    for _ in range(10):
+        network.commit_version(author, 17)
+    # A segment takes 8 MB of records, and each of these rollbacks adds one for every lineage.
+    network.pause_training()
+    network.call_coordinator("POST", "/v1/releases", {"name": "padding"})
+    network.resume_training()
+
+    def is_compacted():
+        network.call_coordinator("POST", "/v1/rollbacks", {"release": "padding"})
+        return all(count_segments(network, name) for name in hosts)
+
+    wait_until(is_compacted, 100, "a segment on every witness")
+    network.wait_for_repair()
+    network.wipe_nodes(hosts[0], *network.coordinator_names)
+    assert network.resolve_tracer(tracer, network.outbound_names[1]) == 200

@@ -8,6 +8,7 @@ import shutil
 import subprocess
 import threading
 import time
+from collections import Counter
 from contextlib import contextmanager
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -88,6 +89,8 @@ class Network(LocalCluster):
         self.started_at = time.monotonic()
         self._history = (directory / "history.jsonl").open("a", buffering=1)
         self._slots = [itertools.count() for _ in range(model.EXPERT_COUNT)]
+        # By expert, over all clinics, as a client that moves between them would keep it.
+        self._highest_versions = Counter()
         self._ledger_lock = threading.Lock()
         self._stop, self._threads = threading.Event(), []
 
@@ -296,7 +299,8 @@ class Network(LocalCluster):
         method, path, body = random.choice(
             [
                 ("GET", "/v1/experts", None),
-                ("GET", f"/v1/experts/{expert}/weights", None),
+                ("GET", f"/v1/experts/{expert}/weights?min_version=0", None),
+                ("GET", f"/v1/experts/{expert}/weights?min_version={self._highest_versions[expert]}", None),
                 ("POST", "/v1/predict", {"texts": [f"pain {random.randrange(100)}"]}),
             ]
         )
@@ -307,9 +311,11 @@ class Network(LocalCluster):
         if response.status != 200:
             self.expect(response.status == 503, f"{clinic} answered {path} with {response.status}")
             return
-        if path.endswith("weights"):
+        if "weights" in path:
             version, digest = int(response.headers["X-Version"]), blake3(response.body).hexdigest()
             served = [{"expert": expert, "version": version, "digest": digest}]
+            self.expect(version >= int(path.rpartition("=")[2]), f"P2: {clinic} served {version} for {path}")
+            self._highest_versions[expert] = max(version, self._highest_versions[expert])
         else:
             answer = response.parse_json()
             served = answer["predictions"][0]["experts"] if body else answer["experts"]

@@ -9,9 +9,11 @@ from benchmarks.faults.directed import model
 from benchmarks.faults.directed.network import TIMEOUT_S, TRACER_AMPLITUDE
 from benchmarks.faults.harness import PEERMOE
 from peermoe.model.synthetic import TENSOR_NAME
-from peermoe.testing.checker.ledger_model import LedgerModel, get_expert
+from peermoe.testing.checker.ledger_model import SHARED, LedgerModel, get_expert
 from peermoe.testing.checker.report import Report
 from tests.support.commands import wait_until
+
+_MAX_SHARED_DELTA = 2.0**-10
 
 
 def check_promises(network):
@@ -42,6 +44,7 @@ def check_promises(network):
     network.expect(network.records[: len(followed)] == followed, "a committed record changed")
     _check_reads(network, ledger)
     _check_holders(network, ledger, clinics)
+    _check_shared_parts(network, ledger, clinics)
     tracers_by_id = _check_answers(network)
     weighed_count = _check_weights(network, ledger, clinics, tracers_by_id)
     audit = subprocess.run(
@@ -84,6 +87,19 @@ def _check_holders(network, ledger, clinics):
         network.expect(not missing, f"P1: the count is 0, but {missing} do not hold {key}")
     network.expect(
         not network.list_records("holders_changed", remainder_lost=True), "P1: a head lost its remainder"
+    )
+
+
+def _check_shared_parts(network, ledger, clinics):
+    """A mask that is not cancelled leaves noise far above the trainers' deltas."""
+    head = ledger.heads[SHARED][SHARED]
+    initial = model.create_model(list("12345"), network.row_count).create_initial_weights(SHARED)[TENSOR_NAME]
+    for clinic in clinics:
+        number, digest, weights = network.read_weights(clinic, "shared", head.number)
+        network.expect((number, digest) == (head.number, head.digest), f"P4: {clinic} serves shared {number}")
+    distance = np.abs(weights - initial).max()
+    network.expect(
+        distance <= head.number * _MAX_SHARED_DELTA, f"{head.number} shared versions moved {distance}"
     )
 
 
