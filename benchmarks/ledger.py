@@ -141,7 +141,7 @@ async def measure_start(directory: Path, genesis: records.NetworkCreated) -> dic
 
 
 def compact_history(witness: Witness) -> None:
-    while batches := witness.log.list_compactable(SEGMENT_BYTES):
+    while batches := witness.log.list_compactable_batches(SEGMENT_BYTES):
         witness.store_segment(encode_segment(batches))
 
 

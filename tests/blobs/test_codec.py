@@ -132,7 +132,7 @@ def test_weights_and_remainder_add_up_to_all_merged_sums(encoding, length, seed,
         step, remainder = encode_step(codec, replace(codec.create_sum(), dense=total), remainder, 0)
         weights = apply_steps(codec, weights, [step])
     assert (remainder is None) == encoding.is_lossless
-    held_back = 0 if remainder is None else encoding.precise.decode_blob(remainder, length)
+    held_back = 0 if remainder is None else encoding.sum_encoding.decode_blob(remainder, length)
     np.testing.assert_allclose(
         layout.view_vector(weights) + held_back, expected, atol=merge_count * 2e-5, rtol=0
     )

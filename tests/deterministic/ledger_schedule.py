@@ -261,7 +261,7 @@ class LedgerSchedule:
 
     def compact_history(self, name, _):
         witness = self.witnesses[name].witness
-        if batches := witness.log.list_compactable(self.random.choice((1, 400))):
+        if batches := witness.log.list_compactable_batches(self.random.choice((1, 400))):
             self.counts["segments"] += 1
             witness.store_segment(encode_segment(batches))
 

@@ -241,5 +241,5 @@ class Oracle:
     def _decode_version(self, digest, remainder_digest):
         vector = self._layout.view_vector(self._blobs[digest]).astype(np.float64)
         if remainder_digest:
-            vector += self._encoding.precise.decode_blob(self._blobs[remainder_digest], vector.size)
+            vector += self._encoding.sum_encoding.decode_blob(self._blobs[remainder_digest], vector.size)
         return vector

@@ -66,7 +66,7 @@ def _read_remainder(cluster, expert, encoding):
     head = cluster.get_head(expert)
     digest = head.get("remainder_digest")
     path = digest and cluster.find_blob_file(head["holders"][0], digest)
-    return encoding.precise.decode_blob(path.read_bytes(), cluster.element_count) if path else 0
+    return encoding.sum_encoding.decode_blob(path.read_bytes(), cluster.element_count) if path else 0
 
 
 def _check_weights(cluster, expert, versions, weights):

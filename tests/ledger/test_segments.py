@@ -122,7 +122,7 @@ async def compacted(tmp_path):
     await store.handle_request(Append(1, chain, True))
     with closing(sqlite3.connect(tmp_path / DATABASE_NAME, isolation_level=None)) as database:
         async with asyncio.timeout(60):
-            while await store._run_operation(lambda witness: witness.log.list_compactable(30_000)):
+            while await store._run_operation(lambda witness: witness.log.list_compactable_batches(30_000)):
                 await asyncio.sleep(0.01)
         assert database.execute("SELECT COUNT(*) FROM segments").fetchone()[0] >= 3
         yield store, chain, database

@@ -197,7 +197,7 @@ def test_rollback_is_limited_to_the_retention_window():
     state = create_joined_state(retained_versions=1)
     merge_contribution(state)
     merge_contribution(state)
-    assert [version.number for version in state.list_retained(0)] == [1, 2]
+    assert [version.number for version in state.list_retained_versions(0)] == [1, 2]
     assert_rejected(state, build_rollback(state, 0), "not retained")
 
 
@@ -272,7 +272,7 @@ def test_any_history_conserves_contributions_and_never_lowers_a_version(actions)
             state.apply_record(build_commit(state, lineage))
         elif action == "rollback":
             consumed += state.lineages[0].pending
-            state.apply_record(build_rollback(state, state.list_retained(0)[0].number))
+            state.apply_record(build_rollback(state, state.list_retained_versions(0)[0].number))
         elif action == "split":
             split_clinic(state, clinic)
         else:

@@ -11,7 +11,7 @@ from peermoe.enrolment.genesis import ModelSettings, create_genesis
 from peermoe.model.layout import ModelLayout
 from peermoe.model.registry import load_model
 from peermoe.protocol.control import Head
-from peermoe.serving.versions import Label
+from peermoe.serving.versions import VersionId
 from peermoe.serving.weights import WeightStore
 from peermoe.storage.cache import CacheDirectory
 
@@ -67,10 +67,10 @@ class Chains:
     def advance_expert(self, store, expert, is_urgent=False):
         head = self.commit_version(expert)
         store.install_steps(
-            expert, get_label(head), head.list_steps(), [self.blobs[head.step_digest]], is_urgent
+            expert, get_version_id(head), head.list_steps(), [self.blobs[head.step_digest]], is_urgent
         )
         return head
 
 
-def get_label(head):
-    return Label(head.lineage, head.version, head.digest)
+def get_version_id(head):
+    return VersionId(head.lineage, head.version, head.digest)

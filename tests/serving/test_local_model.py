@@ -87,7 +87,7 @@ async def test_refresh_that_cannot_keep_up_yields_to_uploads_except_for_the_next
         await exchange.deliver_until(lambda: model.get_version(1) == 1)
 
 
-async def test_restarted_clinic_predicts_only_once_every_expert_has_reached_its_floor(tmp_path):
+async def test_restarted_clinic_predicts_only_once_every_expert_has_reached_its_min_version(tmp_path):
     chains = Chains(4096)
     chains.commit_version(3)
     async with open_model(tmp_path, chains) as (model, exchange):

@@ -2,7 +2,7 @@ from msgspec.structs import replace
 
 from peermoe.protocol.control import MAX_STEP_COUNT, Head
 from peermoe.serving.refresh import RefreshPlanner, choose_sources
-from peermoe.serving.versions import UNCONFIRMED, Label
+from peermoe.serving.versions import UNCONFIRMED, VersionId
 from peermoe.transport.endpoint import Peer
 
 FILE_SIZE, STEP_SIZE = 20_000_000, 182_000
@@ -12,17 +12,17 @@ def create_head(expert, version):
     return Head(expert, expert, version, f"v{version}", (), f"v{version - 1}", f"step{version}", STEP_SIZE)
 
 
-def create_planner(expert_count=64, floor=0, window_bytes=1e9):
-    labels = {expert: Label(expert, 0, "v0") for expert in range(expert_count)}
-    planner = RefreshPlanner(dict.fromkeys(labels, FILE_SIZE), labels.get, window_bytes)
-    planner.floors = dict.fromkeys(labels, floor)
-    for expert in labels:
+def create_planner(expert_count=64, min_version=0, window_bytes=1e9):
+    version_ids = {expert: VersionId(expert, 0, "v0") for expert in range(expert_count)}
+    planner = RefreshPlanner(dict.fromkeys(version_ids, FILE_SIZE), version_ids.get, window_bytes)
+    planner.min_versions = dict.fromkeys(version_ids, min_version)
+    for expert in version_ids:
         planner.mark_restored(expert)
-    return planner, labels
+    return planner, version_ids
 
 
 def test_twelve_missed_rounds_are_fetched_as_steps_with_urgent_experts_first():
-    planner, labels = create_planner()
+    planner, version_ids = create_planner()
     for version in range(1, 13):
         for expert in range(64):
             planner.handle_head(create_head(expert, version))
@@ -31,7 +31,7 @@ def test_twelve_missed_rounds_are_fetched_as_steps_with_urgent_experts_first():
         assert sum(update.size for update in updates) < 2 * FILE_SIZE
         for update in updates:
             assert [step.step_digest for step in update.steps] == [f"step{n}" for n in range(1, 13)]
-            labels[update.head.expert] = Label(0, 12, "v12")
+            version_ids[update.head.expert] = VersionId(0, 12, "v12")
             planner.finish_update(update.head.expert, None)
             finished.append(update.head.expert)
     assert (finished[:2], len(finished), planner.stale) == ([40, 7], 64, {})
@@ -60,13 +60,13 @@ def test_only_missing_or_wrong_steps_lead_to_a_whole_download():
         assert [update.size for update in planner.take_updates([], planner.stale)] == [STEP_SIZE]
 
 
-def test_nothing_below_the_floor_or_a_known_head_counts():
-    planner, labels = create_planner(1, floor=5)
+def test_nothing_below_the_min_version_or_a_known_head_counts():
+    planner, version_ids = create_planner(1, min_version=5)
     assert planner.get_version(0) == -1
     assert not planner.handle_head(create_head(0, 4))
     assert planner.handle_head(create_head(0, 6))
     assert not planner.handle_head(create_head(0, 5))
-    labels[0] = Label(0, UNCONFIRMED, "v6")
+    version_ids[0] = VersionId(0, UNCONFIRMED, "v6")
     assert planner.get_version(0) == -1
     assert [update.steps for update in planner.take_updates([], planner.stale)] == [()]
 
@@ -88,15 +88,15 @@ def test_routes_end_at_the_gateway_and_spread_over_the_fast_holders():
 
 
 def test_slow_link_advances_the_urgent_experts_together_two_steps_at_a_time():
-    planner, labels = create_planner(window_bytes=3e6)
+    planner, version_ids = create_planner(window_bytes=3e6)
     for version in range(1, 13):
         for expert in range(64):
             planner.handle_head(create_head(expert, version))
     for version in range(2, 13, 2):
         assert planner.count_missing_steps(0) == 14 - version
         updates = planner.take_updates(range(8), ())
-        assert [update.label for update in updates] == [(e, version, f"v{version}") for e in range(8)]
+        assert [update.version_id for update in updates] == [(e, version, f"v{version}") for e in range(8)]
         for update in updates:
-            labels[update.head.expert] = update.label
+            version_ids[update.head.expert] = update.version_id
             planner.finish_update(update.head.expert, None)
     assert sum(update.size for update in planner.take_updates((), planner.stale)) < 3.5e6

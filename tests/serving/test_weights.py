@@ -5,7 +5,7 @@ import pytest
 from peermoe.errors import RefusalError
 from peermoe.protocol.control import MAX_STEP_COUNT
 from peermoe.serving.versions import UNCONFIRMED
-from tests.serving.chains import EXPERT_COUNT, Chains, get_label
+from tests.serving.chains import EXPERT_COUNT, Chains, get_version_id
 
 
 @pytest.fixture
@@ -25,7 +25,7 @@ def test_cold_expert_stores_only_steps_until_it_is_read(chains, tmp_path):
     store = chains.open_store(tmp_path)
     heads = [chains.advance_expert(store, 0) for _ in range(3)]
     assert list_suffixes(tmp_path) == [".step"] * 3
-    assert store.get_label(0) == get_label(heads[-1])
+    assert store.get_version_id(0) == get_version_id(heads[-1])
 
     served = store.load_version(0)
     assert (served.version, served.weights) == (3, chains.blobs[heads[-1].digest])
@@ -104,8 +104,8 @@ def test_restart_reuses_the_files_once_a_head_confirms_them(chains, tmp_path, ha
 
     store = chains.open_store(tmp_path)
     assert store.get_stored_versions()[0] == 2
-    assert store.get_label(0) == (0, UNCONFIRMED, head.digest)
-    store.install_steps(0, get_label(head), (), (), False)
+    assert store.get_version_id(0) == (0, UNCONFIRMED, head.digest)
+    store.install_steps(0, get_version_id(head), (), (), False)
     assert store.load_version(0)[1:4] == (2, head.digest, chains.blobs[head.digest])
 
 
@@ -114,7 +114,7 @@ def test_checkpoint_of_format_version_1_is_reused_and_replaced(chains, tmp_path)
     (tmp_path / "3.safetensors").write_bytes(chains.blobs[head.digest])
     (tmp_path / "shared.safetensors").write_bytes(b"half a file")
     store = chains.open_store(tmp_path)
-    assert store.get_label(3).digest == head.digest
+    assert store.get_version_id(3).digest == head.digest
     head = chains.advance_expert(store, 3, is_urgent=True)
     assert [path.name for path in tmp_path.iterdir()] == [f"v2.3.2.{head.digest}.safetensors"]
 
@@ -126,7 +126,7 @@ def test_restart_drops_what_follows_a_damaged_file(chains, tmp_path, pattern, ke
     (path,) = tmp_path.glob(pattern)
     path.unlink()
     path.write_bytes(bytes(chains.layout.expert.file_size))
-    assert chains.open_store(tmp_path).get_label(0).digest == heads[kept_index].digest
+    assert chains.open_store(tmp_path).get_version_id(0).digest == heads[kept_index].digest
     assert len(list_suffixes(tmp_path)) == kept_index
 
 
@@ -145,7 +145,9 @@ def test_step_with_another_result_is_rejected(chains, tmp_path, resident_count):
     store = chains.open_store(tmp_path, resident_count)
     verified, head = chains.advance_expert(store, 0, is_urgent=True), chains.commit_version(0)
     with pytest.raises(RefusalError, match=f"not {head.digest}"):
-        store.install_steps(0, get_label(head), head.list_steps(), [chains.blobs[verified.step_digest]], True)
+        store.install_steps(
+            0, get_version_id(head), head.list_steps(), [chains.blobs[verified.step_digest]], True
+        )
     assert store.load_version(0).digest == verified.digest
 
 
@@ -168,4 +170,4 @@ def test_small_model_writes_nothing_until_a_checkpoint_is_due(chains, tmp_path):
     assert (store.choose_compaction(is_due=False), list_suffixes(tmp_path)) == (None, [])
     store.compact_expert(store.choose_compaction(is_due=True))
     assert store.choose_compaction(is_due=True) is None
-    assert chains.open_store(tmp_path, resident_count=100).get_label(0).digest == head.digest
+    assert chains.open_store(tmp_path, resident_count=100).get_version_id(0).digest == head.digest

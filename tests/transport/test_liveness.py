@@ -165,7 +165,9 @@ def test_clinic_that_reaches_no_peer_fails_at_once_until_one_is_heard():
         times = [await time_failure(pool, loop, name) for name in "aabcd"]
         assert pool.is_isolated
         await asyncio.sleep(1)
-        pool.add_connection(mock.Mock(**{"lease.heard_at": loop.time(), "closed.done.return_value": False}))
+        pool.add_connection(
+            mock.Mock(**{"lease.last_received_at": loop.time(), "closed.done.return_value": False})
+        )
         assert not pool.is_isolated
         return [0 < value < 1 for value in times], sum(times)
 

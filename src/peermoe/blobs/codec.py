@@ -49,7 +49,7 @@ class Encoding:
         return self.bits == 32
 
     @property
-    def precise(self) -> "Encoding":
+    def sum_encoding(self) -> "Encoding":
         """The encoding of partial sums and of a step's rounding error."""
         return self if self.is_lossless else ENCODINGS["int16"]
 

@@ -26,7 +26,7 @@ _Key = tuple[str, int, bytes]
 
 
 @dataclass(slots=True)
-class _Use:
+class _CacheEntry:
     transfer: Transfer
     used_at: float
 
@@ -77,7 +77,7 @@ class BlobExchange:
         self._downloads: dict[_Key, Transfer] = {}
         # The downloads that have no local copy.
         self._remote_keys: set[_Key] = set()
-        self._cache: dict[_Key, _Use] = {}
+        self._cache: dict[_Key, _CacheEntry] = {}
         self._cached_bytes = 0
         self._offers: dict[str, list[Offer]] = {}
         # A slot is one peer's connection, with the number of large blobs that it is being sent.
@@ -147,7 +147,7 @@ class BlobExchange:
     def cache_transfer(self, transfer: Transfer) -> None:
         """Keep a complete blob in memory for the peers that are about to ask for it."""
         self._cached_bytes += transfer.size * (self._cache.pop(transfer.key, None) is None)
-        self._cache[transfer.key] = _Use(transfer, self._loop.time())
+        self._cache[transfer.key] = _CacheEntry(transfer, self._loop.time())
         self._trim_cache()
 
     @contextlib.contextmanager
@@ -210,8 +210,8 @@ class BlobExchange:
     async def _sweep_periodically(self) -> None:
         progress: dict[_Key, int] = {}
         while True:
-            # An unused blob stays cached for two of these periods, and a relay waits for another for one or
-            # two.
+            # An unused blob leaves the cache after two sweep periods. A relayed download that has received
+            # nothing between two sweeps aborts its readers.
             await asyncio.sleep(DEFERRAL_S)
             self._trim_cache()
             # Stale routes can make two relays fetch from each other. Their requesters then go on.
@@ -267,7 +267,7 @@ class BlobExchange:
 
 
 def _get_relay_priority(priority: int) -> int:
-    """A whole group waits for a relay, so its own download goes ahead of the source's other members."""
+    """All of a relay's clinics wait for its download, so that gets a higher priority than their requests."""
     return Priority.MERGE if priority < Priority.UPLOAD else priority - 1
 
 

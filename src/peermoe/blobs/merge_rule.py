@@ -42,7 +42,7 @@ class NormHistory(msgspec.Struct, frozen=True, gc=False):
     typical_norm: float = 0.0
     # Once trainers have defined `typical_norm`, API contributions no longer change it.
     is_from_trainers: bool = False
-    # Of API contributions. It decays with each merge of an ordinary contribution.
+    # The number of recent API outliers. It decays with each merge of an ordinary contribution.
     outlier_count: float = 0.0
 
 

@@ -34,7 +34,7 @@ class Offer:
         self.transfer = transfer
         self.served_bytes = 0
         # The holder that was asked last, and the last one that began to receive when it was asked.
-        self.asked: Connection | None = None
+        self.requested_holder: Connection | None = None
         self.receiver: Connection | None = None
         self.flows: dict[OfferFlow, None] = {}
         self._priority = priority
@@ -50,11 +50,11 @@ class Offer:
             flow.set_priority(priority)
 
     def is_open_to(self, connection: Connection) -> bool:
-        """A holder that wakes after its hedge has begun to pull would cost the uplink a second upload."""
-        return connection is self.asked or self.receiver in (None, connection)
+        """Once another holder receives the blob, an earlier one may not fetch it, to avoid two uploads."""
+        return connection is self.requested_holder or self.receiver in (None, connection)
 
     def start_flow(self, connection: Connection, offset: int) -> "OfferFlow":
-        if connection is self.asked:
+        if connection is self.requested_holder:
             self.receiver = connection
             self.abort_flows(lambda other: other is not connection)
         return OfferFlow(self, connection, offset)

@@ -14,9 +14,11 @@ from peermoe.transport.endpoint import Peer
 # A root that is still training defers a merge for at most this long.
 MAX_ROOT_DELAY_S = 2.0
 
-# Only a spare root has to download what the other roots hold, so that may be larger than a partial sum.
+# Contributions that the two roots hold themselves stay direct terms up to this multiple of the size of a
+# partial sum, because only the spare root has to download them.
 _OWN_BYTES_RATIO = 3
-# A prepared partial sum spares the roots its products, which take several times as long as its transfer.
+# A prepared partial sum is used even if its contributions have only this fraction (1/N) of its size: it saves
+# the roots the matrix products, which take several times as long as its transfer.
 _PREPARED_RATIO = 4
 
 

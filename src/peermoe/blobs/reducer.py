@@ -218,7 +218,8 @@ class Reducer:
         future = self._results[key]
         try:
             future.set_result(await self._compute_encoded_sum(node))
-            # A result stays in memory for the other roots until none has downloaded from it for this long.
+            # The result stays cached for this long, so that the requests of the other roots do not recompute
+            # it.
             await asyncio.sleep(STALL_S + POLL_S)
         except RefusalError as error:
             future.set_result(error)
@@ -237,7 +238,7 @@ class Reducer:
             return _EncodedSum(await self._run_pass(1, encode_sum, total), contribution_ids)
 
     def _is_local_leaf(self, node: SumNode) -> bool:
-        """Such a sum waits for no peer, so a pause cannot keep its slot occupied."""
+        """Whether this node holds all inputs of `node`, so that a paused peer cannot block its slot."""
         name = self._exchange.endpoint.identity.name
         return not (node.children or node.prepared.children) and all(
             any(peer.name == name for peer in term.holders) for term in node.list_terms()

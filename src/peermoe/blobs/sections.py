@@ -66,7 +66,7 @@ class Matrix(NamedTuple):
     shape: tuple[int, int]
     max_rank: int
 
-    def orient(self, values: Vector) -> Vector:
+    def orient_values(self, values: Vector) -> Vector:
         """Return a view of `values` with the shorter side first."""
         matrix = values.reshape(self.shape)
         return matrix if self.shape[0] <= self.shape[1] else matrix.T

@@ -173,7 +173,7 @@ class BlobStore:
 
     async def _commit_writes(self) -> None:
         while await self._queued.wait_until(lambda: self._puts or self._releases):
-            # A release waits this long for a put whose commit it can share.
+            # A release waits up to DEFERRAL_S for a put, so that both share one commit.
             await self._queued.wait_until(lambda: self._puts, DEFERRAL_S)
             puts, self._puts = self._puts, []
             releases, self._releases = self._releases, set()
@@ -185,8 +185,8 @@ class BlobStore:
                 entry.pin.digest: entry.data for entry in entries if entry.pin.digest not in self.sizes
             }
             used_bytes = sum(self.sizes.values())
-            # A commit that takes longer is refused, so that the sender turns to another holder. It may still
-            # complete.
+            # After `timeout_s` the waiting puts are refused, so that their senders use another holder. The
+            # commit may still complete.
             timeout_s = OPERATION_TIMEOUT_S + sum(map(len, new_blobs.values())) / _MIN_WRITE_BYTES_PER_S
             timer = Timer(timeout_s, lambda: self._stalled.set_result(None))
             error = await self._writer.run_function(
@@ -227,7 +227,8 @@ class BlobStore:
             self._delete_files(new_blobs)
             return RefusalError("disk_full", f"cannot write to {self._directory.parent}: {error}")
         finally:
-            # Only now, so that a crash leaves no pin without its file. A full disk needs the space anyway.
+            # Files are deleted after the commit, so that a crash leaves no pin without its file. They are
+            # deleted after a failed commit too, because a full disk needs the space.
             self._delete_files(freed - new_blobs.keys())
         return None
 

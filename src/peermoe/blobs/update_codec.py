@@ -90,7 +90,7 @@ class UpdateCodec:
             )
         )
         # Of a partial sum or a remainder, likewise.
-        self.typical_sum_size = encoding.precise.get_size(layout.element_count) + exact_bytes
+        self.typical_sum_size = encoding.sum_encoding.get_size(layout.element_count) + exact_bytes
         self.max_size = (
             2 * self.typical_sum_size + 4 * self._format.block_count + 4096 * (len(self._matrices) + 1)
         )
@@ -156,7 +156,7 @@ class UpdateCodec:
                 total.rank_weights[name, quantised.rank] += coefficient
         for name, matrix_terms in factor_terms.items():
             factors.accumulate_factors(
-                self._matrices[name].orient(self._get_matrix(total, name)), matrix_terms
+                self._matrices[name].orient_values(self._get_matrix(total, name)), matrix_terms
             )
 
     @use_default_float_environment()
@@ -173,23 +173,23 @@ class UpdateCodec:
     @use_default_float_environment()
     def add_sum(self, total: UpdateSum, blob: Buffer) -> None:
         """Add a partial sum or a remainder."""
-        precise = self._encoding.precise
-        if sections := self._add_dense_sections(precise, blob, total, 1.0):
+        sum_encoding = self._encoding.sum_encoding
+        if sections := self._add_dense_sections(sum_encoding, blob, total, 1.0):
             for name, encoded in sections.matrices.items():
-                precise.accumulate_blob(encoded, self._get_matrix(total, name))
+                sum_encoding.accumulate_blob(encoded, self._get_matrix(total, name))
             for name, weights in sections.rank_weights.items():
                 for rank, weight in weights.items():
                     total.rank_weights[name, rank] += weight
 
     def encode_sum(self, total: UpdateSum) -> memoryview:
-        precise = self._encoding.precise
+        sum_encoding = self._encoding.sum_encoding
         if not self.has_sections:
-            return precise.encode_vector(total.dense, MAX_SUM_MAGNITUDE)
+            return sum_encoding.encode_vector(total.dense, MAX_SUM_MAGNITUDE)
         rank_weights = {
             name: weights for name in sorted(total.matrices) if (weights := total.get_rank_weights(name))
         }
         return self._format.pack_sections(
-            precise, total.dense, total.is_block_used, total.exact, {}, total.matrices, rank_weights
+            sum_encoding, total.dense, total.is_block_used, total.exact, {}, total.matrices, rank_weights
         )
 
     @use_default_float_environment()
@@ -208,7 +208,7 @@ class UpdateCodec:
             matrix = self._matrices[name]
             rank = max(_find_median_rank(total.get_rank_weights(name)), self._update_rank, BASE_RANK)
             rank = min(rank * (1 if self._update_rank else _STEP_RANK_RATIO), matrix.max_rank)
-            quantised = factors.approximate_sum(matrix.orient(total.matrices[name]), rank, seed)
+            quantised = factors.approximate_sum(matrix.orient_values(total.matrices[name]), rank, seed)
             if quantised.rank:
                 encoded[name] = quantised
         total.rank_weights.clear()
@@ -218,7 +218,7 @@ class UpdateCodec:
         self._add_dense_sections(self._encoding, step, total, -1.0)
         for name, quantised in encoded.items():
             negated = quantised._replace(scales=-quantised.scales)
-            factors.apply_factors(self._matrices[name].orient(total.matrices[name]), [negated])
+            factors.apply_factors(self._matrices[name].orient_values(total.matrices[name]), [negated])
         return step
 
     def encode_remainder(self, total: UpdateSum) -> memoryview | None:
@@ -232,7 +232,7 @@ class UpdateCodec:
 
         def apply_queued(name: str) -> None:
             factors.apply_factors(
-                self._matrices[name].orient(vector[self.layout.slices[name]]), queued.pop(name)
+                self._matrices[name].orient_values(vector[self.layout.slices[name]]), queued.pop(name)
             )
 
         for step in steps:
@@ -281,7 +281,7 @@ class UpdateCodec:
         if not (matrix := self._matrices.get(name)):
             return None
         if not isinstance(tensor, Factors):
-            tensor = matrix.orient(np.asarray(tensor, np.float32))
+            tensor = matrix.orient_values(np.asarray(tensor, np.float32))
         elif matrix.shape[0] > matrix.shape[1]:
             tensor = Factors(tensor.right.T, tensor.left.T)
         max_rank = min(self._update_rank or MAX_RANK, matrix.max_rank)

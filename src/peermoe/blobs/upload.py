@@ -53,7 +53,7 @@ async def request_store(
         for pin, offer in offers.items():
             stack.enter_context(exchange.offer_blob(offer))
             stack.callback(offer.abort_flows, lambda other: other is connection)
-            transfer, offer.asked, push_id = offer.transfer, connection, 0
+            transfer, offer.requested_holder, push_id = offer.transfer, connection, 0
             if pin.clinic and not transfer.access_key:
                 transfer.access_key = compute_access_key(transfer.data)
             # A hedge, or the target of a repair, may have part or all of the blob, so it pulls what it lacks.

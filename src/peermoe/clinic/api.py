@@ -19,7 +19,7 @@ from peermoe.protocol.answers import SavedContribution, ServedExpert, ServedExpe
 from peermoe.protocol.control import Declaration, ExampleCount, Leave
 from peermoe.serving.api import PredictionApi, VersionNumber, parse_expert, send_parts
 from peermoe.serving.prediction import Predictor
-from peermoe.serving.versions import Label, ServedVersion
+from peermoe.serving.versions import ServedVersion, VersionId
 from peermoe.transport.api_operations import BINARY, Operation
 from peermoe.transport.api_server import ApiServer, create_json_response, decode_query, read_body
 from peermoe.transport.api_tokens import Scope
@@ -41,7 +41,7 @@ class _ExportQuery(msgspec.Struct):
     scope: Literal["shared", "personal"] = "shared"
 
 
-def _describe_version(expert: int, served: Label | ServedVersion) -> dict[str, object]:
+def _describe_version(expert: int, served: VersionId | ServedVersion) -> dict[str, object]:
     return {
         "expert": format_expert(expert),
         "lineage": served.lineage,
@@ -122,9 +122,9 @@ class ClinicApi:
         is_polled=True,
     )
     async def _list_experts(self, _: web.Request) -> web.Response:
-        labels = self._node.model.list_labels()
+        version_ids = self._node.model.list_version_ids()
         experts = [*range(self._context.genesis.model.expert_count), SHARED]
-        return create_json_response({"experts": [_describe_version(e, labels[e]) for e in experts]})
+        return create_json_response({"experts": [_describe_version(e, version_ids[e]) for e in experts]})
 
     @Operation(
         "One served version",

@@ -46,7 +46,7 @@ class DialDebt:
         return int(sum(self._expire_debts().debt_bytes.values()))
 
     def add_debt(self, address: str, byte_count: int, *, is_stored: bool = True) -> None:
-        """The cap keeps the delay within one period, in which the node then has at most one connection."""
+        """The debt is capped at twice the limit, so that `compute_delay` returns at most one period."""
         state = self._expire_debts()
         state.debt_bytes[address] = min(
             state.debt_bytes.get(address, 0) + byte_count, 2 * self._max_debt_bytes

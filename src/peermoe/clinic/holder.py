@@ -32,7 +32,7 @@ class Holder:
         context.store.on_lost = lambda pins: context.link.send_message(Lost(pins))
 
     async def load_access_keys(self) -> None:
-        """Call before the first `list_held`."""
+        """Call before the first `list_held_blobs`."""
         store = self._context.store
         for pin in [pin for pin in store.pins if pin.clinic]:
             if data := await store.read_blob(pin.digest):
@@ -40,7 +40,7 @@ class Holder:
                     len(data) // 4, compute_access_key, data
                 )
 
-    def list_held(self) -> list[Held]:
+    def list_held_blobs(self) -> list[Held]:
         """A held contribution's metadata is its norm; that of this clinic's own is its declaration."""
         return [
             Held(
@@ -116,7 +116,11 @@ class Holder:
                 forwarding.cancel()
 
     def _is_restricted(self, digest: str) -> bool:
-        """A step can have the bytes of its only contribution. A released blob stays readable for a while."""
+        """Whether the store has `digest`, and no version pins it, so that a read needs the access key.
+
+        The step of a merge with one contribution can have the digest of that contribution, and is public. A
+        released blob stays in the store until the next write, and so stays restricted.
+        """
         store = self._context.store
         return digest in store.sizes and not any(
             pin.digest == digest and not pin.clinic for pin in store.pins
@@ -138,8 +142,8 @@ class Holder:
             raise RefusalError("bad_request", f"{context.name} cannot hold {pin}")
         if pin.clinic and blob.size > context.codec.max_size:
             raise RefusalError("invalid_delta", f"{blob.size} bytes are too many for a contribution")
-        # A partial blob is kept this long after its sender fails, so that the author can resume the upload
-        # here.
+        # The last argument is how long a partial blob is kept after its sender fails, so that the author can
+        # resume the upload here.
         return context.exchange.receive_blob(connection, blob, priority, STALL_S + POLL_S)
 
     async def _measure_contribution(self, data: memoryview) -> float:

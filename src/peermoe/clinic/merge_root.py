@@ -32,12 +32,12 @@ class _Job:
 
     @property
     def is_urgent(self) -> bool:
-        """Partial sums take longer than any other stage, and need this core only when they arrive."""
+        """A merge with partial sums starts at once: their transfer is the longest stage, and needs no CPU."""
         return bool(self.plan.root.children or self.plan.root.prepared.children) and not self.is_spare
 
 
 class MergeRoot:
-    """Shares a core with the trainer, whose updates have more stages ahead of them than a merge has."""
+    """A merge yields the CPU to the trainer, because an update still has to be uploaded and merged."""
 
     def __init__(self, context: ClinicContext, reducer: Reducer, holder: Holder, training: Training) -> None:
         self._context = context
@@ -78,7 +78,7 @@ class MergeRoot:
             if self._context.layout.expert.file_size > _MAX_QUICK_EXPERT_BYTES:
                 if not job.is_urgent:
                     await self._training.wait_for_updates(MAX_ROOT_DELAY_S)
-                await self._changed.wait_until(lambda: job.is_superseded or self._can_start(job))
+                await self._changed.wait_until(lambda: job.is_superseded or self._can_start_job(job))
         finally:
             self._waiting.remove(job)
             self._changed.notify_waiters()
@@ -92,7 +92,7 @@ class MergeRoot:
             self._running.remove(job)
             self._changed.notify_waiters()
 
-    def _can_start(self, job: _Job) -> bool:
+    def _can_start_job(self, job: _Job) -> bool:
         """Spare merges run one at a time, when no other does, and never take another's slot."""
         if min(self._waiting, key=lambda other: (other.is_spare, not other.is_urgent)) is not job:
             return False

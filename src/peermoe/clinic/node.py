@@ -175,7 +175,7 @@ class ClinicNode:
                 self.endpoint.revoke_keys(set(message.revoked_keys))
                 context.link.handle_welcome(message)
                 self._health.send_health()
-                self.model.handle_welcome(message.floors)
+                self.model.handle_welcome(message.min_versions)
                 self.rounds.handle_welcome(message)
                 self.author.handle_event(message)
                 if self.is_leaving:
@@ -207,7 +207,7 @@ class ClinicNode:
                 config.link.downlink_mbps,
                 msgspec.structs.replace(context.genesis.model, vocabulary=msgspec.UNSET),
                 has_initial_weights,
-                self.holder.list_held(),
+                self.holder.list_held_blobs(),
                 self.model.list_known_versions(),
                 unmasking_key=self.rounds.shared_updates.unmasking_key,
             )

@@ -27,7 +27,7 @@ from peermoe.serving.local_model import LocalModel
 from peermoe.serving.versions import ServedVersion
 
 
-class _Work(NamedTuple):
+class _RoundWork(NamedTuple):
     round_number: int
     selection: Selection
     shared: ServedVersion | None
@@ -52,7 +52,7 @@ class RoundRunner:
         self._author = author
         self._task: asyncio.Task[None] | None = None
         self._is_closed = False
-        self._work: _Work | None = None
+        self._work: _RoundWork | None = None
         self._reported_usage: dict[int, int] | None = None
         self._reported_upload_bytes = 0
         self._skipped_closing: RoundClosing | None = None
@@ -111,14 +111,15 @@ class RoundRunner:
             self._send_intent(opening.round, work.selection)
         else:
             if work and not self._training.watchdog.is_busy:
-                # It may still be waiting for its bases, after a pause. This round's training replaces it.
+                # After a pause, the previous round's task may still wait for its base versions. This round's
+                # training replaces it.
                 work.training.cancel()
             self._work = work = await self._start_work(opening)
         await asyncio.wait([work.training])
         if opening.unmasking_keys:
             await self._offer_shared_update(opening, work.shared)
 
-    async def _start_work(self, opening: RoundOpen) -> _Work:
+    async def _start_work(self, opening: RoundOpen) -> _RoundWork:
         """Training does not wait for the assignment of holders, which arrives before the first update."""
         model, watchdog = self._model, self._training.watchdog
         selection, shared = Selection({}, {}, set()), None
@@ -142,7 +143,7 @@ class RoundRunner:
         self._send_intent(opening.round, selection)
         self._author.handle_event(RoundStarted(opening.round, uploads))
         training = self._context.tasks.start_task(self._train_experts(opening.round, shared, uploads))
-        return _Work(opening.round, selection, shared, training)
+        return _RoundWork(opening.round, selection, shared, training)
 
     def _send_intent(self, round_number: int, selection: Selection) -> None:
         is_usage_new = bool(selection.usage) and selection.usage != self._reported_usage

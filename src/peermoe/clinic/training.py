@@ -195,7 +195,7 @@ class Training:
             snapshot = Snapshot(model.load_version) if closing.refreshes_all else self._create_snapshot()
             shared, load_expert, report = snapshot[SHARED].tensors, _create_loader(snapshot), MatchReport()
             self.trainer.personalise_model(closing.round, shared, load_expert)
-            # Only an export needs them, and it reports the failure.
+            # Only an export reads this copy of the personal parts, and the export reports a failure.
             with contextlib.suppress(Exception):
                 self._copy_personal()
             if closing.signature_request and not is_superseded.is_set():

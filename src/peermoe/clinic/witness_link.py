@@ -79,7 +79,8 @@ class WitnessLink:
         if self._holder:
             # An idle holder is probed rarely, and the newcomer may have been started because it hangs.
             self._holder.probe_peer()
-        # Longer than a clinic's: a witness that leaves a merely busy coordinator queues behind every clinic.
+        # The timeout is longer than a clinic's, because the new handshake with a coordinator that is only
+        # overloaded would queue behind those of all clinics.
         await self._dialer.wait_for_disconnect(
             connection,
             3 * SILENCE_TIMEOUT_S,
@@ -90,7 +91,7 @@ class WitnessLink:
         self._release_lease(connection)
 
     def _get_probe_interval(self, connection: Connection) -> float:
-        """Without a standby, nothing would follow from a lapse."""
+        """Only the lease holder is probed at its stated rate, and only while a standby could take over."""
         is_watched = connection is self._holder and len(self._addresses) > 1
         return self._terms.get(connection, _INITIAL_TERMS).probe_after_s if is_watched else math.inf
 

@@ -90,7 +90,9 @@ class WitnessStore:
 
     async def _compact_segment(self) -> bool:
         source = self._witness
-        batches = await self._run_operation(lambda witness: witness.log.list_compactable(self._segment_bytes))
+        batches = await self._run_operation(
+            lambda witness: witness.log.list_compactable_batches(self._segment_bytes)
+        )
         if not batches:
             return False
         segment = await self._compactor.run_function(encode_segment, batches)

@@ -46,7 +46,8 @@ class Allowance:
     def grant_credit(self, clinic: str, expected_bytes: int) -> int:
         """Return the bytes that `clinic` may spend on requests. `expected_bytes` are not metered yet.
 
-        A period's first grant is reserved. After it, a clinic gets no more in all than remains for others.
+        The budget reserves each clinic's first grant of a period. A further grant is made only if the
+        clinic's total stays below the optional bytes that remain, so that one clinic cannot use all of them.
         """
         byte_count, granted_bytes = self.get_budget().credit_bytes, self._granted_bytes[clinic]
         if granted_bytes and granted_bytes + byte_count > self.count_optional_bytes() - expected_bytes:

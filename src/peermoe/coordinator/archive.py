@@ -90,7 +90,9 @@ class Archive:
         await self._write_batches()
         return await self._worker.run_function(self._read_records, after_sequence, max_bytes)
 
-    def lookup_identity(self, contribution_id: str, horizon: int) -> tuple[int, ContributionSaved] | None:
+    def lookup_identity(
+        self, contribution_id: str, max_sequence: int
+    ) -> tuple[int, ContributionSaved] | None:
         # Read before the query, so that a concurrent write cannot make an absence look certain.
         has_history = not self._has_unwritten_snapshot() and self.first_index == 1
         last_sequence = self._unwritten[-1][0].last_sequence if self._unwritten else self._written_sequence
@@ -109,7 +111,7 @@ class Archive:
         for sequence in save_index.list_candidate_sequences(self._lookup_database, contribution_id):
             if is_match(stored := self._decode_batch(log.find_batch_after(sequence - 1) or 1).get(sequence)):
                 return sequence, stored
-        if not has_history or last_sequence < horizon:
+        if not has_history or last_sequence < max_sequence:
             raise _create_incomplete_error()
         return None
 

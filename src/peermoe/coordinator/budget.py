@@ -28,7 +28,8 @@ _MIN_SHARED_TRANSFER_COUNT = 7.25
 # Shares of the spare bytes.
 _MIN_PROBE_SHARE, _MAX_PROBE_SHARE = 0.1, 0.3
 _BACKFILL_SHARE = 0.1
-# Metered like optional traffic. Most of it comes with the round, whose own probes rarely use their share.
+# The witnesses' lease probes are metered as optional traffic. Most of them are sent during a round, when the
+# probes of clinics rarely use their whole share.
 _LEASE_SHARE = 0.05
 # Each clinic's first credit of a period; as much again may be left over from the previous period.
 _CREDIT_SHARE = 0.025
@@ -95,13 +96,15 @@ def compute_budget(
     period_s = max(interval_s, deadline_s)
     urgent_period_s = math.inf
     if deadline_s <= interval_s / 2:
-        # Such a deadline only leaves time for stragglers, and fast probes for all of it would not fit.
+        # A deadline this long exists for stragglers. Probes at the urgent rate for all of it would exceed the
+        # allowance, so they end after four times the estimated training time.
         urgent_period_s = 4 * _estimate_training_s(layout.expert.element_count)
     full_urgent_bytes = clinic_count * _PROBE_BYTES * min(urgent_period_s, deadline_s) / _MIN_URGENT_PROBE_S
     full_idle_bytes = clinic_count * _PROBE_BYTES * period_s / _MIN_IDLE_PROBE_S
     full_rate_bytes = full_urgent_bytes + full_idle_bytes
     max_debt_bytes = compute_max_debt_bytes(genesis)
-    # The limit, as much again that expires in a period, and the connection that exceeds it.
+    # Three times `max_debt_bytes` for each clinic: the limit itself, the debt that expires within a period,
+    # and the one connection that may exceed the limit.
     debt_bytes = min(3 * clinic_count * max_debt_bytes, _MAX_DEBT_SHARE * spare)
     usable_bytes = (1 - 2 * _CREDIT_SHARE - _MARGIN_SHARE - _SETTLEMENT_SHARE) * spare - debt_bytes
     # In the smallest networks, probes slow down to make room for one masked aggregation.
@@ -111,7 +114,8 @@ def compute_budget(
         2 * full_rate_bytes * _MIN_IDLE_PROBE_S / _MAX_IDLE_PROBE_S,
     )
     probe_bytes = min(full_rate_bytes, _MAX_PROBE_SHARE * max(spare, 1), left_bytes)
-    # A day of idle probes must not slow down those of the round's first minutes.
+    # Urgent probes get at least a third of `probe_bytes`. Otherwise the idle probes of a long round interval
+    # would lower their rate.
     urgent_bytes = min(full_urgent_bytes, probe_bytes * max(full_urgent_bytes / full_rate_bytes, 1 / 3))
     optional_bytes = int(usable_bytes - probe_bytes)
     return Budget(

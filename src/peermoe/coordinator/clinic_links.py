@@ -64,12 +64,12 @@ class ClinicLinks:
         """Return the answers to send once the allowance's current use is in the ledger."""
         allowance = self._get_sessions().allowance
         budget, answers = allowance.get_budget(), []
-        for connection, (unmetered_bytes, is_told) in list(self._unsettled.items()):
+        for connection, (unmetered_bytes, is_notified) in list(self._unsettled.items()):
             if is_settled := allowance.settle_reconnection(unmetered_bytes):
                 del self._unsettled[connection]
             else:
                 self._unsettled[connection] = (0, True)
-            if is_settled or not is_told:
+            if is_settled or not is_notified:
                 answers.append((connection, link.Settlement(is_settled, budget.period_s)))
         return answers
 

@@ -47,6 +47,8 @@ class CoreDriver:
 
     def _read_history(self, request: events.ReadHistory) -> events.HistoryRead:
         try:
-            return events.HistoryRead(request.request_id, self._lookup_history(request.key, request.horizon))
+            return events.HistoryRead(
+                request.request_id, self._lookup_history(request.key, request.max_sequence)
+            )
         except RefusalError as error:
             return events.HistoryRead(request.request_id, None, str(error))

@@ -1,4 +1,4 @@
-"""Proves a count of zero under-replicated blobs, which a lease alone cannot: it outlives its process."""
+"""Confirms with each holder that no blob is under-replicated. A lease can outlast a crashed process."""
 
 import asyncio
 import contextlib
@@ -13,7 +13,8 @@ from peermoe.transport.liveness import FailureDetector
 
 # One request and its response, with TLS and TCP/IP headers.
 _CONFIRMATION_BYTES = 360
-# Of the budget's spare bytes in a round, so that polling the status cannot crowd out shared updates.
+# Confirmations use at most this share of the budget's spare bytes, so that polling the status leaves enough
+# for shared updates.
 _MAX_SPARE_SHARE = 0.1
 
 

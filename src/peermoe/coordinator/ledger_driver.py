@@ -27,14 +27,14 @@ from peermoe.transport.endpoint import Endpoint
 
 logger = logging.getLogger(__name__)
 
-# Otherwise a superseded coordinator could collect a majority from witnesses that each forgot their promise,
-# at times far apart.
+# An acknowledgement expires after this time. Without expiry, a superseded coordinator could collect a
+# majority from witnesses that lost their promises at different times.
 ACKNOWLEDGEMENT_LIFETIME_S = 10.0
 
 # A snapshot is taken once the batches since the last one are this many times its size.
 _SNAPSHOT_RATIO = 4
 MIN_TAIL_BYTES = 64 << 10
-# The head start of a coordinator that precedes another in the witnesses' configuration.
+# A candidate waits this long for each connected coordinator that precedes it in the witnesses' configuration.
 _CANDIDATE_DELAY_S = 1.0
 
 
@@ -187,8 +187,11 @@ class LedgerDriver:
         return isinstance(self._machine, Replication) and (self._machine.is_fenced or self._votes.is_lost)
 
     async def _win_epoch(self, replica: Replica) -> Recovery:
-        """Recovery's first question changes nothing. So a candidate disturbs the active coordinator only if a
-        quorum answers it while a majority hears no other."""
+        """Return a completed recovery.
+
+        Its first request, a `Promise` of epoch 0, changes no witness. So a candidate fences the active
+        coordinator only if a quorum answers it while a majority of the witnesses reports the lease as vacant.
+        """
         while True:
             await self._wait_for_vacancy(replica)
             self._recovery_keys = set()
@@ -278,7 +281,8 @@ class LedgerDriver:
                 continue
             sent_at = self._get_time()
             try:
-                # Only a read has an alternative; anything else waits for a paused witness to wake.
+                # Only `ReadBatches` can be sent to another witness, so only it fails on a stall. Any other
+                # request waits until a paused witness resumes.
                 reply = await connection.call_peer(
                     request, WitnessReply, is_watched=isinstance(request, ReadBatches)
                 )

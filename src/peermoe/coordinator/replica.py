@@ -100,5 +100,5 @@ class Replica:
                 endpoint.revoke_keys(self.state.revoked_keys)
             if reply.history:
                 await self._archive.prepend_history(reply.history)
-            # A takeover reads from a witness what was committed in this time.
+            # Batches that commit during this delay are read from a witness at a takeover.
             await asyncio.sleep(WRITE_PERIOD_S / 2)

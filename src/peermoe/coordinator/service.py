@@ -50,7 +50,7 @@ logger = logging.getLogger(__name__)
 
 # Group commit: the pause between flushes grows with the fleet, to bound the cost per record.
 _FLUSH_PAUSE_S_PER_CLINIC = 0.00002
-# A long round can also spare this share of its elapsed time.
+# In a long round the pause also grows to this share of the elapsed time.
 _FLUSH_PAUSE_SHARE = 0.004
 _MIN_FLUSH_PAUSE_S = 0.003
 _RESULT_COUNT = 64
@@ -148,7 +148,8 @@ class CoordinatorService:
             machine = CoordinatorMachine(state, self.config.rounds, self._matcher, now, wall_clock_offset)
             core, view = CoreDriver(machine, self.archive.lookup_identity), machine.view
             epoch_tasks = TaskOwner()
-            # The period's bytes so far are in the ledger. Only a new process has added its handshakes.
+            # The ledger has the bytes used in this period. A new process adds all that its meter shows, which
+            # is its handshakes; a former standby or leader adds only what follows.
             start_bytes = self.meter.count_bytes() if self.ledger.has_followed or self._taken_count else 0
             self._reported_bytes = start_bytes - self.ledger.used_allowance_bytes
             self._reported_cpu_s = time.process_time()
@@ -303,8 +304,8 @@ class CoordinatorService:
             self._loop.time() // view.period_s,
         )
         assert self._epoch
-        has_room = self._epoch[1].allowance.count_optional_bytes() > 0
-        return period, view.get_budget().backfill_bytes if has_room else 0
+        has_allowance = self._epoch[1].allowance.count_optional_bytes() > 0
+        return period, view.get_budget().backfill_bytes if has_allowance else 0
 
 
 def _compute_flush_pause(view: CoreView) -> float:

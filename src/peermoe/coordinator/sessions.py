@@ -47,7 +47,7 @@ class Sessions:
         self.flushed = Signal()
         self.allowance = allowance
         self._core = core
-        self._held_back: dict[Connection, tuple[float, list[control.CoordinatorMessage]]] = {}
+        self._deferred_messages: dict[Connection, tuple[float, list[control.CoordinatorMessage]]] = {}
         self._loop = asyncio.get_running_loop()
         # This exchange has no local blobs, and only the shared reducer starts transfers on it or offers any.
         self._exchange = BlobExchange(
@@ -93,11 +93,11 @@ class Sessions:
 
     def deliver_messages(self, connection: Connection, messages: list[control.CoordinatorMessage]) -> None:
         """A frame costs far more than a message, so those that nobody waits for join the next frame."""
-        if all(map(_can_wait, messages)):
+        if all(map(_is_deferrable, messages)):
             due_at = self._loop.time() + control.MAX_RECEIPT_DELAY_S
-            self._held_back.setdefault(connection, (due_at, []))[1].extend(messages)
+            self._deferred_messages.setdefault(connection, (due_at, []))[1].extend(messages)
         else:
-            _, earlier = self._held_back.pop(connection, (0.0, []))
+            _, earlier = self._deferred_messages.pop(connection, (0.0, []))
             connection.send_notification(earlier + messages)
 
     async def _list_committed_heads(self) -> control.SharedHeads:
@@ -150,15 +150,15 @@ class Sessions:
             self._send_overdue_messages(now)
 
     def _send_overdue_messages(self, now: float) -> None:
-        while self._held_back:
-            connection, (due_at, messages) = next(iter(self._held_back.items()))
+        while self._deferred_messages:
+            connection, (due_at, messages) = next(iter(self._deferred_messages.items()))
             if due_at > now:
                 return
-            del self._held_back[connection]
+            del self._deferred_messages[connection]
             connection.send_notification(messages)
 
 
-def _can_wait(message: control.CoordinatorMessage) -> bool:
+def _is_deferrable(message: control.CoordinatorMessage) -> bool:
     is_trainer_receipt = isinstance(message, control.Receipt) and not message.is_awaited
     return is_trainer_receipt or isinstance(message, control.Release)
 

@@ -33,7 +33,7 @@ AggregatorFactory = Callable[[ModelSpec], SharedAggregator]
 _LOAD_ATTEMPTS = 3
 # Without a failure, two unmaskers each send a vector of an update's size.
 _MASK_SUM_COUNT = 2
-# Of the optional bytes. The rest is left for API requests.
+# Shared updates use at most this share of the optional bytes. The rest is left for API requests.
 _MAX_SAMPLE_SHARE = 0.7
 
 
@@ -73,7 +73,7 @@ class SharedReducer:
         # None for a clinic that declined, or whose offer was refused.
         self._updates: dict[str, _MaskedUpdate | None] = {}
         # The optional bytes that are available to this round's updates and mask sums.
-        self._room_bytes = 0.0
+        self._available_bytes = 0.0
         self._sample_size: int | None = 0
         self._set_sample_size(None)
         core.on_shared_update = self._collect_update
@@ -96,9 +96,11 @@ class SharedReducer:
             return
         size, accepted = 4 * layout.element_count, list(filter(None, self._updates.values()))
         # Later readings of the meter include the accepted updates, which must not count twice.
-        room_bytes = self._allowance.count_optional_bytes() + sum(item.transfer.received for item in accepted)
-        self._room_bytes = min(room_bytes, self._room_bytes) if accepted else room_bytes
-        if size * (len(accepted) + 1 + _MASK_SUM_COUNT) > self._room_bytes:
+        available_bytes = self._allowance.count_optional_bytes() + sum(
+            item.transfer.received for item in accepted
+        )
+        self._available_bytes = min(available_bytes, self._available_bytes) if accepted else available_bytes
+        if size * (len(accepted) + 1 + _MASK_SUM_COUNT) > self._available_bytes:
             self._core.send_event(events.ProblemFound("shared_update_declined"))
             return
         sources = [Source(self._sessions[clinic], None)]
@@ -144,7 +146,7 @@ class SharedReducer:
             head = self._view.state.get_head(SHARED)
             if head.number != self._base_version:
                 requested_size = 0
-            if head.number != self._base_version and self._can_afford_load(head.digest):
+            if head.number != self._base_version and self._has_allowance_for_load(head.digest):
                 self._set_sample_size(None)
                 if weights := await self._load_head():
                     tensors = self._layout.view_tensors(weights.data)
@@ -155,15 +157,15 @@ class SharedReducer:
             await self._changed.wait_for_change()
         return current.number
 
-    def _can_afford_load(self, digest: str) -> bool:
-        """A coordinator that keeps restarting must not spend its bytes on weights that it cannot update."""
+    def _has_allowance_for_load(self, digest: str) -> bool:
+        """Whether the allowance covers the download of the shared head and the fewest updates of one sum."""
         is_loaded = self._weights is not None and self._weights.digest == digest
         min_bytes = (1 + aggregation.MIN_TERM_COUNT) * self._layout.file_size
         return is_loaded or self._allowance.count_optional_bytes() >= min_bytes
 
     def _limit_sample_size(self, size: int) -> int:
-        room_bytes = _MAX_SAMPLE_SHARE * self._view.get_budget().optional_bytes
-        max_size = int(room_bytes / (4 * self._update_layout.element_count)) - _MASK_SUM_COUNT
+        available_bytes = _MAX_SAMPLE_SHARE * self._view.get_budget().optional_bytes
+        max_size = int(available_bytes / (4 * self._update_layout.element_count)) - _MASK_SUM_COUNT
         return max(min(size, max_size), aggregation.MIN_TERM_COUNT)
 
     async def _load_head(self) -> Transfer | None:

@@ -31,35 +31,37 @@ def encode_columns(values: list[Any]) -> bytes:
     is_digest = [bool(_DIGEST_PATTERN.fullmatch(text)) for text in strings]
     digests = bytes.fromhex("".join(text for text, flag in zip(strings, is_digest, strict=True) if flag))
     others = [None if flag else text for text, flag in zip(strings, is_digest, strict=True)]
-    return msgspec.msgpack.encode((_compress(msgspec.msgpack.encode(others)), digests, table))
+    return msgspec.msgpack.encode((_compress_bytes(msgspec.msgpack.encode(others)), digests, table))
 
 
 def decode_columns(content: bytes) -> list[Any]:
     others, digests, table = msgspec.msgpack.decode(content)
     texts = iter(digests.hex(" ", 32).split())
-    strings = [next(texts) if text is None else text for text in msgspec.msgpack.decode(_decompress(others))]
+    strings = [
+        next(texts) if text is None else text for text in msgspec.msgpack.decode(_decompress_bytes(others))
+    ]
     return _decode_table(table, strings)
 
 
-def _compress(content: bytes) -> bytes:
+def _compress_bytes(content: bytes) -> bytes:
     return zstandard.compress(content, _COMPRESSION_LEVEL)
 
 
-def _decompress(content: bytes) -> bytes:
+def _decompress_bytes(content: bytes) -> bytes:
     return zstandard.decompress(content)
 
 
 def _encode_numbers(numbers: NDArray[Any]) -> list[bytes]:
     """Each byte of the numbers has its own distribution, and so its own stream. Zero streams are empty."""
     planes = numbers.view(np.uint8).reshape(-1, 8).T
-    return [_compress(plane.tobytes()) if plane.any() else b"" for plane in planes]
+    return [_compress_bytes(plane.tobytes()) if plane.any() else b"" for plane in planes]
 
 
 def _decode_numbers(planes: list[bytes], count: int, dtype: str) -> NDArray[Any]:
     rows = np.zeros((count, 8), np.uint8)
     for index, plane in enumerate(planes):
         if plane:
-            rows[:, index] = np.frombuffer(_decompress(plane), np.uint8)
+            rows[:, index] = np.frombuffer(_decompress_bytes(plane), np.uint8)
     return rows.view(dtype).ravel()
 
 
@@ -70,7 +72,7 @@ def _encode_scalars(values: Sequence[Any], strings: dict[str, int]) -> list[Any]
     if kind is str:
         values = [strings.setdefault(text, len(strings)) for text in values]
     elif kind is not int or max(values) >> 63 > 0:
-        return ["other", len(values), _compress(msgspec.msgpack.encode(values))]
+        return ["other", len(values), _compress_bytes(msgspec.msgpack.encode(values))]
     differences = np.diff(np.array(values, "<i8"), prepend=0)
     return [kind.__name__, len(values), _encode_numbers((differences << 1) ^ (differences >> 63))]
 
@@ -79,7 +81,7 @@ def _decode_scalars(encoded: list[Any], strings: list[str]) -> list[Any]:
     kind, count, content = encoded
     values: list[Any]
     if kind == "other":
-        values = msgspec.msgpack.decode(_decompress(content))
+        values = msgspec.msgpack.decode(_decompress_bytes(content))
     elif kind == "float":
         values = _decode_numbers(content, count, "<f8").tolist()
     else:

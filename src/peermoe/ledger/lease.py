@@ -73,9 +73,9 @@ class LeaseTerms:
         self._stalls.append(min(delay_s, 2 * STALL_S))
 
     def create_renewal(self, clinic_count: int, round_age_s: float, probe_count: float) -> RenewLease:
-        """Probes thin out with the time since a round opened, so that a period has at most `probe_count`.
+        """The probe interval grows with `round_age_s`, so that a period has at most `probe_count` probes.
 
-        Both values move in steps, so that they are rarely sent.
+        Both values are rounded to coarse steps, so that a changed `RenewLease` is rarely sent.
         """
         probe_s = max(8 * round_age_s / max(probe_count, 1), _MIN_PROBE_S)
         grace_s = _MIN_GRACE_S + _BURST_S_PER_CLINIC * clinic_count + 2 * max(self._stalls)

@@ -150,7 +150,7 @@ class BatchLog:
                 break
         return batches[::-1] if is_backward else batches
 
-    def list_compactable(self, segment_bytes: int) -> list[Batch]:
+    def list_compactable_batches(self, segment_bytes: int) -> list[Batch]:
         """Return the oldest verified rows if they make a segment, or else nothing."""
         position = self.get_position()
         # After a takeover the log can name the previous snapshot again, but no older one.
@@ -167,7 +167,7 @@ class BatchLog:
         return []
 
     def store_segment(self, segment: Segment) -> None:
-        """Replace the rows that `list_compactable` returned. They are committed, so they have not changed."""
+        """Replace the rows from `list_compactable_batches`. They are committed, and so unchanged."""
         self._database.execute("DELETE FROM batches WHERE batch_index BETWEEN ? AND ?", segment[:2])
         row = (*segment[:4], blake3(msgspec.msgpack.encode(segment)).digest(), segment.content)
         self._database.execute("INSERT INTO segments VALUES (?, ?, ?, ?, ?, ?)", row)

@@ -104,7 +104,7 @@ class LedgerState(msgspec.Struct, kw_only=True):
         chain = self.lineages[lineage]
         return self.versions[chain.expert][chain.ancestry[-1]]
 
-    def list_retained(self, lineage: int) -> list[Version]:
+    def list_retained_versions(self, lineage: int) -> list[Version]:
         """Return the versions of `lineage` that a rollback may restore, oldest first."""
         chain = self.lineages[lineage]
         oldest = self.get_head(lineage).merge_count - self.genesis.retained_versions
@@ -181,10 +181,10 @@ class LedgerState(msgspec.Struct, kw_only=True):
             case records.ReleaseCreated():
                 self._create_release(record)
             case records.ReleaseDeleted():
-                _require(record.name in self.releases.by_name, "the release does not exist", record)
+                _check_rule(record.name in self.releases.by_name, "the release does not exist", record)
                 self.releases.delete_release(record.name)
             case records.ReleaseHoldersChanged():
-                _require(
+                _check_rule(
                     bool(self.releases.find_version(record.expert, record.digest)), "not released", record
                 )
                 self._check_holders(record.holders, None, record)
@@ -193,7 +193,7 @@ class LedgerState(msgspec.Struct, kw_only=True):
                 self._add_key("clinic", record.clinic, record.key)
                 self.joined_sequences[record.clinic] = self.sequence + 1
             case records.NodeEnrolled():
-                _require(record.invitation not in self.used_invitations, "the invitation is used", record)
+                _check_rule(record.invitation not in self.used_invitations, "the invitation is used", record)
                 self._add_key(record.role, record.name, record.key)
                 self.used_invitations.add(record.invitation)
             case records.NodeRevoked():
@@ -201,28 +201,28 @@ class LedgerState(msgspec.Struct, kw_only=True):
             case records.InvitationsWithdrawn():
                 known_ms = self.invitation_cutoffs_ms
                 is_later = all(value > known_ms.get(name, 0) for name, value in record.cutoffs_ms.items())
-                _require(is_later, "an invitation cutoff does not rise", record)
+                _check_rule(is_later, "an invitation cutoff does not rise", record)
                 known_ms.update(record.cutoffs_ms)
             case records.RoundOpened():
                 is_next = not self.is_round_open and record.round == self.round_number + 1
-                _require(is_next, "the round is out of order", record)
-                _require(not self.is_paused, "training is paused", record)
+                _check_rule(is_next, "the round is out of order", record)
+                _check_rule(not self.is_paused, "training is paused", record)
                 is_same_run = self.round is not None and self.round.run == record.run
                 self.run_round_count = self.run_round_count + 1 if is_same_run else 1
                 self.round, self.is_round_open = record, True
             case records.RoundClosed():
-                _require(self.is_round_open and record.round == self.round_number, "not open", record)
+                _check_rule(self.is_round_open and record.round == self.round_number, "not open", record)
                 self.is_round_open = False
             case records.EpochStarted():
-                _require(record.epoch > self.epoch, f"the epoch is not above {self.epoch}", record)
+                _check_rule(record.epoch > self.epoch, f"the epoch is not above {self.epoch}", record)
                 self.epoch = record.epoch
             case records.NetworkCreated():
-                _require(False, "the network already exists", record)
+                _check_rule(False, "the network already exists", record)
         self.sequence += 1
         return self.sequence
 
     def _add_key(self, role: str, name: str, key: str) -> None:
-        _require(key not in self.revoked_keys, "the key is revoked", name)
+        _check_rule(key not in self.revoked_keys, "the key is revoked", name)
         self.keys.setdefault(role, {}).setdefault(name, set()).add(key)
 
     def _revoke_node(self, record: records.NodeRevoked) -> None:
@@ -243,21 +243,21 @@ class LedgerState(msgspec.Struct, kw_only=True):
 
     def _check_holders(self, holders: Sequence[str], author: str | None, record: Record) -> None:
         is_valid = len(set(holders)) == len(holders) >= 2 and author not in holders
-        _require(is_valid, "two distinct holders other than the author are required", record)
-        _require(all(map(self.joined_sequences.__contains__, holders)), "a holder is not a member", record)
+        _check_rule(is_valid, "two distinct holders other than the author are required", record)
+        _check_rule(all(map(self.joined_sequences.__contains__, holders)), "a holder is not a member", record)
 
     def _save_contribution(self, record: records.ContributionSaved) -> None:
         chain = self._get_chain(record.expert, record.lineage)
         identity = format_contribution_id(record.clinic, record.expert, record.base_version)
-        _require(record.contribution_id == identity and record.expert != SHARED, "bad identity", record)
-        _require(record.clinic in self.joined_sequences, "the author is not a member", record)
-        _require(self.get_lineage(record.clinic, record.expert) == record.lineage, "wrong lineage", record)
+        _check_rule(record.contribution_id == identity and record.expert != SHARED, "bad identity", record)
+        _check_rule(record.clinic in self.joined_sequences, "the author is not a member", record)
+        _check_rule(self.get_lineage(record.clinic, record.expert) == record.lineage, "wrong lineage", record)
         self._check_holders(record.holders, record.clinic, record)
         try:
             base = self.check_base(record.lineage, record.base_version, record.base_digest)
         except RefusalError as error:
             raise RuleViolationError(f"{error}: {record}") from error
-        _require(record.clinic not in base.authors, "the identity is already used", record)
+        _check_rule(record.clinic not in base.authors, "the identity is already used", record)
         base.authors.add(record.clinic)
         if record.is_external:
             self.followed.setdefault(record.clinic, set()).add(record.expert)
@@ -268,8 +268,8 @@ class LedgerState(msgspec.Struct, kw_only=True):
         """The compare-and-swap: return the parent if it is still the head."""
         self._get_chain(record.expert, record.lineage)
         head = self.get_head(record.lineage)
-        _require(record.parent_version == head.number, f"the head is version {head.number}", record)
-        _require(record.version == self.last_numbers[record.expert] + 1, "bad version number", record)
+        _check_rule(record.parent_version == head.number, f"the head is version {head.number}", record)
+        _check_rule(record.version == self.last_numbers[record.expert] + 1, "bad version number", record)
         self._check_holders(record.holders, None, record)
         return head
 
@@ -277,11 +277,13 @@ class LedgerState(msgspec.Struct, kw_only=True):
         parent = self._check_successor(record)
         chain = self.lineages[record.lineage]
         merged_ids = {entry.contribution_id for entry in record.contributions}
-        _require(len(merged_ids) == len(record.contributions), "a contribution is listed twice", record)
-        _require(merged_ids <= chain.pending.keys(), "a contribution is not saved and unmerged", record)
-        _require(all(0 < entry.coefficient <= 1 for entry in record.contributions), "bad coefficient", record)
+        _check_rule(len(merged_ids) == len(record.contributions), "a contribution is listed twice", record)
+        _check_rule(merged_ids <= chain.pending.keys(), "a contribution is not saved and unmerged", record)
+        _check_rule(
+            all(0 < entry.coefficient <= 1 for entry in record.contributions), "bad coefficient", record
+        )
         is_merge = bool(merged_ids) or record.expert == SHARED
-        _require(is_merge or record.digest == parent.digest, "an empty version changes the digest", record)
+        _check_rule(is_merge or record.digest == parent.digest, "an empty version changes the digest", record)
         version = self._append_version(record, parent.merge_count + is_merge)
         version.remainder_digest = record.remainder_digest
         if is_merge:
@@ -300,12 +302,16 @@ class LedgerState(msgspec.Struct, kw_only=True):
     def _roll_back_version(self, record: records.VersionRolledBack) -> None:
         parent = self._check_successor(record)
         chain = self.lineages[record.lineage]
-        retained = {(version.number, version.digest) for version in self.list_retained(record.lineage)}
+        retained = {
+            (version.number, version.digest) for version in self.list_retained_versions(record.lineage)
+        }
         if record.release in self.releases.by_name:
             released = self.releases.find_version(record.expert, record.digest)
             retained = {(released.number, released.digest)} if released else set()
-        _require((record.restored_version, record.digest) in retained, "the version is not retained", record)
-        _require(set(record.retired_contributions) == chain.pending.keys(), "unlisted retirement", record)
+        _check_rule(
+            (record.restored_version, record.digest) in retained, "the version is not retained", record
+        )
+        _check_rule(set(record.retired_contributions) == chain.pending.keys(), "unlisted retirement", record)
         chain.pending.clear()
         chain.min_base_version = record.version
         self._append_version(record, parent.merge_count + (record.digest != parent.digest))
@@ -344,13 +350,14 @@ class LedgerState(msgspec.Struct, kw_only=True):
     def _change_holders(self, record: records.HoldersChanged) -> None:
         chain = self._get_chain(record.expert, record.lineage)
         if record.contribution_id is not None:
-            _require(record.contribution_id in chain.pending, "the contribution is not pending", record)
+            _check_rule(record.contribution_id in chain.pending, "the contribution is not pending", record)
             pending = chain.pending[record.contribution_id]
             self._check_holders(record.holders, pending.record.clinic, record)
             pending.holders = record.holders
             return
         retained = {
-            (version.number, version.digest): version for version in self.list_retained(record.lineage)
+            (version.number, version.digest): version
+            for version in self.list_retained_versions(record.lineage)
         }
         version = retained.get((record.version or 0, record.digest))
         if version is None:
@@ -361,7 +368,7 @@ class LedgerState(msgspec.Struct, kw_only=True):
             version.remainder_digest = None
 
     def _create_release(self, record: records.ReleaseCreated) -> None:
-        _require(record.name not in self.releases.by_name, "the name is in use", record)
+        _check_rule(record.name not in self.releases.by_name, "the name is in use", record)
         members: dict[int, list[str]] = {lineage: [] for lineage in self.lineages}
         for clinic, assigned in self.assignments.items():
             for lineage in assigned.values():
@@ -380,7 +387,7 @@ class LedgerState(msgspec.Struct, kw_only=True):
 
     def _split_lineage(self, record: records.LineageSplit) -> None:
         source = self._get_chain(record.expert, record.source)
-        _require(record.lineage == self.next_lineage and record.expert != SHARED, "bad lineage", record)
+        _check_rule(record.lineage == self.next_lineage and record.expert != SHARED, "bad lineage", record)
         self.next_lineage += 1
         self.lineages[record.lineage] = Lineage(
             expert=record.expert,
@@ -394,7 +401,7 @@ class LedgerState(msgspec.Struct, kw_only=True):
         self._get_chain(record.expert, record.lineage)
         head = self.get_head(record.lineage)
         # This keeps the version numbers that a moved clinic serves rising.
-        _require(head.sequence == self.sequence, "a move must follow a version on its destination", record)
+        _check_rule(head.sequence == self.sequence, "a move must follow a version on its destination", record)
         for clinic in record.clinics:
             # An emptied entry stays, which tells find_pending that the clinic has moved.
             assigned = self.assignments.setdefault(clinic, {})
@@ -407,7 +414,7 @@ class LedgerState(msgspec.Struct, kw_only=True):
         has_member = record.lineage == record.expert or any(
             assigned.get(record.expert) == record.lineage for assigned in self.assignments.values()
         )
-        _require(not has_member and not chain.pending, "the lineage is not empty and drained", record)
+        _check_rule(not has_member and not chain.pending, "the lineage is not empty and drained", record)
         del self.lineages[record.lineage]
         self._prune_versions(record.expert)
 
@@ -424,6 +431,6 @@ def create_state(genesis: records.NetworkCreated) -> LedgerState:
     )
 
 
-def _require(condition: bool, rule: str, subject: object) -> None:
+def _check_rule(condition: bool, rule: str, subject: object) -> None:
     if not condition:
         raise RuleViolationError(f"{rule}: {str(subject)[:500]}")

@@ -85,7 +85,8 @@ class Declare(_Message, frozen=True, gc=False):
     declaration: Declaration
     is_fsynced: bool
     needs_holders: bool
-    # The sequence of a recorded refusal of this delta that a client's request has since outlasted.
+    # The sequence of a recorded refusal of this delta that no longer applies, because a client's request for
+    # the delta was still open after it.
     overridden_sequence: int = 0
     # The round for which the trainer made it. Its base may be older than the head.
     round: int | None = None
@@ -215,7 +216,7 @@ class ListSharedHeads(_Message, frozen=True):
 class Welcome(_Message, frozen=True):
     joined_sequence: int
     # expert -> the head's number on the clinic's lineage
-    floors: dict[int, int]
+    min_versions: dict[int, int]
     revoked_keys: list[str]
     probe_interval_s: float
     # Experts that the clinic has contributed to through the API.

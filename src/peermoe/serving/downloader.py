@@ -105,15 +105,15 @@ class Downloader:
 
     def _install_update(self, update: Update, blobs: Sequence[Buffer]) -> None:
         head, store = update.head, self._store
-        expert, label = head.expert, update.label
-        is_urgent = self._is_urgent(expert) and label.version == head.version
+        expert, version_id = head.expert, update.version_id
+        is_urgent = self._is_urgent(expert) and version_id.version == head.version
 
         def install() -> RefusalError | None:
             try:
                 if update.steps is None:
-                    store.install_weights(expert, label, blobs[0])
+                    store.install_weights(expert, version_id, blobs[0])
                 else:
-                    store.install_steps(expert, label, update.steps, blobs, is_urgent)
+                    store.install_steps(expert, version_id, update.steps, blobs, is_urgent)
             except RefusalError as error:
                 return error
             return None

@@ -19,7 +19,7 @@ from peermoe.runtime.tasks import Signal, TaskOwner
 from peermoe.serving.compaction import CHECKPOINT_PERIOD_S, Compactor
 from peermoe.serving.downloader import Downloader
 from peermoe.serving.refresh import RefreshPlanner, Update
-from peermoe.serving.versions import Label, ServedVersion
+from peermoe.serving.versions import ServedVersion, VersionId
 from peermoe.serving.weights import WeightStore
 
 _MAX_RETRY_DOUBLINGS = 5
@@ -50,7 +50,7 @@ class LocalModel:
     ) -> None:
         self.has_small_experts = store.has_small_experts
         self.experts = list(store.get_stored_versions())
-        # Whether every expert has reached its floor. Only then may the clinic predict.
+        # Whether every expert has reached the planner's `min_versions`. Only then may the clinic predict.
         self.is_caught_up = False
         # The last round for which `report_when_current` has reported.
         self.current_round = 0
@@ -69,8 +69,8 @@ class LocalModel:
             store, exchange, self._worker, tasks, self._is_urgent, self._finish_update
         )
         sizes = {expert: store.layout.get_layout(expert).file_size for expert in self.experts}
-        # The window is what the downlink carries in that time.
-        self._planner = RefreshPlanner(sizes, store.get_label, POLL_S * downlink_bytes_per_s)
+        # The download window is what the downlink carries in POLL_S.
+        self._planner = RefreshPlanner(sizes, store.get_version_id, POLL_S * downlink_bytes_per_s)
         self._downlink_bytes_per_s = downlink_bytes_per_s
         self._round_started_at = -math.inf
         # Whether the downlink needs longer for one step of every expert than a round takes.
@@ -87,7 +87,8 @@ class LocalModel:
         self._has_urgent_report = False
         # (round, the heads' versions when it closed)
         self._closed_rounds: deque[tuple[int, dict[int, int]]] = deque(maxlen=len(self.experts))
-        self._doubtful_heads: set[int] = set()
+        # Experts whose last announced head was older than one that this process knew.
+        self._outdated_heads: set[int] = set()
         # Experts for which a reader has waited in vain since their last head. Further readers do not wait.
         self._timed_out: set[int] = set()
         # The retries since downloads began to fail, or since the round began.
@@ -103,14 +104,14 @@ class LocalModel:
     # The coordinator's messages
 
     def list_known_versions(self) -> dict[int, int]:
-        """For Hello."""
-        if self._planner.floors is None:
+        """Return the versions for `Hello`: the stored ones until this process has joined, then the heads."""
+        if self._planner.min_versions is None:
             return self._store.get_stored_versions()
         return {expert: head.version for expert, head in self.heads.items()}
 
-    def handle_welcome(self, floors: dict[int, int]) -> None:
-        if self._planner.floors is None:
-            self._planner.floors = dict(floors)
+    def handle_welcome(self, min_versions: dict[int, int]) -> None:
+        if self._planner.min_versions is None:
+            self._planner.min_versions = dict(min_versions)
         self._unreported = {e: version for e in self.experts if (version := self.get_version(e)) >= 0}
         self._has_urgent_report = True
         self._schedule_advance()
@@ -118,10 +119,10 @@ class LocalModel:
     def handle_heads(self, heads: Iterable[Head]) -> None:
         for head in heads:
             if self._planner.handle_head(head):
-                self._doubtful_heads.discard(head.expert)
+                self._outdated_heads.discard(head.expert)
                 self._timed_out.discard(head.expert)
             else:
-                self._doubtful_heads.add(head.expert)
+                self._outdated_heads.add(head.expert)
                 self._has_failure.notify_waiters()
         self._schedule_advance()
 
@@ -147,7 +148,7 @@ class LocalModel:
 
     def _replace_priorities(self, experts: Sequence[int]) -> None:
         self._priorities, self._store.hot_experts = list(experts), frozenset(experts)
-        self._hasten_downloads(experts)
+        self._prioritise_downloads(experts)
         self._compactor.changed.notify_waiters()
 
     def add_priority(self, expert: int) -> None:
@@ -182,7 +183,7 @@ class LocalModel:
             )
 
     async def wait_for_bases(self, experts: Collection[int], is_used: Callable[[int, int], bool]) -> None:
-        """Wait for the heads of `experts`, or if those are far, for versions that are valid bases.
+        """Wait for the heads of `experts`, or only for valid bases if the heads exceed the download window.
 
         `is_used` tells whether the clinic has contributed to an expert on a version already.
         """
@@ -221,9 +222,9 @@ class LocalModel:
         waiters = Counter(missing if is_urgent else ())
         self._waiter_counts += waiters
         try:
-            self._hasten_downloads(waiters)
-            if unknown := await self._wait_briefly(list_unknown):
-                raise self._describe_missing(unknown[0], min_versions[unknown[0]])
+            self._prioritise_downloads(waiters)
+            if unknown := await self._wait_for_missing_versions(list_unknown):
+                raise self._create_missing_error(unknown[0], min_versions[unknown[0]])
             await self._changed.wait_until(lambda: not list_missing() or find_failed() is not None)
             if (expert := find_failed()) is not None:
                 subject = f"version {self.heads[expert].version} of expert {format_expert(expert)}"
@@ -241,7 +242,7 @@ class LocalModel:
 
     @property
     def has_joined(self) -> bool:
-        return self._planner.floors is not None
+        return self._planner.min_versions is not None
 
     def check_joined(self) -> None:
         if not self.has_joined:
@@ -256,7 +257,7 @@ class LocalModel:
             raise RefusalError("catching_up", f"this clinic is still fetching the experts {missing}")
 
     async def wait_until_readable(self, min_versions: Mapping[int, int]) -> None:
-        """For a prediction, on any event loop. Raises RefusalError if a brief wait is not enough."""
+        """For a prediction, on any event loop. Raises RefusalError if a version is missing after POLL_S."""
 
         def list_missing() -> list[int]:
             required = dict.fromkeys(() if self.is_caught_up else self.experts, 0) | dict(min_versions)
@@ -265,10 +266,10 @@ class LocalModel:
         async def wait_for_missing() -> None:
             self.check_joined()
             self._end_deferral()
-            missing = await self._wait_briefly(list_missing)
+            missing = await self._wait_for_missing_versions(list_missing)
             self.check_caught_up()
             if missing:
-                raise self._describe_missing(missing[0], min_versions.get(missing[0], 0))
+                raise self._create_missing_error(missing[0], min_versions.get(missing[0], 0))
 
         if list_missing():
             await run_on_loop(self._loop, wait_for_missing())
@@ -277,16 +278,16 @@ class LocalModel:
         """Return the number of the served version, or -1 if there is none."""
         return self._planner.get_version(expert)
 
-    def list_labels(self) -> dict[int, Label]:
+    def list_version_ids(self) -> dict[int, VersionId]:
         """Return every served version without applying steps. No older one is served afterwards."""
         self.check_caught_up()
-        floors, labels = self._planner.floors, {}
+        min_versions, version_ids = self._planner.min_versions, {}
         for expert in self.experts:
-            label = self._store.get_label(expert)
-            if floors is None or label is None or label.version < floors[expert]:
-                raise self._describe_missing(expert, 0)
-            labels[expert], floors[expert] = label, label.version
-        return labels
+            version_id = self._store.get_version_id(expert)
+            if min_versions is None or version_id is None or version_id.version < min_versions[expert]:
+                raise self._create_missing_error(expert, 0)
+            version_ids[expert], min_versions[expert] = version_id, version_id.version
+        return version_ids
 
     def load_recent_version(self, expert: int) -> ServedVersion:
         """Return verified weights, if possible without applying steps. They may be a few versions old."""
@@ -300,10 +301,10 @@ class LocalModel:
 
         It may wait for the disk, but never for the network.
         """
-        floor = self._planner.floors[expert] if self._planner.floors else math.inf
+        min_version = self._planner.min_versions[expert] if self._planner.min_versions else math.inf
         served = self._store.load_version(expert) if self.get_version(expert) >= 0 else None
-        if served is None or served.version < floor:
-            raise self._describe_missing(expert, 0)
+        if served is None or served.version < min_version:
+            raise self._create_missing_error(expert, 0)
         return self._add_frozen_tensors(served) if expert == SHARED and FROZEN in self._common else served
 
     async def read_version(self, expert: int, min_version: int = 0) -> ServedVersion:
@@ -314,12 +315,12 @@ class LocalModel:
         else:
             served = await self._worker.run_function(self.load_version, expert)
         if served.version < min_version:
-            raise self._describe_missing(expert, min_version)
+            raise self._create_missing_error(expert, min_version)
         return served
 
     def get_shared_digest(self) -> str | None:
-        label = self._store.get_label(SHARED)
-        return label.digest if label else None
+        version_id = self._store.get_version_id(SHARED)
+        return version_id.digest if version_id else None
 
     async def read_blob(self, digest: str) -> Buffer | None:
         """Return the version or the recent step with `digest`, for a peer or a merge."""
@@ -330,14 +331,14 @@ class LocalModel:
             return served.weights
         return await self._worker.run_function(self._store.read_blob, expert, digest)
 
-    async def _wait_briefly(self, list_missing: Callable[[], list[int]]) -> list[int]:
+    async def _wait_for_missing_versions(self, list_missing: Callable[[], list[int]]) -> list[int]:
         if self._timed_out.isdisjoint(list_missing()):
             # A client that names a version has seen it elsewhere, so its head is about to arrive here too.
             await self._changed.wait_until(lambda: not list_missing(), POLL_S)
         self._timed_out.update(missing := list_missing())
         return missing
 
-    def _describe_missing(self, expert: int, min_version: int) -> RefusalError:
+    def _create_missing_error(self, expert: int, min_version: int) -> RefusalError:
         subject, version = f"expert {format_expert(expert)}", self.get_version(expert)
         if version < 0:
             return RefusalError("catching_up", f"this clinic is still fetching {subject}")
@@ -357,7 +358,7 @@ class LocalModel:
     def _is_urgent(self, expert: int) -> bool:
         return expert < 0 or expert in self._waiter_counts or expert in self._store.hot_experts
 
-    def _hasten_downloads(self, experts: Iterable[int]) -> None:
+    def _prioritise_downloads(self, experts: Iterable[int]) -> None:
         for expert in experts:
             self._planner.failed.discard(expert)
             del self._planner.failure_counts[expert]
@@ -374,13 +375,13 @@ class LocalModel:
     def _advance_refresh(self) -> None:
         self._is_advance_scheduled = False
         urgent = [*self._common, *self._waiter_counts, *self._priorities]
-        for update in self._planner.take_updates(urgent, self._list_background()):
+        for update in self._planner.take_updates(urgent, self._list_background_experts()):
             self._downloader.start_update(update)
         self.is_caught_up = self.is_caught_up or min(map(self.get_version, self.experts)) >= 0
         self._report_versions()
         self._changed.notify_waiters()
 
-    def _list_background(self) -> list[int]:
+    def _list_background_experts(self) -> list[int]:
         if self._is_deferring:
             if self._planner.stale and self._deferral_timer is None:
                 self._deferral_timer = self._loop.call_later(3 * POLL_S, self._end_deferral)
@@ -399,7 +400,7 @@ class LocalModel:
         expert, planner = update.head.expert, self._planner
         planner.finish_update(expert, error.code if error else None)
         if error is None:
-            self._unreported[expert] = update.label.version
+            self._unreported[expert] = update.version_id.version
             self.refresh_bytes += 0 if update.is_urgent else update.size
             self._has_urgent_report |= expert in self._store.hot_experts
             if not self._store.has_small_experts:
@@ -442,7 +443,8 @@ class LocalModel:
     # Services
 
     async def _restore_experts(self) -> None:
-        # Few hand-offs for a small model; for a large one, the first experts can proceed meanwhile.
+        # A small model is restored in one job. A large one takes a job for each expert, so that the first
+        # experts can be updated while the others are verified.
         experts = sorted(self.experts)
         groups = [experts] if self._store.has_small_experts else [[expert] for expert in experts]
         for group in groups:
@@ -456,9 +458,9 @@ class LocalModel:
         return 1 << min(max(min(counts, default=self._attempt_count) - 1, 0), _MAX_RETRY_DOUBLINGS)
 
     async def _retry_failures(self) -> None:
-        """The holders may have changed. Asking costs server bytes, so that backs off without limit."""
+        """Retry failed downloads, and ask for their current holders at exponentially growing intervals."""
         planner = self._planner
-        while await self._has_failure.wait_until(lambda: planner.failed or self._doubtful_heads):
+        while await self._has_failure.wait_until(lambda: planner.failed or self._outdated_heads):
             # Each failure in a row doubles the delay, and a new one may shorten it, but never to nothing.
             await asyncio.sleep(POLL_S / 4)
             delay_count = self._count_retry_delays()
@@ -467,11 +469,11 @@ class LocalModel:
                 (delay_count - 1) * POLL_S / 4,
             )
             self._attempt_count += 1
-            experts = sorted(planner.failed | self._doubtful_heads)
+            experts = sorted(planner.failed | self._outdated_heads)
             if experts and self._attempt_count.bit_count() == 1:
                 self._link.send_message(RequestHeads(experts), 0.0)
             planner.retry_failed()
             self._schedule_advance()
             await self._changed.wait_until(lambda: planner.failed or not planner.failure_counts)
-            if not planner.failed and not self._doubtful_heads:
+            if not planner.failed and not self._outdated_heads:
                 self._attempt_count = 0

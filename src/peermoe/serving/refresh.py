@@ -9,7 +9,7 @@ from typing import NamedTuple
 
 from peermoe.blobs.messages import Sources
 from peermoe.protocol.control import MAX_STEP_COUNT, Head, Step
-from peermoe.serving.versions import Label
+from peermoe.serving.versions import VersionId
 from peermoe.transport.endpoint import Peer
 
 # Bounds the memory of downloads.
@@ -25,7 +25,7 @@ class Update(NamedTuple):
     size: int
     is_urgent: bool
     # The result: the head, or a version on the way to it.
-    label: Label
+    version_id: VersionId
 
 
 def choose_sources(head: Head, path: tuple[Peer, ...], own_name: str) -> Sources:
@@ -41,15 +41,18 @@ def choose_sources(head: Head, path: tuple[Peer, ...], own_name: str) -> Sources
 
 class RefreshPlanner:
     def __init__(
-        self, file_sizes: Mapping[int, int], get_label: Callable[[int], Label | None], window_bytes: float
+        self,
+        file_sizes: Mapping[int, int],
+        get_version_id: Callable[[int], VersionId | None],
+        window_bytes: float,
     ) -> None:
         """Urgent and background updates each have `window_bytes` in flight. None can be recalled, so a
         small window lets a change of priorities take effect soon."""
         self.window_bytes = min(window_bytes, _MAX_WINDOW_BYTES)
         self.heads: dict[int, Head] = {}
         # The heads when this process joined. Its disk may be old, so it serves nothing below them.
-        self.floors: dict[int, int] | None = None
-        # The experts that are not known to be at their head, longest first.
+        self.min_versions: dict[int, int] | None = None
+        # The experts that are not known to be at their head, in the order in which they fell behind.
         self.stale = dict.fromkeys(file_sizes)
         # The experts whose files have not been verified yet.
         self.unrestored = set(file_sizes)
@@ -58,14 +61,16 @@ class RefreshPlanner:
         self.failed: set[int] = set()
         self.failure_counts: Counter[int] = Counter()
         self._file_sizes = file_sizes
-        self._get_label = get_label
+        self._get_version_id = get_version_id
         # expert -> digest of a recent version -> the step to it
         self._steps: dict[int, dict[str, Step]] = {expert: {} for expert in file_sizes}
 
     def handle_head(self, head: Head) -> bool:
         """Return False if `head` is ignored, because it is older than one that this process knew."""
         expert, known = head.expert, self.heads.get(head.expert)
-        if self.floors is None or head.version < (known.version if known else self.floors[expert]):
+        if self.min_versions is None or head.version < (
+            known.version if known else self.min_versions[expert]
+        ):
             return False
         self.heads[expert], steps = head, self._steps[expert]
         if head.step_digest is None:
@@ -133,33 +138,37 @@ class RefreshPlanner:
 
     def get_version(self, expert: int) -> int:
         """Return the version that may be served, or -1."""
-        label = self._get_label(expert)
-        return label.version if label and self.floors and label.version >= self.floors[expert] else -1
+        version_id = self._get_version_id(expert)
+        return (
+            version_id.version
+            if version_id and self.min_versions and version_id.version >= self.min_versions[expert]
+            else -1
+        )
 
     def _check_expert(self, expert: int) -> None:
-        head, label = self.heads.get(expert), self._get_label(expert)
-        if head and label and label.version == head.version:
+        head, version_id = self.heads.get(expert), self._get_version_id(expert)
+        if head and version_id and version_id.version == head.version:
             self.stale.pop(expert, None)
         else:
             self.stale[expert] = None
 
     def _plan_update(self, head: Head, is_urgent: bool) -> Update:
-        steps, label = self._list_steps(head), Label(head.lineage, head.version, head.digest)
-        local, file_size = self._get_label(head.expert), self._file_sizes[head.expert]
+        steps, version_id = self._list_steps(head), VersionId(head.lineage, head.version, head.digest)
+        local, file_size = self._get_version_id(head.expert), self._file_sizes[head.expert]
         if steps is None or local is None or (size := sum(step.size for step in steps)) >= file_size:
-            return Update(head, None, file_size, is_urgent, label)
+            return Update(head, None, file_size, is_urgent, version_id)
         count = max(1, int(len(steps) * self.window_bytes / _UPDATES_PER_WINDOW / max(size, 1)))
         if count < len(steps) and local.lineage == head.lineage and steps[count - 1].version > local.version:
             steps = steps[:count]
-            label = Label(head.lineage, steps[-1].version, steps[-1].digest)
-        return Update(head, steps, sum(step.size for step in steps), is_urgent, label)
+            version_id = VersionId(head.lineage, steps[-1].version, steps[-1].digest)
+        return Update(head, steps, sum(step.size for step in steps), is_urgent, version_id)
 
     def _list_steps(self, head: Head) -> tuple[Step, ...] | None:
         """Return the steps from the local weights to `head`, if all are known."""
-        if (label := self._get_label(head.expert)) is None:
+        if (version_id := self._get_version_id(head.expert)) is None:
             return None
         known, steps, digest = self._steps[head.expert], list[Step](), head.digest
-        while digest != label.digest:
+        while digest != version_id.digest:
             if digest not in known or len(steps) == MAX_STEP_COUNT:
                 return None
             steps.append(known[digest])

@@ -5,11 +5,12 @@ from typing import NamedTuple
 from peermoe.blobs.codec import Buffer
 from peermoe.model.protocol import Tensors
 
-# The number of weights from the disk until a head has confirmed their digest. It is below every floor.
+# The version number of weights from the disk, until a head has confirmed their digest. It is below every
+# minimum version.
 UNCONFIRMED = -1
 
 
-class Label(NamedTuple):
+class VersionId(NamedTuple):
     lineage: int
     version: int
     digest: str

@@ -17,7 +17,7 @@ from peermoe.model.protocol import FROZEN, SHARED
 from peermoe.protocol.control import Step
 from peermoe.runtime.crash_points import reach_crash_point
 from peermoe.serving.files import StepFile, list_expert_files
-from peermoe.serving.versions import UNCONFIRMED, Label, ServedVersion
+from peermoe.serving.versions import UNCONFIRMED, ServedVersion, VersionId
 from peermoe.storage.cache import CacheDirectory
 
 # Experts are small if all of them fit in this share of the memory limit.
@@ -31,7 +31,7 @@ class _Replica(NamedTuple):
     base: ServedVersion | None
     pending: tuple[StepFile, ...]
     # The result of applying `pending` to `base`.
-    label: Label
+    version_id: VersionId
 
 
 class WeightStore:
@@ -77,9 +77,9 @@ class WeightStore:
     def get_stored_versions(self) -> dict[int, int]:
         return {expert: files.get_version() for expert, files in self._files.items()}
 
-    def get_label(self, expert: int) -> Label | None:
+    def get_version_id(self, expert: int) -> VersionId | None:
         replica = self._replicas.get(expert)
-        return replica.label if replica else None
+        return replica.version_id if replica else None
 
     def is_in_memory(self, expert: int) -> bool:
         replica = self._replicas.get(expert)
@@ -87,8 +87,8 @@ class WeightStore:
 
     def find_expert(self, digest: str) -> int | None:
         """Return an expert for which `read_blob` may find the version or step with `digest`."""
-        for expert, (base, _, label) in list(self._replicas.items()):
-            if digest in (label.digest, base and base.digest) or self._files[expert].find_step(digest):
+        for expert, (base, _, version_id) in list(self._replicas.items()):
+            if digest in (version_id.digest, base and base.digest) or self._files[expert].find_step(digest):
                 return expert
         return None
 
@@ -116,42 +116,47 @@ class WeightStore:
     def restore_expert(self, expert: int) -> None:
         """Verify and adopt the files of an earlier process."""
         files, base = self._files[expert], None
-        label = Label(expert, 0, self._genesis.initial_digests[expert])
+        version_id = VersionId(expert, 0, self._genesis.initial_digests[expert])
         with self._locks[expert]:
             if checkpoint := files.restore_checkpoint(self.layout.get_layout(expert).file_size):
-                label = Label(expert, UNCONFIRMED, checkpoint[0])
-                base = self._create_version(expert, label, checkpoint[1])
+                version_id = VersionId(expert, UNCONFIRMED, checkpoint[0])
+                base = self._create_version(expert, version_id, checkpoint[1])
             elif not self._genesis.model.seeded:
                 files.delete_steps()
                 return
-            if pending := tuple(files.restore_steps(label.digest)):
-                label, self._dirty[expert] = Label(expert, UNCONFIRMED, pending[-1].digest), None
-            self._replicas[expert] = _Replica(base, pending, label)
+            if pending := tuple(files.restore_steps(version_id.digest)):
+                version_id, self._dirty[expert] = VersionId(expert, UNCONFIRMED, pending[-1].digest), None
+            self._replicas[expert] = _Replica(base, pending, version_id)
             if pending and self._is_small(expert):
                 self._materialise_pending(expert)
 
-    def install_weights(self, expert: int, label: Label, weights: Buffer) -> None:
-        """`weights` have the label's digest."""
+    def install_weights(self, expert: int, version_id: VersionId, weights: Buffer) -> None:
+        """`weights` have the digest of `version_id`."""
         if self.is_in_memory(expert):
-            self._set_base(expert, label, weights)
+            self._set_base(expert, version_id, weights)
             return
         with self._locks[expert]:
             self._files[expert].delete_steps()
             self._stored.pop(expert, None)
-            self._set_base(expert, label, weights)
+            self._set_base(expert, version_id, weights)
 
     def install_steps(
-        self, expert: int, label: Label, steps: Sequence[Step], blobs: Sequence[Buffer], is_urgent: bool
+        self,
+        expert: int,
+        version_id: VersionId,
+        steps: Sequence[Step],
+        blobs: Sequence[Buffer],
+        is_urgent: bool,
     ) -> None:
-        """Advance to `label`, by no step if only its number is new. Raises RefusalError.
+        """Advance to `version_id`, by no step if only its number is new. Raises RefusalError.
 
         Unless `is_urgent`, a large expert's steps are only stored.
         """
         if self.is_in_memory(expert):
-            self._advance_replica(expert, label, steps, blobs, True)
+            self._advance_replica(expert, version_id, steps, blobs, True)
             return
         with self._locks[expert]:
-            self._advance_replica(expert, label, steps, blobs, is_urgent)
+            self._advance_replica(expert, version_id, steps, blobs, is_urgent)
 
     def evict_experts(self) -> None:
         """Free the memory of experts that are no longer hot, without a write if few steps lead to them."""
@@ -191,10 +196,12 @@ class WeightStore:
             del self._dirty[expert]
             if (base := self.get_verified_version(expert)) is None:
                 return True
-            label = Label(base.lineage, base.version, base.digest)
-            mapped = self._write_checkpoint(expert, label, base.weights)
+            version_id = VersionId(base.lineage, base.version, base.digest)
+            mapped = self._write_checkpoint(expert, version_id, base.weights)
             if mapped and not self._is_small(expert):
-                self._replicas[expert] = _Replica(self._create_version(expert, label, mapped), (), label)
+                self._replicas[expert] = _Replica(
+                    self._create_version(expert, version_id, mapped), (), version_id
+                )
                 self._resident.discard(expert)
                 self._stored.pop(expert, None)
             return mapped is not None
@@ -206,39 +213,48 @@ class WeightStore:
     def _is_lagging(expert: int, replica: _Replica) -> bool:
         return len(replica.pending) >= _MIN_READ_LAG + expert % _MIN_READ_LAG
 
-    def _extend_stored(self, expert: int, label: Label, written: Sequence[StepFile]) -> _Replica | None:
-        """Return the expert at `label` as the disk has it, after `written` have been added."""
+    def _extend_stored(
+        self, expert: int, version_id: VersionId, written: Sequence[StepFile]
+    ) -> _Replica | None:
+        """Return the expert at `version_id` as the disk has it, after `written` have been added."""
         stored = self._stored.get(expert) if expert in self._resident else self._replicas[expert]
-        return _Replica(stored.base, (*stored.pending, *written), label) if stored else None
+        return _Replica(stored.base, (*stored.pending, *written), version_id) if stored else None
 
     def _advance_replica(
-        self, expert: int, label: Label, steps: Sequence[Step], blobs: Sequence[Buffer], is_urgent: bool
+        self,
+        expert: int,
+        version_id: VersionId,
+        steps: Sequence[Step],
+        blobs: Sequence[Buffer],
+        is_urgent: bool,
     ) -> None:
         replica = self._replicas.get(expert)
-        if replica is None or replica.label.digest != (steps[0].parent_digest if steps else label.digest):
+        if replica is None or replica.version_id.digest != (
+            steps[0].parent_digest if steps else version_id.digest
+        ):
             raise RefusalError("catching_up", f"expert {format_expert(expert)} changed during the download")
         base, pending, _ = replica
         if not steps:
             if base and not pending:
-                base = base._replace(lineage=label.lineage, version=label.version)
-                self._verified_numbers[expert] = label.version
-            self._replicas[expert] = _Replica(base, pending, label)
+                base = base._replace(lineage=version_id.lineage, version=version_id.version)
+                self._verified_numbers[expert] = version_id.version
+            self._replicas[expert] = _Replica(base, pending, version_id)
             self._stored.pop(expert, None)
             return
         stored = None
         if not self._is_small(expert):
             try:
-                written = self._files[expert].write_steps(label.version, steps, blobs)
+                written = self._files[expert].write_steps(version_id.version, steps, blobs)
             except OSError as error:
                 self._report_disk_error(expert, error)
             else:
                 self._dirty[expert] = None
-                stored = self._extend_stored(expert, label, written)
+                stored = self._extend_stored(expert, version_id, written)
                 if not is_urgent:
-                    self._replicas[expert] = _Replica(base, (*pending, *written), label)
+                    self._replicas[expert] = _Replica(base, (*pending, *written), version_id)
                     self._set_stored(expert, stored)
                     return
-        self._materialise_version(expert, label, blobs)
+        self._materialise_version(expert, version_id, blobs)
         self._set_stored(expert, stored)
 
     def _set_stored(self, expert: int, stored: _Replica | None) -> None:
@@ -250,15 +266,15 @@ class WeightStore:
     def _materialise_pending(self, expert: int) -> None:
         replica = self._replicas.get(expert)
         if replica and (replica.pending or replica.base is None):
-            stored = self._extend_stored(expert, replica.label, ())
+            stored = self._extend_stored(expert, replica.version_id, ())
             try:
-                self._materialise_version(expert, replica.label, ())
+                self._materialise_version(expert, replica.version_id, ())
             except RefusalError as error:
                 self.on_problem(expert, error)
             else:
                 self._set_stored(expert, stored)
 
-    def _materialise_version(self, expert: int, label: Label, new_blobs: Sequence[Buffer]) -> None:
+    def _materialise_version(self, expert: int, version_id: VersionId, new_blobs: Sequence[Buffer]) -> None:
         """Apply the pending steps and `new_blobs`. Raises RefusalError, after dropping the pending steps."""
         (base, pending, _), files = self._replicas[expert], self._files[expert]
         weights = base.weights if base else self._create_initial_weights(expert)
@@ -272,47 +288,49 @@ class WeightStore:
                 digest = compute_digest(weights)
             except ValueError:
                 pass
-        if weights is None or digest != label.digest:
+        if weights is None or digest != version_id.digest:
             if not self._is_small(expert):
                 files.delete_steps()
             self._stored.pop(expert, None)
             if base:
                 if base.version < self._verified_numbers[expert]:
                     base = base._replace(version=UNCONFIRMED)
-                self._replicas[expert] = _Replica(base, (), Label(base.lineage, base.version, base.digest))
+                self._replicas[expert] = _Replica(
+                    base, (), VersionId(base.lineage, base.version, base.digest)
+                )
             else:
                 del self._replicas[expert]
             raise RefusalError(
                 "step_rejected",
-                f"the steps to version {label.version} of expert {format_expert(expert)} "
-                f"gave {digest or 'no weights'}, not {label.digest}",
+                f"the steps to version {version_id.version} of expert {format_expert(expert)} "
+                f"gave {digest or 'no weights'}, not {version_id.digest}",
             )
         if blobs:
             reach_crash_point("receiver.after_apply")
-        self._set_base(expert, label, weights)
+        self._set_base(expert, version_id, weights)
 
-    def _set_base(self, expert: int, label: Label, weights: Buffer) -> None:
-        is_small, self._verified_numbers[expert] = self._is_small(expert), label.version
+    def _set_base(self, expert: int, version_id: VersionId, weights: Buffer) -> None:
+        is_small, self._verified_numbers[expert] = self._is_small(expert), version_id.version
         is_kept = is_small or (
             expert in self.hot_experts
             and (expert in self._resident or len(self._resident) < self._max_resident_count)
         )
-        if mapped := None if is_kept else self._write_checkpoint(expert, label, weights):
+        if mapped := None if is_kept else self._write_checkpoint(expert, version_id, weights):
             weights = mapped
             self._resident.discard(expert)
             self._dirty.pop(expert, None)
         elif not is_small:
             self._resident.add(expert)
-        self._replicas[expert] = _Replica(self._create_version(expert, label, weights), (), label)
+        self._replicas[expert] = _Replica(self._create_version(expert, version_id, weights), (), version_id)
         # Small seeded weights are cheaper to create again than to store.
-        if not mapped and not (is_small and label.version == 0 and self._genesis.model.seeded):
+        if not mapped and not (is_small and version_id.version == 0 and self._genesis.model.seeded):
             self._dirty[expert] = None
 
-    def _write_checkpoint(self, expert: int, label: Label, weights: Buffer) -> memoryview | None:
+    def _write_checkpoint(self, expert: int, version_id: VersionId, weights: Buffer) -> memoryview | None:
         files = self._files[expert]
-        version = files.get_version() if label.version == UNCONFIRMED else label.version
+        version = files.get_version() if version_id.version == UNCONFIRMED else version_id.version
         try:
-            return files.write_checkpoint(version, label.digest, weights, self._keeps_steps)
+            return files.write_checkpoint(version, version_id.digest, weights, self._keeps_steps)
         except OSError as error:
             self._dirty[expert] = None
             self._report_disk_error(expert, error)
@@ -322,5 +340,5 @@ class WeightStore:
         message = f"expert {format_expert(expert)} cannot be stored, and stays in memory: {error.strerror}"
         self.on_problem(expert, RefusalError("disk_full", message))
 
-    def _create_version(self, expert: int, label: Label, weights: Buffer) -> ServedVersion:
-        return ServedVersion(*label, weights, self.layout.get_layout(expert).view_tensors(weights))
+    def _create_version(self, expert: int, version_id: VersionId, weights: Buffer) -> ServedVersion:
+        return ServedVersion(*version_id, weights, self.layout.get_layout(expert).view_tensors(weights))

@@ -25,7 +25,8 @@ from peermoe.transport.uplink import Uplink
 
 PartitionScope = Literal["all", "peers", "none"]
 
-# Nobody waits for such a handshake, and repeating it would add to the load that has delayed it.
+# A handshake between peers gets this multiple of the operation timeout. No caller blocks on it, and a retry
+# would add to the load that has delayed it.
 _BACKGROUND_TIMEOUT_RATIO: Final = 3
 # The share of a link's rate that is left after TCP/IP and Ethernet headers.
 _PAYLOAD_SHARE: Final = 0.95

@@ -50,7 +50,7 @@ class Inflow:
 
 
 class Inflows:
-    """Those of one connection."""
+    """The incoming flows of one connection."""
 
     def __init__(self, downlink: "Downlink", outflows: Outflows) -> None:
         self.flows: dict[int, Inflow] = {}

@@ -20,7 +20,7 @@ TICK_S: Final = 0.05
 _PROBE_AFTER_S: Final = 4 * TICK_S
 # Answered probes lengthen that interval up to this factor, while the peer has nothing else to send.
 _MAX_PROBE_BACKOFF: Final = 3
-# A node that only sends has no alternative to turn to, and just needs to free its buffers.
+# A node that only uploads cannot switch to another peer. It probes less often, only to free its buffers.
 _SENDER_PROBE_FACTOR: Final = 10
 # Linux's least retransmission timeout, which a probe that was lost on the way needs in addition.
 _RETRANSMISSION_S: Final = 0.2
@@ -31,7 +31,8 @@ _MIN_OVERLOAD_COUNT: Final = 3
 _OVERLOAD_FACTOR: Final = 6
 # A stalled connection is checked only this often.
 _STALLED_TICK_COUNT: Final = 20
-# A peer that was busy in one round is given the same time in the next few.
+# A peer's longest delay decays with this time constant, in operation timeouts, so that a peer that was busy
+# in one round gets a longer timeout in the next few.
 _DELAY_MEMORY_RATIO: Final = 3
 
 
@@ -41,11 +42,12 @@ class Policy(NamedTuple):
     # Pauses are independent, so a larger share of silent peers means overload, which hedging would worsen.
     max_suspect_share: float
     sample_count: int
-    # Whether to withhold verdicts while nobody at all answers.
+    # Whether no peer is marked as stalled while all are silent, which suggests a failure of this node's link.
     suspects_own_link: bool
 
 
-# A false verdict costs a clinic a second upload, and the coordinator only a moment of not waiting.
+# A false stall costs a clinic a second upload, so its margin is longer. The coordinator only stops awaiting
+# the clinic until it answers.
 CLINIC_POLICY: Final = Policy(9 * TICK_S, 0.3, 32, False)
 COORDINATOR_POLICY: Final = Policy(6 * TICK_S, 0.08, 256, True)
 
@@ -76,7 +78,7 @@ class Lease:
         self.number = number
         self.is_stalled = False
         self.has_expired = False
-        self.heard_at = detector.loop.time()
+        self.last_received_at = detector.loop.time()
         # The standing watch; see `Connection.watch_liveness`.
         self.probe_after_s = math.inf
         self.close_after_s: float | None = None
@@ -102,7 +104,7 @@ class Lease:
         return not (self.target.count_awaited() or self.target.count_uploads())
 
     def renew(self) -> None:
-        self.heard_at = self._detector.heard_at = self._detector.loop.time()
+        self.last_received_at = self._detector.last_received_at = self._detector.loop.time()
         if self.probed_at is not None:
             self._detector.handle_answer(self)
 
@@ -132,8 +134,8 @@ class Lease:
             factor: float = self._probe_backoff
         else:
             factor = _SENDER_PROBE_FACTOR if self.target.count_uploads() else math.inf
-        silent_since = max(self.heard_at, self._awaited_since)
-        return min(self.heard_at + self.probe_after_s, silent_since + factor * _PROBE_AFTER_S)
+        silent_since = max(self.last_received_at, self._awaited_since)
+        return min(self.last_received_at + self.probe_after_s, silent_since + factor * _PROBE_AFTER_S)
 
     def send_probe(self, now: float) -> None:
         self.probed_at, self.silence_s, self.is_probe_delivered = now, 0.0, False
@@ -176,13 +178,14 @@ class FailureDetector:
         self.loop = asyncio.get_running_loop()
         self.leases: dict[Lease, None] = {}
         # When any connection last received a byte.
-        self.heard_at = self.loop.time()
+        self.last_received_at = self.loop.time()
         self._policy = policy
         self._is_uplink_congested = is_uplink_congested
         self._probed: dict[Lease, None] = {}
         self._heap: list[tuple[float, int, Lease]] = []
         self._order = itertools.count()
-        # The latest delay of the leases that answered last. One busy peer must not delay all verdicts.
+        # The latest delay of each lease that answered recently. One sample for each lease keeps a single busy
+        # peer from raising every timeout.
         self._samples: dict[int, float] = {}
         self._common_delay_s: float | None = None
         self._overloaded_until = -math.inf
@@ -212,14 +215,16 @@ class FailureDetector:
 
     def handle_answer(self, lease: Lease) -> None:
         assert lease.probed_at is not None
-        queue_delay_s = lease.heard_at - lease.probed_at - lease.min_round_trip_s
+        queue_delay_s = lease.last_received_at - lease.probed_at - lease.min_round_trip_s
         # A byte that arrives sooner than a round trip is not the answer.
         if queue_delay_s > -lease.min_round_trip_s / 10 and lease.is_idle:
             self._idle_queue_delay_s = min(self._idle_queue_delay_s, queue_delay_s)
-        delay_s = max(min(lease.heard_at - lease.probed_at, lease.silence_s + TICK_S) - lease.round_trip_s, 0)
+        delay_s = max(
+            min(lease.last_received_at - lease.probed_at, lease.silence_s + TICK_S) - lease.round_trip_s, 0
+        )
         if delay_s < _MAX_SAMPLE_RATIO * self._policy.margin_s:
-            if delay_s > lease.compute_excess_delay(lease.heard_at):
-                lease.longest_delay = (delay_s, lease.heard_at)
+            if delay_s > lease.compute_excess_delay(lease.last_received_at):
+                lease.longest_delay = (delay_s, lease.last_received_at)
             if not lease.is_stalled:
                 self._samples.pop(lease.number, None)
                 self._samples[lease.number] = delay_s
@@ -240,7 +245,7 @@ class FailureDetector:
             lease for lease in self.leases if lease.close_after_s is None and lease.probe_after_s < math.inf
         )
         idle = (lease for lease in peers if lease.probed_at is None and lease.is_idle)
-        if lease := min(idle, key=lambda lease: lease.heard_at, default=None):
+        if lease := min(idle, key=lambda lease: lease.last_received_at, default=None):
             self.probe_lease(lease)
         delay_s, self._idle_queue_delay_s = self._idle_queue_delay_s, math.inf
         return delay_s
@@ -272,7 +277,7 @@ class FailureDetector:
     def _run_tick(self) -> None:
         now, self._timer_due_at = self.loop.time(), -math.inf
         try:
-            self._judge_probed(now)
+            self._check_probed_leases(now)
             while self._heap and self._heap[0][0] <= now + TICK_S / 2:
                 due_at, _, lease = heapq.heappop(self._heap)
                 if due_at == lease.due_at:
@@ -307,7 +312,7 @@ class FailureDetector:
         lease.has_expired = True
         lease.target.abort()
 
-    def _judge_probed(self, now: float) -> None:
+    def _check_probed_leases(self, now: float) -> None:
         policy = self._policy
         suspects = []
         for lease in self._probed:
@@ -316,9 +321,9 @@ class FailureDetector:
                 suspects.append(lease)
                 lease.repeat_probe()
         self._detect_overload(now, sum(lease.is_probe_delivered for lease in suspects))
-        overdue = [lease for lease in suspects if lease.silence_s > self._compute_limit(lease, now)]
+        overdue = [lease for lease in suspects if lease.silence_s > self._compute_silence_limit(lease, now)]
         if policy.suspects_own_link:
-            overdue = self._exclude_unproven(now, suspects, overdue)
+            overdue = self._exclude_own_link_failures(now, suspects, overdue)
         for lease in overdue:
             if lease in self._probed:
                 del self._probed[lease]
@@ -328,9 +333,11 @@ class FailureDetector:
                 if lease.on_change:
                     lease.on_change(False)
 
-    def _exclude_unproven(self, now: float, suspects: list[Lease], overdue: list[Lease]) -> list[Lease]:
-        """A verdict needs proof that this node's link worked: a byte from anyone, well after the probe."""
-        proven_until = self.heard_at - self._policy.margin_s / 2
+    def _exclude_own_link_failures(
+        self, now: float, suspects: list[Lease], overdue: list[Lease]
+    ) -> list[Lease]:
+        """Keep a lease of `overdue` only if any peer has sent a byte since its probe: this link works."""
+        proven_until = self.last_received_at - self._policy.margin_s / 2
         if any((lease.probed_at or 0.0) > proven_until for lease in suspects):
             # One answer is enough, so only a few more probes are sent in each tick.
             unprobed = (lease for lease in self.leases if lease.probed_at is None)
@@ -343,7 +350,7 @@ class FailureDetector:
             elif now - probed_at >= (lease.close_after_s or OPERATION_TIMEOUT_S):
                 self._expire_lease(lease)
             else:
-                # When the link returns, this answer needs as long as the first one.
+                # Restart the silence, so that the peer gets a full timeout once the link works again.
                 lease.silence_s = self._policy.margin_s / 2 + lease.round_trip_s
         return proven
 
@@ -354,11 +361,11 @@ class FailureDetector:
             if suspect_count >= self._policy.max_suspect_share * watched_count:
                 self._overloaded_until = now + _OVERLOAD_FACTOR * self._policy.margin_s
 
-    def _compute_limit(self, lease: Lease, now: float) -> float:
+    def _compute_silence_limit(self, lease: Lease, now: float) -> float:
         limit_s = self.compute_timeout(lease)
         if lease.is_probe_delivered:
-            is_excused = now < self._overloaded_until
+            is_delay_expected = now < self._overloaded_until
         else:
             limit_s += _RETRANSMISSION_S + lease.round_trip_s
-            is_excused = self._is_uplink_congested()
-        return limit_s * _OVERLOAD_FACTOR if is_excused else limit_s
+            is_delay_expected = self._is_uplink_congested()
+        return limit_s * _OVERLOAD_FACTOR if is_delay_expected else limit_s

@@ -74,7 +74,7 @@ class Outflows:
     ) -> None:
         self.flows: dict[int, BulkData] = {}
         self.sent_bytes = 0
-        # That of the flow that goes next.
+        # The rank of the flow that is sent next.
         self.rank = 0
         self.is_discarding = False
         self._stream = stream
@@ -194,15 +194,15 @@ class Outflows:
         for flow_id in list(self.flows):
             self.remove_flow(flow_id)
 
-    def _append_chunks(self, parts: list[bytes | memoryview], room_bytes: int) -> None:
+    def _append_chunks(self, parts: list[bytes | memoryview], remaining_bytes: int) -> None:
         self._lease.note_activity()
-        while (flow := self._next_flow) and room_bytes > HEADER.size:
+        while (flow := self._next_flow) and remaining_bytes > HEADER.size:
             # Counting the header keeps a chunk within a whole number of TLS records.
-            length = min(flow.count_available_bytes(), room_bytes - HEADER.size)
+            length = min(flow.count_available_bytes(), remaining_bytes - HEADER.size)
             chunk = flow.read_chunk(length)
             kind = Kind.LAST_DATA if flow.offset == flow.size else Kind.DATA
             parts += (HEADER.pack(length, kind, flow.priority, flow.flow_id), chunk)
-            room_bytes -= HEADER.size + length
+            remaining_bytes -= HEADER.size + length
             if kind == Kind.LAST_DATA:
                 self.remove_flow(flow.flow_id)
             elif not flow.count_available_bytes():

@@ -82,14 +82,19 @@ class PeerPool:
         """Whether several peers' machines have not answered, and no peer has been heard since."""
         if len(self._unreachable) >= _MIN_ISOLATION_COUNT:
             connections = filter(_is_open, self._connections.values())
-            heard_at = max((connection.lease.heard_at for connection in connections), default=0.0)
-            self._unreachable = {name: time for name, time in self._unreachable.items() if time > heard_at}
+            last_received_at = max(
+                (connection.lease.last_received_at for connection in connections), default=0.0
+            )
+            self._unreachable = {
+                name: time for name, time in self._unreachable.items() if time > last_received_at
+            }
         return len(self._unreachable) >= _MIN_ISOLATION_COUNT
 
     def add_connection(self, connection: Connection) -> None:
         name = connection.identity.name
         self._connections[name] = connection
-        # The dialer's probes come first, so this watch only closes what a vanished dialer has left.
+        # The dialling side probes more often, so this watch only closes the connection of a peer that is
+        # gone.
         connection.watch_liveness(3 * _KEEPALIVE_S, None, partial(self._handle_change, connection))
         connection.closed.add_done_callback(lambda _: self._remove_connection(connection))
 

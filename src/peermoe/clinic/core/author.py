@@ -50,7 +50,7 @@ class Submission:
     is_fsynced: bool = False
     stage: Stage = Stage.UNASSIGNED
     outcome: Receipt | RefusalError | None = None
-    # Whether the coordinator has said that the identity is unused, so that a receipt is news.
+    # Whether the coordinator has reported the identity as unused, so that a receipt is not a repeat.
     is_new: bool = False
     failed_attempt_count: int = 0
     candidates: Sequence[Peer] = ()
@@ -314,7 +314,7 @@ class AuthorCore:
             self._withdraw_from_round(submission)
 
     def _restart_attempts(self, submission: Submission) -> None:
-        """The peers may be back."""
+        """Reset the back-off, because a new round or request may find the holders reachable again."""
         if submission.failed_attempt_count and submission.stage == Stage.WAITING:
             self._ask_for_holders(submission)
         submission.failed_attempt_count = 0

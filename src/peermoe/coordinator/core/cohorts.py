@@ -52,7 +52,10 @@ def _list_departures(state: LedgerState) -> list[Move]:
 
 
 def _apply_change(context: Context, change: Split | Move) -> None:
-    """A change whose head lacks two confirmed holders is dropped; the matcher sees that and may repeat it."""
+    """Commit `change`, unless the head of its lineage lacks two confirmed holders.
+
+    The matcher sees the unchanged cohorts in the next round, and may propose the change again.
+    """
     state, expert = context.state, change.expert
     is_split = isinstance(change, Split)
     lineage = change.source if isinstance(change, Split) else change.destination

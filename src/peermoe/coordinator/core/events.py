@@ -20,7 +20,7 @@ class _Item(msgspec.Struct, frozen=True):
 
 
 class SessionOpened(_Item, frozen=True):
-    """It replaces the clinic's earlier session, whose reports no longer count."""
+    """The session replaces the clinic's earlier one, whose `Held` reports are discarded."""
 
     clinic: str
     key: str
@@ -72,7 +72,7 @@ class SharedSampleSized(_Item, frozen=True):
 
 
 class SharedWeightsComputed(_Item, frozen=True):
-    """They commit once two live peers hold them, if their round is open and their parent is the head."""
+    """The weights commit once two live peers hold them, while `round` is open on `parent_version`."""
 
     round: int
     parent_version: int
@@ -168,11 +168,11 @@ class DecideCohorts(_Item, frozen=True):
 
 
 class ReadHistory(_Item, frozen=True):
-    """Look `key` up in the committed history up to the sequence `horizon`, and answer with `HistoryRead`."""
+    """Look `key` up in the committed history up to `max_sequence`, and answer with `HistoryRead`."""
 
     request_id: int
     key: str
-    horizon: int
+    max_sequence: int
 
 
 class CollectSharedUpdate(_Item, frozen=True):

@@ -27,7 +27,7 @@ class Member:
     absent_since: float = 0.0
     # The last round in which it saved a contribution.
     saved_round: int = 0
-    # It was live, but saved nothing by the time a round gave up on it.
+    # The clinic was live, but had saved nothing when the straggler timer of a round expired.
     is_stalled: bool = False
     disk_full_until: float = -math.inf
     # From its latest Intent.
@@ -92,7 +92,7 @@ class Fleet:
         members = (self.members.get(name) for name in names)
         return [member.peer for member in members if member and member.peer]
 
-    def list_live(self) -> list[Member]:
+    def list_live_members(self) -> list[Member]:
         return [member for member in self.members.values() if member.is_live]
 
     def record_problem(self, member: Member, round_number: int, code: str, message: str) -> None:

@@ -14,7 +14,7 @@ from peermoe.ledger.state import Version
 from peermoe.model.protocol import SHARED
 from peermoe.protocol.control import MAX_STEP_COUNT, Head, Heads, Step
 
-# A frame costs about 50 us, so one for every clinic in this time takes 5% of the coordinator's CPU.
+# A frame takes about 50 us of CPU, so this period limits broadcasts to 5% of one core.
 _BROADCAST_PERIOD_S_PER_CLINIC = 0.001
 # Rebuilding the relay tree costs a tenth of a broadcast.
 _REBUILDS_PER_BROADCAST = 10
@@ -145,7 +145,7 @@ class HeadPublisher:
         return _BROADCAST_PERIOD_S_PER_CLINIC * len(self._fleet.members)
 
     def _get_step_size(self, version: Version) -> int:
-        """Older records have no size, because every step had the same."""
+        """A record has no `step_size` if the encoding gives every step the same size."""
         return (version.step_size or self._typical_step_size) if version.step_digest else 0
 
     def _send_heads(self, clinic: str, heads: list[Head]) -> None:

@@ -23,7 +23,7 @@ class Holdings:
         # expert -> pin -> clinic -> reported norm
         self._contributions: dict[int, dict[Pin, dict[str, float]]] = defaultdict(dict)
         self._versions: dict[int, dict[Pin, dict[str, float]]] = defaultdict(dict)
-        # Of every reported contribution. They go into merge plans, and never into the ledger.
+        # The access key and size of each reported contribution. Keys enter merge plans, never the ledger.
         self.access_keys: dict[Pin, bytes] = {}
         self.sizes: dict[Pin, int] = {}
         # plan hash -> the expert and the digests that a spare root is still reading after the commit
@@ -160,6 +160,6 @@ class Holdings:
         state, digests = self._state, set[str | None](self._state.releases.versions.get(expert, ()))
         for lineage in state.list_lineages(expert):
             digests.add(state.get_head(lineage).remainder_digest)
-            for version in state.list_retained(lineage):
+            for version in state.list_retained_versions(lineage):
                 digests |= {version.digest, version.step_digest}
         return digests

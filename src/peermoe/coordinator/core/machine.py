@@ -103,7 +103,7 @@ class CoordinatorMachine:
     def _flush_output(self) -> None:
         self._commit_shared_weights()
         self._scheduler.advance_round()
-        # Nobody waits for a release, so it must not delay the round's remaining merges.
+        # No round waits for the release of pins, so it is deferred until no merge is in flight.
         if not self._scheduler.merges.list_merging_lineages():
             self._context.holdings.release_changed_pins()
         if self._fleet.now - self._repaired_at >= POLL_S:
@@ -177,10 +177,12 @@ class CoordinatorMachine:
         member = self._fleet.connect_member(name, hello)
         context.placement.join_group(name, SHARED)
         state = self._state
-        floors = {expert: state.get_head(state.get_lineage(name, expert)).number for expert in state.versions}
+        min_versions = {
+            expert: state.get_head(state.get_lineage(name, expert)).number for expert in state.versions
+        }
         welcome = control.Welcome(
             state.joined_sequences[name],
-            floors,
+            min_versions,
             sorted(state.revoked_keys),
             self.view.get_budget().idle_probe_s,
             sorted(state.followed.get(name, ())),

@@ -19,14 +19,14 @@ from peermoe.ledger.records import MergedContribution, VersionCommitted
 from peermoe.ledger.state import Pending
 from peermoe.protocol.control import Merge, Merged, MergeFailed, MergeResult, Replicate
 
-# A tree node has at most this many bits of partial sums to receive per bit/s of its downlink. A further
-# level would take as long, with its round trips, encoding and TCP slow start.
-_GATHER_RATIO = 0.8
+# The fan-in is chosen so that a tree node downloads its partial sums within this many seconds. One more tree
+# level would cost as much in round trips, encoding and TCP slow start.
+_MAX_GATHER_TIME_S = 0.8
 _MIN_FAN_IN, _MAX_FAN_IN = 3, 32
 _MAX_ROOTS = 6
 _MAX_PLANS = 4
 _MIN_COEFFICIENT = 1e-30
-# A live root is joined by another once it has reported nothing for this many times the usual duration.
+# Another root is added once a live one has reported nothing for this multiple of the expected duration.
 _SILENCE_RATIO = 3
 # After a commit, a spare root gets this many times longer, because it yields to other work.
 _SPARE_SILENCE_RATIO = 10
@@ -91,7 +91,7 @@ class MergeTracker:
     def list_merging_lineages(self) -> set[int]:
         return {attempt.plan.lineage for attempt in self._attempts.values()}.union(self._postponed)
 
-    def list_mergeable(self, lineage: int) -> list[tuple[Pending, list[str]]]:
+    def list_mergeable_contributions(self, lineage: int) -> list[tuple[Pending, list[str]]]:
         """Return the lineage's saved contributions that a live peer holds, each with those holders."""
         pairs = (
             (pending, self._context.holdings.list_contribution_holders(get_pending_pin(pending)))
@@ -142,7 +142,9 @@ class MergeTracker:
     def _send_plan(self, lineage: int, saved_share: float, excluded: frozenset[str], plan_count: int) -> None:
         context, chain, head = self._context, self._state.lineages[lineage], self._state.get_head(lineage)
         mergeable = [
-            pair for pair in self.list_mergeable(lineage) if pair[0].record.contribution_id not in excluded
+            pair
+            for pair in self.list_mergeable_contributions(lineage)
+            if pair[0].record.contribution_id not in excluded
         ]
         parent_holders = context.holdings.list_head_holders(chain.expert, head)
         roots = context.placement.choose_roots(lineage, parent_holders)
@@ -158,7 +160,7 @@ class MergeTracker:
             downlink = (
                 min(context.fleet.members[root].downlink_mbps for root in roots[:2]) * BYTES_PER_MEGABIT
             )
-            fan_in = int(min(max(_GATHER_RATIO * downlink / sum_size, _MIN_FAN_IN), _MAX_FAN_IN))
+            fan_in = int(min(max(_MAX_GATHER_TIME_S * downlink / sum_size, _MIN_FAN_IN), _MAX_FAN_IN))
             plan = MergePlan(
                 chain.expert,
                 lineage,
@@ -179,7 +181,8 @@ class MergeTracker:
                 plan, terms, clipped, norm_history, saved_share, set(excluded), plan_count, input_bytes
             )
             self._attempts[compute_plan_hash(plan)] = attempt
-            # A new holder has to download the remainder, so the previous spare takes its place this once.
+            # A new holder has to download the remainder first. For this merge it is the spare root, and the
+            # previous spare, which has the remainder, is one of the two primary roots.
             roots.sort(key=lambda name: name not in parent_holders)
             self._add_roots(attempt, roots[:2])
             self._add_roots(attempt, roots[2:], is_spare=True)

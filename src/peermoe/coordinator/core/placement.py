@@ -22,16 +22,18 @@ from peermoe.model.protocol import SHARED
 from peermoe.transport.endpoint import Peer
 
 _MIN_GROUP_SIZE, _MAX_GROUP_SIZE = 24, 128
-# A group's contributions are at most this many bits per bit/s of the fastest holder's link.
-_GROUP_LINK_RATIO = 0.2
+# A group is at most so large that the fastest holder receives its contributions in this many seconds.
+_MAX_GROUP_TRANSFER_S = 0.2
 # Two holders and two spares: three remain when one of them is the author.
 _CANDIDATE_COUNT = 4
 # A new holder costs its group new connections and a remainder, so only a much lower cost justifies one.
 _REPLACEMENT_COST_RATIO = 1.5
 _MAX_SPARE_COST_RATIO = 4
-# Of the fastest peer's. A spare root on a slower uplink would delay the steps for which it stands in.
+# The least uplink of a spare root, as a share of the fastest link. If a spare replaces a failed root, it
+# uploads the step, which a slower uplink would delay.
 _MIN_SPARE_UPLINK_SHARE = 0.1
-# Relative to a holder of a typical group. A spare root yields to holders, and the shared parts take no sum.
+# Loads relative to that of a holder of a typical group. A spare root runs at a lower priority, and a holder
+# of the shared parts computes no sum.
 _SPARE_LOAD_SHARE, _SHARED_LOAD = 0.5, 0.25
 # Loads are multiples of this, which float additions represent exactly.
 _LOAD_UNIT = 1 / 16
@@ -195,7 +197,7 @@ class Placement:
         spec, members = self._state.genesis.model, self._fleet.members
         contribution_megabits = self._codec.typical_size / BYTES_PER_MEGABIT
         self._best_mbps = max((members[name].bandwidth_mbps for name in self._peers), default=0)
-        limit = int(_GROUP_LINK_RATIO * self._best_mbps / contribution_megabits)
+        limit = int(_MAX_GROUP_TRANSFER_S * self._best_mbps / contribution_megabits)
         self._group_size_limit = min(max(limit, _MIN_GROUP_SIZE), _MAX_GROUP_SIZE)
         cohort_size = len(members) * spec.experts_per_round / spec.expert_count
         self._typical_group_size = group_size = min(max(cohort_size, 1), self._group_size_limit)

@@ -39,8 +39,8 @@ class _Chain:
     is_root: bool
     batches: list[tuple[Term, ...]] = field(default_factory=list)
     waiting: list[Pending] = field(default_factory=list)
-    # Too close to the merge rule's limits so far.
-    doubtful: list[Pending] = field(default_factory=list)
+    # Contributions whose norm or example count is so large that the merge rule may clip or cap them.
+    near_limit: list[Pending] = field(default_factory=list)
     children: list[SumNode] = field(default_factory=list)
 
 
@@ -119,8 +119,8 @@ class Preparation:
             return
         progress.gathering_chain = target = self._get_chain(lineage, progress, True, tuple(roots[:2]))
         for key, chain in list(progress.chains.items()):
-            chain.waiting += chain.doubtful
-            chain.doubtful = []
+            chain.waiting += chain.near_limit
+            chain.near_limit = []
             if chain.is_root:
                 continue
             del progress.chains[key]
@@ -152,7 +152,7 @@ class Preparation:
                     self._create_term(entry, entry.holders, example_count / math.sqrt(1 + staleness))
                 )
             else:
-                chain.doubtful.append(entry)
+                chain.near_limit.append(entry)
         chain.waiting = []
         if terms:
             self._send_batch(chain, tuple(terms))

@@ -61,7 +61,7 @@ class RelayTree:
             ),
         )
         candidates = candidates[: max(_MIN_RELAY_COUNT, len(members) // _CLINICS_PER_RELAY)]
-        shares = Counter(_fill_relays(candidates, Counter(), len(members) - len(candidates)))
+        shares = Counter(_assign_relays(candidates, Counter(), len(members) - len(candidates)))
         relays = [member for member in candidates if shares[member.name]]
         self.relays = {member.name for member in relays}
         top, lower = relays[:_MAX_TOP_RELAY_COUNT], relays[_MAX_TOP_RELAY_COUNT:]
@@ -84,7 +84,7 @@ class RelayTree:
         return [relay, self._parents[relay]] if relay in self._parents else [relay]
 
     def _attach_clinics(self, names: list[str], relays: list[Member], previous: dict[str, str]) -> None:
-        shares, loads, orphans = Counter(_fill_relays(relays, Counter(), len(names))), Counter[str](), []
+        shares, loads, orphans = Counter(_assign_relays(relays, Counter(), len(names))), Counter[str](), []
         available = {member.name for member in relays}
         for name in names:
             parent = previous.get(name, "")
@@ -93,10 +93,10 @@ class RelayTree:
                 loads[parent] += 1
             else:
                 orphans.append(name)
-        self._parents.update(zip(orphans, _fill_relays(relays, loads, len(orphans)), strict=False))
+        self._parents.update(zip(orphans, _assign_relays(relays, loads, len(orphans)), strict=False))
 
 
-def _fill_relays(relays: list[Member], loads: Counter[str], count: int) -> list[str]:
+def _assign_relays(relays: list[Member], loads: Counter[str], count: int) -> list[str]:
     """Return a relay for each of `count` further clinics: the one that would have the most uplink for it."""
     heap = [
         ((loads[relay.name] + 1) / relay.uplink_mbps, index, loads[relay.name] + 1)

@@ -12,7 +12,7 @@ from peermoe.ledger.state import LedgerState
 
 _DAILY_PREFIX = "daily-"
 _NAME_PATTERN = re.compile(r"[A-Za-z0-9][\w.+-]{0,63}", re.ASCII)
-# Every release is part of each ledger snapshot.
+# Limited because each ledger snapshot contains every release.
 _MAX_NAMED_COUNT = 100
 
 

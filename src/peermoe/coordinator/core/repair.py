@@ -14,7 +14,8 @@ from peermoe.ledger.releases import ReleasedVersion
 from peermoe.ledger.state import Pending, Version
 from peermoe.protocol.control import Replicate
 
-# How long a holder may be silent before it is replaced. A contribution usually merges sooner.
+# How long a holder may be absent before repair replaces it. Most contributions are merged within this time,
+# and then need no repair.
 _GRACE_S = 8.0
 # A request is repeated after half the grace period, and the delay doubles up to this many times.
 _MAX_BACKOFF_COUNT = 7
@@ -68,7 +69,7 @@ class Repairer:
             is_initial = version.digest == self._state.genesis.initial_digests[expert]
             sources = [
                 member.name
-                for member in self._fleet.list_live()
+                for member in self._fleet.list_live_members()
                 if (is_initial and member.has_initial_weights)
                 or member.served_versions.get(expert) == version.number
             ]

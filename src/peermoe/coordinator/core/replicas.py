@@ -50,7 +50,7 @@ class ReplicaIndex:
         context.outbox.on_record = self._handle_record
 
     def list_deficits(self) -> list[Deficit]:
-        """No grace period applies."""
+        """Return every subject with fewer than two live, confirmed holders, without any grace period."""
         holdings = self._context.holdings
         unchecked, holdings.unchecked_clinics = holdings.unchecked_clinics, set()
         self.return_count += any(map(self.is_eligible, unchecked))
@@ -146,7 +146,7 @@ class ReplicaIndex:
 
     def _list_held_versions(self, lineage: int) -> list[Version]:
         """Newest first. Every clinic can compute version 0 of a seeded model."""
-        versions, is_seeded = self._state.list_retained(lineage), self._state.genesis.model.seeded
+        versions, is_seeded = self._state.list_retained_versions(lineage), self._state.genesis.model.seeded
         return [version for version in reversed(versions) if version.number or not is_seeded]
 
     def _is_required(self, lineage: int, subject: Subject) -> bool:
@@ -154,7 +154,7 @@ class ReplicaIndex:
         if isinstance(subject, Pending):
             return subject.record.contribution_id in self._state.lineages[lineage].pending
         return isinstance(subject, ReleasedVersion) or any(
-            subject is version for version in self._state.list_retained(lineage)
+            subject is version for version in self._state.list_retained_versions(lineage)
         )
 
     def _has_changed_lineage(self, deficit: Deficit) -> bool:

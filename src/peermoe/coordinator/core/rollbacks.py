@@ -25,7 +25,7 @@ def roll_back_model(
         raise RefusalError("bad_request", f"round {round_number} is not between 0 and {state.round_number}")
     targets = {}
     for lineage, chain in state.lineages.items():
-        retained = state.list_retained(lineage)
+        retained = state.list_retained_versions(lineage)
         target = next((version for version in reversed(retained) if version.round <= round_number), None)
         if target is None:
             raise RefusalError(

@@ -72,7 +72,7 @@ class Round:
         self._state = context.state
         self._fleet = context.fleet
         self._merges = merges
-        self._silent = set(self._fleet.members)
+        self._awaiting_intent = set(self._fleet.members)
         self._late = {member.name for member in self._fleet.members.values() if member.is_stalled}
         # Clinics with a contribution that is neither saved nor withdrawn, and those with none left.
         self._saving: set[str] = set()
@@ -81,9 +81,9 @@ class Round:
         self._saving_timer = StragglerTimer(self._fleet.now, next_round_at)
         self._serving_timer = StragglerTimer(self._fleet.now, next_round_at)
         self._contribution_megabits = context.codec.typical_size / BYTES_PER_MEGABIT
-        self._undone: set[str] = set()
+        self._awaiting_served: set[str] = set()
         # Clinics that will not serve this round's merges.
-        self._given_up: set[str] = set()
+        self._not_serving: set[str] = set()
         self._lineages: dict[int, _LineageRound] = {}
         for lineage, chain in self._state.lineages.items():
             if chain.expert >= 0:
@@ -105,7 +105,7 @@ class Round:
     def is_awaited(self, clinic: str) -> bool:
         return self._fleet.members[clinic].is_live and clinic not in self._late
 
-    def list_awaited(self, clinics: set[str]) -> set[str]:
+    def list_awaited_clinics(self, clinics: set[str]) -> set[str]:
         return clinics - self._late - self._fleet.absent_names
 
     def list_assigned_authors(self, holder: str) -> Iterable[tuple[str, int]]:
@@ -129,12 +129,12 @@ class Round:
 
     def list_blocking_clinics(self) -> set[str]:
         """Return the clinics for which a lineage, or the round, is about to wait."""
-        blocking = set() if self.has_all_intents else set(self._silent)
+        blocking = set() if self.has_all_intents else set(self._awaiting_intent)
         for entry in self._lineages.values():
             is_nearly_saved = len(entry.unsaved) <= _LAST_MEMBER_SHARE * len(entry.weights) + 3
             if entry.stage == _Stage.COLLECTING and is_nearly_saved:
                 blocking |= entry.unsaved
-        return blocking | self._undone if self.get_phase() == "serving" else blocking
+        return blocking | self._awaiting_served if self.get_phase() == "serving" else blocking
 
     def has_unsaved_work(self, clinic: str) -> bool:
         return clinic in self._saving or clinic not in self.participants
@@ -147,14 +147,14 @@ class Round:
 
     def handle_intent(self, member: Member, intent: Intent) -> None:
         clinic = member.name
-        self._silent.discard(clinic)
+        self._awaiting_intent.discard(clinic)
         participant = self.participants.setdefault(clinic, _Participant())
         # A clinic that restarted in this round may have chosen other experts, and will not serve the old.
         for expert in participant.experts - member.followed:
             self._stop_awaiting_save(
                 clinic, participant, self._lineages[self._state.get_lineage(clinic, expert)]
             )
-            self._given_up.add(clinic)
+            self._not_serving.add(clinic)
         holders = {}
         for expert, example_count in intent.example_counts.items():
             lineage = self._state.get_lineage(clinic, expert)
@@ -196,7 +196,7 @@ class Round:
         if participant is None or message.expert not in participant.experts:
             return
         if message.is_serving:
-            self._given_up.add(clinic)
+            self._not_serving.add(clinic)
         else:
             entry = self._lineages[self._state.get_lineage(clinic, message.expert)]
             self._stop_awaiting_save(clinic, participant, entry)
@@ -229,22 +229,22 @@ class Round:
     def advance_lineages(self) -> None:
         collecting = {key: entry for key, entry in self._lineages.items() if entry.stage == _Stage.COLLECTING}
         if collecting:
-            self._dismiss_stragglers()
-        is_overdue, excused = self._fleet.now >= self.seal_deadline, self._late | self._fleet.absent_names
-        self.has_all_intents = self.has_all_intents or is_overdue or self._silent <= excused
+            self._stop_awaiting_stragglers()
+        is_overdue, unawaited = self._fleet.now >= self.seal_deadline, self._late | self._fleet.absent_names
+        self.has_all_intents = self.has_all_intents or is_overdue or self._awaiting_intent <= unawaited
         if not self.has_all_intents:
             return
         for lineage, entry in collecting.items():
-            if is_overdue or (entry.unsaved <= excused and not self._awaits_norm_history(lineage)):
+            if is_overdue or (entry.unsaved <= unawaited and not self._awaits_norm_history(lineage)):
                 self._seal_lineage(lineage, entry)
         if self._fleet.now >= self.merge_deadline:
             self._merges.abandon_merges("the merge did not finish by the round's deadline")
 
     def is_served(self) -> bool:
-        now, awaited = self._fleet.now, self.list_awaited(self._undone - self._given_up)
+        now, awaited = self._fleet.now, self.list_awaited_clinics(self._awaiting_served - self._not_serving)
         if self.get_phase() != "serving":
             return False
-        done_count = len(self._saved - self._undone)
+        done_count = len(self._saved - self._awaiting_served)
         is_expired = now >= self.merge_deadline or self._serving_timer.has_expired(
             now, done_count, len(awaited)
         )
@@ -277,13 +277,13 @@ class Round:
             for other, entry in self._lineages.items()
         )
 
-    def _dismiss_stragglers(self) -> None:
-        awaited = self.list_awaited(self._saving | self._silent)
+    def _stop_awaiting_stragglers(self) -> None:
+        awaited = self.list_awaited_clinics(self._saving | self._awaiting_intent)
         if not self._saving_timer.has_expired(self._fleet.now, len(self._saved), len(awaited)):
             return
         for clinic in awaited:
             member = self._fleet.members[clinic]
-            # Its uplink may explain the delay.
+            # A clinic is still awaited for twice the time that its uplink needs for its contributions.
             if (
                 self.elapsed_s
                 > 2 * len(member.example_counts) * self._contribution_megabits / member.uplink_mbps
@@ -299,7 +299,7 @@ class Round:
         participant.unserved.add(entry.expert)
         participant.result.contribution_count += 1
         participant.result.done_s = None
-        self._undone.add(clinic)
+        self._awaiting_served.add(clinic)
         if entry.stage == _Stage.SETTLED:
             self._count_inclusion(clinic, participant, entry)
 
@@ -318,7 +318,7 @@ class Round:
             participant.unserved.discard(entry.expert)
             if not participant.unserved:
                 participant.result.done_s = self.elapsed_s
-                self._undone.discard(clinic)
+                self._awaiting_served.discard(clinic)
 
     def _stop_awaiting_save(self, clinic: str, participant: _Participant, entry: _LineageRound) -> None:
         entry.unsaved.discard(clinic)
@@ -341,9 +341,12 @@ class Round:
         self._merges.start_merge(lineage, self._compute_saved_share(lineage, entry))
 
     def _compute_saved_share(self, lineage: int, entry: _LineageRound) -> float:
-        """The merge leaves room for absent contributors, whose work a later merge adds."""
+        """Return the saved share of the expected examples, by which the merge scales its coefficients.
+
+        The contributions of absent clinics enter a later merge, so this one must not take their weight.
+        """
         absent = {clinic: entry.weights[clinic] for clinic in entry.unsaved}
-        for clinic in self._silent if self.record.training else ():
+        for clinic in self._awaiting_intent if self.record.training else ():
             member = self._fleet.members[clinic]
             if (
                 entry.expert in member.example_counts

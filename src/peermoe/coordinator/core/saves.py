@@ -20,7 +20,7 @@ from peermoe.ledger.state import Pending, RuleViolationError
 from peermoe.protocol.control import Declaration, Declare, Holders, Receipt, Refusal
 
 
-class _Judgement(NamedTuple):
+class _WaitingDeclaration(NamedTuple):
     """A declaration that waits for the history, and what has been read for it."""
 
     pin: Pin
@@ -30,7 +30,7 @@ class _Judgement(NamedTuple):
 
 
 class _HistoryMissingError(Exception):
-    """Its arguments are the key and the horizon that must be read."""
+    """Its arguments are the key and the max_sequence that must be read."""
 
 
 def get_pending_pin(pending: Pending) -> Pin:
@@ -39,7 +39,7 @@ def get_pending_pin(pending: Pending) -> Pin:
 
 
 def _round_norm(norm: float) -> float:
-    """Keep 11 significant bits: more would take a seventh of the ledger's bytes."""
+    """Keep 11 significant bits. Full precision would take a seventh of the compressed ledger."""
     mantissa, exponent = math.frexp(norm)
     return math.ldexp(round(mantissa * 2048), exponent - 11)
 
@@ -56,8 +56,8 @@ class SaveTracker:
         self._state = context.state
         self._read_history = read_history
         self._request_ids = itertools.count()
-        self._waiting: dict[int, tuple[ReadHistory, _Judgement]] = {}
-        # The answers for the declaration that is being judged again.
+        self._waiting: dict[int, tuple[ReadHistory, _WaitingDeclaration]] = {}
+        # The history reads of the declaration that `handle_history` is checking again.
         self._answers: dict[str, tuple[ReadHistory, HistoryRead]] = {}
         self._on_settled = on_settled
         self._declarations: dict[str, dict[Pin, Declare]] = defaultdict(dict)
@@ -89,10 +89,10 @@ class SaveTracker:
     def handle_history(self, answer: HistoryRead) -> None:
         """Only a used identity or a pruned base needs the history, so the declaration cannot be saved."""
         if waiting := self._waiting.pop(answer.request_id, None):
-            request, judgement = waiting
-            self._answers = judgement.answers | {request.key: (request, answer)}
+            request, declaration = waiting
+            self._answers = declaration.answers | {request.key: (request, answer)}
             try:
-                self._answer_if_settled(judgement.pin, judgement.message)
+                self._answer_if_settled(declaration.pin, declaration.message)
             finally:
                 self._answers = {}
 
@@ -155,7 +155,7 @@ class SaveTracker:
             )
         except _HistoryMissingError as missing:
             request = ReadHistory(next(self._request_ids), *missing.args)
-            self._waiting[request.request_id] = request, _Judgement(pin, message, self._answers)
+            self._waiting[request.request_id] = request, _WaitingDeclaration(pin, message, self._answers)
             self._read_history(request)
             return True
         except RefusalError as error:
@@ -218,17 +218,19 @@ class SaveTracker:
         if pending := self._state.find_pending(pin.clinic, pin.expert, pin.base_version):
             return pending.sequence, pending.record
         # No save on a base follows the record that pruned the base from the state.
-        horizon = self._state.sequence if is_used else self._state.pruned_sequences[pin.expert]
-        return self._lookup_history(format_contribution_id(pin.clinic, pin.expert, pin.base_version), horizon)
+        max_sequence = self._state.sequence if is_used else self._state.pruned_sequences[pin.expert]
+        return self._lookup_history(
+            format_contribution_id(pin.clinic, pin.expert, pin.base_version), max_sequence
+        )
 
-    def _lookup_history(self, key: str, horizon: int) -> tuple[int, ContributionSaved] | None:
+    def _lookup_history(self, key: str, max_sequence: int) -> tuple[int, ContributionSaved] | None:
         request, answer = self._answers.get(key, (None, None))
         if answer and answer.error:
             raise RefusalError("catching_up", answer.error)
-        # An absence holds only up to the horizon for which it was read.
-        if request and answer and (answer.saved or request.horizon >= horizon):
+        # A read that found no save is valid only up to the `max_sequence` of its request.
+        if request and answer and (answer.saved or request.max_sequence >= max_sequence):
             return answer.saved
-        raise _HistoryMissingError(key, horizon)
+        raise _HistoryMissingError(key, max_sequence)
 
     def _send_receipt(
         self, pin: Pin, message: Declare, sequence: int, record: ContributionSaved, is_awaited: bool

@@ -85,7 +85,7 @@ class Scheduler:
     def finish_rollback(self) -> None:
         """Between rounds, clinics refit their personal parts now, rather than after the next round."""
         self.delay_rounds(0.0)
-        for member in self._fleet.list_live() if self.round is None else ():
+        for member in self._fleet.list_live_members() if self.round is None else ():
             self._context.heads.send_pending(member.name)
             self.send_round_state(member)
 
@@ -154,7 +154,7 @@ class Scheduler:
     def advance_round(self) -> None:
         self.merges.release_spare_inputs()
         if self.round is None:
-            self.detail = self._explain_wait()
+            self.detail = self._describe_wait()
             if not self.detail:
                 self._open_round()
         elif self._is_fleet_reconnecting(self.round):
@@ -167,7 +167,7 @@ class Scheduler:
                 self._start_closing(self.round)
         elif self.match_reports is None:
             now, closing = self._fleet.now, self._closing
-            awaited = self.round.list_awaited(closing.unfinished)
+            awaited = self.round.list_awaited_clinics(closing.unfinished)
             is_expired = closing.timer.has_expired(now, len(closing.reports), len(awaited))
             if is_expired or now >= closing.deadline or not awaited:
                 self.match_reports = dict(self._closing.reports)
@@ -194,8 +194,8 @@ class Scheduler:
         # After a restart, the coordinator goes on once no clinic has reconnected for this long.
         if quiet_s >= POLL_S or fleet.now >= current.seal_deadline:
             return False
-        # The handshakes of a whole fleet take several seconds. A clinic that is away for longer is not among
-        # them.
+        # The handshakes of a whole fleet take several seconds. A clinic that has been disconnected for longer
+        # than two operation timeouts counts as down, not as reconnecting.
         dropped_count = sum(
             not member.is_connected and fleet.now - member.absent_since < 2 * OPERATION_TIMEOUT_S
             for member in fleet.members.values()
@@ -217,9 +217,9 @@ class Scheduler:
     def _has_trainers(self, current: Round) -> bool:
         return any(self._fleet.members[clinic].example_counts for clinic in current.participants)
 
-    def _explain_wait(self) -> str:
+    def _describe_wait(self) -> str:
         """Return why no round can open now, or an empty string."""
-        if not self._has_started and (reason := self._explain_start_wait()):
+        if not self._has_started and (reason := self._describe_start_wait()):
             return reason
         self._has_started = True
         if self._state.is_round_open:
@@ -230,7 +230,7 @@ class Scheduler:
             return "a rollback is in progress"
         if not self.has_training_left():
             is_due = self._fleet.now >= self._next_open_at
-            if not (is_due and any(map(self.merges.list_mergeable, self._state.lineages))):
+            if not (is_due and any(map(self.merges.list_mergeable_contributions, self._state.lineages))):
                 return f"the limit of {self._config.limit} rounds is reached"
         elif self._fleet.now < self._next_open_at:
             return f"the next round opens in {self._next_open_at - self._fleet.now:.0f} s"
@@ -238,7 +238,7 @@ class Scheduler:
             return "loading the shared parts"
         return ""
 
-    def _explain_start_wait(self) -> str:
+    def _describe_start_wait(self) -> str:
         fleet = self._fleet
         connected = [member for member in fleet.members.values() if member.is_connected]
         inbound_count = sum(member.peer is not None for member in connected)
@@ -260,7 +260,7 @@ class Scheduler:
         return ""
 
     def _open_round(self) -> None:
-        live = self._fleet.list_live()
+        live = self._fleet.list_live_members()
         slowest_mbps = min((member.uplink_mbps for member in live), default=100.0)
         self.deadline_s = compute_deadline(self._state.genesis, self._config, slowest_mbps)
         if self._state.is_round_open and not self._is_same_run():
@@ -305,7 +305,7 @@ class Scheduler:
 
     def _start_closing(self, current: Round) -> None:
         self.shared_sample = set()
-        usage = {member.name: member.usage for member in self._fleet.list_live()}
+        usage = {member.name: member.usage for member in self._fleet.list_live_members()}
         cohorts = describe_cohorts(self._state)
         requests = (
             self._matcher.create_requests(current.number, cohorts, usage) if current.record.training else {}

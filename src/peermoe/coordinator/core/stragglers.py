@@ -9,7 +9,7 @@ _MIN_GRACE_S = 1.5
 
 
 class StragglerTimer:
-    """The last tenth of the clinics gets three times the others' time, or until the next round is due."""
+    """Expires at three times the duration of the fastest 90% of the clinics, not before `next_round_at`."""
 
     def __init__(self, started_at: float, next_round_at: float) -> None:
         self._started_at = started_at

@@ -105,7 +105,7 @@ class CoreView:
 
     def count_live_clinics(self) -> tuple[int, int]:
         """Return the number of live clinics, and of those that are inbound."""
-        live = self._fleet.list_live()
+        live = self._fleet.list_live_members()
         return len(live), sum(member.peer is not None for member in live)
 
     def is_live(self, clinic: str) -> bool:
@@ -127,7 +127,8 @@ class CoreView:
         """Return the live clinics, those likeliest to have the shared head first."""
         holders = self.state.get_head(SHARED).holders
         live = sorted(
-            self._fleet.list_live(), key=lambda item: (item.name not in holders, not item.has_initial_weights)
+            self._fleet.list_live_members(),
+            key=lambda item: (item.name not in holders, not item.has_initial_weights),
         )
         return [member.name for member in live]
 
@@ -156,7 +157,7 @@ class CoreView:
                 holders=state.get_head(lineage).holders,
                 user_count=user_counts[lineage],
                 unmerged_count=len(chain.pending),
-                oldest_retained_round=state.list_retained(lineage)[0].round,
+                oldest_retained_round=state.list_retained_versions(lineage)[0].round,
             )
             for lineage, chain in state.lineages.items()
         ]
