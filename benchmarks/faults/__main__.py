@@ -24,8 +24,8 @@ from peermoe.cli.check import print_report
 from peermoe.cli.options import parse_model_overrides
 from peermoe.enrolment.genesis import ModelSettings
 from peermoe.errors import InputError
+from peermoe.runtime.exit_codes import run_and_exit, run_for_exit_code
 from peermoe.testing.checker.report import Report
-from peermoe.testing.cluster.exit_codes import run_and_exit, run_for_exit_code
 
 _LOCAL_HOSTS: Final = [f"127.63.0.{number}" for number in range(1, 8)]
 _WARM_UP_S: Final = 30.0

@@ -21,8 +21,8 @@ from benchmarks.speed.presets import PRESETS, Preset
 from benchmarks.speed.summary import describe_run, list_disqualifications
 from peermoe.cli.progress import create_temporary_directory
 from peermoe.errors import InputError
+from peermoe.runtime.exit_codes import run_and_exit, run_for_exit_code
 from peermoe.storage.files import replace_file
-from peermoe.testing.cluster.exit_codes import run_and_exit, run_for_exit_code
 
 
 def collect_run(bundle: Path, output_directory: Path, report_file: Path | None) -> None:

@@ -11,7 +11,7 @@ def main() -> None:
     # The libraries read these when they load, so the imports come afterwards.
     os.environ.update(dict.fromkeys(_THREAD_COUNT_VARIABLES, "1"))
     from peermoe.cli.app import create_app
-    from peermoe.testing.cluster.exit_codes import run_for_exit_code
+    from peermoe.runtime.exit_codes import run_for_exit_code
 
     app = create_app(sys.argv[1] if len(sys.argv) > 1 else None)
     sys.exit(run_for_exit_code(lambda: app(prog_name="peermoe")))

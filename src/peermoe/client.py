@@ -79,12 +79,12 @@ class Client:
     def get_expert(self, expert: ExpertName) -> ServedExpert:
         content, _ = self._send_request(self._format_read_path(expert, ""))
         served = msgspec.json.decode(content, type=ServedExpert)
-        self._raise_versions([(expert, served.version)])
+        self._update_min_versions([(expert, served.version)])
         return served
 
     def get_weights(self, expert: ExpertName) -> ExpertWeights:
         content, headers = self._send_request(self._format_read_path(expert, "/weights"))
-        self._raise_versions([(expert, version := int(headers["X-Version"]))])
+        self._update_min_versions([(expert, version := int(headers["X-Version"]))])
         return ExpertWeights(expert, version, headers["X-Digest"], safetensors.numpy.load(content))
 
     def submit_contribution(
@@ -103,13 +103,13 @@ class Client:
         used = {
             (used.expert, used.version) for prediction in answer.predictions for used in prediction.experts
         }
-        self._raise_versions([*used, ("shared", answer.shared_version)])
+        self._update_min_versions([*used, ("shared", answer.shared_version)])
         return answer.predictions
 
     def _format_read_path(self, expert: ExpertName, suffix: str) -> str:
         return f"/v1/experts/{expert}{suffix}?min_version={self.min_versions.get(str(expert), 0)}"
 
-    def _raise_versions(self, versions: Iterable[tuple[ExpertName, int]]) -> None:
+    def _update_min_versions(self, versions: Iterable[tuple[ExpertName, int]]) -> None:
         with self._lock:
             for expert, version in versions:
                 self._min_versions[str(expert)] = max(version, self._min_versions.get(str(expert), 0))

@@ -85,17 +85,17 @@ def test_holder_crash(cluster, point, position):
     # All authors of an expert get the same two holders. The first one is the one that forwards the blob.
     sent_bytes = {name: get_sent_bytes(name) for name in cluster.inbound_names}
     holders = cluster.save_contribution(cluster.outbound_names[0], expert).receipt["holders"]
-    victim = sorted(holders, key=lambda name: sent_bytes[name] - get_sent_bytes(name))[position]
-    crash = Crash(cluster, victim, point)
+    faulty_node = sorted(holders, key=lambda name: sent_bytes[name] - get_sent_bytes(name))[position]
+    crash = Crash(cluster, faulty_node, point)
     tracer = cluster.save_contribution(cluster.outbound_names[1], expert)
     crash.wait_for_exit()
 
-    has_file = cluster.find_blob_file(victim, cluster.get_saved_record(tracer)["digest"]) is not None
+    has_file = cluster.find_blob_file(faulty_node, cluster.get_saved_record(tracer)["digest"]) is not None
     assert has_file == (point != "holder.before_fsync")
     if point != "holder.after_report":
-        assert victim not in tracer.receipt["holders"]
+        assert faulty_node not in tracer.receipt["holders"]
     cluster.merge_contributions()
-    restart_and_check(cluster, victim, [tracer])
+    restart_and_check(cluster, faulty_node, [tracer])
 
 
 @pytest.mark.parametrize("point", list_points("reducer"))
@@ -105,28 +105,28 @@ def test_leaf_reducer_crash(cluster, point):
     # hold them. A root never holds its own contributions, and it can make one on each of four bases.
     for _ in range(3):
         cluster.commit_version(cluster.outbound_names[0], expert)
-    author, victim = cluster.list_records("contribution_saved", expert=expert)[-1]["holders"]
+    author, faulty_node = cluster.list_records("contribution_saved", expert=expert)[-1]["holders"]
     tracers = [cluster.save_contribution(author, expert, base) for base in cluster.list_versions(expert)]
-    crash = Crash(cluster, victim, point)
+    crash = Crash(cluster, faulty_node, point)
     cluster.merge_contributions()
     crash.wait_for_exit()
-    restart_and_check(cluster, victim, tracers)
+    restart_and_check(cluster, faulty_node, tracers)
 
 
 @pytest.mark.parametrize("point", list_points("root"))
 def test_root_crash(cluster, point):
     author, expert = cluster.outbound_names[0], cluster.allocate_expert()
-    victim = cluster.commit_version(author, expert)["holders"][0]
+    faulty_node = cluster.commit_version(author, expert)["holders"][0]
     tracer = cluster.save_contribution(author, expert)
-    crash = Crash(cluster, victim, point)
+    crash = Crash(cluster, faulty_node, point)
     cluster.merge_contributions()
     crash.wait_for_exit()
 
     head = cluster.list_records("version_committed", expert=expert)[-1]
-    assert (cluster.find_blob_file(victim, head["digest"]) is not None) == (point != "root.before_fsync")
+    assert (cluster.find_blob_file(faulty_node, head["digest"]) is not None) == (point != "root.before_fsync")
     if point != "root.after_report":
-        assert victim not in head["holders"]
-    restart_and_check(cluster, victim, [tracer])
+        assert faulty_node not in head["holders"]
+    restart_and_check(cluster, faulty_node, [tracer])
 
 
 @pytest.mark.parametrize("point", list_points("receiver"))

@@ -57,37 +57,37 @@ def test_full_disks_refuse_new_work_and_keep_what_is_saved(start_tracer_cluster)
 
 def test_one_full_disk_delays_nobody_else(cluster):
     author, expert = cluster.outbound_names[0], cluster.allocate_expert()
-    victim = cluster.commit_version(author, expert)["holders"][0]
-    blobs = cluster.list_blobs(victim)
-    cluster.reconfigure_clinics([victim], disk_limit_mb=0.001)
+    faulty_node = cluster.commit_version(author, expert)["holders"][0]
+    blobs = cluster.list_blobs(faulty_node)
+    cluster.reconfigure_clinics([faulty_node], disk_limit_mb=0.001)
 
-    refused = cluster.create_tracer(victim, expert)
+    refused = cluster.create_tracer(faulty_node, expert)
     response = cluster.submit_tracer(refused)
     assert (response.status, response.parse_json()["error"]) == (503, "disk_full")
-    assert victim not in cluster.save_contribution(author, expert).receipt["holders"]
-    assert set(blobs) >= set(cluster.list_blobs(victim)) >= {cluster.get_head(expert)["digest"]}
+    assert faulty_node not in cluster.save_contribution(author, expert).receipt["holders"]
+    assert set(blobs) >= set(cluster.list_blobs(faulty_node)) >= {cluster.get_head(expert)["digest"]}
     check_promises(cluster, expert)
     assert len(cluster.get_head(expert)["contributions"]) == 1
-    cluster.reconfigure_clinics([victim], disk_limit_mb=None)
+    cluster.reconfigure_clinics([faulty_node], disk_limit_mb=None)
 
 
 def test_writes_fail_on_a_holder_that_is_also_a_witness(cluster):
     author, expert = cluster.outbound_names[0], cluster.allocate_expert()
-    victim = cluster.commit_version(author, expert)["holders"][0]
+    faulty_node = cluster.commit_version(author, expert)["holders"][0]
     problem_count = cluster.get_problem_count("disk_full")
-    with fail_writes(cluster.get_pid(victim)):
-        assert victim not in cluster.save_contribution(author, expert).receipt["holders"]
+    with fail_writes(cluster.get_pid(faulty_node)):
+        assert faulty_node not in cluster.save_contribution(author, expert).receipt["holders"]
         check_promises(cluster, expert)
     assert cluster.get_problem_count("disk_full") > problem_count
 
     # Without two other witnesses, a commit needs this one to have caught up.
-    paused_names = [name for name in cluster.witness_host_names if name != victim][:2]
+    paused_names = [name for name in cluster.witness_host_names if name != faulty_node][:2]
     for name in paused_names:
         cluster.pause_node(name)
     cluster.save_contribution(author, expert)
     for name in paused_names:
         cluster.resume_node(name)
-    cluster.restart_nodes(victim)
+    cluster.restart_nodes(faulty_node)
     check_promises(cluster, expert)
 
 
@@ -109,18 +109,18 @@ def test_holder_with_a_hung_disk_is_hedged(cluster):
     """Its event loop still answers every probe."""
     author, expert = cluster.outbound_names[0], cluster.allocate_expert()
     cluster.commit_version(author, expert)
-    victim = cluster.list_records("contribution_saved", expert=expert)[-1]["holders"][0]
+    faulty_node = cluster.list_records("contribution_saved", expert=expert)[-1]["holders"][0]
     tracer = cluster.create_tracer(author, expert)
     digest = compute_digest(get_encoding(cluster.encoding).encode_vector(tracer.delta))
     # Opening a named pipe for writing blocks until it has a reader.
-    pipe_file = Path(cluster.nodes[victim].state_directory) / "blobs" / digest
+    pipe_file = Path(cluster.nodes[faulty_node].state_directory) / "blobs" / digest
     os.mkfifo(pipe_file)
     try:
         cluster.save_tracer(tracer)
         cluster.merge_contributions()
-        assert cluster.get_clinic_state(victim) == "live"
+        assert cluster.get_clinic_state(faulty_node) == "live"
     finally:
-        cluster.kill_nodes(victim)
-    assert victim not in tracer.receipt["holders"] + cluster.get_head(expert)["holders"]
-    cluster.start_node(victim)
+        cluster.kill_nodes(faulty_node)
+    assert faulty_node not in tracer.receipt["holders"] + cluster.get_head(expert)["holders"]
+    cluster.start_node(faulty_node)
     check_promises(cluster, expert)

@@ -55,14 +55,14 @@ def test_author_loses_its_disk(cluster, is_rollback):
 def test_holder_loses_its_disk(cluster, position, is_rollback):
     change_disk = copy_disks(cluster, cluster.inbound_names, is_rollback)
     tracer = cluster.save_contribution(cluster.outbound_names[0], cluster.allocate_expert())
-    victim, digest = tracer.receipt["holders"][position], cluster.get_saved_record(tracer)["digest"]
-    assert digest in cluster.list_blobs(victim)
+    faulty_node, digest = tracer.receipt["holders"][position], cluster.get_saved_record(tracer)["digest"]
+    assert digest in cluster.list_blobs(faulty_node)
 
     def change_disk_and_check(name):
         change_disk(name)
         assert cluster.find_blob_file(name, digest) is None
 
-    cluster.restart_nodes(victim, change_disk=change_disk_and_check)
+    cluster.restart_nodes(faulty_node, change_disk=change_disk_and_check)
     # No round has run, so only repair can restore the second holder.
     holders = wait_for_holders(cluster, lambda: cluster.get_holders(tracer), digest)
     assert tracer.clinic not in holders
@@ -77,16 +77,16 @@ def test_head_holder_loses_its_disk(cluster, is_rollback):
     # The sum of two contributions leaves a rounding error, which is held with the head.
     cluster.save_contribution(cluster.inbound_names[0], expert)
     head = cluster.commit_version(author, expert)
-    victim = head["holders"][0]
-    cluster.read_weights(victim, expert, min_version=2)
+    faulty_node = head["holders"][0]
+    cluster.read_weights(faulty_node, expert, min_version=2)
     tracer = cluster.save_contribution(author, expert)
 
     def change_disk_and_check(name):
         change_disk(name)
         assert cluster.find_blob_file(name, head["digest"]) is None
 
-    cluster.restart_nodes(victim, change_disk=change_disk_and_check)
-    assert cluster.read_weights(victim, expert)[0] == 2
+    cluster.restart_nodes(faulty_node, change_disk=change_disk_and_check)
+    assert cluster.read_weights(faulty_node, expert)[0] == 2
     for digest in (head["digest"], head["remainder_digest"]):
         wait_for_holders(cluster, lambda: cluster.get_head(expert)["holders"], digest)
     check_recovery(cluster, tracer)
@@ -110,8 +110,8 @@ def test_coordinator_loses_its_disk(cluster, is_rollback):
 @with_either_disk
 def test_witness_and_coordinator_lose_their_disks(cluster, is_rollback):
     """The save reaches a bare majority, one of which forgets it: only two witnesses then know of it."""
-    victim, *lagging_names = cluster.witness_host_names[:3]
-    change_disk = copy_disks(cluster, [victim, COORDINATOR], is_rollback)
+    faulty_node, *lagging_names = cluster.witness_host_names[:3]
+    change_disk = copy_disks(cluster, [faulty_node, COORDINATOR], is_rollback)
     cluster.kill_nodes(*lagging_names)
     tracer = cluster.save_contribution(cluster.outbound_names[0], cluster.allocate_expert())
     assert len(cluster.get_status()["connected_witnesses"]) == 3
@@ -120,13 +120,13 @@ def test_witness_and_coordinator_lose_their_disks(cluster, is_rollback):
     informed_names = cluster.witness_host_names[3:]
     for name in informed_names:
         cluster.pause_node(name)
-    cluster.kill_nodes(victim, COORDINATOR)
-    for name in (victim, COORDINATOR):
+    cluster.kill_nodes(faulty_node, COORDINATOR)
+    for name in (faulty_node, COORDINATOR):
         change_disk(name)
-    for name in (victim, *lagging_names, COORDINATOR):
+    for name in (faulty_node, *lagging_names, COORDINATOR):
         cluster.start_node(name, wait=False)
     # A plain majority now answers, and none of it has the record.
-    connected = ", ".join(sorted(cluster.nodes[name].witness for name in (victim, *lagging_names)))
+    connected = ", ".join(sorted(cluster.nodes[name].witness for name in (faulty_node, *lagging_names)))
     response = cluster.wait_for_error(COORDINATOR, "/v1/status", f"(connected: {connected})")
     assert (response.status, response.parse_json()["error"]) == (503, "catching_up")
 

@@ -84,18 +84,18 @@ def test_head_holder_without_peer_links_delays_no_merge(cluster):
     for expert in experts:
         cluster.save_contribution(author, expert)
     cluster.merge_contributions()
-    victim = cluster.get_head(experts[0])["holders"][0]
+    faulty_node = cluster.get_head(experts[0])["holders"][0]
 
-    cluster.partition_node(victim, "peers")
-    # The victim's own attempt shows that it is cut off, and makes its later calls fail at once.
-    stranded = cluster.create_tracer(victim, cluster.allocate_expert())
+    cluster.partition_node(faulty_node, "peers")
+    # The faulty_node's own attempt shows that it is cut off, and makes its later calls fail at once.
+    stranded = cluster.create_tracer(faulty_node, cluster.allocate_expert())
     assert cluster.submit_tracer(stranded).status == 503
     for expert in experts:
-        assert victim not in cluster.save_contribution(author, expert).receipt["holders"]
+        assert faulty_node not in cluster.save_contribution(author, expert).receipt["holders"]
     cluster.run_round()
     unmerged = cluster.list_unmerged()
 
-    cluster.partition_node(victim, "none")
+    cluster.partition_node(faulty_node, "none")
     cluster.save_tracer(stranded)
     for expert in (*experts, stranded.expert):
         check_promises(cluster, expert)

@@ -52,12 +52,12 @@ def test_corrupt_contribution_is_detected_when_read(cluster):
 def test_corrupt_head_is_detected_at_start_and_repaired(cluster):
     expert = cluster.allocate_expert()
     head = cluster.commit_version(cluster.outbound_names[0], expert)
-    victim = head["holders"][0]
-    content = corrupt_file(cluster.find_blob_file(victim, head["digest"]))
-    log_length = len(cluster.read_log(victim))
+    faulty_node = head["holders"][0]
+    content = corrupt_file(cluster.find_blob_file(faulty_node, head["digest"]))
+    log_length = len(cluster.read_log(faulty_node))
 
-    cluster.restart_nodes(victim)
-    assert "corrupt" in cluster.read_log(victim)[log_length:]
+    cluster.restart_nodes(faulty_node)
+    assert "corrupt" in cluster.read_log(faulty_node)[log_length:]
     wait_for_intact_copies(cluster, lambda: cluster.get_head(expert)["holders"], head["digest"], content)
     cluster.commit_version(cluster.outbound_names[0], expert)
     check_promises(cluster, expert)
@@ -107,25 +107,27 @@ def test_damaged_ledger_copy_is_not_believed(cluster, role, damage):
         path = Path(cluster.nodes[name].state_directory) / FILE_NAMES[role]
         damage_batch(path, tracer.receipt["sequence"], damage)
 
-    victim = COORDINATOR if role == "coordinator" else cluster.witness_host_names[0]
-    log_length = len(cluster.read_log(victim))
+    faulty_node = COORDINATOR if role == "coordinator" else cluster.witness_host_names[0]
+    log_length = len(cluster.read_log(faulty_node))
     if role == "coordinator":
         cluster.restart_nodes(COORDINATOR, change_disk=damage_copy)
     else:
         # The coordinator must read the log from a witness, and the first to answer has the damaged one.
         others = cluster.witness_host_names[1:]
-        cluster.kill_nodes(victim, COORDINATOR)
-        damage_copy(victim)
+        cluster.kill_nodes(faulty_node, COORDINATOR)
+        damage_copy(faulty_node)
         replace_state(Path(cluster.nodes[COORDINATOR].state_directory), None)
         for name in others:
             cluster.pause_node(name)
-        cluster.start_node(victim, wait=False)
+        cluster.start_node(faulty_node, wait=False)
         cluster.start_node(COORDINATOR, wait=False)
-        cluster.wait_for_error(COORDINATOR, "/v1/status", f"(connected: {cluster.nodes[victim].witness})")
+        cluster.wait_for_error(
+            COORDINATOR, "/v1/status", f"(connected: {cluster.nodes[faulty_node].witness})"
+        )
         for name in others:
             cluster.resume_node(name)
         cluster.wait_for_clinics()
-    assert "is corrupt" in cluster.read_log(victim)[log_length:]
+    assert "is corrupt" in cluster.read_log(faulty_node)[log_length:]
     assert cluster.save_tracer(tracer) == 200
     check_promises(cluster, tracer.expert)
 

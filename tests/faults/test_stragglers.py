@@ -54,17 +54,17 @@ def test_main_contributor_of_a_rare_expert_is_paused(cluster):
 
 def test_round_does_not_wait_for_a_paused_holder(cluster):
     author, expert = cluster.outbound_names[0], cluster.allocate_expert()
-    victim = cluster.commit_version(author, expert)["holders"][0]
-    cluster.read_weights(victim, expert, min_version=1)
+    faulty_node = cluster.commit_version(author, expert)["holders"][0]
+    cluster.read_weights(faulty_node, expert, min_version=1)
     cluster.save_contribution(author, expert)
-    cluster.pause_node(victim)
+    cluster.pause_node(faulty_node)
     cluster.merge_contributions()
-    assert victim not in cluster.list_records("version_committed", expert=expert)[-1]["holders"]
-    assert victim not in cluster.commit_version(author, expert)["holders"]
+    assert faulty_node not in cluster.list_records("version_committed", expert=expert)[-1]["holders"]
+    assert faulty_node not in cluster.commit_version(author, expert)["holders"]
 
-    cluster.resume_node(victim)
+    cluster.resume_node(faulty_node)
     cluster.wait_for_clinics()
-    cluster.commit_version(victim, expert)
+    cluster.commit_version(faulty_node, expert)
     check_promises(cluster, expert)
 
 

@@ -114,7 +114,7 @@ async def test_small_experts_that_are_not_trained_wait_for_the_closing_or_a_requ
             await request
         else:
             model.report_when_current(1)
-            await exchange.deliver_until(lambda: model.current_round == 1)
+            await exchange.deliver_until(lambda: model.reporter.current_round == 1)
         assert model.get_version(2) == 1
 
 

@@ -9,14 +9,14 @@ import pytest
 from aiohttp import web
 
 from peermoe.config import ApiConfig, NodeConfig, split_address
-from peermoe.transport import api_server
+from peermoe.transport import api_content, api_server
 from tests.transport.nodes import find_free_address, open_network
 
 BODY = b'["quarrington"]'
 
 
 async def echo_body(request):
-    return api_server.create_json_response(await api_server.decode_body(request, list[str]))
+    return api_content.create_json_response(await api_content.decode_body(request, list[str]))
 
 
 @pytest.fixture
@@ -64,7 +64,7 @@ async def test_compressed_body_is_refused_by_name(post_body, caplog, body):
 
 @pytest.mark.parametrize("header", ["Transfer-Encoding: chunked", "Content-Length: 1000"])
 async def test_body_that_never_completes_is_refused(post_body, caplog, monkeypatch, header):
-    monkeypatch.setattr(api_server, "HTTP_TIMEOUT_S", 0.2)
+    monkeypatch.setattr(api_content, "HTTP_TIMEOUT_S", 0.2)
     status, error = await post_body(BODY + b"\r\n", header)
     assert (status, error["error"]) == (400, "bad_request")
     assert "quarrington" not in error["message"] + caplog.text

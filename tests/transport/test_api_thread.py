@@ -5,8 +5,9 @@ from aiohttp import web
 
 from peermoe.config import ApiConfig, split_address
 from peermoe.runtime.tasks import TaskOwner
+from peermoe.transport.api_content import create_json_response, decode_body
 from peermoe.transport.api_operations import Operation
-from peermoe.transport.api_server import HttpServer, create_json_response, decode_body
+from peermoe.transport.api_server import HttpServer
 from tests.support.commands import send_request
 from tests.transport.nodes import find_free_address
 

@@ -6,7 +6,7 @@ from typing import Annotated
 import typer
 
 from peermoe.coordinator.main import run_coordinator
-from peermoe.testing.cluster.exit_codes import run_and_exit
+from peermoe.runtime.exit_codes import run_and_exit
 
 app = typer.Typer(help="Run one coordinator node.", no_args_is_help=True)
 

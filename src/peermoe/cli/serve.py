@@ -12,8 +12,8 @@ from peermoe.enrolment.config_file import check_config
 from peermoe.enrolment.founding import write_api_token
 from peermoe.errors import InputError
 from peermoe.model.registry import resolve_factory
+from peermoe.runtime.exit_codes import run_and_exit
 from peermoe.serving.offline import OfflineServer
-from peermoe.testing.cluster.exit_codes import run_and_exit
 
 _DEFAULT_API: Final = ApiConfig(port=7411, token_file=Path("api.token"))
 

@@ -20,8 +20,9 @@ from peermoe.protocol.control import Declaration, ExampleCount, Leave
 from peermoe.serving.api import PredictionApi, VersionNumber, parse_expert, send_parts
 from peermoe.serving.prediction import Predictor
 from peermoe.serving.versions import ServedVersion, VersionId
+from peermoe.transport.api_content import create_json_response, decode_query, read_body
 from peermoe.transport.api_operations import BINARY, Operation
-from peermoe.transport.api_server import ApiServer, create_json_response, decode_query, read_body
+from peermoe.transport.api_server import ApiServer
 from peermoe.transport.api_tokens import Scope
 
 _LEAVE_TIMEOUT_S = 600.0

@@ -215,7 +215,7 @@ class RoundRunner:
             accuracy,
             upload_bytes - self._reported_upload_bytes,
             self._model.refresh_bytes,
-            round_number - (self._model.current_round or round_number),
+            round_number - (self._model.reporter.current_round or round_number),
             exchange.peak_slot_count,
             report,
         )

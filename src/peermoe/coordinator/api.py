@@ -14,8 +14,9 @@ from peermoe.coordinator.service import CoordinatorService
 from peermoe.errors import RefusalError
 from peermoe.ledger.records import format_record
 from peermoe.protocol.reports import FleetView, RoundResult, Status
+from peermoe.transport.api_content import create_json_response, decode_body, decode_query
 from peermoe.transport.api_operations import Operation
-from peermoe.transport.api_server import ApiServer, create_json_response, decode_body, decode_query
+from peermoe.transport.api_server import ApiServer
 from peermoe.transport.api_tokens import Scope
 
 _PAGE_BYTES = 256 << 10

@@ -26,7 +26,8 @@ from peermoe.ledger.state import LedgerState
 from peermoe.runtime.tasks import TaskOwner
 from peermoe.runtime.timeouts import limit_running_time
 from peermoe.transport import tls
-from peermoe.transport.api_server import create_json_response, create_runner, decode_body
+from peermoe.transport.api_content import create_json_response, decode_body
+from peermoe.transport.api_server import create_runner
 from peermoe.transport.connection import PROTOCOL_VERSION
 from peermoe.transport.dial import connect_socket, create_listener
 from peermoe.transport.liveness import TICK_S

@@ -12,8 +12,8 @@ from peermoe.errors import RefusalError
 from peermoe.ledger.records import VersionRolledBack, format_record
 from peermoe.ledger.releases import Release
 from peermoe.protocol.reports import ReleaseView
+from peermoe.transport.api_content import create_json_response, decode_body
 from peermoe.transport.api_operations import Operation
-from peermoe.transport.api_server import create_json_response, decode_body
 from peermoe.transport.api_tokens import Scope
 
 _HOLDER_ATTEMPTS = 60

@@ -37,7 +37,7 @@ class SplitConfirmation:
         self._check_counts: Counter[tuple[int, int]] = Counter()
         self._barred_until: dict[int, dict[str, int]] = defaultdict(dict)
 
-    def get_barred_clinics(self, expert: int, round_number: int) -> set[str]:
+    def get_excluded_clinics(self, expert: int, round_number: int) -> set[str]:
         """Return the clinics whose split of `expert` failed recently, and that stay on the root."""
         return {clinic for clinic, limit in self._barred_until[expert].items() if round_number < limit}
 

@@ -131,7 +131,7 @@ class SignatureMatcher:
             )
             parts = partition_groups(sums[:, expert], totals[:, expert], thresholds)
             parts.sort(key=lambda part: -user_counts[part, expert].sum())
-            barred = self._confirmation.get_barred_clinics(expert, round_number)
+            barred = self._confirmation.get_excluded_clinics(expert, round_number)
             members = [[clinics[row] for row in np.flatnonzero(np.isin(groups, part))] for part in parts]
             members = [[clinic for clinic in part if clinic not in barred] for part in members]
             changes += reconcile_partition(expert, members, lineages)

@@ -17,8 +17,8 @@ from peermoe.model.protocol import SHARED, ModelSpec
 from peermoe.protocol.answers import Predictions
 from peermoe.runtime.loops import run_on_loop
 from peermoe.serving.prediction import Predictor
+from peermoe.transport.api_content import create_json_response, decode_body
 from peermoe.transport.api_operations import Operation
-from peermoe.transport.api_server import create_json_response, decode_body
 from peermoe.transport.api_tokens import Scope
 
 _MAX_PREDICT_BYTES = 32 << 20

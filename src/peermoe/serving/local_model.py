@@ -2,9 +2,8 @@
 
 import asyncio
 import math
-from collections import Counter, deque
+from collections import Counter
 from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
-from typing import Protocol
 
 from peermoe.blobs.codec import Buffer
 from peermoe.blobs.exchange import BlobExchange
@@ -13,27 +12,20 @@ from peermoe.environment import Environment
 from peermoe.errors import RefusalError
 from peermoe.ledger.records import MAX_STALENESS, format_expert
 from peermoe.model.protocol import FROZEN, SHARED, Tensors
-from peermoe.protocol.control import ClinicMessage, Head, Relays, RequestHeads, Served
+from peermoe.protocol.control import Head, Relays
 from peermoe.runtime.loops import run_on_loop
 from peermoe.runtime.tasks import Signal, TaskOwner
 from peermoe.serving.compaction import CHECKPOINT_PERIOD_S, Compactor
 from peermoe.serving.downloader import Downloader
 from peermoe.serving.refresh import RefreshPlanner, Update
+from peermoe.serving.reporting import ControlLink, VersionReporter
+from peermoe.serving.retries import Retrier
 from peermoe.serving.versions import ServedVersion, VersionId
 from peermoe.serving.weights import WeightStore
 
-_MAX_RETRY_DOUBLINGS = 5
 # After this many failures in a row, nothing waits for the download. It is still retried.
 _MAX_FAILURE_COUNT = 4
 _WORKER_NICENESS, _COMPACTION_NICENESS = 2, 10
-
-
-class ControlLink(Protocol):
-    def send_message(self, message: ClinicMessage, delay_s: float = ...) -> None: ...
-
-    def report_problem(self, code: str, message: str) -> None: ...
-
-    def describe_wait(self) -> str: ...
 
 
 class LocalModel:
@@ -52,8 +44,6 @@ class LocalModel:
         self.experts = list(store.get_stored_versions())
         # Whether every expert has reached the planner's `min_versions`. Only then may the clinic predict.
         self.is_caught_up = False
-        # The last round for which `report_when_current` has reported.
-        self.current_round = 0
         # Bytes of background downloads.
         self.refresh_bytes = 0
         self.on_failure: Callable[[int], None] = lambda _: None
@@ -83,22 +73,15 @@ class LocalModel:
         self._priorities: list[int] = []
         self._waiter_counts: Counter[int] = Counter()
         self._shared_with_frozen: ServedVersion | None = None
-        self._unreported: dict[int, int] = {}
-        self._has_urgent_report = False
-        # (round, the heads' versions when it closed)
-        self._closed_rounds: deque[tuple[int, dict[int, int]]] = deque(maxlen=len(self.experts))
-        # Experts whose last announced head was older than one that this process knew.
-        self._outdated_heads: set[int] = set()
         # Experts for which a reader has waited in vain since their last head. Further readers do not wait.
         self._timed_out: set[int] = set()
-        # The retries since downloads began to fail, or since the round began.
-        self._attempt_count = 0
         self._is_advance_scheduled = False
         self._disk_reported_at = -math.inf
         self._changed = Signal()
-        self._has_failure = Signal()
+        self.reporter = VersionReporter(self._planner, link, len(self.experts))
+        self._retrier = Retrier(self._planner, link, self._changed, self._schedule_advance)
         store.on_problem = lambda *problem: self._loop.call_soon_threadsafe(self._handle_problem, *problem)
-        for service in (self._restore_experts, self._retry_failures, self._compactor.compact_experts):
+        for service in (self._restore_experts, self._retrier.retry_failures, self._compactor.compact_experts):
             tasks.start_service(service())
 
     # The coordinator's messages
@@ -112,18 +95,17 @@ class LocalModel:
     def handle_welcome(self, min_versions: dict[int, int]) -> None:
         if self._planner.min_versions is None:
             self._planner.min_versions = dict(min_versions)
-        self._unreported = {e: version for e in self.experts if (version := self.get_version(e)) >= 0}
-        self._has_urgent_report = True
+        self.reporter.start_session(self.experts)
         self._schedule_advance()
 
     def handle_heads(self, heads: Iterable[Head]) -> None:
         for head in heads:
             if self._planner.handle_head(head):
-                self._outdated_heads.discard(head.expert)
+                self._retrier.outdated_heads.discard(head.expert)
                 self._timed_out.discard(head.expert)
             else:
-                self._outdated_heads.add(head.expert)
-                self._has_failure.notify_waiters()
+                self._retrier.outdated_heads.add(head.expert)
+                self._retrier.has_failure.notify_waiters()
         self._schedule_advance()
 
     def set_relays(self, relays: Relays) -> None:
@@ -138,7 +120,7 @@ class LocalModel:
         """
         now, step_bytes = self._loop.time(), sum(head.step_size for head in self.heads.values())
         self._is_overloaded = step_bytes > (now - self._round_started_at) * self._downlink_bytes_per_s
-        self._round_started_at, self._attempt_count = now, 0
+        self._round_started_at, self._retrier.attempt_count = now, 0
         self._end_deferral()
         # A quick refresh gains nothing from overlapping with the merges, and would take their CPU time.
         is_quick = self._store.has_small_experts and step_bytes <= self._planner.window_bytes
@@ -163,8 +145,8 @@ class LocalModel:
         """Tell the coordinator once every head that is known now is served."""
         self._end_deferral()
         if len(self.heads) == len(self.experts):
-            self._closed_rounds.append((round_number, self.list_known_versions()))
-            self._report_versions()
+            self.reporter.add_closed_round(round_number, self.list_known_versions())
+            self.reporter.report_versions(self._priorities)
 
     async def wait_until_current(self, experts: Collection[int], *, is_urgent: bool = True) -> None:
         """Wait for the heads of `experts`, and of the shared parts, that are known now."""
@@ -378,7 +360,7 @@ class LocalModel:
         for update in self._planner.take_updates(urgent, self._list_background_experts()):
             self._downloader.start_update(update)
         self.is_caught_up = self.is_caught_up or min(map(self.get_version, self.experts)) >= 0
-        self._report_versions()
+        self.reporter.report_versions(self._priorities)
         self._changed.notify_waiters()
 
     def _list_background_experts(self) -> list[int]:
@@ -400,9 +382,8 @@ class LocalModel:
         expert, planner = update.head.expert, self._planner
         planner.finish_update(expert, error.code if error else None)
         if error is None:
-            self._unreported[expert] = update.version_id.version
+            self.reporter.add_version(expert, update.version_id.version, expert in self._store.hot_experts)
             self.refresh_bytes += 0 if update.is_urgent else update.size
-            self._has_urgent_report |= expert in self._store.hot_experts
             if not self._store.has_small_experts:
                 self._compactor.changed.notify_waiters()
         elif error.code == "step_rejected":
@@ -413,22 +394,8 @@ class LocalModel:
                 self._link.report_problem("download_failed", f"expert {format_expert(expert)}: {error}")
             self.on_failure(expert)
         if planner.failed:
-            self._has_failure.notify_waiters()
+            self._retrier.has_failure.notify_waiters()
         self._schedule_advance()
-
-    def _report_versions(self) -> None:
-        """One report when the round's experts are current, and one when all are."""
-        stale, current_round = self._planner.stale, None
-        while self._closed_rounds and all(
-            self.get_version(expert) >= version for expert, version in self._closed_rounds[0][1].items()
-        ):
-            self.current_round = current_round = self._closed_rounds.popleft()[0]
-        awaited = (expert for expert in self._priorities if expert not in self._planner.failure_counts)
-        is_urgent = self._has_urgent_report and stale.keys().isdisjoint(awaited)
-        if is_urgent or current_round is not None or (self._unreported and not stale):
-            delay_s = 0.0 if is_urgent or current_round is not None else POLL_S
-            self._link.send_message(Served(self._unreported, current_round), delay_s)
-            self._unreported, self._has_urgent_report = {}, False
 
     def _handle_problem(self, expert: int, error: RefusalError) -> None:
         if error.code == "step_rejected":
@@ -452,28 +419,3 @@ class LocalModel:
             for expert in group:
                 self._planner.mark_restored(expert)
             self._schedule_advance()
-
-    def _count_retry_delays(self) -> int:
-        counts = (self._planner.failure_counts[expert] for expert in self._planner.failed)
-        return 1 << min(max(min(counts, default=self._attempt_count) - 1, 0), _MAX_RETRY_DOUBLINGS)
-
-    async def _retry_failures(self) -> None:
-        """Retry failed downloads, and ask for their current holders at exponentially growing intervals."""
-        planner = self._planner
-        while await self._has_failure.wait_until(lambda: planner.failed or self._outdated_heads):
-            # Each failure in a row doubles the delay, and a new one may shorten it, but never to nothing.
-            await asyncio.sleep(POLL_S / 4)
-            delay_count = self._count_retry_delays()
-            await self._has_failure.wait_until(
-                lambda: self._count_retry_delays() < delay_count,  # noqa: B023
-                (delay_count - 1) * POLL_S / 4,
-            )
-            self._attempt_count += 1
-            experts = sorted(planner.failed | self._outdated_heads)
-            if experts and self._attempt_count.bit_count() == 1:
-                self._link.send_message(RequestHeads(experts), 0.0)
-            planner.retry_failed()
-            self._schedule_advance()
-            await self._changed.wait_until(lambda: planner.failed or not planner.failure_counts)
-            if not planner.failed and not self._outdated_heads:
-                self._attempt_count = 0

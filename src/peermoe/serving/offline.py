@@ -18,8 +18,9 @@ from peermoe.runtime.tasks import TaskOwner
 from peermoe.serving.api import PredictionApi
 from peermoe.serving.prediction import Predictor
 from peermoe.serving.versions import UNCONFIRMED, ServedVersion
+from peermoe.transport.api_content import create_json_response
 from peermoe.transport.api_operations import Operation
-from peermoe.transport.api_server import HttpServer, create_json_response
+from peermoe.transport.api_server import HttpServer
 from peermoe.transport.api_tokens import Scope
 
 logger = logging.getLogger(__name__)

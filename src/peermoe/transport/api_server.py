@@ -1,16 +1,13 @@
 """A node's HTTP server: listeners, authorisation, JSON errors, the access log and metrics."""
 
 import asyncio
-import codecs
 import logging
 import ssl
 import time
 from collections.abc import Awaitable, Callable, Iterable, Mapping
-from typing import TypeVar
 
 import msgspec
 from aiohttp import web
-from aiohttp.http_exceptions import HttpProcessingError
 from aiohttp.typedefs import Handler
 from prometheus_client import CONTENT_TYPE_LATEST, CollectorRegistry, generate_latest
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric, UnknownMetricFamily
@@ -18,12 +15,11 @@ from prometheus_client.process_collector import ProcessCollector
 from prometheus_client.registry import Collector
 
 from peermoe.config import ApiConfig, ApiTlsConfig, NodeConfig, format_address, split_address
-from peermoe.durations import HTTP_TIMEOUT_S
 from peermoe.errors import InputError, RefusalError
 from peermoe.runtime.crash_points import CrashPoint, armed_points
 from peermoe.runtime.loops import run_on_loop, start_loop_thread
 from peermoe.runtime.tasks import TaskOwner
-from peermoe.runtime.timeouts import limit_running_time
+from peermoe.transport.api_content import PARSER_ERRORS, create_json_response, decode_body
 from peermoe.transport.api_operations import Operation, build_openapi, get_operation
 from peermoe.transport.api_tokens import Scope, Token, TokenStore
 from peermoe.transport.endpoint import Endpoint, PartitionScope
@@ -31,11 +27,9 @@ from peermoe.transport.endpoint import Endpoint, PartitionScope
 logger = logging.getLogger(__name__)
 access_logger = logging.getLogger("peermoe.access")
 
-T = TypeVar("T")
 
 # What the access log shows for a request whose client disconnected, as in nginx.
 _CLIENT_CLOSED_STATUS = 499
-_PARSER_ERRORS = (HttpProcessingError, web.RequestPayloadError)
 # Any other refusal is temporary, and answered with 503.
 _STATUS_BY_CODE = {
     "bad_request": 400,
@@ -68,7 +62,7 @@ class _Crash(msgspec.Struct):
 
 def _redact_parser_error(record: logging.LogRecord) -> bool:
     """aiohttp's parser errors quote the request, which may hold a note."""
-    if record.exc_info and isinstance(error := record.exc_info[1], _PARSER_ERRORS):
+    if record.exc_info and isinstance(error := record.exc_info[1], PARSER_ERRORS):
         record.msg, record.args, record.exc_info = "malformed HTTP request: %s", (type(error).__name__,), None
     return True
 
@@ -85,48 +79,6 @@ async def create_runner(application: web.Application, *, cancels_handlers: bool 
     )
     await runner.setup()
     return runner
-
-
-def create_json_response(content: object, status: int = 200) -> web.Response:
-    return web.Response(body=msgspec.json.encode(content), status=status, content_type="application/json")
-
-
-def decode_query(request: web.Request, query_type: type[T]) -> T:
-    try:
-        return msgspec.convert(dict(request.query), query_type, strict=False)
-    except msgspec.ValidationError as error:
-        raise RefusalError("bad_request", f"invalid query {request.query_string[:200]!r}: {error}") from error
-
-
-async def read_body(request: web.Request, max_bytes: int) -> bytes:
-    return await run_on_loop(request.task.get_loop(), _read_body(request, max_bytes))
-
-
-async def _read_body(request: web.Request, max_bytes: int) -> bytes:
-    too_large = RefusalError("request_too_large", f"the body exceeds the limit of {max_bytes} bytes")
-    if (request.content_length or 0) > max_bytes:
-        raise too_large
-    if (encoding := request.headers.get("Content-Encoding", "identity")).lower() != "identity":
-        raise RefusalError(
-            "bad_request", f"Content-Encoding is {encoding[:40]!r}; send the body uncompressed"
-        )
-    try:
-        # aiohttp has no timeout for a body, and never wakes the reader of one with a malformed chunk.
-        async with limit_running_time(HTTP_TIMEOUT_S):
-            return await request.clone(client_max_size=max_bytes + 1).read()
-    except web.HTTPRequestEntityTooLarge as error:
-        raise too_large from error
-    except (OSError, *_PARSER_ERRORS) as error:
-        message = f"the body is malformed, or incomplete after {HTTP_TIMEOUT_S:g} s ({type(error).__name__})"
-        raise RefusalError("bad_request", message) from None
-
-
-async def decode_body(request: web.Request, body_type: type[T], max_bytes: int = 1 << 16) -> T:
-    body = await read_body(request, max_bytes)
-    try:
-        return msgspec.json.decode(body.removeprefix(codecs.BOM_UTF8), type=body_type)
-    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
-        raise RefusalError("bad_request", f"invalid JSON body: {error}") from error
 
 
 def _create_tls_context(config: ApiTlsConfig) -> ssl.SSLContext:

@@ -20,8 +20,8 @@ from peermoe.errors import InputError, RefusalError
 from peermoe.protocol.control import Health
 from peermoe.protocol.reports import ClinicView, CohortView, FleetView, RoundResult, Status
 from peermoe.storage.files import replace_file
+from peermoe.transport.api_content import create_json_response
 from peermoe.transport.api_operations import Operation
-from peermoe.transport.api_server import create_json_response
 from peermoe.transport.api_tokens import Scope
 
 logger = logging.getLogger(__name__)

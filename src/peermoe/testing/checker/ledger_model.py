@@ -128,10 +128,10 @@ class LedgerModel:
             self.heads[expert] = {expert: initial}
 
     def _join_clinic(self, clinic: str) -> None:
-        floors = {
+        min_versions = {
             expert: heads[self.get_lineage(clinic, expert)].number for expert, heads in self.heads.items()
         }
-        self.joins[clinic].append((self.last_sequence, floors))
+        self.joins[clinic].append((self.last_sequence, min_versions))
 
     def _open_claim(self, key: str | tuple[int, int], record: Record, author: str | None = None) -> None:
         if len(set(record["holders"]) - {author}) < 2:

@@ -22,8 +22,8 @@ from typing import Any, Final
 import msgspec
 
 from peermoe.errors import InputError
+from peermoe.runtime.exit_codes import run_and_exit
 from peermoe.testing.cluster import processes
-from peermoe.testing.cluster.exit_codes import run_and_exit
 from peermoe.testing.cluster.manifest import Node
 from peermoe.testing.emulator.namespaces import Namespace
 

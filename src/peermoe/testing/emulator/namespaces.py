@@ -15,7 +15,7 @@ from pathlib import Path
 from typing import Final
 
 from peermoe.errors import InputError
-from peermoe.testing.cluster.exit_codes import run_and_exit
+from peermoe.runtime.exit_codes import run_and_exit
 from peermoe.testing.emulator.sites import Site
 
 QUEUE_MS: Final = 100

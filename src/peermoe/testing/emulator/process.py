@@ -17,7 +17,7 @@ from typing import BinaryIO, Final
 import msgspec
 
 from peermoe.errors import InputError
-from peermoe.testing.cluster.exit_codes import run_and_exit
+from peermoe.runtime.exit_codes import run_and_exit
 from peermoe.testing.emulator.api_proxy import serve_apis
 from peermoe.testing.emulator.forwarder import Counters, Forwarder, Statistics, sum_counters
 from peermoe.testing.emulator.namespaces import Namespace, create_site, create_user_namespace

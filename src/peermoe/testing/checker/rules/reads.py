@@ -1,4 +1,4 @@
-"""Served versions are committed, respect `min_version` and restart floors, and never go backwards."""
+"""Served versions are committed, respect `min_version` and the heads at a restart, and never go backwards."""
 
 from bisect import bisect_left
 from collections import defaultdict
@@ -48,10 +48,12 @@ def check_served_version(
     elif committed and served.digest not in (None, committed.digest):
         report.add_violation("P4 wrong_digest", f"{served} as {served.digest}, not {committed.digest}")
     lower_bound = timeline.get_lower_bound(served.exchange.start_s)
-    for sequence, floors in reversed(ledger.joins.get(served.exchange.clinic, [])):
+    for sequence, min_versions in reversed(ledger.joins.get(served.exchange.clinic, [])):
         if sequence <= lower_bound:
-            if served.version < (floor := floors.get(served.expert, 0)):
-                report.add_violation("P2 below_floor", f"{served}; record {sequence} set floor {floor}")
+            if served.version < (min_version := min_versions.get(served.expert, 0)):
+                report.add_violation(
+                    "P2 below_floor", f"{served}; record {sequence} set the minimum version {min_version}"
+                )
             break
 
 
