@@ -4,6 +4,8 @@ import os
 
 # Tests run in parallel, so BLAS thread pools would only compete. NumPy reads this when it loads.
 os.environ["OPENBLAS_NUM_THREADS"] = os.environ["OMP_NUM_THREADS"] = "1"
+# Tests start about a thousand interpreters. Without a bytecode cache, each takes three times as long to load.
+os.environ.pop("PYTHONDONTWRITEBYTECODE", None)
 
 from contextlib import ExitStack
 
