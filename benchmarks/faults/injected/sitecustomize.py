@@ -24,6 +24,11 @@ def wrap_method(owner: type, name: str, wrapper: Callable[..., Any]) -> None:
     setattr(owner, name, partialmethod(wrapper, getattr(owner, name)))
 
 
+def is_affected(blob: Any) -> bool:
+    """Select a quarter of the blobs, so that a run with 40 tracers almost certainly includes one."""
+    return compute_digest(blob)[0] in "0123"
+
+
 def inject_one_holder() -> None:
     """The second holder reports a contribution but does not keep it, so the ledger looks correct."""
 
@@ -37,19 +42,19 @@ def inject_one_holder() -> None:
 
 
 def inject_double_merge() -> None:
-    """Both roots add one contribution in 16 twice, so their digests agree and the ledger looks correct."""
+    """Both roots add one contribution in 4 twice, so their digests agree and the ledger looks correct."""
 
     def add_twice(self: Any, original: Any, total: Any, terms: Any) -> None:
-        original(self, total, [*terms, *(term for term in terms if compute_digest(term[0]).startswith("0"))])
+        original(self, total, [*terms, *(term for term in terms if is_affected(term[0]))])
 
     wrap_method(UpdateCodec, "add_contributions", add_twice)
 
 
 def inject_lost_contribution() -> None:
-    """Both roots leave out one contribution in 16, which the ledger still lists as merged."""
+    """Both roots leave out one contribution in 4, which the ledger still lists as merged."""
 
     def skip_terms(self: Any, original: Any, total: Any, terms: Any) -> None:
-        original(self, total, [term for term in terms if not compute_digest(term[0]).startswith("0")])
+        original(self, total, [term for term in terms if not is_affected(term[0])])
 
     wrap_method(UpdateCodec, "add_contributions", skip_terms)
 
