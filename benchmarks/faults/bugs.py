@@ -40,7 +40,8 @@ CASES = [
     Case("old-disk", "default-training", "P2 went_backwards"),
     Case("one-holder", "lowrank", "P1 not_held"),
     Case("accepted-fork", "lowrank", "P4 accepted_fork"),
-    Case("expert-bytes", "lowrank", "P3 expert_bytes_on_server"),
+    # Under lowrank a tracer is too small to outweigh control traffic.
+    Case("expert-bytes", "float32", "P3 expert_bytes_on_server"),
 ]
 
 
