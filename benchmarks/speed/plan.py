@@ -96,8 +96,8 @@ def write_notes(plan: Plan, host: str, data_directory: Path) -> None:
             count = round(_HOT_NOTE_FRACTION * len(clinic.train_texts))
             clinic = replace(
                 clinic,
-                train_texts=[_HOT_NOTE] * count + clinic.train_texts[count:] * (not preset.reader_count),
-                train_labels=["2"] * count + clinic.train_labels[count:] * (not preset.reader_count),
+                train_texts=[_HOT_NOTE] * count + clinic.train_texts[count:],
+                train_labels=["2"] * count + clinic.train_labels[count:],
             )
         elif index < preset.hot_clinic_count + preset.reader_count:
             clinic = replace(clinic, train_texts=[], train_labels=[])

@@ -24,7 +24,7 @@ class Preset(msgspec.Struct, frozen=True, kw_only=True):
     paused_fraction: float = 0.05
     # This many clinics also have notes of one fixed wording, which the gate routes to one expert.
     hot_clinic_count: int = 0
-    # This many clinics have no notes, and only keep the model current. The rest then have only that wording.
+    # This many clinics have no notes, and only keep the model current.
     reader_count: int = 0
     # One fault in every third round.
     role_faults: list[RoleFault] = []
