@@ -214,7 +214,10 @@ class HttpServer(Collector):
         scheme, _, secret = request.headers.get("Authorization", "").partition(" ")
         token = self._tokens.find_token(secret.encode(errors="surrogateescape"))
         if token is None or scheme.lower() != "bearer":
-            raise RefusalError("unauthorized", "send the header 'Authorization: Bearer TOKEN'")
+            message = (
+                "the token is missing, unknown or revoked; send the header 'Authorization: Bearer TOKEN'"
+            )
+            raise RefusalError("unauthorized", message)
         return token
 
     @Operation("Whether the process answers", None, is_polled=True)

@@ -3,6 +3,7 @@
 import secrets
 from dataclasses import dataclass
 from pathlib import Path
+from typing import Literal
 
 import msgspec
 
@@ -20,6 +21,7 @@ from peermoe.transport.tls import WITNESS_ROLE
 
 
 class StoredNetwork(msgspec.Struct, kw_only=True):
+    format_version: Literal[1] = 1
     settings: ModelSettings
     # clinic name -> witness name
     witness_hosts: dict[str, str]
