@@ -247,6 +247,9 @@ class AuthorCore:
         if self._assignment and submission.stage == Stage.UNASSIGNED:
             if candidates := self._assignment.holders.get(submission.pin.expert):
                 self._start_upload(submission, candidates)
+            elif candidates is not None:
+                # No other inbound clinic was live at the time of the assignment, as during a reconnection.
+                self._ask_for_holders(submission)
             else:
                 self._settle_submission(
                     submission, RefusalError("conflicting_contribution", "the identity is used")
