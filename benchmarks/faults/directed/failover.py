@@ -143,6 +143,7 @@ def lose_disks_after_compaction(network):
     """History that survives only in the witnesses' segments is served whole, and still yields receipts."""
     author, hosts = network.outbound_names[0], network.witness_host_names
     tracer = network.save_tracer(author, 17)
+    network.read_base(author, 17, 1)
     for _ in range(10):
         network.commit_version(author, 17)
     # A segment takes 8 MB of records, and each of these rollbacks adds one for every lineage.
@@ -151,10 +152,12 @@ def lose_disks_after_compaction(network):
     network.resume_training()
 
     def is_compacted():
-        network.call_coordinator("POST", "/v1/rollbacks", {"release": "padding"})
+        for _ in range(20):
+            network.call_coordinator("POST", "/v1/rollbacks", {"release": "padding"})
+        network.wait_for_rounds(1)
         return all(count_segments(network, name) for name in hosts)
 
-    wait_until(is_compacted, 100, "a segment on every witness")
+    wait_until(is_compacted, 120, "a segment on every witness")
     network.wait_for_repair()
     network.wipe_nodes(hosts[0], *network.coordinator_names)
     assert network.resolve_tracer(tracer, network.outbound_names[1]) == 200

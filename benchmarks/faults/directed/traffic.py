@@ -1,28 +1,32 @@
 """P3, counted by nftables over both coordinators, from a round's opening until long before the next."""
 
+import json
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, contextmanager
+from contextlib import contextmanager
 
 from benchmarks.faults.directed import register_schedule
 from benchmarks.faults.directed.network import TIMEOUT_S
-from peermoe.testing.checker.byte_counter import open_byte_counter
+from peermoe.testing.checker.byte_counter import run_nft
 from tests.support.commands import wait_until
 
-DURATION_S = 35
+DURATION_S = 50
 # Small experts make the allowance small, so that DURATION_S is enough to exhaust it.
 LONG_ROUND = {"interval_s": 3600, "row_count": 16}
 
 
 @contextmanager
 def count_server_bytes(network, result):
+    """Yield the deadline. A packet between the two coordinators counts once."""
     status = network.get_status()
-    with ExitStack() as stack:
-        nodes = [network.nodes[name] for name in network.coordinator_names]
-        counters = [stack.enter_context(open_byte_counter(node)) for node in nodes]
-        yield time.monotonic() + DURATION_S
-        # The meter has what passed before the counters existed, the start of the process included.
-        byte_count = status["server_bytes"] + sum(get_count() for get_count in counters)
+    addresses = ", ".join(network.nodes[name].address for name in network.coordinator_names)
+    rules = [f"ip {side} {{ {addresses} }} counter name server accept" for side in ("saddr", "daddr")]
+    chain = ["chain input {", "type filter hook input priority 100", *rules, "}"]
+    run_nft("-f", "-", script="\n".join(["table ip count {", "counter server {}", *chain, "}"]))
+    yield time.monotonic() + DURATION_S
+    objects = json.loads(run_nft("--json", "list", "counter", "ip", "count", "server"))["nftables"]
+    # The meter has the round itself, which closed before the counter existed.
+    byte_count = status["server_bytes"] + objects[-1]["counter"]["bytes"]
     result["server_share"] = share = round(byte_count / status["full_model_exchange_bytes"], 4)
     network.expect(share < 0.1, f"P3: {byte_count} server bytes are {share:.1%} of a full-model exchange")
 
@@ -93,3 +97,14 @@ def wipe_clinics_in_loop(network):
     """Outbound clinics and one witness host restart with empty disks, and so without their dial debt."""
     names = [*network.outbound_names, network.witness_host_names[0]]
     return restart_in_loop(network, lambda _: names, network.wipe_nodes)
+
+
+@register_schedule(**LONG_ROUND)
+def restart_clinics_in_loop(network):
+    """Every clinic and witness restarts in a loop, and keeps its disk."""
+
+    def restart_nodes(*names):
+        network.kill_nodes(*names)
+        network.start_nodes(*names)
+
+    return restart_in_loop(network, lambda _: network.clinic_names, restart_nodes)
