@@ -16,17 +16,29 @@ LONG_ROUND = {"interval_s": 3600, "row_count": 16}
 
 
 @contextmanager
-def count_server_bytes(network, result):
-    """Yield the deadline. A packet between the two coordinators counts once."""
-    status = network.get_status()
+def open_server_counter(network):
+    """Yield a function that returns the coordinators' IP bytes. A packet between the two counts once."""
     addresses = ", ".join(network.nodes[name].address for name in network.coordinator_names)
     rules = [f"ip {side} {{ {addresses} }} counter name server accept" for side in ("saddr", "daddr")]
     chain = ["chain input {", "type filter hook input priority 100", *rules, "}"]
     run_nft("-f", "-", script="\n".join(["table ip count {", "counter server {}", *chain, "}"]))
-    yield time.monotonic() + DURATION_S
-    objects = json.loads(run_nft("--json", "list", "counter", "ip", "count", "server"))["nftables"]
-    # The meter has the round itself, which closed before the counter existed.
-    byte_count = status["server_bytes"] + objects[-1]["counter"]["bytes"]
+
+    def get_byte_count():
+        objects = json.loads(run_nft("--json", "list", "counter", "ip", "count", "server"))["nftables"]
+        return objects[-1]["counter"]["bytes"]
+
+    yield get_byte_count
+    run_nft("delete", "table", "ip", "count")
+
+
+@contextmanager
+def count_server_bytes(network, result):
+    """Yield the deadline of the fault, and check the allowance after it."""
+    status = network.get_status()
+    with open_server_counter(network) as get_byte_count:
+        yield time.monotonic() + DURATION_S
+        # The meter has the round itself, which closed before the counter existed.
+        byte_count = status["server_bytes"] + get_byte_count()
     result["server_share"] = share = round(byte_count / status["full_model_exchange_bytes"], 4)
     network.expect(share < 0.1, f"P3: {byte_count} server bytes are {share:.1%} of a full-model exchange")
 
@@ -93,10 +105,14 @@ def wipe_standby_in_loop(network):
 
 
 @register_schedule(**LONG_ROUND)
-def wipe_clinics_in_loop(network):
-    """Outbound clinics and one witness host restart with empty disks, and so without their dial debt."""
-    names = [*network.outbound_names, network.witness_host_names[0]]
-    return restart_in_loop(network, lambda _: names, network.wipe_nodes)
+def measure_empty_starts(network):
+    """An empty disk has no dial debt, so nothing bounds these starts. This only measures their cost."""
+    names, repeat_count = [*network.outbound_names, network.witness_host_names[0]], 6
+    with open_server_counter(network) as get_byte_count:
+        for _ in range(repeat_count):
+            network.wipe_nodes(*names)
+            network.wait_for_catch_up(*names)
+        return {"bytes_per_start": get_byte_count() // (repeat_count * len(names))}
 
 
 @register_schedule(**LONG_ROUND)
