@@ -88,6 +88,22 @@ def cut_coordinator_one_way(network):
 
 
 @register_schedule()
+def read_ledger_of_replaced_coordinator(network):
+    """A coordinator that hears no witness must not go on saying that the ledger ends before a receipt."""
+    old_name, new_name = network.get_active_name(), network.get_standby_name()
+    with network.block_packets(network.clinic_names, [old_name]):
+        wait_for_takeover(network, new_name)
+        sequence = network.save_tracer(network.outbound_names[0], 17).receipt["sequence"]
+        started_at = time.monotonic()
+        wait_until(
+            lambda: network.call_node(old_name, "GET", f"/v1/ledger?after={sequence - 1}")[0] == 503,
+            15,
+            f"503 from {old_name}, which lacks record {sequence}",
+        )
+        return {"stale_s": round(time.monotonic() - started_at, 1)}
+
+
+@register_schedule()
 def split_witnesses_between_coordinators(network):
     """Each coordinator reaches another subset of the witnesses, first 3 and 4, then 2 and 5."""
     active_name, standby_name = network.get_active_name(), network.get_standby_name()

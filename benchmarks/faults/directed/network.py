@@ -139,10 +139,12 @@ class Network(LocalCluster):
 
     def try_coordinator(self, method, path, body=None, timeout_s=2):
         """Return the first definite answer of any coordinator, or None."""
-        for name in sorted(self.coordinator_names, key=lambda name: name != self.active_name):
+        first_name = self.active_name
+        for name in sorted(self.coordinator_names, key=lambda name: name != first_name):
             status, answer = self.call_node(name, method, path, body, timeout_s)
             if status not in (0, 503):
-                self.active_name = name
+                # Another thread may have learnt of a takeover meanwhile.
+                self.active_name = self.active_name if name == first_name else name
                 return status, answer
         return None
 
