@@ -50,3 +50,17 @@ lineages sealed together. A cheaper Hello is the next step.
 
 A kill resets the connections, so its cost is recovery's six round trips. A freeze adds the probe and the grace. A cold
 start reads and replays the tail in 0.5 s at 1,200 clinics, which is what the warm state saves by itself.
+
+## A replaced coordinator's stale reads
+
+The independent check at 40 clinics reported 158 violations from one cause. A coordinator that was cut off and replaced answered
+`/v1/ledger` with an empty page for 3.4 s, while clinics returned receipts for later records. No data was lost, but the answer was wrong.
+
+| Option | Verdict |
+|---|---|
+| A read index: ask a majority before each empty page | Exact, but 2 kB a read. A client that polls once a second would use up a small network's allowance within minutes. |
+| Answer only while a majority was heard within the lease's terms | Chosen. It costs no bytes, but the witnesses must now probe whenever a standby is configured, not only while it is connected. |
+
+Unlike the epochs, this rule relies on time. A reset that only the witnesses see ends the lease at once, and leaves a window of one
+probe interval and a grace in which the end is stale. The records themselves are always a committed prefix. Commands now choose
+the coordinator with the highest epoch. The same schedule then had no violation.

@@ -52,6 +52,23 @@ def test_paused_coordinator_wakes_after_a_takeover(start_tracer_cluster):
     assert cluster.get_head(expert)["version"] == 4
 
 
+def test_partitioned_coordinator_reports_no_end_of_the_ledger(start_tracer_cluster):
+    cluster = start_tracer_cluster("--standbys", 1, outbound_count=1)
+    author, expert = cluster.outbound_names[0], cluster.allocate_expert()
+    cluster.commit_version(author, expert)
+    cluster.partition_node(COORDINATOR)
+    cluster.coordinator = STANDBY
+    cluster.wait_for_clinics()
+    cluster.save_contribution(author, expert)
+
+    path = f"/v1/ledger?after={cluster.list_records()[-1]['sequence'] - 1}"
+    assert cluster.send_request(STANDBY, "GET", path).parse_json()["records"]
+    response = cluster.send_request(COORDINATOR, "GET", path)
+    assert (response.status, response.parse_json()["error"]) == (503, "ledger_unavailable")
+    status = run_peermoe("status", "--json", "--cluster", cluster.state_directory / "cluster.json")
+    assert json.loads(status.stdout)["status"]["epoch"] == cluster.get_status()["epoch"]
+
+
 def test_launcher_follows_the_active_coordinator(tmp_path):
     faults = [
         {"at_s": 1.5, "action": "kill", "target": "server", "duration_s": 1},

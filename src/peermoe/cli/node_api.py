@@ -78,12 +78,14 @@ def create_api(config: ClinicConfig | CoordinatorConfig) -> NodeApi:
 
 
 def _find_active(servers: list[NodeApi]) -> NodeApi:
-    """If none is active, the first one's answer to the actual request says why."""
-    for server in servers if len(servers) > 1 else ():
+    """A replaced coordinator that is cut off still answers, with a lower epoch. If none is active, the first
+    one's answer to the actual request says why."""
+    epochs = [0] * len(servers)
+    for index, server in enumerate(servers) if len(servers) > 1 else ():
         with suppress(RefusalError):
-            server.send_request("GET", "/v1/status", timeout_s=_STANDBY_TIMEOUT_S)
-            return server
-    return servers[0]
+            status = server.request_json("GET", "/v1/status?confirm=false", timeout_s=_STANDBY_TIMEOUT_S)
+            epochs[index] = status["epoch"]
+    return servers[epochs.index(max(epochs))]
 
 
 def find_node(config: Path | None, cluster: Path | None, clinic: str | None = None) -> NodeApi:

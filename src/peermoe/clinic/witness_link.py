@@ -91,8 +91,8 @@ class WitnessLink:
         self._release_lease(connection)
 
     def _get_probe_interval(self, connection: Connection) -> float:
-        """Only the lease holder is probed at its stated rate, and only while a standby could take over."""
-        is_watched = connection is self._holder and len(self._addresses) > 1
+        """Only the lease holder is probed at its stated rate, and only in a network with standbys."""
+        is_watched = connection is self._holder and len(self._ranked_addresses) > 1
         return self._terms.get(connection, _INITIAL_TERMS).probe_after_s if is_watched else math.inf
 
     def _handle_liveness(self, connection: Connection, is_live: bool) -> None:
@@ -128,6 +128,7 @@ class WitnessLink:
                 self._addresses[holder] if holder and holder is not connection else None,
                 holder is connection,
                 len(candidates.intersection(self._ranked_addresses[: self._ranked_addresses.index(address)])),
+                len(self._ranked_addresses) > 1,
             )
             if view != self._sent_views.get(connection):
                 self._sent_views[connection] = view

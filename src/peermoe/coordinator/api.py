@@ -98,6 +98,8 @@ class CoordinatorApi:
         after = decode_query(request, _Page).after
         self._service.get_core()
         records = await self._service.archive.read_records(after, _PAGE_BYTES)
+        if not records:
+            await self._service.ledger.confirm_lease()
         return create_json_response({"records": [format_record(*pair) for pair in records]})
 
     @Operation(
@@ -112,6 +114,8 @@ class CoordinatorApi:
         after = decode_query(request, _Page).after
         self._service.get_core()
         batches = await self._service.archive.read_batches(after + 1, 4 * _PAGE_BYTES)
+        if not batches:
+            await self._service.ledger.confirm_lease()
         return web.Response(body=msgspec.msgpack.encode(batches), content_type="application/msgpack")
 
     @Operation("Timings of recent rounds", (Scope.MONITOR,), query=_RoundQuery, is_polled=True)

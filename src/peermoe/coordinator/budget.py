@@ -59,7 +59,7 @@ class Budget(NamedTuple):
     # These two are for each clinic.
     credit_bytes: int
     max_debt_bytes: int
-    # Of each witness in a period, while a standby is connected.
+    # Of each witness in a period, in a network with standbys.
     lease_probe_count: float
     # An allowance lasts until a round closes, or else this long.
     period_s: float

@@ -8,11 +8,13 @@ import secrets
 import time
 from collections.abc import Callable
 from functools import partial
+from typing import Any
 
 import msgspec
 
 from peermoe.coordinator.archive import Archive, NumberedRecords
 from peermoe.coordinator.replica import Replica
+from peermoe.durations import STALL_S
 from peermoe.errors import FencedError, RefusalError
 from peermoe.ledger.batch import BATCH_OVERHEAD_BYTES, Batch, compress_content, encode_payload
 from peermoe.ledger.lease import LeaseView, LeaseVotes
@@ -21,7 +23,7 @@ from peermoe.ledger.recovery import Recovery, count_majority
 from peermoe.ledger.replication import Replication
 from peermoe.ledger.state import LedgerState
 from peermoe.ledger.witness import ReadBatches, ReleaseLease, RenewLease, WitnessReply
-from peermoe.runtime.tasks import Signal, TaskOwner, discard_futures
+from peermoe.runtime.tasks import Signal, TaskOwner
 from peermoe.transport.connection import Connection
 from peermoe.transport.endpoint import Endpoint
 
@@ -101,12 +103,12 @@ class LedgerDriver:
         name = connection.identity.name
         if name not in self._witnesses:
             raise RefusalError("forbidden", f"{name} is not one of this network's witnesses")
-        self._votes.views[name] = msgspec.msgpack.decode(body, type=LeaseView)
+        self._votes.set_view(name, msgspec.msgpack.decode(body, type=LeaseView))
         self.changed.notify_waiters()
         if (previous := self.connections.get(name)) is connection:
             return
         if self._terms:
-            _send_lease_request(connection, self._terms)
+            self._send_lease_request(connection, self._terms)
         if previous:
             previous.abort()
         self.connections[name] = connection
@@ -148,7 +150,20 @@ class LedgerDriver:
         if terms != self._terms:
             self._terms = terms
             for connection in self.connections.values():
-                _send_lease_request(connection, terms)
+                self._send_lease_request(connection, terms)
+
+    async def confirm_lease(self) -> None:
+        """Raise RefusalError if a standby may have taken over unnoticed. It sends nothing."""
+
+        def is_exclusive() -> bool:
+            now = asyncio.get_running_loop().time()
+            return self._votes.is_exclusive(
+                {name: now - other.lease.last_received_at for name, other in self.connections.items()}
+            )
+
+        # The wait covers probes that are only delayed by load.
+        if not await self.changed.wait_until(is_exclusive, STALL_S):
+            raise RefusalError("ledger_unavailable", f"a standby may have taken over; {self.describe_wait()}")
 
     def list_committed(self, after_index: int, after_hash: bytes) -> tuple[list[Batch], bool]:
         assert isinstance(self._machine, Replication)
@@ -240,7 +255,16 @@ class LedgerDriver:
         if self._terms or any(view.is_held for view in self._votes.views.values()):
             self._terms = None
             for connection in self.connections.values():
-                _send_lease_request(connection, ReleaseLease())
+                self._send_lease_request(connection, ReleaseLease())
+
+    def _send_lease_request(self, connection: Connection, request: RenewLease | ReleaseLease) -> None:
+        def handle_reply(call: asyncio.Future[Any]) -> None:
+            if not call.cancelled() and not call.exception() and isinstance(request, RenewLease):
+                self._votes.terms[connection.identity.name] = request
+                self.changed.notify_waiters()
+
+        if not connection.closed.done():
+            connection.start_call(request, is_watched=False).add_done_callback(handle_reply)
 
     def _append_batch(
         self, replication: Replication, payload: bytes, last_sequence: int, is_snapshot: bool = False
@@ -302,10 +326,3 @@ class LedgerDriver:
             (self._non_voters.discard if reply.is_voter else self._non_voters.add)(name)
             machine.handle_reply(name, request, reply)
             self.changed.notify_waiters()
-
-
-def _send_lease_request(connection: Connection, request: RenewLease | ReleaseLease) -> None:
-    if not connection.closed.done():
-        connection.start_call(request, is_watched=False).add_done_callback(
-            lambda call: discard_futures([call])
-        )

@@ -7,6 +7,7 @@ answers probes. It only prevents needless takeovers: epochs keep the ledger safe
 import math
 import statistics
 from collections import Counter, deque
+from collections.abc import Mapping
 
 import msgspec
 
@@ -32,12 +33,31 @@ class LeaseView(msgspec.Struct, frozen=True):
     is_held: bool = False
     # How many connected coordinators precede this one in the witness's configuration.
     rank: int = 0
+    # Whether that configuration names several coordinators. Only then does the witness probe the holder.
+    has_standbys: bool = False
 
 
 class LeaseVotes:
     def __init__(self, witness_count: int) -> None:
         self.views: dict[str, LeaseView] = {}
+        # The terms that each witness has acknowledged last.
+        self.terms: dict[str, RenewLease] = {}
+        # Stays true after the witnesses that reported it have disconnected.
+        self.has_standbys = False
         self._majority = count_majority(witness_count)
+
+    def set_view(self, witness: str, view: LeaseView) -> None:
+        self.views[witness] = view
+        self.has_standbys |= view.has_standbys
+
+    def is_exclusive(self, silences_s: Mapping[str, float]) -> bool:
+        """Whether no standby can have taken over, given the seconds since each witness was last heard."""
+        held_count = sum(
+            self.views[name].is_held and silences_s[name] < terms.probe_after_s + terms.grace_s
+            for name, terms in self.terms.items()
+            if name in self.views
+        )
+        return not self.has_standbys or held_count >= self._majority
 
     @property
     def is_vacant(self) -> bool:
