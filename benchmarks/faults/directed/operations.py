@@ -1,6 +1,8 @@
 """Rollback, releases, revocation and outliers, together with faults."""
 
+import http.client
 import time
+from contextlib import suppress
 
 import numpy as np
 import safetensors.numpy
@@ -114,23 +116,61 @@ def revoke_and_leave_with_pending_contributions(network):
     assert merged == {kept, leaving}, merged
 
 
+@register_schedule(**MATCHING)
+def revoke_whole_cohort(network):
+    """A lineage whose members are all revoked merges the contributions that were kept, and then closes."""
+    first, second = network.outbound_names
+    wait_for_cohorts(network, [first, second], 0)
+    lineage = network.read_base(first, 0)["lineage"]
+    network.revoked_names |= {first, second}
+    network.call_coordinator("POST", "/v1/revocations", {"name": first, "keep_contributions": True})
+    network.call_coordinator("POST", "/v1/revocations", {"name": second})
+    network.wipe_nodes(network.get_active_name())
+    wait_until(lambda: network.list_records("lineage_closed", lineage=lineage), TIMEOUT_S, "lineage_closed")
+
+
+def submit_constant(network, clinic, expert, version, value, example_count):
+    base = network.read_base(clinic, expert, version)
+    query = f"base_version={version}&base_digest={base['digest']}&example_count={example_count}"
+    delta = np.full((network.row_count, model.COLUMN_COUNT), value, np.float32)
+    body = safetensors.numpy.save({TENSOR_NAME: delta})
+    return network.call_node(clinic, "POST", f"/v1/experts/{expert}/contributions?{query}", body)[0]
+
+
 @register_schedule()
 def submit_outliers(network):
-    """1e12 is refused, and the largest accepted deltas move an expert no further than ordinary merges do."""
-    author, shape = network.outbound_names[0], (network.row_count, model.COLUMN_COUNT)
-    # No tracer rule covers this expert.
-    expert = model.USED_EXPERT_COUNT
+    """1e12 is refused, the largest accepted deltas are clipped, and a tiny one does not clip its partner."""
+    author, other = network.outbound_names
+    # No tracer rule covers these experts.
+    expert, paired_expert = model.USED_EXPERT_COUNT, model.USED_EXPERT_COUNT + 1
     network.wait_for_rounds(2)
+    network.pause_training()
+    assert submit_constant(network, author, paired_expert, 0, 1e-12, 40) == 201
+    assert submit_constant(network, other, paired_expert, 0, 2e-4, 40) == 201
+    network.resume_training()
     initial = network.read_weights(author, expert)[2]
     for version, (value, expected_status) in enumerate([(255, 201), (254, 201), (253, 201), (1e12, 422)]):
-        base = network.read_base(author, expert, version)
-        query = f"base_version={version}&base_digest={base['digest']}&example_count={10**9}"
-        path = f"/v1/experts/{expert}/contributions?{query}"
-        body = safetensors.numpy.save({TENSOR_NAME: np.full(shape, value, np.float32)})
-        assert network.call_node(author, "POST", path, body)[0] == expected_status
+        assert submit_constant(network, author, expert, version, value, 10**9) == expected_status
     distance = float(np.linalg.norm(network.read_weights(author, expert, 3)[2] - initial))
-    trainer_norm = max(
-        record["norm"] for record in network.list_records("contribution_saved", is_external=False)
-    )
+    saves = network.list_records("contribution_saved", is_external=False)
+    trainer_norm = max(record["norm"] for record in saves)
     network.expect(distance < 3 * 4 * trainer_norm, f"three outliers moved the expert by {distance}")
-    return {"distance_in_trainer_norms": round(distance / trainer_norm, 2)}
+    (merge,) = network.list_records("version_committed", expert=paired_expert)
+    coefficient = min(entry["coefficient"] for entry in merge["contributions"])
+    network.expect(coefficient > 0.1, f"a tiny delta reduced a coefficient to {coefficient}")
+    return {"distance_in_trainer_norms": round(distance / trainer_norm, 2), "coefficient": coefficient}
+
+
+@register_schedule()
+def abandon_requests(network):
+    """Clients disconnect at every stage of saves, reads, exports and rollbacks."""
+    for index in range(120):
+        timeout_s, clinic = 0.001 * (1 + index % 20), network.clinic_names[index % 8]
+        network.submit_tracer(network.create_tracer(17, network.read_base(clinic, 17)), clinic, timeout_s)
+        for path in ("/v1/experts/1/weights?min_version=9999", "/v1/model?scope=shared"):
+            with suppress(OSError, http.client.HTTPException):
+                network.send_request(clinic, "GET", path, timeout_s=timeout_s)
+        network.try_coordinator("GET", "/v1/status", timeout_s=timeout_s)
+        if index % 21 == 20:
+            body = {"round": network.get_status()["round"] - 1}
+            network.call_node(network.active_name, "POST", "/v1/rollbacks", body, timeout_s)

@@ -14,6 +14,8 @@ from peermoe.testing.checker.report import Report
 from tests.support.commands import wait_until
 
 _MAX_SHARED_DELTA = 2.0**-10
+# No schedule contributes to it.
+_FINAL_EXPERT = 15
 
 
 def check_promises(network):
@@ -36,6 +38,8 @@ def check_promises(network):
     )
     network.pause_training()
     network.wait_for_repair()
+    # Everything else is merged by now, so only this lets the holders' rule see a contribution.
+    network.save_tracer(clinics[-1], _FINAL_EXPERT)
     ledger = _replay_ledger(network)
     for violation in ledger.report.violations:
         network.expect(False, f"{violation.rule}: {violation.message}")
