@@ -53,3 +53,50 @@ exception is the download that the trainer's thread requests, which ends with th
 - A witness checks its whole database at each start, so its start time grows with the history.
 - The coordinator checks only its copy's tail at start. Damage elsewhere stops it when a write meets it, with a message
   that says to delete the copy.
+
+## Second review: names, comments and structure
+
+After low-rank updates, failover, the local model and the new transport were added, the node packages (`coordinator`, `clinic`,
+`blobs`, `serving`, `transport`, `ledger`) were read in full, and the names and comments of the other packages. `vulture` listed unused
+code, and a search for runs of six equal lines listed repeated code. The criteria were: a function is named by a verb and a noun, in
+technical terms; a comment states its reason in full; a file has one job; each piece of logic stands once. The reading found no
+fault in behaviour.
+
+| Finding | Change |
+|---|---|
+| Metaphors and vague names: `floors`, `_dismiss_stragglers`, `_judge_probed`, `_hasten_downloads`, `excused`, `horizon`, `room_bytes`, `victim` in the fault tests, and `list_live`, `list_held` and others without a noun. | They are `min_versions`, `_stop_awaiting_stragglers`, `_check_probed_leases` and so on. |
+| `Label` named a served version, although a label is a class of notes everywhere else. | It is `VersionId`. |
+| Two constants named `_RATIO` were durations: bits per bit/s. | They end in `_S`. |
+| About 80 comments were riddles, or said "this long" above an expression, after their duration constant had been removed. | They name the value and the reason. |
+| `Connection.redeliver_notification` and `Endpoint.is_isolated` had no caller. | Deleted. |
+| The bytes in a megabit stood five times; the blob header, the control priority, the largest example count, the test for a run's last round and the test for held initial weights twice each. | Each stands once. |
+| `cluster up` and `benchmark round` repeated eight options, and `predict` and `evaluate` six. Typer has no option groups. | `expand_option_groups` shows a dataclass's fields as options. The help is unchanged to the byte. |
+| `LocalModel` also reported versions and retried downloads. The HTTP server also decoded requests for the enrolment listener. | `serving/reporting.py`, `serving/retries.py` and `transport/api_content.py`. |
+| Deployed nodes imported their exit codes from `testing`. | They are in `runtime`. |
+| A local cluster's `network.json` had no format version. | It has one. A file without the field is version 1. |
+
+The docs were then read against the code, and against those of 0.1.0:
+
+| Finding | Change |
+|---|---|
+| The privacy page said that a member can fetch any blob by its digest, and that a download shows what was just predicted. Neither is true now. It omitted the note count, the export time and five masked tensors, which do leave a clinic. | Corrected. |
+| The API page gave 10^12 as a delta's limit, where the root mean square of 256 applies first. | Corrected. |
+| The runbook prescribed a rolling upgrade, and the changelog a full stop. | The runbook has both cases. |
+| The command reference omitted the options of `init`, `invite`, `demo` and `check`. | It has every option. |
+| The changelog mixed breaks with features, and omitted the new ledger records, the aggregator's interface, the moved packages and the renamed benchmarks. | Each break has a row with its step. |
+| The simulator example in the docs of 0.1.0 passed `routed_expert_count`, which had been removed. | The option is back. |
+
+One suspicion was wrong: that the larger control traffic would make the allowance refuse networks that 0.1.0 ran. On a grid of 3 to 1,200
+clinics, intervals of up to 6 hours and experts of 1 KB to 1 MB, only synthetic experts under 4 KB at 1,200 clinics are newly refused.
+
+Left as it is:
+
+- The remaining runs of equal lines are import lists, parameter lists, and the signature that every model's `create_spec` shares.
+- `UpdateCodec.decode_sum` and `write_model_file` have callers only in tests. Each is the inverse or the plain form of a function beside it.
+- `Connection` can still answer a plain call with bulk data, which no node requests. Without that path such a call would hang.
+- The rule `below_floor` keeps its name, because `peermoe check` prints it. So do `debt`, `credit` and `settlement` in the byte allowance,
+  which are the terms of token buckets and flow control.
+- Of a clinic's parts only the author and the refresh planner are free of I/O; `RoundRunner` is a coroutine. The learning simulator
+  still repeats a round's steps instead of driving the cores.
+- `core/merges.py`, `ledger/state.py`, `transport/connection.py` and `serving/local_model.py` have about 400 lines, but one job each.
+- `cli` imports the cluster manifest from `testing` for `--cluster`.
