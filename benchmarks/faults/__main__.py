@@ -18,7 +18,7 @@ from typing import Final
 
 from benchmarks.faults.check import check_cluster
 from benchmarks.faults.host import run_host
-from benchmarks.faults.plan import Deployment, write_bundle
+from benchmarks.faults.plan import Deployment, load_plan, write_bundle
 from benchmarks.faults.rules import check_host_outputs
 from peermoe.cli.check import print_report
 from peermoe.cli.options import parse_model_overrides
@@ -68,14 +68,14 @@ def _run_command(options: argparse.Namespace) -> Report | None:
         if writer.exitcode:
             sys.exit(writer.exitcode)
         return None if hosts else _run_locally(options)
+    if options.command == "collect":
+        check_host_outputs(options.output, load_plan(options.bundle), report := Report())
+        return report
     deployment = Deployment(options.bundle, getattr(options, "state", Path()), options.output)
     if options.command == "host":
         run_host(deployment, options.host, options.start_at, options.count_bytes)
         return None
-    if options.command == "check":
-        return check_cluster(deployment, options.start_at)
-    check_host_outputs(options.output, deployment.plan, report := Report())
-    return report
+    return check_cluster(deployment, options.start_at)
 
 
 def _parse_path(text: str) -> Path:

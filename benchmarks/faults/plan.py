@@ -68,11 +68,15 @@ def write_bundle(
     return plan
 
 
+def load_plan(bundle: Path) -> Plan:
+    return msgspec.json.decode(read_file(bundle / _PLAN_NAME), type=Plan)
+
+
 class Deployment:
     """One machine's view of the plan. Only `state_directory` has to survive a power loss."""
 
     def __init__(self, bundle: Path, state_directory: Path, output_directory: Path) -> None:
-        self.plan = plan = msgspec.json.decode(read_file(bundle / _PLAN_NAME), type=Plan)
+        self.plan = plan = load_plan(bundle)
         self.state_directory, self.output_directory = state_directory, output_directory
         self.data_directory = output_directory / "data"
         self._files = NetworkFiles(bundle / "network")
