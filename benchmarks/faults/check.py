@@ -90,6 +90,10 @@ def check_cluster(deployment: Deployment, start_at: float) -> Report:
     report.counts.update(result["counts"])
     for violation in result["violations"]:
         report.add_violation(violation["rule"], violation["message"])
+    is_repaired = _wait_until(
+        lambda: (monitor.fetch_json("/v1/status") or {}).get("under_replicated_count") == 0
+    )
+    check_rule(report, "repair_finishes", is_repaired, "under_replicated_count stays above 0")
     with subprocess.Popen([*PEERMOE, "audit", "--cluster", str(cluster_path)]) as audit:
         monitor.update_ledger()
     check_rule(report, "audit_passes", audit.returncode == 0, audit.returncode)

@@ -34,6 +34,7 @@ from peermoe.testing.emulator.api_proxy import _copy_stream
 
 PAUSED_FRACTION: Final = 0.05
 _POLL_INTERVAL_S: Final = 0.25
+_FLEET_INTERVAL_S: Final = 1.0
 # Targets are selected this long before a fault, so that every machine sees the roles from before it.
 _SELECTION_LEAD_S: Final = 3.0
 _COPY_AGE_S: Final = 8.0
@@ -78,14 +79,17 @@ class _HostInjector(FaultInjector):
             await asyncio.sleep(_POLL_INTERVAL_S)
         return active
 
+    async def _fetch_fleet(self) -> FleetView:
+        while not (
+            body := await self._client._send_request("GET", (await self._find_active())[0], "/v1/fleet")
+        ):
+            await asyncio.sleep(_POLL_INTERVAL_S)
+        return msgspec.json.decode(body, type=FleetView)
+
     async def _rank_targets(self, role: str, seed: float, names: list[str]) -> list[str]:
         if role == "server":
             return [(await self._find_active())[0].name]
-        body = None
-        while role.endswith("holder") and not body:
-            body = await self._client._send_request("GET", (await self._find_active())[0], "/v1/fleet")
-        empty = FleetView(clinics=[], lineages=[], under_replicated=[], problem_counts={})
-        fleet = msgspec.json.decode(body, type=FleetView) if body else empty
+        fleet = await self._fetch_fleet() if role.endswith("holder") else None
         return schedule.rank_clinics(self._plan, role, fleet, seed, set(names))
 
     async def _inject_role_fault(self, fault: schedule.RoleFault) -> None:
@@ -115,12 +119,14 @@ class _HostInjector(FaultInjector):
             await self._apply_fault(msgspec.convert({"at_s": 0, "target": name, **fields}, Fault), 0, Path())
 
     async def _wait_for_repair(self) -> None:
-        """Wait for the documented condition under which the next clinic's disk may be lost."""
-        while True:
-            body = await self._client._send_request("GET", (await self._find_active())[0], "/v1/status")
-            if body and not msgspec.json.decode(body, type=Status).under_replicated_count:
-                return
-            await asyncio.sleep(_POLL_INTERVAL_S)
+        """Wait until each blob has had two live holders since this call, so the last disk loss is repaired.
+
+        Among 1,000 clinics of which 5% are paused, the blobs seldom all have two at the same moment.
+        """
+        subjects = set((await self._fetch_fleet()).under_replicated)
+        while subjects:
+            await asyncio.sleep(_FLEET_INTERVAL_S)
+            subjects &= set((await self._fetch_fleet()).under_replicated)
 
     async def _inject_disk_loss(self, loss: schedule.DiskLoss) -> None:
         await self._sleep_until(loss.at_s)
@@ -138,11 +144,11 @@ class _HostInjector(FaultInjector):
                             await asyncio.to_thread(wait_for_pause, pid or 0)
                             state_directory = Path(self._nodes[name].state_directory)
                             await asyncio.to_thread(_copy_state_durably, state_directory, copy_directory)
+                if not is_server:
+                    await self._wait_for_repair()
                 await self._sleep_until(loss.at_s + _COPY_AGE_S)
                 while self._supervisor.find_pid(name) is None:
                     await asyncio.sleep(_POLL_INTERVAL_S)
-                if not is_server:
-                    await self._wait_for_repair()
         except TimeoutError:
             self.write_event("skipped", action=loss.action, role=loss.role)
             return

@@ -90,17 +90,19 @@ def generate_disk_losses(plan: Plan) -> Iterator[DiskLoss]:
             yield DiskLoss(at_s, server_action, "server", plan.hosts[name], 0)
 
 
-def rank_clinics(plan: Plan, role: str, fleet: FleetView, seed: float, names: Collection[str]) -> list[str]:
+def rank_clinics(
+    plan: Plan, role: str, fleet: FleetView | None, seed: float, names: Collection[str]
+) -> list[str]:
     """Order `names` so that those in `role` come first, with the holders of one head adjacent."""
     generator = random.Random(seed)
     ranked = generator.sample(sorted(plan.links), len(plan.links))
     if role == "witness":
         ranked.sort(key=lambda name: name not in plan.witnesses)
-    elif role == "holder":
+    elif fleet and role == "holder":
         busiest = sorted(fleet.clinics, key=lambda clinic: -clinic.held_blob_count)[: len(ranked) // 25 + 2]
         busiest_names = {clinic.name for clinic in busiest}
         ranked.sort(key=lambda name: name not in busiest_names)
-    elif role == "head_holder":
+    elif fleet and role == "head_holder":
         # The order of one lineage does not depend on the others, which another machine may not have seen.
         lineages = sorted(fleet.lineages, key=lambda item: random.Random(f"{seed}/{item.lineage}").random())
         ranked = [*(name for item in lineages for name in item.holders), *ranked]
