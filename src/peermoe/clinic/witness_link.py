@@ -128,7 +128,7 @@ class WitnessLink:
                 self._addresses[holder] if holder and holder is not connection else None,
                 holder is connection,
                 len(candidates.intersection(self._ranked_addresses[: self._ranked_addresses.index(address)])),
-                len(self._ranked_addresses) > 1,
+                len(self._ranked_addresses) - 1,
             )
             if view != self._sent_views.get(connection):
                 self._sent_views[connection] = view

@@ -38,7 +38,10 @@ _MARGIN_SHARE = 0.03
 # Reconnections that still fit once other optional traffic has stopped.
 _SETTLEMENT_SHARE = 0.06
 # Reconnections that no coordinator has metered.
-_MAX_DEBT_SHARE = 0.3
+_MAX_DEBT_SHARE, _MAX_DEBT_SHARE_WITH_STANDBYS = 0.3, 0.45
+# Of `max_debt_bytes`: the limit itself, the debt that expires within a period, and the one connection that
+# may exceed the limit.
+_DEBT_RATIO = 3
 
 
 class Budget(NamedTuple):
@@ -63,6 +66,23 @@ class Budget(NamedTuple):
     lease_probe_count: float
     # An allowance lasts until a round closes, or else this long.
     period_s: float
+    # Clinics and witnesses each have a debt for every coordinator.
+    debtor_count: int
+    reserved_debt_bytes: int
+    min_aggregation_bytes: int
+
+    def reserve_for_standbys(self, standby_count: int) -> "Budget":
+        """What would not leave room for one shared aggregation is taken from the settlements instead."""
+        if not standby_count:
+            return self
+        debt_bytes = _DEBT_RATIO * self.debtor_count * (1 + standby_count) * self.max_debt_bytes
+        max_bytes = int(_MAX_DEBT_SHARE_WITH_STANDBYS * self.spare_bytes)
+        extra_bytes = min(debt_bytes, max_bytes) - self.reserved_debt_bytes
+        taken_bytes = min(extra_bytes, max(self.optional_bytes - self.min_aggregation_bytes, 0))
+        return self._replace(
+            optional_bytes=self.optional_bytes - taken_bytes,
+            settlement_bytes=self.settlement_bytes - (extra_bytes - taken_bytes),
+        )
 
 
 def compute_deadline(genesis: NetworkCreated, rounds: RoundConfig, slowest_uplink_mbps: float) -> float:
@@ -103,13 +123,12 @@ def compute_budget(
     full_idle_bytes = clinic_count * _PROBE_BYTES * period_s / _MIN_IDLE_PROBE_S
     full_rate_bytes = full_urgent_bytes + full_idle_bytes
     max_debt_bytes = compute_max_debt_bytes(genesis)
-    # Three times `max_debt_bytes` for each clinic: the limit itself, the debt that expires within a period,
-    # and the one connection that may exceed the limit.
-    debt_bytes = min(3 * clinic_count * max_debt_bytes, _MAX_DEBT_SHARE * spare)
+    debt_bytes = min(_DEBT_RATIO * clinic_count * max_debt_bytes, _MAX_DEBT_SHARE * spare)
     usable_bytes = (1 - 2 * _CREDIT_SHARE - _MARGIN_SHARE - _SETTLEMENT_SHARE) * spare - debt_bytes
+    min_aggregation_bytes = int(_MIN_SHARED_TRANSFER_COUNT * layout.shared.file_size)
     # In the smallest networks, probes slow down to make room for one masked aggregation.
     left_bytes = max(
-        usable_bytes - _MIN_SHARED_TRANSFER_COUNT * layout.shared.file_size,
+        usable_bytes - min_aggregation_bytes,
         _MIN_PROBE_SHARE * spare,
         2 * full_rate_bytes * _MIN_IDLE_PROBE_S / _MAX_IDLE_PROBE_S,
     )
@@ -135,6 +154,9 @@ def compute_budget(
         max_debt_bytes=max_debt_bytes,
         lease_probe_count=_LEASE_SHARE * spare / _PROBE_BYTES / max(len(genesis.witnesses), 1),
         period_s=interval_s + 2 * deadline_s,
+        debtor_count=clinic_count + len(genesis.witnesses),
+        reserved_debt_bytes=int(debt_bytes),
+        min_aggregation_bytes=min_aggregation_bytes,
     )
 
 

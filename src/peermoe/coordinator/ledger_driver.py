@@ -81,6 +81,10 @@ class LedgerDriver:
         """A failed rival left some witness with a higher promise, so only a new epoch can use it again."""
         return isinstance(self._machine, Replication) and self._machine.superseded_count > 0
 
+    @property
+    def standby_count(self) -> int:
+        return self._votes.standby_count
+
     def find_leader(self) -> str | None:
         """Return the active coordinator's address if this one is its standby."""
         return None if self._machine else self._votes.find_leader()

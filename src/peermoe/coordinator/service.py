@@ -5,10 +5,12 @@ import contextlib
 import logging
 import time
 from collections import deque
+from functools import partial
 
 from peermoe.config import CoordinatorConfig, split_address
 from peermoe.coordinator.allowance import Allowance
 from peermoe.coordinator.archive import Archive
+from peermoe.coordinator.budget import Budget
 from peermoe.coordinator.clinic_links import ClinicLinks
 from peermoe.coordinator.core import events
 from peermoe.coordinator.core.machine import CoordinatorMachine
@@ -153,7 +155,9 @@ class CoordinatorService:
             start_bytes = self.meter.count_bytes() if self.ledger.has_followed or self._taken_count else 0
             self._reported_bytes = start_bytes - self.ledger.used_allowance_bytes
             self._reported_cpu_s = time.process_time()
-            allowance = Allowance(view.get_budget, start_bytes, now, self.ledger.used_allowance_bytes)
+            allowance = Allowance(
+                partial(self._get_budget, view), start_bytes, now, self.ledger.used_allowance_bytes
+            )
             sessions = Sessions(
                 core, allowance, self.endpoint, epoch_tasks, self._worker, self._create_aggregator
             )
@@ -173,6 +177,9 @@ class CoordinatorService:
                 await epoch_tasks.cancel_tasks()
                 self._clinic_links.end_epoch()
             logger.warning("epoch %d has ended, because a witness has promised a higher one", state.epoch)
+
+    def _get_budget(self, view: CoreView) -> Budget:
+        return view.get_budget().reserve_for_standbys(self.ledger.standby_count)
 
     async def _stop_when_fenced(self, epoch_tasks: TaskOwner) -> None:
         await self.ledger.wait_until_fenced()

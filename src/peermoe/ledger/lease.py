@@ -33,8 +33,8 @@ class LeaseView(msgspec.Struct, frozen=True):
     is_held: bool = False
     # How many connected coordinators precede this one in the witness's configuration.
     rank: int = 0
-    # Whether that configuration names several coordinators. Only then does the witness probe the holder.
-    has_standbys: bool = False
+    # The other coordinators in that configuration. With none, the witness does not probe the holder.
+    standby_count: int = 0
 
 
 class LeaseVotes:
@@ -42,13 +42,13 @@ class LeaseVotes:
         self.views: dict[str, LeaseView] = {}
         # The terms that each witness has acknowledged last.
         self.terms: dict[str, RenewLease] = {}
-        # Stays true after the witnesses that reported it have disconnected.
-        self.has_standbys = False
+        # The highest reported, also after that witness has disconnected.
+        self.standby_count = 0
         self._majority = count_majority(witness_count)
 
     def set_view(self, witness: str, view: LeaseView) -> None:
         self.views[witness] = view
-        self.has_standbys |= view.has_standbys
+        self.standby_count = max(self.standby_count, view.standby_count)
 
     def is_exclusive(self, silences_s: Mapping[str, float]) -> bool:
         """Whether no standby can have taken over, given the seconds since each witness was last heard."""
@@ -57,7 +57,7 @@ class LeaseVotes:
             for name, terms in self.terms.items()
             if name in self.views
         )
-        return not self.has_standbys or held_count >= self._majority
+        return not self.standby_count or held_count >= self._majority
 
     @property
     def is_vacant(self) -> bool:
