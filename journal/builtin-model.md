@@ -73,3 +73,9 @@ last row above. It was tuned on seed 1, and the reported seeds were 102 to 104. 
 by then; neither influenced a setting.
 
 [quality-tuning.md](quality-tuning.md) continues from here, with other defaults and reported seeds.
+
+## Top-2 routing
+
+`routed_expert_count` was removed with the other unused options, and then restored: a stored top-2 network would have predicted differently, and the
+first release's own example sets it. A note now reads its second expert but trains only the first, which needs no second design matrix. With 24 clinics under
+`conflict`, after 20 rounds on one seed, top-2 scores 70.2% and top-1 70.4%.

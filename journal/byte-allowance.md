@@ -67,3 +67,8 @@ clinic now reports them. The limit's floor of 16 KB was not deducted from the bu
 **Reservation.** Rounds now measure 37 to 39 kB a clinic, with all 64 heads (8 and 60 clinics, 16 KB experts, no shared
 updates). The estimates are 10 KB a clinic, 2 KB a contribution, 4 KB a merge and 0.3 KB a head: 49 to 77 kB. Probes get at
 most 30% of the rest.
+
+**Standbys.** A directed schedule wiped two coordinators alternately, and counted the bytes of both machines: 9.4% and 10.08% at 8 clinics with 16 kB
+experts, and 10.16% with 8 kB. The budget reserved one debt a clinic, but clinics and witnesses have one for each coordinator. Dividing the limit among
+the addresses would have delayed the second failover of a small network. The coordinator now learns the number of standbys from the witnesses, and
+reserves their debts, up to 45% of the spare bytes. The schedule then used 6.8%.

@@ -61,3 +61,14 @@ def test_deadline_covers_the_slowest_upload_unless_configured():
 
 def test_one_tiny_declared_uplink_leaves_the_deadline_bounded():
     assert compute_deadline(create_genesis(), RoundConfig(interval_s=0), 1e-320) < 3700
+
+
+@pytest.mark.parametrize("standby_count", [1, 2])
+def test_debts_to_every_coordinator_fit_after_the_settlements(standby_count):
+    genesis = create_genesis(expert_count=64, expert_length=16_384)
+    budget = compute_budget(genesis, 24, 3600, 1800).reserve_for_standbys(standby_count)
+    debt_bytes = 3 * (24 + len(genesis.witnesses)) * (1 + standby_count) * budget.max_debt_bytes
+    assert budget.optional_bytes > 0
+    assert (
+        budget.optional_bytes + budget.settlement_bytes + budget.probe_bytes + debt_bytes < budget.spare_bytes
+    )

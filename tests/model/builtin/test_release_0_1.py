@@ -4,6 +4,7 @@ from pathlib import Path
 
 import msgspec
 import numpy as np
+import pytest
 
 from benchmarks.quality.datasets import generate_dataset
 from benchmarks.quality.federated import create_network, score_network
@@ -20,11 +21,18 @@ def create_weights(expert):
     return {name: create_uniform_array(shape, expert, name) / 4 for name, shape in shapes.items()}
 
 
-def test_the_same_weights_give_the_probabilities_that_the_release_gave():
-    trainer, shared = create_model(SPEC).create_trainer("clinic"), create_weights(SHARED)
+@pytest.mark.parametrize(
+    ("routed_expert_count", "expected"),
+    [
+        (1, [[0.1151, 0.1453, 0.2242, 0.3505, 0.1648], [0.0813, 0.208, 0.0815, 0.1886, 0.4407]]),
+        (2, [[0.1552, 0.1075, 0.1341, 0.4352, 0.168], [0.0529, 0.2752, 0.0518, 0.2415, 0.3786]]),
+    ],
+)
+def test_the_same_weights_give_the_probabilities_that_the_release_gave(routed_expert_count, expected):
+    spec = msgspec.structs.replace(SPEC, options={**SPEC.options, "routed_expert_count": routed_expert_count})
+    trainer, shared = create_model(spec).create_trainer("clinic"), create_weights(SHARED)
     batch = trainer.route_texts(["chest pain, no fever. HR 118", "rolled ankle"], shared)
     experts = {expert: create_weights(expert) for route in batch.experts for expert in route}
-    expected = [[0.1151, 0.1453, 0.2242, 0.3505, 0.1648], [0.0813, 0.208, 0.0815, 0.1886, 0.4407]]
     np.testing.assert_allclose(trainer.predict_batch(batch, shared, experts), expected, atol=1e-4)
 
 

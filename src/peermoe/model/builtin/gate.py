@@ -54,6 +54,13 @@ def route_notes(words: HashRows, shared: Tensors) -> Indices:
     return routes
 
 
+def find_second_routes(words: HashRows, shared: Tensors) -> Indices:
+    scores = compute_gate_inputs(words, shared) @ shared["prototypes"].T
+    scores[np.arange(len(scores)), scores.argmax(axis=1)] = 0
+    routes: Indices = scores.argmax(axis=1)
+    return routes
+
+
 def sum_by_route(values: Vector, routes: Indices) -> Vector:
     """Return the sum of the rows of `values` for each expert."""
     sums: Vector = (routes == np.arange(EXPERT_COUNT)[:, None]).astype(np.float32) @ values

@@ -47,7 +47,11 @@ def iterate_route_ranges(routes: Indices) -> Iterator[tuple[int, int, int]]:
 
 
 def compute_layer_logits(
-    terms: HashRows, routes: Indices, shared: Tensors, load_expert: ExpertLoader
+    terms: HashRows,
+    routes: Indices,
+    shared: Tensors,
+    load_expert: ExpertLoader,
+    second_routes: Indices | None = None,
 ) -> Vector:
     """Return the logits of each layer, of shape (3, labels, notes)."""
     general = load_expert(GENERAL_EXPERT)
@@ -59,6 +63,8 @@ def compute_layer_logits(
         logits[SHARED_LAYER][:, rows] = compute_shared_logits(chunk, shared)
         logits[GENERAL_LAYER][:, rows] = compute_expert_logits(chunk, general)
         logits[ROUTED_LAYER][:, rows] = _compute_routed_logits(chunk, routes[rows], general, load_expert)
+    if second_routes is not None:
+        logits[ROUTED_LAYER] += compute_layer_logits(terms, second_routes, shared, load_expert)[ROUTED_LAYER]
     return logits
 
 

@@ -2,7 +2,7 @@
 
 import zlib
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import cached_property
 from typing import Final
 
@@ -33,10 +33,16 @@ class RoutedNotes:
     # The terms of the text and of the measurements.
     terms: HashRows
     routes: Indices
+    # Only under top-2 routing.
+    second_routes: Indices | None = field(default=None, kw_only=True)
 
     @cached_property
     def experts(self) -> list[list[int]]:
-        return [[GENERAL_EXPERT, route] if route else [GENERAL_EXPERT] for route in self.routes.tolist()]
+        experts = [[GENERAL_EXPERT, route] if route else [GENERAL_EXPERT] for route in self.routes.tolist()]
+        if self.second_routes is not None:
+            for row in np.flatnonzero(self.second_routes).tolist():
+                experts[row].append(int(self.second_routes[row]))
+        return experts
 
 
 class Texts:
@@ -44,11 +50,18 @@ class Texts:
         self.count = len(texts)
         free_texts, self.measurements = split_measurements(texts, columns)
         self.features = extract_features(free_texts, options)
+        self._has_second_routes = options.routed_expert_count == 2
 
     def route_notes(self, shared: Tensors) -> RoutedNotes:
         terms = add_measurement_terms(self.features.terms, self.measurements, shared)
+        words = self.features.words
+        second_routes = gate.find_second_routes(words, shared) if self._has_second_routes else None
         return RoutedNotes(
-            self.features, self.measurements, terms, gate.route_notes(self.features.words, shared)
+            self.features,
+            self.measurements,
+            terms,
+            gate.route_notes(words, shared),
+            second_routes=second_routes,
         )
 
 

@@ -1,7 +1,7 @@
 """The built-in model's options and tensor shapes."""
 
 from collections.abc import Mapping, Sequence
-from typing import Annotated, Final, TypeVar
+from typing import Annotated, Final, Literal, TypeVar
 
 import msgspec
 
@@ -40,6 +40,9 @@ class Options(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=T
     numbers: bool = True
     negation: bool = True
     shared_bucket_count: Annotated[int, msgspec.Meta(ge=2, le=65536)] = 4096
+    # With 2, a note also reads the expert of its second nearest prototype, and trains only the nearest. It is
+    # not the default, because it gains nothing; see journal/builtin-model.md.
+    routed_expert_count: Literal[1, 2] = 1
 
     # Precisions of the Gaussian priors on the weights. A precision of 1e9 removes a layer.
     shared_precision: Positive = 0.1

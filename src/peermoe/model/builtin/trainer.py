@@ -211,13 +211,16 @@ class BuiltinTrainer:
 
     def _compute_batch_logits(self, batch: RoutedNotes, shared: Tensors, load_expert: ExpertLoader) -> Vector:
         """Return each layer's logits, of shape (3, labels, notes)."""
-        return layers.compute_layer_logits(batch.terms, batch.routes, shared, load_expert)
+        return layers.compute_layer_logits(
+            batch.terms, batch.routes, shared, load_expert, batch.second_routes
+        )
 
     def _compute_training_logits(self, rows: Indices, shared: Tensors, load_expert: ExpertLoader) -> Vector:
         """Return each layer's logits for `rows` of the clinic's notes."""
         routed = self._notes.get_routed(shared)
+        second_routes = None if routed.second_routes is None else routed.second_routes[rows]
         return layers.compute_layer_logits(
-            routed.terms.select_rows(rows), routed.routes[rows], shared, load_expert
+            routed.terms.select_rows(rows), routed.routes[rows], shared, load_expert, second_routes
         )
 
     def _compute_expert_logits(self, rows: Indices, shared: Tensors, weights: Tensors) -> Vector:

@@ -2,7 +2,7 @@
 
 from collections.abc import Mapping, Sequence
 from pathlib import Path
-from typing import Final
+from typing import Final, Literal
 
 import msgspec
 
@@ -27,6 +27,7 @@ class Options(builtin.Options, frozen=True, kw_only=True):
     # These two are filled in when the network is created. A given value must match.
     encoder_revision: str = ""
     encoder_digest: str = ""
+    routed_expert_count: Literal[1] = 1
     max_training_note_count: builtin.Count = 512
     # With False, the dense tensors keep their initial values. It exists to measure what they gain.
     train_dense: bool = True
