@@ -1,5 +1,6 @@
 """The `peermoe` command."""
 
+import gc
 import os
 import sys
 
@@ -10,10 +11,14 @@ _THREAD_COUNT_VARIABLES = ("OPENBLAS_NUM_THREADS", "OMP_NUM_THREADS", "MKL_NUM_T
 def main() -> None:
     # The libraries read these when they load, so the imports come afterwards.
     os.environ.update(dict.fromkeys(_THREAD_COUNT_VARIABLES, "1"))
+    # Modules live as long as the process, so tracing them during the imports and at exit only costs time.
+    gc.disable()
     from peermoe.cli.app import create_app
     from peermoe.runtime.exit_codes import run_for_exit_code
 
     app = create_app(sys.argv[1] if len(sys.argv) > 1 else None)
+    gc.freeze()
+    gc.enable()
     sys.exit(run_for_exit_code(lambda: app(prog_name="peermoe")))
 
 
