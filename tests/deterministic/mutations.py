@@ -20,7 +20,7 @@ class Mutation(NamedTuple):
     target: str
     # Called with the original method, and then the method's arguments.
     wrapper: Callable
-    # The faults that expose it soonest; by default each seed draws its own.
+    # The faults that expose it soonest, repeated to raise their weight; by default each seed draws its own.
     fault_names: tuple[str, ...] = ()
 
 
@@ -164,13 +164,22 @@ MUTATIONS = {
         "system", "peermoe.ledger.state.LedgerState.check_base", _accept_any_digest, ("submit_contribution",)
     ),
     "false-refusal": Mutation(
-        "system", f"{_CORE}.saves.SaveTracker._find_saved", _refuse_valid_base, ("submit_contribution",)
+        "system",
+        f"{_CORE}.saves.SaveTracker._find_saved",
+        _refuse_valid_base,
+        ("submit_contribution",) * 3 + ("crash_clinic",),
     ),
     "delta-per-clinic": Mutation(
-        "system", f"{_CORE}.saves.SaveTracker._find_same_delta", lambda *_: None, ("submit_contribution",)
+        "system",
+        f"{_CORE}.saves.SaveTracker._find_same_delta",
+        lambda *_: None,
+        ("submit_contribution",) * 3 + ("partition_nodes",),
     ),
     "reports-survive-restart": Mutation(
-        "system", f"{_CORE}.holdings.Holdings.forget_clinic", lambda *_: None, ("lose_disk",)
+        "system",
+        f"{_CORE}.holdings.Holdings.forget_clinic",
+        lambda *_: None,
+        ("lose_disk", "read_replica_count"),
     ),
     "lease-is-confirmation": Mutation(
         "system",
@@ -182,7 +191,7 @@ MUTATIONS = {
         "system",
         f"{_CORE}.replicas.ReplicaIndex._list_held_versions",
         lambda original, *arguments: original(*arguments)[:1],
-        ("read_replica_count", "lose_disk"),
+        ("read_replica_count", "lose_disk", "control_releases"),
     ),
     "release-not-pinned": Mutation(
         "system",
