@@ -6,9 +6,10 @@ VENV ?= .venv
 demo: $(VENV)/.installed
 	$(VENV)/bin/peermoe demo
 
-# Many tests run a cluster of processes, so more than 8 workers would only compete for the cores.
+# Fault tests often wait for a timeout, so there is one worker more than cores. Many tests run a cluster of
+# processes, so more than 8 workers would only compete for the cores.
 test: $(VENV)/.installed-dev
-	$(VENV)/bin/pytest -n $$(nproc) --maxprocesses 8 --dist loadfile $(PYTEST_ARGUMENTS)
+	$(VENV)/bin/pytest -n $$(($$(nproc) + 1)) --maxprocesses 8 --dist loadfile --no-loadscope-reorder $(PYTEST_ARGUMENTS)
 
 lint: $(VENV)/.installed-dev
 	$(VENV)/bin/ruff check .

@@ -4,7 +4,7 @@ import os
 
 # Tests run in parallel, so BLAS thread pools would only compete. NumPy reads this when it loads.
 os.environ["OPENBLAS_NUM_THREADS"] = os.environ["OMP_NUM_THREADS"] = "1"
-# Tests start about a thousand interpreters. Without a bytecode cache, each takes three times as long to load.
+# Tests start hundreds of interpreters, which would each compile the package without a bytecode cache.
 os.environ.pop("PYTHONDONTWRITEBYTECODE", None)
 
 from contextlib import ExitStack
@@ -12,6 +12,20 @@ from contextlib import ExitStack
 import pytest
 
 from tests.support.cluster import LocalCluster
+
+# Workers take whole files in order, so one of these would otherwise run alone at the end.
+SLOWEST_FILES = (
+    "tests/deterministic/test_schedules.py",
+    "tests/enrolment/test_deployment.py",
+    "tests/upgrade/test_released_networks.py",
+    "tests/simulation/test_network.py",
+    "tests/model/pytorch/test_example.py",
+)
+
+
+def pytest_collection_modifyitems(items):
+    """Run the slowest files first."""
+    items.sort(key=lambda item: item.location[0] not in SLOWEST_FILES)
 
 
 @pytest.fixture
