@@ -118,15 +118,21 @@ class _HostInjector(FaultInjector):
             fields = {"action": action, "scope": scope or "all", "duration_s": fault.duration_s}
             await self._apply_fault(msgspec.convert({"at_s": 0, "target": name, **fields}, Fault), 0, Path())
 
-    async def _wait_for_repair(self) -> None:
-        """Wait until each blob has had two live holders since this call, so the last disk loss is repaired.
+    async def _list_under_replicated(self) -> set[str]:
+        """Leave out earlier versions: on a paused holder they are left to expire, which takes 8 merges."""
+        fleet = await self._fetch_fleet()
+        heads = {f"expert {item.expert}, version {item.version}" for item in fleet.lineages}
+        return {name for name in fleet.under_replicated if name in heads or not name.startswith("expert ")}
 
-        Among 1,000 clinics of which 5% are paused, the blobs seldom all have two at the same moment.
+    async def _wait_for_repair(self) -> None:
+        """Wait until each head and unmerged contribution has had two live holders since this call.
+
+        Among 1,000 clinics of which 5% are paused, they seldom all have two at the same moment.
         """
-        subjects = set((await self._fetch_fleet()).under_replicated)
+        subjects = await self._list_under_replicated()
         while subjects:
             await asyncio.sleep(_FLEET_INTERVAL_S)
-            subjects &= set((await self._fetch_fleet()).under_replicated)
+            subjects &= await self._list_under_replicated()
 
     async def _inject_disk_loss(self, loss: schedule.DiskLoss) -> None:
         await self._sleep_until(loss.at_s)
