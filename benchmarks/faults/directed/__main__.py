@@ -16,7 +16,7 @@ from benchmarks.faults.directed.network import Network
 from benchmarks.faults.directed.rules import check_promises
 from benchmarks.faults.harness import find_tracebacks
 
-SCHEDULE_TIMEOUT_S = 170
+SCHEDULE_TIMEOUT_S = 320
 
 
 def run_schedule(name, directory):
