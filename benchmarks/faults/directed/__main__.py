@@ -11,7 +11,16 @@ import traceback
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from benchmarks.faults.directed import SCHEDULES, deltas, disks, failover, merges, operations, traffic  # noqa: F401
+from benchmarks.faults.directed import (  # noqa: F401
+    SCHEDULES,
+    compaction,
+    deltas,
+    disks,
+    failover,
+    merges,
+    operations,
+    traffic,
+)
 from benchmarks.faults.directed.network import Network
 from benchmarks.faults.directed.rules import check_promises
 from benchmarks.faults.harness import find_tracebacks
