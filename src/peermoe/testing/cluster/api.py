@@ -42,6 +42,9 @@ class NodeClient:
                     return "revoked" if code == "revoked" else "standby"
         return None
 
+    async def is_listening(self, node: Node) -> bool:
+        return await self._send_request("GET", node, "/healthz") is not None
+
     async def fetch_status(self, coordinator: Node) -> Status | None:
         body = await self._send_request("GET", coordinator, "/v1/status?confirm=false")
         return msgspec.json.decode(body, type=Status) if body else None

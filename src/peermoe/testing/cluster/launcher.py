@@ -92,11 +92,9 @@ class _Run:
 
     async def _run_rounds(self) -> None:
         options = self._options
-        for node in self._manifest.nodes:
-            self._supervisor.start_node(node.name)
-            await asyncio.sleep(0)
         async with aclosing(NodeClient(self._manifest.token)) as client, asyncio.TaskGroup() as tasks:
             watcher = tasks.create_task(self._watch_exits())
+            await self._start_nodes(client)
             await self._wait_for_nodes(client)
             manifest_content = msgspec.json.format(msgspec.json.encode(self._manifest))
             replace_file(options.state_directory / MANIFEST_NAME, manifest_content)
@@ -130,6 +128,18 @@ class _Run:
                     raise InputError(message)
                 self._observer.show_warning(message)
             await asyncio.sleep(_POLL_INTERVAL_S)
+
+    async def _start_nodes(self, client: NodeClient) -> None:
+        """The first coordinator that the witnesses reach becomes active, so all must listen first."""
+        manifest, deadline = self._manifest, time.monotonic() + _START_TIMEOUT_S
+        for node in manifest.servers:
+            self._supervisor.start_node(node.name)
+        for node in manifest.servers if manifest.standbys else ():
+            while not await client.is_listening(node) and time.monotonic() < deadline:
+                await asyncio.sleep(_POLL_INTERVAL_S / 2)
+        for node in manifest.clinics:
+            self._supervisor.start_node(node.name)
+            await asyncio.sleep(0)
 
     async def _wait_for_nodes(self, client: NodeClient) -> None:
         nodes = iter(self._manifest.nodes)
