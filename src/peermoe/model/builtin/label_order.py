@@ -33,6 +33,10 @@ def get_label_basis(label_count: int) -> Vector:
     return np.asarray(np.linalg.qr(columns).Q[:, 1:], np.float32)
 
 
+def is_ordered(shared: Tensors) -> bool:
+    return bool(shared["label_order"][0] > 0.5)
+
+
 def get_noise_level(shared: Tensors) -> float:
     """Return from 0 to 1 how noisy the labels are, judged by the priors that validation notes have chosen."""
     return 1 / (1 + math.exp(_NOISY_LOG_PRIOR_SCALE - shared["log_prior_scale"][0]))

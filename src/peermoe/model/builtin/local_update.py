@@ -13,7 +13,12 @@ import numpy as np
 from numpy.typing import NDArray
 
 from peermoe.model.builtin.features import HashRows, Indices, compute_offsets
-from peermoe.model.builtin.label_order import get_label_basis, get_label_variances, get_noise_level
+from peermoe.model.builtin.label_order import (
+    get_label_basis,
+    get_label_variances,
+    get_noise_level,
+    is_ordered,
+)
 from peermoe.model.builtin.layers import create_expert_design, create_shared_design
 from peermoe.model.builtin.notes import TUNING_UPDATE_COUNT
 from peermoe.model.builtin.solver import (
@@ -42,6 +47,8 @@ _MIN_FREQUENCY: Final = 0.003
 _BIAS_FREQUENCY: Final = 0.05
 # A routed expert sees few of a clinic's notes, and would otherwise fit them exactly.
 _ROUTED_PROXIMAL_FACTOR: Final = 5.0
+# With unordered labels it has a weight for each label, and would memorise which labels those notes had.
+_UNORDERED_ROUTED_PROXIMAL_FACTOR: Final = 40.0
 # Under noisy labels, an expert's few notes cannot support its own weights.
 _NOISY_ROUTED_PRIOR_FACTOR: Final = 10.0
 # The bias's prior precision relative to its layer's.
@@ -93,8 +100,9 @@ def compute_linear_deltas(
     design, used = compact_design(_create_joint_design(batch, list(layers), starts, general.shape[1]))
     bounds = np.searchsorted(used, starts)
     expert_frequencies = _expand_frequencies(shared["expert_frequencies"], general.shape[1])
-    # Under noisy labels, a weight's size says little about its term.
-    trust = 1 - get_noise_level(shared)
+    # Under noisy labels a weight's size says little about its term. With unordered labels, relevance cost
+    # accuracy; see journal/quality-tuning.md.
+    trust = (1 - get_noise_level(shared)) * is_ordered(shared)
     inherited = _compute_relevance(general, expert_frequencies, trust * _INHERITED_RELEVANCE)
     deltas, layer_columns, precisions, decays = {}, [], [], []
     for index, (expert, weights) in enumerate(layers.items()):
@@ -230,7 +238,7 @@ def _compute_precisions(
     proximal = frequencies + np.float32(_MIN_FREQUENCY)
     proximal[0] = _BIAS_FREQUENCY
     if expert not in (SHARED, GENERAL_EXPERT):
-        proximal *= _ROUTED_PROXIMAL_FACTOR
+        proximal *= _ROUTED_PROXIMAL_FACTOR if is_ordered(shared) else _UNORDERED_ROUTED_PROXIMAL_FACTOR
     update_count = min(float(shared["update_count"][0]), _MAX_GROWTH_UPDATE_COUNT)
     proximal *= _PROXIMAL_STRENGTH * (1 + _PROXIMAL_GROWTH * update_count)
     return prior, proximal + prior * np.float32(_PRIOR_PROXIMAL_RATIO)

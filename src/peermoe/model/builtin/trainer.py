@@ -10,7 +10,7 @@ from peermoe.errors import InputError
 from peermoe.model.builtin import gate, layers, personal, selection
 from peermoe.model.builtin.familiarity import FamiliarityTest
 from peermoe.model.builtin.features import Indices
-from peermoe.model.builtin.label_order import get_label_basis, get_label_variances
+from peermoe.model.builtin.label_order import get_label_basis, get_label_variances, is_ordered
 from peermoe.model.builtin.layers import GENERAL_LAYER, ROUTED_LAYER
 from peermoe.model.builtin.local_update import TrainingBatch, compute_linear_deltas
 from peermoe.model.builtin.notes import Notes, RoutedNotes, Texts, count_routes
@@ -114,9 +114,8 @@ class BuiltinTrainer:
         start = personal.find_practice_change(logits, labels, routes) if notes.is_chronological else 0
         self._first_current_row = int(rows[start]) if start else 0
         if self._options.personalise:
-            is_ordered = bool(shared["label_order"][0] > 0.5)
             self._offsets = personal.fit_offsets(
-                logits[:, start:], labels[start:], routes[start:], is_ordered
+                logits[:, start:], labels[start:], routes[start:], is_ordered(shared)
             )
 
     def compute_signatures(self, shared: Tensors, load_expert: ExpertLoader) -> dict[int, Signature]:
