@@ -150,6 +150,13 @@ Wrong guess: that TF-IDF's length normalisation was the regression's advantage. 
 On the 207 labelled visits of the MIMIC-IV-ED demo (4 clinics, two five-fold splits; standard error 3.4 points), the model has 59.7% against the tuned regression's 59.9% on
 complaints alone, and 58.0% against 59.7% with vital signs. Its under-triage is 21.9% against 22.0%, and 29.0% against 30.6%. With vital signs, round 4 was 2.2 points better than round 40.
 
+## Unordered labels
+
+Wrong guess: that one early BANKING77 run of 30 clinics covered real text. The finished settings scored 83.9% on a reported seed, against 88.0% before. On the tuning split with 100 clinics,
+round 8, from 84.5%: no relevance 85.5; the gate's old label weight 85.9; no routed experts 87.4. With 77 labels a routed expert memorises which of them its few notes had. For unordered
+labels, relevance is now off and the routed proximal term 8 times stronger, which gives 87.1% on the reported seeds. A proximal term 3 times weaker for all layers gained 0.6 more, but
+raised the calibration error to 0.13. Accuracy still peaks near round 6, up to 0.8 higher: personal offsets exploit a clinic's label mix until the model fits its notes, and then turn off.
+
 ## A changed practice
 
 A clinic's exports keep its old notes, which outnumber the new ones: ten rounds after a change it served 42.4% instead of 77.7%. Noting when each note arrived would be lost in a restart,
