@@ -30,6 +30,9 @@ of each run of characters between spaces.
 | Second generator, `skew`, 100 clinics | -0.46, -0.35 | |
 | BANKING77, 48 clinics | -1.96, -1.85 | -0.68, -0.53 |
 
+With the current built-in model (seed 103, 40 rounds, `python -m benchmarks.neural_quality DATA builtin`, with and without `--vocabulary none`), the filter
+costs 0.21 on the first generator's `skew`, gains 0.05 on the second's, and costs 0.75 on BANKING77.
+
 The generators lose only their typing errors. BANKING77 lost proper nouns, such as `Visa`, `Apple Pay` and `China`. About 120 regions and
 products were added after reading the words that its training set lost, so its figure is no longer independent; another domain should expect the first
 column until its operator adds words. Of the 222 chief complaints in the MIMIC-IV-ED demo, which were also read while the clinical list

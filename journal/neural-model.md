@@ -60,6 +60,10 @@ network by itself scored 60%: the terms and the routed experts fit each training
 routed experts' logits gave 91.4%, but the runs on triage notes with that change lost 2 to 4 points (they also had faster hidden steps, see below).
 It now trains alone only on notes of a single phrase, where the embedding has seen all that the terms have: 91.4% after 20 rounds, and 92.2% after 40.
 
+The routed linear layers still cost 0.8 points there (91.4% against 92.2% after 20 rounds): each learns which labels its few notes had, and
+overrules the general network on a note that the gate sends next door. Their prior precision now grows with the cube of the label count above five,
+which is fitted to this one data set. Letting the general network train alone on every note would add 0.3, but applies only where terms add nothing.
+
 Every clinic therefore contributes to the general expert's dense tensors. Without them, triage lost 0.3 to 0.8 points, and they carry BANKING77.
 
 ## The hidden layer
@@ -75,6 +79,11 @@ which is a product of two factors and never a dense matrix. It has no prior, bec
 The 0.1 run on triage also had faster output steps. Noisy ordered labels want a slow hidden layer and 77 clean ones a fast one, so the precision is 40
 divided by the label count. That rule, like the two other powers of the label count, is fitted to these two cases. On triage notes the hidden layer moves by
 only 1 to 2% of its norm in 40 rounds, against 8 to 13% on BANKING77, and is then close to a set of random features. Annealing the dense steps changed nothing.
+
+## Encoding
+
+With 100 clinics on seed 103, before the last change of the priors, `lowrank` scored 91.21% against `float32`'s 91.21% on BANKING77 (3 MB experts), and 73.86%
+against 73.74% on the first generator's `conflict` (1 MB).
 
 ## Speed
 
