@@ -36,15 +36,22 @@ def check_records(records: list[Record], plan: Plan, report: Report) -> None:
 
 
 def _check_selection(records: list[Record], report: Report) -> None:
-    """A trainer saves at most 8 contributions a round. Late work makes only the total decidable."""
+    """A trainer saves at most 8 contributions a round, and 8 more if it restarts in that round.
+
+    Late work makes only the total decidable.
+    """
     save_counts: Counter[str] = Counter()
+    join_counts: Counter[str] = Counter()
     round_number = 0
     for record in records:
         if record["type"] == "round_opened":
             round_number = record["round"]
         elif record["type"] == "contribution_saved" and not record["is_external"]:
-            save_counts[record["clinic"]] += 1
-            check_rule(report, "at_most_8_experts", save_counts[record["clinic"]] <= 8 * round_number, record)
+            save_counts[name := record["clinic"]] += 1
+            limit = 8 * (round_number + join_counts[name] - 1)
+            check_rule(report, "at_most_8_experts", save_counts[name] <= limit, record)
+        elif record["type"] == "clinic_joined":
+            join_counts[record["clinic"]] += 1
 
 
 def _check_moves(records: list[Record], report: Report) -> None:
