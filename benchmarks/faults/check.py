@@ -1,6 +1,7 @@
 """Runs the history checker through the schedule, then revokes a holder and audits the network."""
 
 import json
+import math
 import subprocess
 import time
 from collections.abc import Callable
@@ -11,6 +12,7 @@ import msgspec
 from blake3 import blake3
 
 from benchmarks.faults.harness import PEERMOE, run_checker
+from benchmarks.faults.listeners import check_listeners
 from benchmarks.faults.monitor import ClusterMonitor
 from benchmarks.faults.plan import Deployment
 from benchmarks.faults.rules import check_records, check_rule
@@ -97,6 +99,9 @@ def check_cluster(deployment: Deployment, start_at: float) -> Report:
     with subprocess.Popen([*PEERMOE, "audit", "--cluster", str(cluster_path)]) as audit:
         monitor.update_ledger()
     check_rule(report, "audit_passes", audit.returncode == 0, audit.returncode)
+    check_listeners(deployment, report)
+    last_sequence = (monitor.fetch_json("/v1/status") or {}).get("sequence", math.inf)
     _check_clinics(monitor, deployment, _check_revocation(monitor, deployment, report), report)
+    check_rule(report, "whole_ledger_is_read", monitor.ledger.last_sequence >= last_sequence, last_sequence)
     check_records(monitor.ledger.records, plan, report)
     return report

@@ -12,6 +12,7 @@ from benchmarks.faults.plan import Plan
 from peermoe.testing.checker.history import Record, TrafficSample
 from peermoe.testing.checker.report import Report
 from peermoe.testing.checker.rules.traffic import check_allowance, check_meter
+from peermoe.testing.checker.workload import TEXTS
 
 
 def check_rule(report: Report, rule: str, is_satisfied: bool, detail: object) -> None:
@@ -108,6 +109,11 @@ def check_host_outputs(directory: Path, plan: Plan, report: Report) -> None:
         epoch_samples = list(group)
         check_allowance(epoch_samples, report)
         check_meter(epoch_samples[0], epoch_samples[-1], report)
-    report.counts["logs searched for tracebacks"] = len(list(directory.rglob("*.log")))
+    for path in directory.rglob("*.log"):
+        if path.stem in plan.hosts:
+            log = path.read_text()
+            check_rule(report, "no_text_in_log", not any(text in log for text in TEXTS), path)
+            other_lines = [line for line in log.splitlines() if not line.startswith('{"time":')]
+            check_rule(report, "log_has_only_json_lines", not other_lines, (path, other_lines[:1]))
     for path in find_tracebacks(directory):
         report.add_violation("traceback", str(path))
