@@ -24,6 +24,7 @@ $(VENV)/.installed: pyproject.toml | $(VENV)/bin/pip
 	$(VENV)/bin/pip install --quiet --disable-pip-version-check --editable .
 	touch $@
 
+# The tests import few of these packages' modules, and compile those on first use.
 $(VENV)/.installed-dev: pyproject.toml | $(VENV)/bin/pip
-	$(VENV)/bin/pip install --quiet --disable-pip-version-check --editable '.[dev,benchmarks,neural]'
+	$(VENV)/bin/pip install --quiet --disable-pip-version-check --no-compile --editable '.[dev,benchmarks,neural]'
 	touch $@ $(VENV)/.installed
