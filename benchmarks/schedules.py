@@ -16,7 +16,7 @@ from functools import partial
 from typing import Any
 
 from tests.deterministic.ledger_schedule import run_ledger_schedule
-from tests.deterministic.mutations import MUTATIONS, apply_mutation
+from tests.deterministic.mutations import EXPOSING_SEEDS, MUTATIONS, apply_mutation
 from tests.deterministic.system_schedule import EXCLUSIVE_ACTIONS, FAULT_NAMES, run_system_schedule
 
 Outcome = tuple[int, Counter[str], str | None]
@@ -32,7 +32,7 @@ def run_schedule(kind: str, mutation: str | None, fault_names: tuple[str, ...], 
     return seed, counts, None
 
 
-def iterate_outcomes(run: Callable[[int], Outcome], seeds: range, job_count: int) -> Iterator[Outcome]:
+def iterate_outcomes(run: Callable[[int], Outcome], seeds: list[int], job_count: int) -> Iterator[Outcome]:
     if job_count == 1:
         yield from map(run, seeds)
         return
@@ -47,7 +47,8 @@ def run_schedules(
     started_at, totals, failures = time.monotonic(), Counter[str](), {}
     fault_names = MUTATIONS[mutation].fault_names if mutation else tuple(arguments.faults)
     run = partial(run_schedule, kind, mutation, fault_names)
-    for seed, counts, failure in iterate_outcomes(run, seeds, arguments.jobs):
+    ordered_seeds = sorted(seeds, key=lambda seed: seed != EXPOSING_SEEDS.get(mutation))
+    for seed, counts, failure in iterate_outcomes(run, ordered_seeds, arguments.jobs):
         totals += counts + Counter(schedules=1)
         if failure:
             failures[seed] = failure

@@ -13,6 +13,8 @@ import pytest
 
 from tests.support.cluster import LocalCluster
 
+pytest.register_assert_rewrite("tests.faults.cluster", "tests.faults.promises")
+
 # Workers take whole files in order, so one of these would otherwise run alone at the end.
 SLOWEST_FILES = (
     "tests/deterministic/test_schedules.py",

@@ -214,6 +214,16 @@ MUTATIONS = {
         lambda original, codec, total, _, version: original(codec, total, None, version),
     ),
 }
+# The seeds that last exposed the mutations with the longest searches, which try them first. A change to the
+# product can make one stale, which only costs time.
+EXPOSING_SEEDS = {
+    "majority-promise": 6,
+    "restart-renews-allowance": 11,
+    "lease-never-lapses": 2,
+    "accepted-fork": 8,
+    "delta-per-clinic": 33,
+    "only-heads-repaired": 48,
+}
 
 
 def apply_mutation(name: str | None) -> contextlib.AbstractContextManager:
