@@ -26,6 +26,7 @@ from peermoe.ledger.witness import WitnessRequest
 from peermoe.matching.protocol import MatchReport
 from peermoe.model.synthetic import compute_clinic_experts
 from peermoe.protocol import control
+from peermoe.protocol.link import compute_max_debt_bytes
 from peermoe.runtime.tasks import TaskOwner
 from peermoe.testing.cluster.network import NetworkFiles
 from peermoe.transport.connection import BulkData, Connection, Response
@@ -55,6 +56,10 @@ class Setup:
     @property
     def addresses(self) -> list[str]:
         return [self.coordinator_address, *self.standby_addresses]
+
+    @property
+    def max_debt_bytes(self) -> int:
+        return compute_max_debt_bytes(self.genesis)
 
     def get_driver_index(self, clinic: str) -> int:
         return zlib.crc32(clinic.encode()) % self.driver_count
@@ -91,7 +96,9 @@ class SimulatedClinic:
         endpoint.handlers = {COORDINATOR_ROLE: self}
         directory = setup.files.directory / "clinics" / name
         directory.mkdir(parents=True)
-        dialer = CoordinatorDialer(endpoint, DialDebt(directory, tasks, HOST_ENVIRONMENT))
+        dialer = CoordinatorDialer(
+            endpoint, DialDebt(directory, tasks, HOST_ENVIRONMENT, setup.max_debt_bytes)
+        )
         self._link = CoordinatorLink(dialer, setup.addresses)
         tasks.start_service(self._link.maintain_session(self._create_hello))
 
@@ -259,7 +266,9 @@ async def run_witnesses(setup: Setup) -> None:
         credentials, directory = setup.files.get_credentials(name), setup.files.directory / name
         directory.mkdir()
         endpoint = Endpoint(setup.genesis.network, credentials, LinkConfig(), tasks)
-        dialer = CoordinatorDialer(endpoint, DialDebt(directory, tasks, HOST_ENVIRONMENT))
+        dialer = CoordinatorDialer(
+            endpoint, DialDebt(directory, tasks, HOST_ENVIRONMENT, setup.max_debt_bytes)
+        )
         witness = WitnessLink(directory, credentials, setup.addresses, dialer, tasks, HOST_ENVIRONMENT)
         endpoint.handlers = {COORDINATOR_ROLE: _WitnessHandler(witness)}
     await tasks.stopped

@@ -102,3 +102,16 @@ Not built: one bundle, one declaration and one record per clinic. It would divid
 of holders, and the roots would then have to fetch every contribution after the seal. Uploading straight to the roots is what lets them sum during
 the uploads. Sending heads at most every 0.3 s would save about 0.15 CPU-seconds, and cost a rural clinic about 0.1 s at the end of the round (calculated).
 The next idea is to keep one columnar table per lineage, filled by a root's one report for many contributions.
+
+### The final figures
+
+Three runs of b1d9595 on an idle 32-core AMD EPYC machine:
+
+| Clinics | Coordinator CPU-seconds a round | Round | Target |
+|---|---|---|---|
+| 1,200 | 2.19, 2.17, 2.32 | 2.8 s | 1.5 CPU-seconds: a miss |
+| 12,000 | 35.1, 44.7, 35.9 | The same, so the coordinator's one thread is the limit | 15 s: a miss |
+
+Ten times the clinics cost sixteen times the CPU, with 1.3 GB of memory. After a kill with a wiped disk, all 12,000 had reconnected in 34 and 43 s; the
+second run did not finish within its 230 s. The benchmark's nodes had the minimum debt limit of 16 KB instead of the network's, which delayed
+reconnections by up to 187 s. They now use the network's limit, and the recovery has not been measured again.
