@@ -51,11 +51,20 @@ The P3 schedules have 16 kB experts and hourly rounds, so that 50 s of faults ca
 
 ## Results
 
-RESULTS
+The last run was on 8cf75be (`git rev-parse 8cf75be:src` is `75fafce076b9f5b1be7932d94796af0e1694c3ac`), six schedules at a time, on a
+32-vCPU AMD EPYC VM that other jobs shared. It took 4 min 14 s and 35 CPU minutes.
+
+| | Result |
+|---|---|
+| Schedules | 42 of 43 passed. `lose_disks_after_compaction` timed out; see the last finding. |
+| In the passed ones | 13,847 ledger records, 844,026 served versions, 1,516 API deltas (1,114 saved, 152 retried), 1,943 projections |
+| Takeover | 1.1 s after a pause; 1.4 s when the coordinator cannot send, and 4.0 s when it cannot receive |
+| Server bytes, of a full-model exchange | Peers reset 2.3%; coordinators reset 3.4%; restart loops of the clinics 4.8%, the standby 2.5% and both coordinators 6.6% |
+| One start from an empty disk | 24 kB |
 
 ## Findings
 
-None of the known violations of a601946 recurred. Four neighbours of them did.
+None of the known violations of a601946 recurred. The schedules found five other faults.
 
 | Finding | Cause | Outcome |
 |---|---|---|
@@ -63,6 +72,7 @@ None of the known violations of a601946 recurred. Four neighbours of them did.
 | A replaced coordinator that heard no witness answered with an empty ledger page for the whole cut, 60 s. A client with receipt 239 was told that the ledger ends at 220. | The archive was served whenever the process had an epoch. | Fixed: the end needs the lease. The 503 now follows about 2 s after the takeover. Tested in `tests/faults/test_takeover.py`. |
 | With the two coordinators wiped alternately, server bytes levelled off at 9.4% and 10.08% (16 kB experts), and at 10.16% (8 kB). | The budget reserved the reconnection debt for one coordinator address only. | Fixed: 6.8% and 8.4% after 130 s. |
 | Three clinics that restarted 43 times each from an empty disk took server bytes to 20.1%, still rising. | The debt is stored in the state directory. | Not fixed: a process without state costs at least one connection, and blocking its address would lock out its neighbours behind a NAT. It lies outside the model of one lost disk at a time, and `docs/faults.md` states the limit: 25 kB a start. |
+| After 760 rollbacks, one holder and both coordinators were wiped. The two coordinators then replaced each other 22 times in 90 s, and `POST /v1/pause` got 503 for 60 s. Rounds went on slowly. | A rollback to unchanged weights is no merge, so its version stays retained, and 54,386 versions needed repair. That probably stalls each new coordinator beyond the lease's grace, which starts afresh in every epoch; the stall was not profiled. | Open. The number of rollbacks is artificial, but any work that stalls every new coordinator would have this effect. The schedule is unchanged. It had passed twice on earlier commits. The timeout came before the final rules, so this run did not check its record. |
 
 The second was found by accident: the schedule's own ledger follower stayed with the replaced coordinator, and waited for a merge
 that had long been committed.
