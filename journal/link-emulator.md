@@ -32,15 +32,18 @@ TCP also sizes its bursts to one millisecond of its rate, which is two segments 
 save neither cost, so it is Python. With 200 clinics on 13 machines, 2.6 GB a round, it took 0.6 cores a machine, including the
 kernel's routing and receiving that run in its system calls.
 
+One forwarder carries about 700 Mbps of slow connections, which made the star's 2 Gbps server 2.6 times too slow. A site over 500 Mbps now
+has a TUN queue in every forwarder.
+
 ## Between machines
 
 The machines' own network handled only a few hundred Mbps of 1,500-byte packets for each core. The forwarder therefore sends
 one datagram for each destination every 5 ms. Each packet carries the time at which it is due, and the receiver converts it with the least
 clock difference that it has seen, so batching and jitter below the delay change nothing. The first version counted
 loss as batches sent minus batches received, and reported 1.6%, which was traffic to machines that had already stopped.
-Sequence numbers show 0.02 to 0.1%.
+Sequence numbers show 0.01 to 0.2%.
 
-The emulator errs only towards slower: on busy virtual machines 1% of the packets were 8 to 11 ms late.
+The emulator errs only towards slower: on busy virtual machines 1% of the packets were 8 to 24 ms late, and 25 to 48 ms under `int4`.
 
 ## Measuring from outside
 

@@ -1,5 +1,8 @@
 # Full size and real faults on many machines
 
+The first part describes release 0.1.0, whose nodes paced themselves. [The second](#the-five-second-round-on-emulated-links) describes the
+runs on [emulated links](link-emulator.md).
+
 ## Problem
 
 1,000 clinics with 20 MB experts need about 700 GB of memory, and one machine cannot lose power in part. The harness in
@@ -121,3 +124,40 @@ The changes that gained 2 s on `scaled` gained nothing here: the medians are 26.
 machines. The uploads were already on time. Some 40 lineages then merge at once, and in full size 5 a tenth of the
 merges took over 4 s. The worst staleness was 8 rounds in both runs. The median clinic's peak fell, but two hospitals still
 pass 1 GB. A limit on the merges for which a peer is a root at once is the next idea for both.
+
+## The five-second round on emulated links
+
+`benchmarks/speed` replaced both `benchmarks/multi_machine` and the single-machine presets. Every machine provisions its own nodes
+with the launcher's code from a bundle of keys, so nothing is readdressed. Pauses follow one seeded schedule on the wall clock: with 8
+clinics a machine, a schedule for each machine would have started with 125 clinics paused instead of 50.
+
+All runs are `full-size` on VMs with 8 vCPUs and one pinned vCPU for each clinic, unless stated. New machines were used for most, so
+the differences between runs are not controlled, and several changes landed between any two.
+
+| Commit | Clinics | p99 of the measured rounds, s | All current, s | Counts | What it showed |
+|---|---|---|---|---|---|
+| `eb9b3d5` | 200, `builtin` at 1.3 MB, two for each vCPU | 3.9 4.1 3.9 5.1 4.3 3.7 3.7 3.8 | 7.8 | No: 98.6% | With updates of 182 KB and little computation, the network alone allows under 5 s. |
+| `f0ffb67` | 40 | 6.6 4.6 6.0 5.6 10.7 7.1 | 8.6 | Too short | One hospital with 1,546 notes trained for 4 to 6 s beside its merges. One machine wrote 101 GB in 16 rounds. |
+| `058b13e` | 200 | 3.9 6.9 4.3 3.8 4.3 | 5.9 | No: rural 98.3% | Rounds closed 4 s after p99. The outliers were first blamed on paused relays; in fact all relays fetched a step from one 20 Mbps holder. |
+| `9e6d3b8` | 200 | 3.7 3.6 4.5 4.5 3.3 3.3 4.4 3.8 4.5 4.1 | 5.9 | No: 98.8%, rural 97.6% | A clinic that had just woken first finished the round in which it was paused, and was left out. |
+| `09714dc` | 1,000 | 5.5 7.8 5.0 6.0 5.8 5.6 5.6 5.8 5.8 7.8 | 7.6 | Yes | Expert 0 committed last in most rounds, 1.8 to 4.7 s after its seal: its roots multiplied hundreds of contributions themselves. The harness's own status polls loaded the coordinator. |
+| `56539b2` | 400 | 5.5 6.1 4.5 4.7 4.8 4.6 | 5.9 | Too short | One 100 Mbps clinic uploaded 35 MB a round, and one cohort of 130 was a second late in every round. |
+| `b1d9595` | 1,000 | 5.3 4.7 4.8 4.5 5.7 4.8 4.7 5.1 5.1 4.1, then unmeasured 7.2 5.1 4.3 5.1 6.4 | 7.2 | Yes | The published run. |
+
+| Benchmark | Commit | p99 of the measured rounds, s | Remark |
+|---|---|---|---|
+| `firewalled` | `21982b1` | 6.6 6.0 6.2 5.5 5.6 5.9 6.1 5.8 6.2 6.1 | Counts. |
+| `failure-at-peak` | `21982b1` | Added: root 0.3, holders 1.9, cut off 0.3 | The harness crashed on half the machines when the coordinator was killed. |
+| | `56539b2` | Added: root -0.2, holders 3.6, cut off -0.4, coordinator killed 2.5, frozen 1.9 | Counts. Each is the worst of three rounds, against the median of the three before all faults. |
+| `int4`, 20, synthetic | `9e6d3b8` | 34.5 25.6 28.2 27.4 27.7 25.6 27.5 27.4 | Lost batches drove the uplink estimate down. Then the 24 GB disks filled, as they did in round 5 with 200 clinics on 13 machines. |
+| | `21982b1` | 23.7 23.0 23.1 25.0 23.8 25.5 22.2 28.1 21.9 25.6 | Counts. Two clinics on 3 vCPUs. |
+| `int4`, 200 | `b1d9595` | 28.5 29.0 33.3 32.5 30.9 28.0 33.1 30.5 29.2 36.4 | Counts. Four clinics on 4 vCPUs. |
+| `hot-expert`, 1,000 | `b1d9595` | Lost | The next run was started before this one had ended, which also ruined `hot-expert-readers`. From the records that survived, 5 of 17 rounds took 15 to 25 s to close, and the others 7 to 13 s. |
+| `hot-expert`, 400 | `8cf75be` | 5.2 5.0 5.0 6.5 5.0 5.4 5.2 21.5 8.8 8.3, then 7.9 26.9 | Rural inclusion fell to 89 to 94%. The hot cohort itself cost nothing visible. The matcher made 21 splits in round 7, and from round 9 whole experts were downloaded: 10 to 36 GB a round. The published `full-size` run had no split. |
+| `tiny`, one machine | `149ca27` | 6.7 4.7 4.6 3.9 5.3 5.3 5.1 6.1 5.5 6.2 | Rural inclusion 98.8% in one round. |
+| | `952da0a` | 4.7 4.6 5.1 3.4 8.7 3.4 3.8 4.8 8.8 3.2 | A timeout stopped the checker. Release 0.1.0 took 4.0 s, without the checker and without keeping all experts. |
+| Release 0.1.0, 200 | `a601946` | 76 42 46 48 53 50 57 52 56 49 | Two clinics for each vCPU and one forwarder for each hospital; 1% of the packets were over 100 ms late, so it was repeated. |
+| | `a601946` | 59 45 46 46 52 47 46 50 54 53 | Rural inclusion 98.9% in one round. Its self-paced rounds with real training had taken 27 to 34 s. |
+| `baseline`, 200 | `960e067` | 207 98 121 | Stopped after 11 minutes. |
+| Star, 1,000, one machine | `149ca27` | 43.4; all current 131 | Unfair: one forwarder carried the server's whole link. |
+| | `e0c3c7a` | 12.0; all current 50.0 | With a TUN queue for each forwarder. 1.29 x its bound. |
