@@ -31,7 +31,7 @@ of each run of characters between spaces.
 | BANKING77, 48 clinics | -1.96, -1.85 | -0.68, -0.53 |
 
 With the current built-in model (seed 103, 40 rounds, `python -m benchmarks.neural_quality DATA builtin`, with and without `--vocabulary none`), the filter
-costs 0.21 on the first generator's `skew`, gains 0.05 on the second's, and costs 0.75 on BANKING77.
+costs 0.21 on the first generator's `skew`, gains 0.05 on the second's, and costs 0.73 on BANKING77.
 
 The generators lose only their typing errors. BANKING77 lost proper nouns, such as `Visa`, `Apple Pay` and `China`. About 120 regions and
 products were added after reading the words that its training set lost, so its figure is no longer independent; another domain should expect the first
