@@ -11,7 +11,12 @@ from benchmarks.faults.harness import find_tracebacks
 from benchmarks.faults.plan import Plan
 from peermoe.testing.checker.history import Record, TrafficSample
 from peermoe.testing.checker.report import Report
-from peermoe.testing.checker.rules.traffic import check_allowance, check_meter
+from peermoe.testing.checker.rules.traffic import (
+    METER_SLACK_BYTES,
+    METER_TOLERANCE,
+    check_allowance,
+    count_bytes,
+)
 from peermoe.testing.checker.workload import TEXTS
 
 
@@ -88,6 +93,30 @@ def _check_retirements(records: list[Record], report: Report) -> None:
             check_rule(report, "retirement_has_a_cause", cause in allowed, (identity, cause))
 
 
+def _check_meter(samples: list[TrafficSample], report: Report) -> None:
+    """Polls of `/v1/status` share a reading of the meter, which may be older than the outside count.
+
+    A reading that differs from the previous sample's was taken between the two neighbours' outside counts.
+    """
+    report.counts["server bytes by the coordinator's meter"] += (
+        samples[-1].metered_bytes - samples[0].metered_bytes
+    )
+    report.counts["server bytes counted from outside"] += count_bytes(samples[0], samples[-1])
+    indices = [
+        index
+        for index in range(1, len(samples) - 1)
+        if samples[index].metered_bytes != samples[index - 1].metered_bytes
+    ]
+    if len(indices) > 1:
+        first, last = indices[0], indices[-1]
+        metered = samples[last].metered_bytes - samples[first].metered_bytes
+        lower = count_bytes(samples[first + 1], samples[last - 1]) * (1 - METER_TOLERANCE) - METER_SLACK_BYTES
+        upper = count_bytes(samples[first - 1], samples[last + 1]) * (1 + METER_TOLERANCE) + METER_SLACK_BYTES
+        check_rule(
+            report, "meter_agrees", lower <= metered <= upper, (samples[0].epoch, lower, metered, upper)
+        )
+
+
 def check_host_outputs(directory: Path, plan: Plan, report: Report) -> None:
     """Count the faults, and check the logs, the nodes' exits and the servers' bytes by nftables."""
     samples = []
@@ -108,7 +137,7 @@ def check_host_outputs(directory: Path, plan: Plan, report: Report) -> None:
     for _, group in groupby(samples, lambda sample: sample.epoch):
         epoch_samples = list(group)
         check_allowance(epoch_samples, report)
-        check_meter(epoch_samples[0], epoch_samples[-1], report)
+        _check_meter(epoch_samples, report)
     for path in directory.rglob("*.log"):
         if path.stem in plan.hosts:
             log = path.read_text()
