@@ -1,5 +1,6 @@
 """The ledger's deterministic state machine. `apply_record` rejects a record before changing anything."""
 
+import bisect
 import math
 from collections.abc import Sequence
 
@@ -110,6 +111,16 @@ class LedgerState(msgspec.Struct, kw_only=True):
         oldest = self.get_head(lineage).merge_count - self.genesis.retained_versions
         versions = (self.versions[chain.expert][number] for number in chain.ancestry)
         return [version for version in versions if version.merge_count >= oldest]
+
+    def find_retained_version(self, lineage: int, number: int) -> Version | None:
+        """A search, because rollbacks to unchanged weights make the ancestry grow without a bound."""
+        chain = self.lineages[lineage]
+        index = bisect.bisect_left(chain.ancestry, number)
+        if chain.ancestry[index : index + 1] != [number]:
+            return None
+        version = self.versions[chain.expert][number]
+        oldest = self.get_head(lineage).merge_count - self.genesis.retained_versions
+        return version if version.merge_count >= oldest else None
 
     def are_heads_available(self) -> bool:
         """False while initial weights that no clinic can compute from the seed have no holders."""
@@ -355,12 +366,8 @@ class LedgerState(msgspec.Struct, kw_only=True):
             self._check_holders(record.holders, pending.record.clinic, record)
             pending.holders = record.holders
             return
-        retained = {
-            (version.number, version.digest): version
-            for version in self.list_retained_versions(record.lineage)
-        }
-        version = retained.get((record.version or 0, record.digest))
-        if version is None:
+        version = self.find_retained_version(record.lineage, record.version or 0)
+        if version is None or version.digest != record.digest:
             raise RuleViolationError(f"the version is not retained: {record}")
         self._check_holders(record.holders, None, record)
         version.holders = record.holders

@@ -153,8 +153,8 @@ class ReplicaIndex:
         """Whether a scanned subject is still unmerged, or retained on `lineage`."""
         if isinstance(subject, Pending):
             return subject.record.contribution_id in self._state.lineages[lineage].pending
-        return isinstance(subject, ReleasedVersion) or any(
-            subject is version for version in self._state.list_retained_versions(lineage)
+        return isinstance(subject, ReleasedVersion) or subject is self._state.find_retained_version(
+            lineage, subject.number
         )
 
     def _has_changed_lineage(self, deficit: Deficit) -> bool:
