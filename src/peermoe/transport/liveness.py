@@ -24,6 +24,8 @@ _MAX_PROBE_BACKOFF: Final = 3
 _SENDER_PROBE_FACTOR: Final = 10
 # Linux's least retransmission timeout, which a probe that was lost on the way needs in addition.
 _RETRANSMISSION_S: Final = 0.2
+# A rise of the smoothed round trip by this much during a probe shows a queue that may drop the answer.
+_QUEUE_RISE_S: Final = TICK_S / 4
 # An answer that is later than this multiple of the margin ends a pause, and says nothing about load.
 _MAX_SAMPLE_RATIO: Final = 6
 _REPEAT_TICKS: Final = (1, 3)
@@ -93,6 +95,8 @@ class Lease:
         self.longest_delay = (0.0, 0.0)
         # Whether the peer's kernel has acknowledged the outstanding probe.
         self.is_probe_delivered = False
+        # Whether this node's uplink has been congested at any tick since the outstanding probe.
+        self.has_seen_congestion = False
         self._detector = detector
         self._awaited_since = 0.0
         self._probe_backoff = 1
@@ -102,6 +106,11 @@ class Lease:
     @property
     def is_idle(self) -> bool:
         return not (self.target.count_awaited() or self.target.count_uploads())
+
+    @property
+    def is_queue_growing(self) -> bool:
+        statistics = self._statistics
+        return statistics is not None and statistics.round_trip_us / 1e6 > self.round_trip_s + _QUEUE_RISE_S
 
     def renew(self) -> None:
         self.last_received_at = self._detector.last_received_at = self._detector.loop.time()
@@ -139,7 +148,7 @@ class Lease:
 
     def send_probe(self, now: float) -> None:
         self.probed_at, self.silence_s, self.is_probe_delivered = now, 0.0, False
-        self._suspect_ticks = 0
+        self._suspect_ticks, self.has_seen_congestion = 0, False
         self._probe_backoff = min(self._probe_backoff + 1, _MAX_PROBE_BACKOFF)
         if statistics := self.target.read_statistics():
             # The kernel counts the SYN as an acknowledged byte.
@@ -317,6 +326,7 @@ class FailureDetector:
         suspects = []
         for lease in self._probed:
             lease.count_silence(TICK_S)
+            lease.has_seen_congestion |= self._is_uplink_congested()
             if lease.silence_s >= policy.margin_s / 2 + lease.round_trip_s:
                 suspects.append(lease)
                 lease.repeat_probe()
@@ -364,8 +374,10 @@ class FailureDetector:
     def _compute_silence_limit(self, lease: Lease, now: float) -> float:
         limit_s = self.compute_timeout(lease)
         if lease.is_probe_delivered:
-            is_delay_expected = now < self._overloaded_until
+            # Only a clinic's false stall costs an upload.
+            is_queued = lease.is_queue_growing and not self._policy.suspects_own_link
+            is_delay_expected = is_queued or now < self._overloaded_until
         else:
             limit_s += _RETRANSMISSION_S + lease.round_trip_s
-            is_delay_expected = self._is_uplink_congested()
+            is_delay_expected = lease.has_seen_congestion
         return limit_s * _OVERLOAD_FACTOR if is_delay_expected else limit_s
