@@ -116,3 +116,9 @@ strictness. No limit, timeout or seed range of a promise was relaxed.
 
 The load harness now allows a trainer 8 more contributions for each restart. That is right, because a restarted clinic trains again on
 the new heads, under new identities.
+
+## The stall after 760 rollbacks
+
+Two lookups scanned a lineage's whole ancestry for each deficit and each `holders_changed` record, so a repair pass was quadratic. Both now use a binary
+search, and the unchanged schedule then passed three runs of three. Versions that a rollback repeats still stay retained until the lineage merges
+again, and the lease's grace still starts afresh in each epoch.
