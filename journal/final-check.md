@@ -71,7 +71,7 @@ unused identity against the clinic's current lineage, implies that. It happened 
 
 ## Schedule
 
-`python -m benchmarks.faults.final {default,striped} --output DIRECTORY` uses seed 20270108; [docs/faults.md](../docs/faults.md#under-load)
+`python -m benchmarks.faults.final {default,striped} --output DIRECTORY` uses seed 20270108; `docs/faults.md` at a601946
 lists its faults. New are the crashes at protocol steps, one-way packet loss in the kernel, pauses about as long as stall
 detection, the kill of all witnesses and of 12% of the clinics, model rollbacks, and a revocation. The `striped` workload
 exists because the default model's blobs travel inline.
@@ -135,7 +135,7 @@ source still counts, and so shrinks the others' chunks. The 2 MiB admit an exper
 
 **No violation**, in one run of each workload on a clean export, with the same schedule, limits and seed.
 `git rev-parse 2362713:src` is `9eab3c29fb7cd9ad590fb7174a18c32aee7bb6ee`. They ran at the same time, for 513 s (`default`)
-and 557 s (`striped`). [docs/faults.md](../docs/faults.md#under-load) has the main counts.
+and 557 s (`striped`). `docs/faults.md` at a601946 has the main counts.
 
 | Promises | Evidence | `default` | `striped` |
 |---|---|---|---|
