@@ -161,3 +161,5 @@ the differences between runs are not controlled, and several changes landed betw
 | `baseline`, 200 | `960e067` | 207 98 121 | Stopped after 11 minutes. |
 | Star, 1,000, one machine | `149ca27` | 43.4; all current 131 | Unfair: one forwarder carried the server's whole link. |
 | | `e0c3c7a` | 12.0; all current 50.0 | With a TUN queue for each forwarder. 1.29 x its bound. |
+| 20 clinics, 4 MB, one machine, alternating | `a601946`, `e96d5fb` | Medians 9.63, 8.64, 8.58 against 2.83, 2.76, 2.42 | 3.1 x. At this size our round is 10 x its bound, and the last merge commits about a second after the last seal. |
+| Flower, 200, one machine, alternating | `e96d5fb` | Medians 21.75, 14.95, 15.26 against 1.39, 1.35, 1.41 | 11 x. Self-paced and without round trips it had been 27 x. |
