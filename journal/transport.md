@@ -143,3 +143,16 @@ four times the estimated training time.
 
 A key from the content needs no state: whoever has the blob can check it. It must also guard `Reduce`, since a sum of one term is
 that term, and `Store`, since a holder forwards what it already has.
+
+## False stalls in the first burst
+
+With a configured uplink far above the true 3 Mbps, the first burst retransmits about 450 KB. In 5 of 12 runs on a busy machine a healthy peer was then marked
+as stalled, and 3 to 10% of the bytes were uploaded twice. A log of each stall showed two causes:
+
+| Cause | Change |
+|---|---|
+| A holder's probe was acknowledged, but the author's answer was lost in the author's full queue. | A clinic waits longer if the kernel's round trip has risen since the probe. |
+| The author's own probe was lost, and its uplink counted as congested only in earlier ticks. | Congestion at any tick since the probe counts. |
+
+Together they gave no duplicate in 41 finished runs; one further run printed nothing within its 30 s. A paused peer is still noticed after 0.76 s.
+The change came after the fleet's timings, which were not repeated.
