@@ -122,3 +122,5 @@ the new heads, under new identities.
 Two lookups scanned a lineage's whole ancestry for each deficit and each `holders_changed` record, so a repair pass was quadratic. Both now use a binary
 search, and the unchanged schedule then passed three runs of three. Versions that a rollback repeats still stay retained until the lineage merges
 again, and the lease's grace still starts afresh in each epoch.
+
+On the final source (tree b8487489), all 43 schedules passed in one run.
