@@ -10,7 +10,8 @@ own nodes, so no host takes commands, and one that restarts after a power loss r
 of a disk loss, so that different views cannot lose two disks at once. Nodes use direct TCP, because the link emulator keeps both
 coordinators on one machine. The default model has no low-rank tensor, so a second network of 400 synthetic clinics covers factors.
 
-[docs/faults.md](../docs/faults.md#under-load) has the schedule and the counts. Faults from outside, in seconds of the schedule:
+[docs/faults.md](../docs/faults.md#under-load) has the schedule, and the counts of the repeat. Faults from outside, in seconds of the first
+run's schedule:
 
 | Time | Fault |
 |---|---|
@@ -39,6 +40,25 @@ violation**. One rule of the harness fired, and was wrong (finding 5).
 | P4 | Forked, unknown, stale and conflicting submissions refused | 124, 92, 66, 401 | 104, 89, 82, 596 |
 | Faults | Nodes killed; crashes that reached their step; disks lost by clinics and by coordinators | 260; 20; 8, 4 | 117; 17; 8, 4 |
 
+## The repeat on the last source
+
+Two source changes followed: a faster lookup of retained versions, and an allowance for lost probes. Both runs were repeated on commit
+09949aa, whose `src` tree is `b84874899aa2a20cf20787b8c5fce67f26f77307`, with the same seeds and no further change of a rule. The faults from
+outside came 10 s later, so a power loss cancelled one of the eight disk losses. **No violation, traceback or exit.**
+
+| Promise | Evidence | Defaults | Low-rank |
+|---|---|---|---|
+| P1 | New receipts found in the ledger; holdings confirmed; holdings released before their probe ended | 949; 256,056; 4,935 | 919; 310,754; 6,194 |
+| P1 | Records that the audit verified; changes of holders without a lost remainder | 268,396; 1,145 | 180,635; 512 |
+| P2 | Contributions merged once; retired by a rollback or revocation; tracers confirmed; not isolated | 205,666; 5,347; 452; 503 | 155,645; 2,895; 851; 71 |
+| P2 | Served versions compared; authors that served their last merge | 28,553; 999 | 31,031; 399 |
+| P3 | Epochs within the allowance, with the meter confirmed from outside | 13 | 15 |
+| P4 | Forked, unknown, stale and conflicting submissions refused | 112, 116, 84, 523 | 83, 103, 102, 566 |
+| Faults | Nodes killed; crashes that reached their step; disks lost by clinics and by coordinators | 258; 24; 7, 4 | 116; 17; 7, 4 |
+
+A host skips a fault whose targets it cannot look up within 3 s, which happened to three faults in all. The injected bugs and the
+soak were not repeated.
+
 ## Findings
 
 | | Finding | Outcome |
@@ -52,8 +72,8 @@ violation**. One rule of the harness fired, and was wrong (finding 5).
 
 ## The checker
 
-Its changes for `lowrank` treat tracers as `int4` and shrink them beside trainers. All 13 injected cases are reported on the tested
-source, and the four runs without a bug are clean. Three had to be repaired first:
+Its changes for `lowrank` treat tracers as `int4` and shrink them beside trainers. All 13 injected cases are reported on the first
+run's source, and the four runs without a bug are clean. Three had to be repaired first:
 
 - The patch for `expert-bytes` named a method that no longer existed, and Python ran the nodes without it. Such a patch now stops them.
 - Under `lowrank` that bug is invisible, because a sparse tracer is smaller than control traffic. It runs under `float32`.
@@ -65,7 +85,7 @@ source, and the four runs without a bug are clean. Three had to be repaired firs
   holds for masked shared updates. Half of the default model's tracers could not be told from training.
 - The neural model, 20 MB experts, shaped links, packet loss, clock steps, full disks and destroyed machines.
 - P3 is judged for each epoch, so the bytes of a round that spans a takeover are not added up, and a standby's are not counted.
-  `expert_bytes_on_server` was decidable in 1 epoch of the default model, and in 15 of the low-rank one.
+  `expert_bytes_on_server` was decidable in 1 epoch of the default model, and in 12 to 15 of the low-rank one.
 - Power loss covers only the state directories; keys and configurations were on another disk.
 - These rules of the first check now rest on tests:
 
