@@ -224,3 +224,8 @@ requires, and the baseline after one to three of its four. No tenth round could 
 - The run used about 17 of the 32 cores on average, and the coordinator 8 to 9.5 CPU-seconds a round.
 
 `firewalled` was not measured here.
+
+## The test suite on two cores
+
+With torch and every optional program installed, `taskset -c 28,30 make test` passes 1,335 tests in 14 min 39 s on an otherwise idle AMD EPYC
+machine, and in 3 min 21 s on all 32 cores. The aim of ten minutes is missed. Both cores are saturated, so the suite needs less work, not more workers.
