@@ -1,15 +1,29 @@
 PYTHON ?= python3
 VENV ?= .venv
 
-.PHONY: demo test lint
+.PHONY: demo test test-all test-lower-bounds lint
 
 demo: $(VENV)/.installed
 	$(VENV)/bin/peermoe demo
 
+test: TEST_SELECTION = -m "not exhaustive"
+
 # Fault tests often wait for a timeout, so there is one worker more than cores. Many tests run a cluster of
 # processes, so more than 8 workers would only compete for the cores.
-test: $(VENV)/.installed-dev
-	$(VENV)/bin/pytest -n $$(($$(nproc) + 1)) --maxprocesses 8 --dist loadfile --no-loadscope-reorder $(PYTEST_ARGUMENTS)
+test test-all: $(VENV)/.installed-dev
+	$(VENV)/bin/pytest -n $$(($$(nproc) + 1)) --maxprocesses 8 --dist loadfile --no-loadscope-reorder \
+		$(TEST_SELECTION) $(PYTEST_ARGUMENTS)
+
+# Together these use every dependency. The environment is new each time, so that nothing stale hides a fault.
+LOWER_BOUND_TESTS = $(addprefix tests/,blobs formats protocol data/test_workbook.py cli/test_operation.py \
+	clinic/test_integration.py enrolment/test_wrong_clock.py model/neural model/test_export.py)
+
+test-lower-bounds:
+	$(PYTHON) -m venv --clear $(VENV)-lowest
+	$(PYTHON) scripts/list_lower_bounds.py > $(VENV)-lowest/requirements.txt
+	$(VENV)-lowest/bin/pip install --quiet --disable-pip-version-check --no-compile --editable '.[neural]' \
+		--requirement $(VENV)-lowest/requirements.txt hypothesis openapi-spec-validator pytest-asyncio pytest-timeout pytest-xdist
+	$(VENV)-lowest/bin/pytest -n 3 --dist loadfile $(LOWER_BOUND_TESTS)
 
 lint: $(VENV)/.installed-dev
 	$(VENV)/bin/ruff check .

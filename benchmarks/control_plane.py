@@ -1,6 +1,7 @@
 """Measures the real coordinator process, with real TLS and witnesses, against simulated clinics.
 
 python -m benchmarks.control_plane --clinics 100 1200 12000
+python -m benchmarks.control_plane --clinics 1000 --deployed
 """
 
 import argparse
@@ -8,7 +9,6 @@ import asyncio
 import gc
 import json
 import multiprocessing
-import resource
 import secrets
 import shutil
 import signal
@@ -23,9 +23,12 @@ from contextlib import ExitStack, aclosing
 from pathlib import Path
 from typing import Any
 
+import aiohttp
+import msgspec
 import uvloop
 
 from benchmarks.control_plane_clinics import Setup, run_clinics, run_witnesses
+from benchmarks.speed.coordinator import STATUS_PATH, CoordinatorClient
 from peermoe.config import ApiConfig, CoordinatorConfig, RoundConfig
 from peermoe.data.links import assign_links
 from peermoe.enrolment.authority import COORDINATOR_NAME, create_authority
@@ -35,6 +38,7 @@ from peermoe.model.layout import ModelLayout
 from peermoe.model.protocol import SHARED
 from peermoe.model.registry import SYNTHETIC_MODEL, load_model
 from peermoe.protocol.reports import RoundResult, Status
+from peermoe.runtime.process_settings import raise_descriptor_limit
 from peermoe.testing.cluster.api import NodeClient
 from peermoe.testing.cluster.manifest import Node
 from peermoe.testing.cluster.network import NetworkFiles
@@ -42,7 +46,13 @@ from peermoe.transport.tls import CLINIC_ROLE, COORDINATOR_ROLE, WITNESS_ROLE
 
 # The expert size sets the allowance, and with it the heartbeat intervals.
 SETTINGS = ModelSettings(model=SYNTHETIC_MODEL, expert_bytes=20_000_000, options={"shared_sample_size": 0})
+# Low-rank experts have deferred remainders. The shared updates have 60 MB, as those of the neural model do.
+DEPLOYED_SETTINGS = msgspec.structs.replace(SETTINGS, options={"shared_sample_size": 192, "row_count": 1000})
 CLINICS_PER_DRIVER = 800
+# The remainders of one round are saved before the next opens.
+DEPLOYED_INTERVAL_S_PER_CLINIC = 0.007
+# The history checker polls the ledger this often. It and 126 machines of a fleet poll the status.
+LEDGER_POLL_S, STATUS_POLL_S = 0.1, 0.02
 
 
 def find_free_port() -> int:
@@ -50,7 +60,9 @@ def find_free_port() -> int:
         return int(listener.getsockname()[1])
 
 
-def provision_network(directory: Path, clinic_count: int, spread_s: float) -> tuple[Setup, Node]:
+def provision_network(
+    directory: Path, clinic_count: int, spread_s: float, is_deployed: bool = False
+) -> tuple[Setup, Node]:
     files = NetworkFiles(directory)
     authority = create_authority(files.ca_file, files.ca_key_file)
 
@@ -63,7 +75,7 @@ def provision_network(directory: Path, clinic_count: int, spread_s: float) -> tu
         issue_credentials(name, CLINIC_ROLE)
     issue_credentials(COORDINATOR_NAME, COORDINATOR_ROLE)
     witnesses = {name: issue_credentials(name, WITNESS_ROLE) for name in list_witness_names(clinic_count)}
-    genesis = create_genesis(secrets.token_hex(8), SETTINGS, witnesses)
+    genesis = create_genesis(secrets.token_hex(8), DEPLOYED_SETTINGS if is_deployed else SETTINGS, witnesses)
     write_genesis(files.genesis_file, genesis)
     files.token_file.write_text(secrets.token_hex(16))
     config = CoordinatorConfig(
@@ -72,7 +84,10 @@ def provision_network(directory: Path, clinic_count: int, spread_s: float) -> tu
         credentials=files.get_credentials(COORDINATOR_NAME),
         api=ApiConfig(port=find_free_port(), token_file=files.token_file),
         listen_address=f"127.0.0.1:{find_free_port()}",
-        rounds=RoundConfig(interval_s=0, minimum_clinics=clinic_count),
+        rounds=RoundConfig(
+            interval_s=is_deployed * DEPLOYED_INTERVAL_S_PER_CLINIC * clinic_count,
+            minimum_clinics=clinic_count,
+        ),
     )
     write_config(config_file := directory / "coordinator.toml", config)
     tensors = load_model(genesis.model).create_initial_weights(SHARED)
@@ -126,8 +141,10 @@ def read_peak_memory_mb(pid: int) -> int:
 
 
 def describe_round(result: RoundResult) -> dict[str, float]:
+    done_times_s = sorted(clinic.done_s or result.duration_s for clinic in result.clinics.values())
     return {
         "round": result.round,
+        "served_p99_s": done_times_s[len(done_times_s) * 99 // 100],
         "duration_s": result.duration_s,
         "cpu_s": result.coordinator_cpu_s,
         "server_bytes": result.server_bytes,
@@ -147,36 +164,70 @@ async def wait_for_status(client: NodeClient, node: Node, predicate: Callable[[S
         await asyncio.sleep(0.1)
 
 
-async def measure_coordinator(
-    processes: ExitStack, setup: Setup, node: Node, round_count: int, timeout_s: float
+async def poll_api(node: Node, token: str) -> None:
+    async def poll_status() -> None:
+        while True:
+            await client.fetch_json(STATUS_PATH)
+            await asyncio.sleep(STATUS_POLL_S)
+
+    async def poll_ledger() -> None:
+        sequence = 0
+        while True:
+            sequence += len((await client.wait_for_json(f"/v1/ledger?after={sequence}"))["records"])
+            await asyncio.sleep(LEDGER_POLL_S)
+
+    async with aiohttp.ClientSession(headers={"Authorization": f"Bearer {token}"}) as session:
+        client = CoordinatorClient(session, [node])
+        await asyncio.gather(poll_status(), poll_ledger())
+
+
+async def measure_recovery(
+    processes: ExitStack, client: NodeClient, node: Node, clinic_count: int, round_number: int
 ) -> dict[str, Any]:
-    process, clinic_count = start_coordinator(processes, node), len(setup.links)
-    async with asyncio.timeout(timeout_s), aclosing(NodeClient(setup.files.token_file.read_text())) as client:
+    shutil.rmtree(node.state_directory)
+    killed_at = time.monotonic()
+    start_coordinator(processes, node)
+    await wait_for_status(client, node, lambda _: True)
+    recovered_s = time.monotonic() - killed_at
+    await wait_for_status(client, node, lambda status: status.live_clinic_count == clinic_count)
+    return {
+        "ledger_recovered_s": round(recovered_s, 2),
+        "all_reconnected_s": round(time.monotonic() - killed_at, 2),
+        "interrupted_round": await wait_for_round(client, node, round_number),
+    }
+
+
+async def measure_coordinator(
+    processes: ExitStack, setup: Setup, node: Node, arguments: argparse.Namespace
+) -> dict[str, Any]:
+    process, clinic_count, recovery = start_coordinator(processes, node), len(setup.links), {}
+    async with (
+        asyncio.timeout(arguments.timeout),
+        aclosing(NodeClient(token := setup.files.token_file.read_text())) as client,
+        asyncio.TaskGroup() as tasks,
+    ):
+        poller = tasks.create_task(poll_api(node, token)) if arguments.deployed else None
         # The first round includes the handshakes and the joins, so it is not part of the medians.
-        rounds = [await wait_for_round(client, node, number) for number in range(1, round_count + 2)]
+        rounds = [await wait_for_round(client, node, number) for number in range(1, arguments.rounds + 2)]
+        if poller:
+            poller.cancel()
         await asyncio.sleep(setup.spread_s / 2)
         peak_memory_mb = read_peak_memory_mb(process.pid)
         process.kill()
         process.wait()
-        shutil.rmtree(node.state_directory)
-        killed_at = time.monotonic()
-        start_coordinator(processes, node)
-        await wait_for_status(client, node, lambda _: True)
-        recovered_s = time.monotonic() - killed_at
-        await wait_for_status(client, node, lambda status: status.live_clinic_count == clinic_count)
-        reconnected_s = time.monotonic() - killed_at
-        interrupted_round = await wait_for_round(client, node, round_count + 2)
+        # No simulated clinic stores the shared parts, which a new coordinator would have to load.
+        if arguments.recovery and not arguments.deployed:
+            recovery = await measure_recovery(processes, client, node, clinic_count, len(rounds) + 1)
     expected_count = clinic_count * setup.genesis.model.experts_per_round
     return {
         "clinic_count": clinic_count,
-        "median_cpu_s": statistics.median(row["cpu_s"] for row in rounds[1:]),
-        "median_server_bytes": statistics.median(row["server_bytes"] for row in rounds[1:]),
-        "median_duration_s": statistics.median(row["duration_s"] for row in rounds[1:]),
+        **{
+            f"median_{name}": statistics.median(row[name] for row in rounds[1:])
+            for name in ("cpu_s", "served_p99_s", "duration_s", "server_bytes")
+        },
         "min_merged_share": min(row["merged_count"] for row in rounds[1:]) / expected_count,
         "peak_memory_mb": peak_memory_mb,
-        "ledger_recovered_s": round(recovered_s, 2),
-        "all_reconnected_s": round(reconnected_s, 2),
-        "interrupted_round": interrupted_round,
+        **recovery,
         "rounds": rounds,
     }
 
@@ -184,15 +235,13 @@ async def measure_coordinator(
 def run_benchmark(clinic_count: int, arguments: argparse.Namespace) -> dict[str, Any]:
     with ExitStack() as processes:
         directory = Path(processes.enter_context(tempfile.TemporaryDirectory(dir=arguments.state)))
-        setup, node = provision_network(directory, clinic_count, arguments.spread)
+        setup, node = provision_network(directory, clinic_count, arguments.spread, arguments.deployed)
         barrier = multiprocessing.Barrier(setup.driver_count)
         start_driver(processes, lambda: run_witnesses(setup))
         for index in range(setup.driver_count):
             start_driver(processes, lambda: run_clinics(setup, index, barrier.wait))  # noqa: B023
         try:
-            return asyncio.run(
-                measure_coordinator(processes, setup, node, arguments.rounds, arguments.timeout)
-            )
+            return asyncio.run(measure_coordinator(processes, setup, node, arguments))
         except TimeoutError:
             log_tail = Path(node.log_file).read_text()[-2000:]
             sys.exit(f"{clinic_count} clinics did not finish within {arguments.timeout} s:\n{log_tail}")
@@ -203,11 +252,16 @@ def main() -> None:
     parser.add_argument("--clinics", type=int, nargs="+", default=[100, 1200, 12000])
     parser.add_argument("--rounds", type=int, default=3, help="measured rounds, after one that is not")
     parser.add_argument("--spread", type=float, default=1.2, help="seconds that the slowest uploads take")
+    parser.add_argument(
+        "--deployed", action="store_true", help="add idle time, remainders, shared updates and API pollers"
+    )
+    parser.add_argument(
+        "--no-recovery", dest="recovery", action="store_false", help="do not restart the coordinator"
+    )
     parser.add_argument("--timeout", type=float, default=900.0, help="seconds for each clinic count")
     parser.add_argument("--state", type=Path, help="the parent of the temporary state directory")
     arguments = parser.parse_args()
-    _, descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
-    resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
+    raise_descriptor_limit()
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     results = []
     for clinic_count in arguments.clinics:

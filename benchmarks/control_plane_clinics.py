@@ -1,32 +1,35 @@
 """Simulated clinics for the control-plane benchmark. They send a real clinic's messages, and move no blob."""
 
 import asyncio
+import math
 import random
 import zlib
 from collections.abc import Callable, Coroutine
 from dataclasses import dataclass
+from functools import cached_property
 from pathlib import Path
 from typing import Any
 
 import msgspec
 
-from peermoe.blobs.messages import Fetch
-from peermoe.blobs.plan import MergePlan, compute_plan_hash
+from peermoe.blobs.messages import Fetch, Store, Stored
+from peermoe.blobs.plan import ROOT_COUNT, MergePlan, Plan, compute_plan_hash
 from peermoe.blobs.store import Pin, compute_digest
 from peermoe.clinic.coordinator_dialer import CoordinatorDialer
 from peermoe.clinic.coordinator_link import CoordinatorLink
 from peermoe.clinic.core import author
-from peermoe.clinic.dial_debt import DialDebt
 from peermoe.clinic.witness_link import WitnessLink
 from peermoe.config import LinkConfig
+from peermoe.coordinator.core.machine import _ANSWER_DELAY_S_PER_CLINIC
 from peermoe.data.links import Link
 from peermoe.environment import HOST_ENVIRONMENT
 from peermoe.ledger.records import NetworkCreated
 from peermoe.ledger.witness import WitnessRequest
 from peermoe.matching.protocol import MatchReport
+from peermoe.model.protocol import SHARED
 from peermoe.model.synthetic import compute_clinic_experts
 from peermoe.protocol import control
-from peermoe.protocol.link import compute_max_debt_bytes
+from peermoe.protocol.reconnects import ReconnectRateLimiter, compute_clinic_allowance
 from peermoe.runtime.tasks import TaskOwner
 from peermoe.testing.cluster.network import NetworkFiles
 from peermoe.transport.connection import BulkData, Connection, Response
@@ -34,11 +37,13 @@ from peermoe.transport.endpoint import Endpoint
 from peermoe.transport.tls import COORDINATOR_ROLE
 
 _REQUEST_DECODER = msgspec.msgpack.Decoder(WitnessRequest)
+_CALL_DECODER = msgspec.msgpack.Decoder(Fetch | Store | control.SumMasks)
 _STORE_DECODER = msgspec.json.Decoder(tuple[str, Pin])
 _TRAINING_S = 0.1
-_CONTRIBUTION_BYTES = 182_000
+_CONTRIBUTION_BYTES, _TAIL_BYTES = 38_000, 10_000_000
 _MERGE_S = 0.5
 _DOWNLOAD_S = 0.3
+_UNMASKING_KEY, _ENVELOPE = bytes(32), bytes(112)
 
 
 @dataclass(frozen=True)
@@ -57,9 +62,14 @@ class Setup:
     def addresses(self) -> list[str]:
         return [self.coordinator_address, *self.standby_addresses]
 
-    @property
-    def max_debt_bytes(self) -> int:
-        return compute_max_debt_bytes(self.genesis)
+    @cached_property
+    def shared_update_bytes(self) -> int:
+        return 4 * sum(map(math.prod, self.genesis.model.shared_shapes.values()))
+
+    def create_limiter(self) -> ReconnectRateLimiter:
+        return ReconnectRateLimiter(
+            compute_clinic_allowance(self.genesis), 0, HOST_ENVIRONMENT.get_precise_time
+        )
 
     def get_driver_index(self, clinic: str) -> int:
         return zlib.crc32(clinic.encode()) % self.driver_count
@@ -92,25 +102,28 @@ class SimulatedClinic:
         self._author = author.AuthorCore()
         self._uplink_free_at = 0.0
         self._has_sent_usage = False
+        self._offered_blobs: dict[str, bytes] = {}
         endpoint = Endpoint(setup.genesis.network, setup.files.get_credentials(name), LinkConfig(), tasks)
         endpoint.handlers = {COORDINATOR_ROLE: self}
-        directory = setup.files.directory / "clinics" / name
-        directory.mkdir(parents=True)
-        dialer = CoordinatorDialer(
-            endpoint, DialDebt(directory, tasks, HOST_ENVIRONMENT, setup.max_debt_bytes)
-        )
+        dialer = CoordinatorDialer(endpoint, setup.create_limiter())
         self._link = CoordinatorLink(dialer, setup.addresses)
         tasks.start_service(self._link.maintain_session(self._create_hello))
 
     def hold_pin(self, pin: Pin) -> None:
         self._pins.add(pin)
-        self._link.send_message(self._describe_pin(pin), 0.005)
+        self._link.send_message(self._describe_pin(pin), self._link.report_delay_s)
 
     def handle_request(self, connection: Connection, body: bytes) -> Response:
-        """With a shared sample of 0, the coordinator asks only for the initial shared parts."""
-        request = msgspec.msgpack.decode(body, type=Fetch)
-        chunk = memoryview(self._setup.shared_weights)[request.offset :]
-        return BulkData(chunk, request.priority)
+        request = _CALL_DECODER.decode(body)
+        if isinstance(request, control.SumMasks):
+            return control.MaskSum(self._offer_vector())
+        if isinstance(request, Store):
+            holders = [self._name, *(peer.name for peer in request.candidates[: request.forward_count])]
+            for holder in holders:
+                self._store_pin(holder, request.blobs[0].pin)
+            return Stored(holders)
+        blob = self._offered_blobs.get(request.digest, self._setup.shared_weights)
+        return BulkData(memoryview(blob)[request.offset :], request.priority)
 
     def handle_notification(self, connection: Connection, body: bytes) -> None:
         for message in self._link.receive_frame(connection, body):
@@ -151,6 +164,7 @@ class SimulatedClinic:
             self._setup.genesis.model,
             True,
             list(map(self._describe_pin, self._pins)),
+            unmasking_key=_UNMASKING_KEY,
         )
 
     def _resume_session(self, welcome: control.Welcome) -> None:
@@ -170,6 +184,21 @@ class SimulatedClinic:
         training_s = self._random.uniform(0.5, 1.5) * _TRAINING_S
         for rank, expert in enumerate(filter(self._author.untrained_experts.__contains__, order), 1):
             self._loop.call_later(rank * training_s, self._submit_contribution, opening.round, expert)
+        self._offered_blobs.clear()
+        if opening.unmasking_keys:
+            self._loop.call_later((len(order) + 1) * training_s, self._offer_shared_update, opening.round)
+
+    def _offer_vector(self) -> str:
+        """Stands in for a masked update or a sum of masks. Returns its digest."""
+        blob = self._random.randbytes(4) * (self._setup.shared_update_bytes // 4)
+        self._offered_blobs[digest := compute_digest(blob)] = blob
+        return digest
+
+    def _offer_shared_update(self, round_number: int) -> None:
+        version, envelopes = self._heads[SHARED].version, (_ENVELOPE, _ENVELOPE, _ENVELOPE)
+        self._link.send_message(
+            control.SharedOffer(round_number, version, self._offer_vector(), 50, [1.0], [-20], {}, envelopes)
+        )
 
     def _submit_contribution(self, round_number: int, expert: int) -> None:
         head, count = self._heads[expert], self._experts.contributed[expert]
@@ -192,18 +221,22 @@ class SimulatedClinic:
                     self._loop.call_at(self._uplink_free_at, self._finish_upload, submission)
 
     def _finish_upload(self, submission: author.Submission) -> None:
-        for peer in submission.candidates[:2]:
+        for peer in submission.candidates[:ROOT_COUNT]:
             self._store_pin(peer.name, submission.pin)
         self._step_author(author.Uploaded(submission, 2))
         if submission.outcome is None:
             self._loop.call_at(submission.due_at, self._step_author, author.Tick(submission.due_at))
 
-    def _finish_merge(self, plan: MergePlan) -> None:
+    def _finish_merge(self, plan: Plan) -> None:
         plan_hash = compute_plan_hash(plan)
-        digests = [compute_digest(plan_hash + part) for part in (b"weights", b"step", b"remainder")]
+        digests = [compute_digest(plan_hash + bytes([index])) for index in range(3)]
+        result: control.PlanResult = control.MergeResult(*digests)
+        if not isinstance(plan, MergePlan):
+            result = control.RemainderResult(digests[0], _CONTRIBUTION_BYTES, digests[1], _TAIL_BYTES)
+            digests = result.list_digests()
         for digest in digests:
-            self.hold_pin(Pin(plan.expert, plan.parent_version, digest, lineage=plan.lineage))
-        self._link.send_message(control.Merged(plan_hash, control.MergeResult(*digests)), 0.0)
+            self.hold_pin(plan.create_pin(digest))
+        self._link.send_message(control.Merged(plan_hash, result), 0.0)
 
     def _download_heads(self, heads: list[control.Head]) -> None:
         self._heads.update({head.expert: head for head in heads})
@@ -266,9 +299,9 @@ async def run_witnesses(setup: Setup) -> None:
         credentials, directory = setup.files.get_credentials(name), setup.files.directory / name
         directory.mkdir()
         endpoint = Endpoint(setup.genesis.network, credentials, LinkConfig(), tasks)
-        dialer = CoordinatorDialer(
-            endpoint, DialDebt(directory, tasks, HOST_ENVIRONMENT, setup.max_debt_bytes)
-        )
+        dialer = CoordinatorDialer(endpoint, setup.create_limiter())
+        # A real witness shares the dialer of its clinic, which has this from its Welcome.
+        dialer.min_timeout_s = _ANSWER_DELAY_S_PER_CLINIC * len(setup.links)
         witness = WitnessLink(directory, credentials, setup.addresses, dialer, tasks, HOST_ENVIRONMENT)
         endpoint.handlers = {COORDINATOR_ROLE: _WitnessHandler(witness)}
     await tasks.stopped

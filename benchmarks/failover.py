@@ -8,7 +8,6 @@ import asyncio
 import dataclasses
 import json
 import multiprocessing
-import resource
 import signal
 import statistics
 import tempfile
@@ -24,6 +23,7 @@ from benchmarks.control_plane_clinics import Setup, run_clinics, run_witnesses
 from peermoe.config import CoordinatorConfig, load_config
 from peermoe.enrolment.config_file import write_config
 from peermoe.protocol.reports import RoundResult
+from peermoe.runtime.process_settings import raise_descriptor_limit
 from peermoe.testing.cluster.api import NodeClient
 from peermoe.testing.cluster.manifest import Node
 
@@ -114,8 +114,7 @@ def main() -> None:
     parser.add_argument("--clinics", type=int, nargs="+", default=[200, 1000])
     parser.add_argument("--faults", type=int, default=6, help="kills and freezes in turn")
     arguments = parser.parse_args()
-    _, descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
-    resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
+    raise_descriptor_limit()
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     for clinic_count in arguments.clinics:
         print(json.dumps(run_benchmark(clinic_count, arguments.faults)), flush=True)

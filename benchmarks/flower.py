@@ -1,7 +1,7 @@
 """Times Flower's full-model FedAvg and peermoe alternately, on emulated links. Neither side trains.
 
-    python3 -m venv /tmp/flower && /tmp/flower/bin/pip install flwr==1.42.0
-    python -m benchmarks.flower --python /tmp/flower/bin/python
+    python3 -m venv build/flower && build/flower/bin/pip install flwr==1.42.0
+    python -m benchmarks.flower --python build/flower/bin/python
 
 A Flower round is one download, one upload and the aggregation. A peermoe round is its round time p99.
 """

@@ -78,7 +78,7 @@ class TimedFedAvg(FedAvg):
 
 def run_server(options: argparse.Namespace, results: Connection) -> None:
     server = Server(client_manager=SimpleClientManager(), strategy=TimedFedAvg(options, results))
-    # By default at most 32 clients transfer at a time, and slow ones would hold up the others.
+    # By default at most 32 clients transfer at a time, and slow ones would delay the others.
     server.set_max_workers(options.max_workers or len(options.client_namespaces))
     config = ServerConfig(num_rounds=options.rounds)
     start_server(server_address=f"{options.server_address}:{PORT}", server=server, config=config)

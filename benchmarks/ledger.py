@@ -2,8 +2,8 @@
 
 python -m benchmarks.ledger --clinics 1200 --rounds 40
 
-The records follow the ledger's rules. Digests, norms and example counts are random, clinics arrive in any
-order, and every contribution has its own random pair among the holders.
+The records are those of the neural model, with a deferred remainder for each merge. Digests, sizes, norms and
+example counts are random, clinics arrive in any order, and each contribution has a random pair of holders.
 """
 
 import argparse
@@ -23,6 +23,7 @@ from typing import Any
 import msgspec
 import numpy as np
 
+from peermoe.blobs.merge_rule import NormHistory
 from peermoe.clinic.witness_store import WitnessStore
 from peermoe.coordinator.archive import Archive
 from peermoe.coordinator.ledger_driver import LedgerDriver
@@ -64,10 +65,12 @@ class Workload:
         ]
         size = -(-len(saves) // self._batch_count)
         yield from (saves[start : start + size] for start in range(0, len(saves), size))
-        yield from (
-            [self._create_merge(expert)] for expert in experts if self._state.lineages[expert].pending
-        )
+        merged = [expert for expert in experts if self._state.lineages[expert].pending]
+        yield from ([self._create_merge(expert)] for expert in merged)
         yield [records.RoundClosed(round=number)]
+        yield from ([self._create_remainder(expert)] for expert in merged)
+        if number % 24 == 0:
+            yield [records.ReleaseCreated(name=f"daily-{number}", round=number, created_at=time.time())]
 
     def _draw_digest(self) -> str:
         return self._random.randbytes(32).hex()
@@ -107,6 +110,24 @@ class Workload:
             ),
             step_digest=self._draw_digest(),
             remainder_digest=self._draw_digest(),
+            package_digest=self._draw_digest(),
+            step_size=self._random.randrange(1 << 16),
+            remainder_size=self._random.randrange(1 << 16),
+            package_size=self._random.randrange(1 << 20),
+            added_remainder_ids=head.remainder_ids,
+            defers_remainder=True,
+            norm_history=NormHistory(self._random.random(), is_from_trainers=True),
+        )
+
+    def _create_remainder(self, expert: int) -> records.Record:
+        return records.RemainderSaved(
+            expert=expert,
+            version=self._state.get_head(expert).number,
+            lead_digest=self._draw_digest(),
+            lead_size=self._random.randrange(1 << 16),
+            tail_digest=self._draw_digest(),
+            tail_size=self._random.randrange(1 << 23),
+            holders=tuple(self._random.sample(self._holders, 2)),
         )
 
 

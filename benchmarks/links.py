@@ -92,7 +92,7 @@ class Node:
         return None
 
 
-async def time_all(operations: Sequence[Awaitable[object]]) -> list[float]:
+async def time_operations(operations: Sequence[Awaitable[object]]) -> list[float]:
     started_at = time.monotonic()
 
     async def time_operation(operation: Awaitable[object]) -> float:
@@ -107,7 +107,7 @@ async def run_upload(node: Node, peers: list[Peer], site: Site) -> str:
     for index in range(8):
         data = os.urandom(node.size)
         offers.append(Offer(Transfer(compute_digest(data), node.size, 0, data), Priority.UPLOAD + index))
-    times = await time_all(
+    times = await time_operations(
         [
             place_blobs(node.exchange, {Pin(0, 0, offer.transfer.digest): offer}, peers[index:], 1)
             for index, offer in enumerate(offers)
@@ -123,11 +123,11 @@ async def run_upload(node: Node, peers: list[Peer], site: Site) -> str:
 async def run_download(node: Node, peers: list[Peer], site: Site) -> str:
     digests = list(node.blobs)
     background = asyncio.create_task(
-        time_all([node.fetch_blob(digest, peers[0], Priority.REFRESH) for digest in digests[8:]])
+        time_operations([node.fetch_blob(digest, peers[0], Priority.REFRESH) for digest in digests[8:]])
     )
     await asyncio.sleep(0.5)
     sources = peers[1:3]
-    urgent = await time_all(
+    urgent = await time_operations(
         [
             node.fetch_blob(digest, sources[index % 2], Priority.FOREGROUND)
             for index, digest in enumerate(digests[:8])
@@ -142,7 +142,7 @@ async def run_download(node: Node, peers: list[Peer], site: Site) -> str:
 
 async def run_relay(node: Node, peers: list[Peer], site: Site) -> str:
     connections = [await node.endpoint.connect_peer(peer) for peer in peers]
-    times = await time_all([connection.start_call(FetchAll()) for connection in connections])
+    times = await time_operations([connection.start_call(FetchAll()) for connection in connections])
     return f"served in {max(times):.2f} s, the median peer in {statistics.median(times):.2f} s"
 
 
@@ -158,7 +158,7 @@ async def run_pause(node: Node, peer: Peer, pid: int) -> str:
 
 async def measure_control_delay(connection: Connection, delays_ms: list[float]) -> None:
     while True:
-        delays_ms.append(1000 * (await time_all([connection.start_call(Echo(), is_watched=False)]))[0])
+        delays_ms.append(1000 * (await time_operations([connection.start_call(Echo(), is_watched=False)]))[0])
         await asyncio.sleep(0.05)
 
 

@@ -1,19 +1,27 @@
-"""Latency and throughput of `/v1/predict` on the default model, while rounds run back to back.
+"""Latency and throughput of `/v1/predict` while rounds run back to back.
 
     python -m benchmarks.predict
+    python -m benchmarks.predict --clinics 8 --batch-length 60 --one-core -- --model neural --expert-size 20MB
 
 It measures the two clinics that train longest: an outbound-only one, and an inbound one, which also holds
-and reduces. Among 12 clinics that one takes part in nearly every merge.
+and reduces. Among 12 clinics that one takes part in nearly every merge. The notes are those of 200
+clinics, so they reach every expert and exceed the caches.
 """
 
 import argparse
 import contextlib
 import multiprocessing
+import operator
+import os
+import random
+import re
 import statistics
+import subprocess
 import tempfile
 import time
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
+from functools import partial
 from itertools import cycle, islice
 from pathlib import Path
 
@@ -22,23 +30,35 @@ import msgspec
 from benchmarks.faults.harness import run_cluster
 from benchmarks.node_client import measure_prediction, wait_for_status
 from peermoe.cli.node_api import NodeApi, find_node
+from peermoe.config import ClinicConfig, load_config
 from peermoe.data.generate import GeneratedClinic, generate_clinics, write_data_directory
+from peermoe.enrolment.config_file import write_config
+from peermoe.testing.cluster.manifest import load_manifest
+from peermoe.testing.cluster.processes import kill_processes, list_process_tree
 from peermoe.testing.cluster.report import compute_percentile
 
 _WARM_UP_ROUND_COUNT = 8
+_SENDER_COUNT = 200
+_ROUND_TIMEOUT_S = 60
 
 
 def measure_requests(
-    clinic: NodeApi, notes: list[tuple[str, str]], batch_length: int, duration_s: float
+    clinic: NodeApi,
+    rows: Iterator[tuple[str, str]],
+    batch_length: int,
+    duration_s: float,
+    has_round_ended: Callable[[], object],
 ) -> tuple[list[float], float]:
-    """Return the seconds of each request, and the accuracy of all answers."""
-    rows, times, correct_count = cycle(notes), [], 0
+    """Return the seconds of each request, and the accuracy of all answers. It lasts until a round ends."""
+    times, correct_count = [], 0
     deadline = time.monotonic() + duration_s
-    while time.monotonic() < deadline:
+    while time.monotonic() < deadline or (
+        time.monotonic() < deadline + _ROUND_TIMEOUT_S and not has_round_ended()
+    ):
         texts, expected_labels = zip(*islice(rows, batch_length), strict=True)
         seconds, labels = measure_prediction(clinic, list(texts))
         times.append(seconds)
-        correct_count += sum(map(str.__eq__, labels, expected_labels))
+        correct_count += sum(map(operator.eq, labels, expected_labels))
     return times, correct_count / (len(times) * batch_length)
 
 
@@ -64,24 +84,73 @@ def repeat_request(clinic: NodeApi, body: object) -> None:
         clinic.send_request("POST", "/v1/predict", body, timeout_s=600)
 
 
-def measure_clinic(cluster_file: Path, data: GeneratedClinic, options: argparse.Namespace) -> None:
+def prepare_clinic(cluster_file: Path, name: str, options: argparse.Namespace) -> int:
+    """Restart the clinic as deployed, with the options. Return its pid."""
+    node = next(node for node in load_manifest(cluster_file).clinics if node.name == name)
+    config = load_config(Path(node.config_file), ClinicConfig)
+    if options.prediction_process is not None:
+        config = msgspec.structs.replace(config, prediction_process=options.prediction_process)
+        write_config(Path(node.config_file), config)
+    kill_processes([int(Path(node.pid_file).read_text())])
+    core = sorted(os.sched_getaffinity(0))[-node.inbound]
+    command = [*(["taskset", "--cpu-list", str(core)] * options.one_core), *node.command]
+    # The launcher stops it, through its pid file.
+    with Path(node.log_file).open("ab") as log:
+        pid = subprocess.Popen(command, stdout=log, stderr=log).pid
+    wait_for_status(
+        find_node(None, cluster_file, name), lambda status: status["caught_up"] and status["round"]
+    )
+    return pid
+
+
+def measure_private_bytes(pid: int) -> int:
+    """Return the anonymous and shared memory of the process and its children, with each page counted once."""
+    text = "".join(Path(f"/proc/{member}/smaps_rollup").read_text() for member in list_process_tree(pid))
+    return 1024 * sum(map(int, re.findall(r"Pss_(?:Anon|Shmem): +(\d+)", text)))
+
+
+def count_rounds(coordinator: NodeApi, first_round: int = 0) -> int:
+    return int(coordinator.request_json("GET", "/v1/status")["round"]) - first_round
+
+
+def read_counters(clinic: NodeApi) -> tuple[int, int]:
+    """Return the peer bytes, and the notes that the prediction process did not answer."""
+    status = clinic.request_json("GET", "/v1/status")
+    note_count = status["predicted_notes_total"] - status["prediction_process_notes_total"]
+    return status["peer_bytes_total"], note_count
+
+
+def measure_clinic(
+    cluster_file: Path,
+    data: GeneratedClinic,
+    pid: int,
+    notes: list[tuple[str, str]],
+    options: argparse.Namespace,
+) -> None:
     coordinator, clinic = find_node(None, cluster_file), find_node(None, cluster_file, data.name)
-    notes = list(zip(data.test_texts, data.test_labels, strict=True))
-    majority_accuracy = max(Counter(data.test_labels).values()) / len(notes)
-    wait_for_status(coordinator, lambda status: status["round"] > _WARM_UP_ROUND_COUNT)
+    rows = cycle(notes)
+    majority_accuracy = max(Counter(label for _, label in notes).values()) / len(notes)
+    wait_for_status(clinic, lambda status: status["round"] > _WARM_UP_ROUND_COUNT)
     cases = options.runs * [(1, False), (options.batch_length, False)] + options.runs * [(1, True)]
-    for batch_length, is_loaded in cases:
-        first_round = coordinator.request_json("GET", "/v1/status")["round"]
+    for batch_length, is_loaded in options.runs * [(1, False)] if options.single_notes else cases:
+        first_bytes, first_delegated_count = read_counters(clinic)
+        first_round = count_rounds(coordinator)
         with send_large_requests(clinic, data.test_texts) if is_loaded else contextlib.nullcontext():
-            times, accuracy = measure_requests(clinic, notes, batch_length, options.duration)
-        round_count = coordinator.request_json("GET", "/v1/status")["round"] - first_round
+            times, accuracy = measure_requests(
+                clinic, rows, batch_length, options.duration, partial(count_rounds, coordinator, first_round)
+            )
+        round_count = count_rounds(coordinator, first_round)
+        last_bytes, last_delegated_count = read_counters(clinic)
+        peer_bytes = last_bytes - first_bytes
         print(
             f"{'inbound' if data.link.inbound else 'outbound-only'}, batch length {batch_length}"
             f"{' beside 32 MiB requests' * is_loaded}: "
-            f"{len(times)} requests during {round_count} rounds, "
+            f"{len(times)} requests during {round_count} rounds and {peer_bytes / 1e6:.0f} MB of traffic, "
+            f"{last_delegated_count - first_delegated_count} notes in the main process, "
             f"p50 {1000 * statistics.median(times):.2f} ms, "
             f"p99 {1000 * compute_percentile(times, 99):.2f} ms, "
-            f"{batch_length * len(times) / sum(times):,.0f} notes/s, accuracy {accuracy:.1%}",
+            f"{batch_length * len(times) / sum(times):,.0f} notes/s, accuracy {accuracy:.1%}, "
+            f"{measure_private_bytes(pid) / 1e6:.0f} MB of memory",
             flush=True,
         )
         if not round_count or accuracy <= majority_accuracy:
@@ -94,14 +163,24 @@ def main() -> None:
     parser.add_argument("--batch-length", type=int, default=1000)
     parser.add_argument("--duration", type=float, default=10, help="seconds of each measurement")
     parser.add_argument("--runs", type=int, default=3)
+    parser.add_argument("--single-notes", action="store_true", help="measure no batch or large request")
+    parser.add_argument("--one-core", action="store_true", help="restrict each measured clinic to one core")
+    parser.add_argument("--prediction-process", action=argparse.BooleanOptionalAction)
+    parser.add_argument("cluster_options", nargs="*", help="for `peermoe cluster up`, after --")
     options = parser.parse_args()
+    senders = generate_clinics("skew", _SENDER_COUNT, seed=0)
+    notes = [note for item in senders for note in zip(item.test_texts, item.test_labels, strict=True)]
+    random.Random(0).shuffle(notes)
     clinics = generate_clinics("skew", options.clinics, seed=0)
     with tempfile.TemporaryDirectory() as directory:
         write_data_directory(clinics, Path(directory, "data"))
-        with run_cluster(Path(directory), []) as cluster_file:
-            for is_inbound in (False, True):
-                candidates = (item for item in clinics if item.link.inbound == is_inbound)
-                measure_clinic(cluster_file, max(candidates, key=lambda item: len(item.train_texts)), options)
+        with run_cluster(Path(directory), options.cluster_options) as cluster_file:
+            largest = {
+                item.link.inbound: item for item in sorted(clinics, key=lambda item: len(item.train_texts))
+            }
+            pids = {item.name: prepare_clinic(cluster_file, item.name, options) for item in largest.values()}
+            for item in (largest[False], largest[True]):
+                measure_clinic(cluster_file, item, pids[item.name], notes, options)
 
 
 if __name__ == "__main__":

@@ -17,16 +17,23 @@ from typing import Any
 
 from tests.deterministic.ledger_schedule import run_ledger_schedule
 from tests.deterministic.mutations import EXPOSING_SEEDS, MUTATIONS, apply_mutation
-from tests.deterministic.system_schedule import EXCLUSIVE_ACTIONS, FAULT_NAMES, run_system_schedule
+from tests.deterministic.system_schedule import EXCLUSIVE_ACTIONS, FAULT_NAMES, VARIANTS, run_system_schedule
 
 Outcome = tuple[int, Counter[str], str | None]
 
 
-def run_schedule(kind: str, mutation: str | None, fault_names: tuple[str, ...], seed: int) -> Outcome:
+def run_schedule(
+    kind: str, mutation: str | None, fault_names: tuple[str, ...], variants: list[str], seed: int
+) -> Outcome:
     """Return the seed, its event counts, and the traceback of its violation if there is one."""
     try:
         with apply_mutation(mutation):
-            counts = run_ledger_schedule(seed) if kind == "ledger" else run_system_schedule(seed, fault_names)
+            if kind == "ledger":
+                counts = run_ledger_schedule(seed)
+            else:
+                counts = sum(
+                    (run_system_schedule(seed, fault_names, name) for name in variants), Counter[str]()
+                )
     except Exception as error:
         return seed, Counter(), "".join(traceback.format_exception(error))
     return seed, counts, None
@@ -46,7 +53,11 @@ def run_schedules(
     """With a mutation, stop at the first violation."""
     started_at, totals, failures = time.monotonic(), Counter[str](), {}
     fault_names = MUTATIONS[mutation].fault_names if mutation else tuple(arguments.faults)
-    run = partial(run_schedule, kind, mutation, fault_names)
+    # These are about control messages, and the allowance of the exclusive actions is sized for short vectors.
+    needs_one_variant = mutation or not EXCLUSIVE_ACTIONS.keys().isdisjoint(fault_names)
+    variant = MUTATIONS[mutation].variant if mutation else "dense"
+    variants = arguments.variants or ([variant] if needs_one_variant else list(VARIANTS))
+    run = partial(run_schedule, kind, mutation, fault_names, variants)
     ordered_seeds = sorted(seeds, key=lambda seed: seed != EXPOSING_SEEDS.get(mutation))
     for seed, counts, failure in iterate_outcomes(run, ordered_seeds, arguments.jobs):
         totals += counts + Counter(schedules=1)
@@ -74,6 +85,9 @@ def main() -> None:
         choices=[*FAULT_NAMES, *EXCLUSIVE_ACTIONS],
         default=(),
         help="default: some per seed",
+    )
+    parser.add_argument(
+        "--variants", nargs="+", choices=VARIANTS, help="default: all; dense for mutations, P3 and failover"
     )
     parser.add_argument("--jobs", type=int, default=len(os.sched_getaffinity(0)))
     parser.add_argument(

@@ -2,14 +2,13 @@
 
     python -m benchmarks.star
 
-Each clinic uploads 8 contributions. The server merges each expert once it is complete, and sends every clinic
+Each clinic uploads 8 contributions. The server sums them on 16 cores as they arrive, and sends every clinic
 the steps of its own experts, then all the others. Everything else favours the star: there is no training,
 encoding, TLS, fsync, ledger, pause or shared part, and clinics hash the steps instead of applying them.
 """
 
 import asyncio
 import multiprocessing
-import resource
 import socket
 import statistics
 import struct
@@ -27,11 +26,12 @@ from blake3 import blake3
 
 from benchmarks.star_sites import create_parser, create_sites
 from peermoe.blobs.codec import DEFAULT_ENCODING
-from peermoe.blobs.factors import BASE_RANK
+from peermoe.blobs.sections import BASE_RANK
 from peermoe.blobs.update_codec import UpdateCodec
 from peermoe.cli.options import parse_size
 from peermoe.enrolment.genesis import ModelSettings
 from peermoe.model import synthetic
+from peermoe.runtime.process_settings import raise_descriptor_limit
 from peermoe.testing.cluster.report import compute_percentile
 from peermoe.testing.emulator.process import LinkEmulator
 from peermoe.testing.emulator.sites import Site
@@ -40,9 +40,14 @@ _PORT: Final = 7400
 _HEADER: Final = struct.Struct("<HI")  # expert, length
 _CLINICS_PER_PROCESS: Final = 125
 # Enough downloads at once to fill the server's link, and few enough for TCP to run without much loss.
-_DOWNLOAD_SLOT_COUNT: Final = 48
+_DOWNLOAD_SLOT_COUNT: Final = 96
 _MERGE_PROCESS_COUNT: Final = 16
+# Contributions are summed in groups of this size, while later ones still arrive.
+_GROUP_SIZE: Final = 64
 _READ_BUFFER_BYTES: Final = 1 << 20
+# A trained hidden layer has a mean rank of 2.6, and the output layer about 1. An update is then 32 KB, as
+# measured. So is a step here, where a real one has 34 KB.
+_TRAINED_RANKS: Final = (2, 3, 3, 2, 3)
 
 
 @dataclass(frozen=True)
@@ -61,10 +66,15 @@ class Workload:
 _inherited: tuple[Workload, LinkEmulator]
 
 
-def merge_contributions(expert: int, blobs: Sequence[bytes]) -> bytes:
+def sum_contributions(blobs: Sequence[bytes], cohort_size: int) -> bytes:
     codec = _inherited[0].codec
-    codec.add_contributions(total := codec.create_sum(), [(blob, 1 / len(blobs)) for blob in blobs])
-    return bytes(codec.extract_step(total, None, bytes([expert])))
+    codec.add_contributions(total := codec.create_sum(), [(blob, 1 / cohort_size) for blob in blobs])
+    return bytes(codec.encode_sum(total, is_exact=False))
+
+
+def merge_sums(expert: int, partial_sums: Sequence[bytes]) -> bytes:
+    codec = _inherited[0].codec
+    return bytes(codec.extract_step(codec.create_sum(), partial_sums, bytes([expert])))
 
 
 class Download(NamedTuple):
@@ -82,19 +92,17 @@ def create_workload(settings: ModelSettings, clinics: Sequence[str]) -> Workload
         for name in clinics
     }
 
-    def create_tensor(shape: tuple[int, ...]) -> np.ndarray:
-        """Like a trained update, a matrix has low rank."""
-        left = generator.standard_normal((shape[0], BASE_RANK), np.float32)
-        return (left @ generator.standard_normal((BASE_RANK, int(np.prod(shape[1:]))), np.float32)).reshape(
-            shape
-        ) / 1000
+    def create_tensor(expert: int, shape: tuple[int, ...]) -> np.ndarray:
+        rank = _TRAINED_RANKS[expert % len(_TRAINED_RANKS)] if min(shape) > BASE_RANK else 1
+        left = generator.standard_normal((shape[0], rank), np.float32)
+        right = generator.standard_normal((rank, int(np.prod(shape[1:]))), np.float32)
+        return (left @ right).reshape(shape) / 1000
 
-    contributions = {
-        expert: bytes(
-            codec.encode_delta({name: create_tensor(shape) for name, shape in spec.expert_shapes.items()})
-        )
-        for expert in set().union(*clinic_experts.values())
-    }
+    def create_contribution(expert: int) -> bytes:
+        delta = {name: create_tensor(expert, shape) for name, shape in spec.expert_shapes.items()}
+        return bytes(codec.encode_delta(delta))
+
+    contributions = {expert: create_contribution(expert) for expert in set().union(*clinic_experts.values())}
     return Workload(codec, contributions, clinic_experts)
 
 
@@ -120,18 +128,24 @@ async def serve_round(workload: Workload, listener: socket.socket, mergers: Proc
         {item: workload.count_contributors(item) for item in workload.contributions},
     )
     steps = {expert: loop.create_future() for expert in workload.contributions}
+    partial_sums: dict[int, list[asyncio.Future[bytes]]] = defaultdict(list)
     slots, barrier = asyncio.Semaphore(_DOWNLOAD_SLOT_COUNT), asyncio.Barrier(clinic_count)
 
     async def merge_expert(expert: int) -> None:
-        steps[expert].set_result(
-            await loop.run_in_executor(mergers, merge_contributions, expert, uploads.pop(expert))
-        )
+        blobs = await asyncio.gather(*partial_sums[expert])
+        steps[expert].set_result(await loop.run_in_executor(mergers, merge_sums, expert, blobs))
 
     async def receive_uploads(reader: asyncio.StreamReader, count: int) -> None:
         for _ in range(count):
             expert, blob = await read_blob(reader)
             uploads[expert].append(blob)
-            if len(uploads[expert]) == cohort_sizes[expert]:
+            sums, cohort_size = partial_sums[expert], cohort_sizes[expert]
+            is_complete = _GROUP_SIZE * len(sums) + len(uploads[expert]) == cohort_size
+            if is_complete or len(uploads[expert]) == _GROUP_SIZE:
+                sums.append(
+                    loop.run_in_executor(mergers, sum_contributions, uploads.pop(expert), cohort_size)
+                )
+            if is_complete:
                 tasks.create_task(merge_expert(expert))
 
     async def serve_clinic(connection: socket.socket) -> None:
@@ -190,7 +204,7 @@ def main() -> None:
     parser.add_argument("--model", default="neural")
     parser.add_argument("--encoding", default=DEFAULT_ENCODING)
     options = parser.parse_args()
-    resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
+    raise_descriptor_limit()
     server, *clinics = sites = create_sites(options)
     names = [site.name for site in clinics]
     settings = ModelSettings(

@@ -30,3 +30,53 @@ three-clinic network refused 8.1% of other clinics' notes. With the floor it ref
 **Limits.** Collisions make one word in about 30 look known, so with `--vocabulary none` three nonsense words pass about one time in ten,
 and a network of short complaints usually answers them. With the default vocabulary they arrive as empty text. Prose sent to a network
 of terse notes can be refused although it is about triage.
+
+## Input that the model could not read
+
+**Problem.** Any numeric cell turned the test off, and it ran after the filter, so it never saw the removed words: `no puede respirar` with
+normal vital signs got acuity 3.
+
+**Decision.** The filter reports what it removed, and tells unknown words from names by context and by the list of names. If they are a large part
+of a clause or of the note, only acuity 1 or 2 is returned. A name never causes an abstention if its context or the list marks it; a lone
+unlisted one cannot be told from `Inconsciente`, and can. A first rule of 6 letters in a clause answered `cant breth`, hence the second, of 4 in the note.
+
+A clinical term can pass the filter and still be untrained. Abstaining on each would refuse 15 to 29% of the MIMIC-IV-ED demo's test rows, 2.3% of
+the short rows and 0 to 0.95% of the generators' notes. On the first two that share was about a tenth of the rare terms per note, which the
+frequency table gives, so the rule starts where that estimate is under 1%. It was active at 7,500 and 9,300 notes, and not at 1,800. Below it, the term is only listed.
+
+| Network, 10 rounds, one run | Own test notes refused | BANKING77 refused |
+|---|---|---|
+| First generator, 3 clinics | 0% | 98.6% |
+| Second generator, 4 and 30 clinics | 0%, 0.12% | 97.9%, 96.8% |
+| Short rows, without and with columns | 0%, 0.17% | 98.9%, 92.1% |
+| 7,500 synthetic triage rows, without and with columns | 0%, 0% | 98.9%, 99.6% |
+| MIMIC-IV-ED demo with columns: four folds; a fifth split | 0 of 208; 1 of 57 | 99.2% or more |
+| BANKING77, 12 clinics, 3 rounds | 0.45% | |
+
+## Emergency terms in small networks
+
+**Problem.** Below that size, `anaphalaxis after bee sting` got acuity 3 to 5. Short terms (`DKA`) and phrases (`no pulse`) were not even listed.
+
+**Decision.** The frequencies cannot tell an untrained emergency from an untrained mild complaint, so a list of 132 terms does. No clinician has
+reviewed it. It sets no label: if the network has rarely seen an affirmed term, only acuity 1 or 2 is returned.
+
+**Wrong guess:** that a term with a frequency is trained. One note gives it a frequency, but no expert learns it, and its shared weight is small.
+The probes are ten emergencies, alone and after two mild complaints. Six rounds, one run each:
+
+| Network | Acuity 3 to 5 of 30 probes: before | Term in 0 notes abstains | Under 2 | **Under 4** | Own test notes refused: before, after |
+|---|---|---|---|---|---|
+| First generator, 3 clinics | 21 | 0 | 0 | 0 | 0%, 0.48% |
+| Second generator, 4 clinics | 10 | 1 | 1 | 0 | 0%, 0.56% |
+| Short rows, `row_count` 200 | 25 | 0 | 0 | 0 | 0.07%, 0.8%; another seed 1.4% |
+| Short rows, `row_count` 1,000 | 29 | 3 | 0 | 0 | 0%, 0.27% |
+| 300 synthetic triage rows | 21 | 4 | 0 | 0 | 0%, 0.58% |
+| 1,800 synthetic triage rows | 11 | 5 | 1 | 1 | 0%, 0% |
+| 7,500 synthetic triage rows | | | 4 | 2 | after: 0% |
+| Generators, 20 and 30 clinics | | | 3, 1 | 3, 1 | after: 0.27%, 0.20% |
+| MIMIC-IV-ED demo, 155 notes, four folds | 8 to 28 | 0 to 3 | 0 | 0 | 0, 7 of 207 |
+
+The two smallest sets exceed the target of 1%, and do so at every threshold from 2 to 4. That is accepted: with the demo's vital signs, 4 of the 7
+refused notes were urgent and would have got acuity 3.
+
+**Limits.** An untrained emergency outside the list (`volvulus`) can still get acuity 3 to 5 in a small network: 3 to 15 of 15 such probes did.
+A trained term can be outweighed by mild ones, as in `sore throat, cough, unresponsive`.

@@ -14,7 +14,7 @@ were not, and the exports' normalisation joined the lines, so "denies drooling" 
 | Local differential privacy at epsilon 8 | Costs 4 points at 1,200 clinics and 12 at 200 |
 | A dictionary without common names | Takes every observer to chance, but drops `stone`, `burns`, `NKDA` and `1000 mg`, and costs 1.2 to 2.7 points |
 | **A dictionary that marks names, with rules on case and context** | Keeps those; see below |
-| The same with spelling correction | Not built: it would map a name such as `Smyth` to a word, and so let it change the bytes sent |
+| The same with spelling correction | Not built: it would map a name such as `Smyth` to a word, and so let it change the bytes sent. [Built later](spelling-and-negation.md), with a list of names |
 | A placeholder for a removed span | Not built: a misspelling and a name look alike, and a fixed separator in `no sevre bleeding` would end the negation |
 
 **The word list** is SCOWL up to size 50 without the rarer words that are also names, medical words up to size 70 chosen by their

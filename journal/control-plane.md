@@ -115,3 +115,28 @@ Three runs of b1d9595 on an idle 32-core AMD EPYC machine:
 Ten times the clinics cost sixteen times the CPU, with 1.3 GB of memory. After a kill with a wiped disk, all 12,000 had reconnected in 34 and 43 s; the
 second run did not finish within its 230 s. The benchmark's nodes had the minimum debt limit of 16 KB instead of the network's, which delayed
 reconnections by up to 187 s. They now use the network's limit, and the recovery has not been measured again.
+
+## One frame a wake-up
+
+On a loaded machine, 4,000 of 12,000 sessions ended within two rounds, nearly all of them inbound clinics'. A stream read one short record in each loop
+iteration, so a saturated coordinator let holders' reports and probes queue. It now reads up to 64. That alone lengthened the iterations, and lost
+even more sessions, so the clinics' silence timeout now grows with the fleet. Each head is also encoded only once, and holders that join early get
+the whole fleet's report delay. The simulated holders had ignored that delay.
+
+One loaded run at 1,200 clinics gave 3.7 CPU-seconds before these changes, 3.3 after them, and 3.4 with `malloc` on huge pages, which was dropped.
+No change was measured by itself. On a dedicated 32-core AMD EPYC machine, in alternating runs:
+
+| | 5fe5481 | 30d71d7 | Target |
+|---|---|---|---|
+| 1,200 clinics, CPU-seconds a round | 2.50, 2.44, 2.19 | 2.82, 2.13, 2.17, with a third copy | 1: a miss, and no proven gain |
+| 12,000: one round of one run, beside other benchmarks | 35 to 45 s, as above | 20.9 s and 22.1 CPU-seconds | 15 s: a miss |
+
+After the kill, the 12,000 did not finish a round in the 80 s that remained of the run's timeout. [The causes](recovery-time.md#12000-clinics) were found later.
+
+## The star and full-rank rounds
+
+The same runs. With 32 KB updates and parallel partial sums, the star's round time p99 at 1,000 clinics is 2.90, 3.03 and 3.09 s, and all experts are
+current after 10.62, 10.65 and 10.77 s. Its link alone needs 8.3 s (calculated).
+
+The first round of 6 clinics with `full_rank_model.py:create_sparse_model` on emulated links has a p99 of 23.9, 20.8 and 21.8 s. With 5fe5481 it is 25.3
+and 25.8 s, and one run timed out. No second round ended within the 70 s of a run.

@@ -65,3 +65,12 @@ with submissions alone. In the last, 4 of 10,801 submissions were refused, repea
 had said that such a contribution is never saved, which holds only for the refused request. Making the refusal permanent
 would take a ledger record per refusal, or a rule that rejects every base from before a move, including those of uploads in
 flight during a split. Neither was built. `peermoe check` still reports every such save as `refused_but_saved`.
+
+## Results of release 0.1.0
+
+Measured on release 0.1.0, which had one variant, with `--ledger 10000 --system 300 --jobs 3`, on a 32-vCPU AMD EPYC VM that ran other jobs too.
+
+| Kind | Schedules | Violations | Time | Events |
+|---|---|---|---|---|
+| Ledger | 10,000 | 0 | 72 s | 59,064 batches and 8,234 snapshots committed, 72,822 coordinator starts, 17,752 witness disk losses, 81,054 resets, 3,937 compacted segments |
+| System | 300 | 0 | 142 s | 1.25 virtual hours, 2,228 rounds, 18,122 saves, 502 crashes, 135 disk losses, 287 pauses, 246 partitions, 65 takeovers, 367 splits, 77 requests to roll back to a round, 51 restored releases, 68 revocations |

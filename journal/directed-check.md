@@ -35,10 +35,10 @@ the holders were listed. Each schedule now ends with a pending contribution, and
 | An empty witness is unheard, and one old disk is tolerated | `wipe_two_witnesses_behind_paused_one`, `wipe_one_witness_and_restore_another`, `fail_over_with_wiped_witness` |
 | A save needs a majority; a rollback is whole or absent | `pause_witness_majority` |
 | Compacted history is whole, and a retry gets its receipt however late | `lose_disks_after_compaction`, `retry_across_split` |
-| A standby takes over, and the old coordinator commits nothing | `cut_coordinator_one_way`, `split_witnesses_between_coordinators`, `alternate_coordinators_rapidly`, `crash_coordinator_in_merges` |
+| A standby takes over, and the old coordinator commits nothing | `partition_coordinator_one_way`, `split_witnesses_between_coordinators`, `alternate_coordinators_rapidly`, `crash_coordinator_in_merges` |
 | An empty ledger page is the end | `read_ledger_of_replaced_coordinator` |
 | One delta on one base counts once | `restore_old_disk_after_cohort_moves`, `submit_everywhere_during_failover`, `abandon_requests` |
-| No earlier request is saved after a 409 | `refuse_then_restore_stranded_copy`, `refuse_after_client_timeout`, `refuse_while_first_clinic_is_cut_off`, `refuse_while_first_clinic_is_paused` |
+| No earlier request is saved after a 409 | `refuse_then_restore_unsaved_copy`, `refuse_after_client_timeout`, `refuse_while_first_clinic_is_partitioned`, `refuse_while_first_clinic_is_paused` |
 | Unknown, forked, stale and rolled-back bases are refused | `refuse_bad_bases` |
 | A version never goes backwards, and only verified weights are served | `restart_with_old_model_files`, `rejoin_replaced_coordinator_with_old_disk`, `damage_steps_of_running_clinic` |
 | A merge survives the failure of a root or holder | `crash_roots_and_holders`, `wipe_root_after_its_report`, `pause_roots_across_rounds`, `isolate_root_from_peers`, `fail_roots_of_batched_merges` |

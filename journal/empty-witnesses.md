@@ -35,3 +35,19 @@ that builds the whole situation (`wipe_witnesses`) catches it on the first.
 each coordinator derived its hash anew. Writing the stored blocks by hand would have helped only new networks, and any new
 field of the record would still have changed the hash. Now the chain's own first batch is authoritative and is compared by
 its decoded record, and batch format 2 hashes content before compression.
+
+## A voter may still lack its history
+
+**Problem.** A witness is admitted from the last snapshot on, and status then listed it as connected. Its history followed
+at a tenth of the spare bytes a round. With hourly rounds, an operator who followed the runbook wiped the last copy of the
+first batches. In the simulation, a witness counted as repaired while it lacked 350 batches.
+
+**Decision.** `connected_witnesses` and `under_replicated_count` now require the whole history, and the copy is an ordinary
+source of the token bucket, which gives it half of the optional bytes at once. On real processes, after 90 rounds of five
+clinics (818 records), five wipes in turn took 26 s and two `round open` requests, and the ledger was intact.
+
+| Option not taken | Why |
+|---|---|
+| Admit a witness only with its history | A vote deletes nothing, so this protects nothing. Commits would wait for the copy, and the copy needs a committed epoch. |
+| Give the copy all optional bytes | Saves through the API would be refused for the rest of the hour. |
+| Count an absent witness as under-replicated | A confirmed 0 already implies a majority of complete copies, and an alert covers absence. |

@@ -41,6 +41,12 @@ a spare token let a revoked name enrol again.
 Only the last was built. The file also tells `revoke` an invited name from a mistyped one: a `revoke` that accepted any
 name would report success for a typo while a stolen machine stayed a member.
 
+At first a standby without a running ledger read only its own file, which it updates only while active. It handed out a founding key for a
+token that the coordinator had withdrawn, and ignored withdrawals in its own copy of the ledger. It now reads that copy too, and refuses a
+witness's token that is newer than its file. The cost is a second `invite` if the issuing machine is lost while the ledger is down. Copying the
+followed cutoffs into a standby's file was rejected: it would accept more tokens whose withdrawal it can miss. Refusing every token without the
+ledger is impossible, because these tokens are what starts it.
+
 ## Renewal
 
 Renewal keeps the key. A new key would need a ledger record per node and renewal, and an atomic change of two files.

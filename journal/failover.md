@@ -44,7 +44,7 @@ plus 0.5 ms a clinic, plus twice the longest delay of the event loop in the last
 | 200, 5% paused | 3.1 s | 0.7, 0.5 s; 5.1, 4.9 s | 2.2, 2.5 s; 6.8, 6.7 s | 100% |
 | The same, at a load average above 100 | 2 to 12 s | 0.7, 0.6 s; 5.2, 7.7 s | 2.9, 3.1 s; 10.5, 11.3 s | 100% |
 
-With 1,000 simulated clinics, a kill costs as much as a freeze ([figures](../docs/simulation.md#the-ledger-and-failover-benchmarks)).
+With 1,000 simulated clinics, a kill costs as much as a freeze ([figures](#measurements-of-release-010)).
 The first save after a takeover came 1.7 s late, while the standby and two driver processes handled 1,000 Hellos, and then all
 lineages sealed together. A cheaper Hello is the next step.
 
@@ -64,3 +64,21 @@ The independent check at 40 clinics reported 158 violations from one cause. A co
 Unlike the epochs, this rule relies on time. A reset that only the witnesses see ends the lease at once, and leaves a window of one
 probe interval and a grace in which the end is stale. The records themselves are always a committed prefix. Commands now choose
 the coordinator with the highest epoch. The same schedule then had no violation.
+
+## A freeze late in an idle hour
+
+The allowance of a small model covers a witness's probe only every 10 s or more between rounds, so a takeover took 12.5 s. Nobody needs the
+coordinator for most of that time. A standby now has the witnesses probe it when a round is overdue, or when an operator's command has had no answer.
+Continuous probes by the standby alone would have cost 2.5 times less than the witnesses', which is not enough (calculated).
+
+With 6 real clinics, the built-in model and a freeze after 300 idle seconds, `round open --cluster` and its round took 2.6 s, against 1.3 s
+without a fault (one run, loopback, busy machine). A contribution through a clinic's API still waits for the periodic probe.
+
+## Measurements of release 0.1.0
+
+`python -m benchmarks.failover --faults 4`, once, on a 32-vCPU AMD EPYC VM at a load average of about 50. Every contribution was merged.
+
+| Clinics | Usual round | Kill: takeover; round | Freeze: takeover; round |
+|---|---|---|---|
+| 200 | 2.3 s | 0.3, 0.4 s; 2.7, 2.7 s | 1.4, 2.5 s; 3.7, 4.4 s |
+| 1,000 | 3.9 s | 0.2, 0.2 s; 7.6, 7.8 s | 2.5, 2.6 s; 7.8, 7.5 s |

@@ -1,7 +1,7 @@
 # The final check
 
 **Problem.** The code, its tests and the history checker were tuned against each other, on the same few schedules. This
-check lists the promises again from the design and the docs, before reading `src/`, and tests the last commit against them
+check lists the promises again from the requirements and the docs, before reading `src/`, and tests the last commit against them
 on a new schedule. It was made three times, by a model that had not written the code: on 6c604dc,
 [again](#the-repeat-on-2362713) on 2362713, and [earlier](#the-earlier-check-on-0e87830) on 0e87830.
 
@@ -65,7 +65,7 @@ Nothing broke P1 to P4 or could stall for ever. Each finding but the last was re
 **The simulation's rule for refusals (4ab3fc8)** is stricter than the one that it replaced, and as strict as P1 to P4
 require: a save after a refusal needs a new request and a move, and must still pass the ancestry and identity checks. It
 compares the move with the first submission, not the last refused one, so it would miss a false refusal that follows a move.
-The public interface's "never saved" holds for the refused request, not for the delta; the design's rule, which judges each
+The API's "never saved" holds for the refused request, not for the delta; the ledger's rule, which judges each
 unused identity against the clinic's current lineage, implies that. It happened 14 times in the 28,990 submissions of those
 5,000 schedules. `peermoe check` reports any such save, and found none below.
 

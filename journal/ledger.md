@@ -6,7 +6,7 @@
 replicate a log to five clinic processes instead, with Raft's append rule and no election. A preliminary randomised model
 lost records with a plain majority of promises, and none with a majority plus one, which covers a witness that forgot.
 
-**Decisions beyond the design.**
+**Further decisions.**
 
 - The unit of the chain is a batch, and a snapshot is a batch too. Witnesses then store opaque bytes, and recovery is
   "read from the last committed snapshot". Each batch names that snapshot, because installing an uncommitted one could

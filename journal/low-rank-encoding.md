@@ -1,5 +1,7 @@
 # Low-rank updates
 
+[packages.md](packages.md) continues this entry, and replaces its dense merge and fixed rank.
+
 **Problem.** A rural clinic needs 17 s to upload eight dense 4-bit updates of 20 MB experts. A preliminary study found that
 rank-16 factors, 14.6 times smaller, cost 0.1 to 0.3 points on BANKING77 under SGD if the step's remainder is kept, and that
 top-k, masks and a shared basis lose 1 to 5 points under partial participation. It also found that float factors decode to

@@ -82,7 +82,7 @@ trainer's loader now gives up when its round ends; that run was not repeated.
 | Worst round | 27.8 s, 1.07 x the median | 1.5 x |
 | Server bytes | 42 to 44 MB a round, 0.0017% | 0.1% |
 | Peak RSS | **Miss:** 3 hospitals at 1.003 to 1.034 GB; the other tiers at most 0.85 GB | 1 GB |
-| Worst staleness, paused clinics included | **Miss:** 11 rounds, with 41 to 44 GB of refresh a round | 8 rounds in the design |
+| Worst staleness, paused clinics included | **Miss:** 11 rounds, with 41 to 44 GB of refresh a round | 8 rounds |
 | Host CPU | 34% in the median host, 49% in the busiest; near 100% at its peak | |
 | Coordinator CPU, with the checker's requests | 10 to 13 s a round; 17 s in round 1 | |
 

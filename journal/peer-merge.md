@@ -16,7 +16,7 @@ identity and one merge, whereas recursive averaging mixes it into every neighbou
 
 ## Two roots instead of a root and a verifier
 
-The design has one root compute the step and a second peer apply it. The second peer then also needs the step's rounding
+The first plan had one root compute the step and a second peer apply it. The second peer then also needs the step's rounding
 error, 10 MB for a 20 MB expert, and the two run one after the other. We send the same plan to two peers instead. Every
 operation is an elementwise IEEE 754 operation in a fixed order, so they reach the same three digests without talking to
 each other. The cost is that each partial sum is sent twice (80 ms between hospitals, calculated). The gains are one role

@@ -7,7 +7,7 @@ links differ by a factor of 100.
 returns along the same connections: a member asks its first holder, which fetches it on demand from the relay above. The
 coordinator sends only paths, a relay needs no notice, and a steady round opens no connection.
 
-**Departures from the design.**
+**Departures from the first plan.**
 
 - Holders are not preferred for being cohort members. On the `reference` links the hospitals have 78% of the inbound
   uplink, and a partial sum takes 0.08 s from a hospital, 0.8 s from a large clinic and 4 s from a town clinic
@@ -45,3 +45,28 @@ return through a group's holders, but through each clinic's relay.
 At 400 clinics one cohort of 130 committed about 3 s after an early seal in every round, which is what its bytes take at 100 Mbps. Groups
 are placed before their size is known, and replacements were chosen among the best peers for a typical group, which need include no hospital.
 A large group on a slow link now considers every peer, and moves to a faster one without the usual margin.
+
+## Three holders, and measured speed
+
+A group of contributions of up to 256 KiB has three holders, each first for a third of it. The first group's are the roots, so no root downloads a
+contribution, and the spare root with its three rules is gone. A substitute with a token load gets the copy of a holder that stalls, and then
+takes its role. A contribution costs 1.8 ms plus its bytes at 400 MB/s, and a merge 25 ms plus the weights at 250 MB/s, on half a core.
+
+| Signal of a slow machine | Verdict |
+|---|---|
+| Probe delays | A process that runs for 10 ms in every 200 ms answers all of them in time. |
+| Lag behind the other roots of a plan | Exact, but unknown once the peer has no role, so it must get one again to show a recovery. |
+| Training time against the fleet's median | Chosen. Every clinic trains in every round, on the core that also holds and merges. |
+
+Roles lengthen the training, so a demoted clinic can look healthy. The demotion therefore doubles with each repeat. A link that is slower than
+declared is not detected. With 20 real clinics on a busy machine and the hospital at a duty cycle of 5%, the others' round went from 0.54 s to
+0.69 s, and the hospital held none of the last 300 contributions (one run). It had been 4 to 6 times as long, with 39% held.
+
+**Wrong guesses.**
+
+- The first cost model used the codec's size of a contribution, an upper bound of five times the real 32 KB. At 1,000 real clinics the 100 Mbps
+  tier was then idle, while each hospital ran about four merges. Saves took 0.5 s at 200 clinics, which looked like cold connections; but clinics
+  that trained late saved in 0.1 to 0.3 s, so it was the holders' queue. With the measured size, the most merges on one peer fall from 7 to 3 at
+  200 clinics, and from 3 to 1 at 1,000 (calculated for Zipf cohorts).
+- A witness's host got a higher cost as soon as it reported the witness. Its heap entry then no longer matched, so a small network had
+  no holders until a round closed. Costs other than the load now change only with a rebuild of the heap.

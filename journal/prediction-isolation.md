@@ -39,5 +39,128 @@ passes the vocabulary and the abstention test, and the holder also relays every 
 **Tried without a result.** Blocking the loop for up to 8 ms while a thread predicts was compared only on a saturated
 machine, where every variant had a p99 of 40 to 100 ms.
 
-**Next.** A second process for the API and the model, reading the weights from shared memory. It needs the personal parts copied after every round, a
-second encoder for the neural model, and memory that 1,000 clinics on one machine would have to pay only once they are asked to predict.
+## A second process
+
+**Designs.** Only the chosen one was built.
+
+| Design | Verdict |
+|---|---|
+| HTTP in the clinic, the model in a child | Each system call of a request would still wait for the GIL. |
+| The child pulls weights when it lacks them | The first request after each merge would wait for the clinic's GIL, and that is over 1% of them. |
+| The child owns the listeners, and the clinic writes each version to shared memory as it serves it | Chosen. The clinic keeps its own path, for the start, for a crash, and for every wait or refusal. |
+
+A slot is marked pending before the clinic switches a version, and written after. Writing it only before, or only after, would let one process answer with a
+version that the other then contradicts. The child is forked before the clinic has a thread, and sleeps: it answers about 0.1 s after the first request, and
+a new interpreter, which replaces a crashed one, after 0.8 s (loaded machine). SIGSTOP reaches no child, so the child reads its parent's state before each answer.
+
+Three alternating runs of `python -m benchmarks.predict --runs 1`, with `--no-prediction-process` and `--prediction-process`, on a 32-core AMD EPYC. Three
+clusters ran at once on disjoint cores. The notes are now those of 200 clinics, so the figures do not compare with those above.
+
+| Built-in model, 12 clinics on 13 cores, 6 s a case | Threads | Process |
+|---|---|---|
+| Busiest holder, p99 | 15.2 to 16.4 ms | 6.6 to 8.0 ms |
+| The same beside 32 MiB requests | 23 to 28 ms | 10 to 12 ms |
+| The same in batches, notes/s | 5,800 to 6,400 | 12,000 to 13,300 |
+| Rounds that ended during its single notes | 3 to 4 | 12 |
+| Its anonymous and shared memory | 90 to 98 MB | 125 to 145 MB |
+| Outbound-only, p99 | 8.4 to 8.6 ms | 5.9 to 6.1 ms |
+| The same in batches, notes/s | 8,900 to 10,300 | 11,500 to 12,600 |
+
+The row of rounds was a surprise: with threads, a stream of predictions at one holder made the whole network three times slower.
+
+| Neural at 20 MB, 8 clinics on 10 cores, 7 s a case | Threads | Process |
+|---|---|---|
+| Busiest holder, p50; p99 | 47 to 65; 139 to 158 ms | 30 to 35; 41 to 113 ms |
+| Its memory | 354 to 404 MB | 426 to 503 MB |
+| Outbound-only, p50; p99 | 30 to 34; 47 to 55 ms | 28 to 34; 46 to 48 ms |
+| The same on one core (no round ended in these cases) | 28 to 31; 43 to 47 ms | 29 to 32; 67 to 72 ms |
+
+The process was at first the default only for the built-in model. For the neural one it helps only holders, and in a large network those already take up to 500 of their
+600 MB. Its worse tail on one core is probably the child's start, which loads the encoder during the measurement.
+
+## Fairness between requests
+
+Sixty neural notes shared the bulk thread, and waited for a whole batch of about 1,000: 13 times their own time. Smaller batches would generate every expert's weights
+more often, and batches sized by time would make the last bits of an answer depend on the load. So each fourfold range of sizes has a thread: 0.40 s alone, 0.30 s beside
+10,000 notes. A chunked body now takes the lock for large requests once it passes 2 MiB: 16 bodies of 30 MB add 121 MB, against 79 MB with a `Content-Length`.
+
+## The path's CPU time
+
+Measured on a saturated machine, three runs each. The built-in model's answers stayed byte for byte the same on 31,000 synthetic notes.
+
+| Change | Case | Before | After |
+|---|---|---|---|
+| One gather for all labels, emergency terms' frequencies cached, no `np.isin` | One note | 1.2 to 1.9 ms | 1.0 to 1.5 ms |
+| | In batches, a note | 89 to 115 us | 79 to 94 us |
+| Those, a bitmap before the spelling index, and a bound before `difflib` | Two new names in every note | 386 to 458 us | 294 to 339 us |
+| | 10% misspelt words | 134 to 175 us | 129 to 139 us |
+| Neural weights generated in blocks of 384 KiB, not 3 MiB | 60 notes with cached embeddings | 161 to 243 ms, 13,800 page faults | 108 and 149 ms, none |
+| A package's long factor stays int8 | Opening a package of rank 93 | 5.3 to 6.9 ms | 1.0 to 1.5 ms |
+| That, and the general expert's initial codes cached | One neural note | 19 to 26 ms | 22 to 28 ms: no gain, because of 1,400 page faults |
+| Then a trim threshold of 8 MiB, not 2 | One neural note | 26 to 28 ms | 19 to 21 ms |
+
+A wrong guess: blocks of 1.5 MiB, to release the GIL less often, made a neural note 30 to 55% slower. Two of them exceeded the trim threshold, so every page faulted again.
+A word that no cache has seen still costs about 100 us, so notes with new names or misspellings stay below 10,000 a second.
+
+The last three neural changes together, in three alternating runs on an idle EPYC without AVX-512: 8 clinics on 10 cores, single notes for at least 8 s and one round.
+
+| Busiest holder at 20 MB, p50; p99 | Before | After | Memory after |
+|---|---|---|---|
+| Threads | 38 to 41; 150 to 173 ms | 30 to 33; 58 to 181 ms | 313 to 356 MB |
+| Threads on one core | 29 to 31; 48 to 95 ms | 21 to 25; 56 to 74 ms | 299 to 336 MB |
+| Process | 29 to 35; 55 to 57 ms | 23 to 26; 35 to 47 ms | 443 to 478 MB |
+
+**The miss.** No variant reaches a p99 of 30 ms, and an outbound-only clinic has 42 to 54 ms. The median is computation: the encoder, and two products with 5 million
+generated weights. A cache of every expert's codes would take 320 MB.
+
+**Left alone.** `peermoe.client` takes 0.5 ms of CPU a call. `peermoe predict` took 0.5 to 0.6 s for one note, and 4.1 s offline or 5.9 s through a clinic for 50,000.
+
+**Many clinics on one machine.** Of 60 forked clinics each took 43 MB, 4 of them in its sleeping child, and 60 MB once all had predicted. After SIGKILL the port
+was free as soon as the clinic had ended in four of five trials, and 13 ms later in the fifth.
+
+## The neural model in the child
+
+**The roofline** of one note, in ms of one idle core, or of CPU time with AVX-512. About 3 ms of small NumPy calls come on top.
+
+| | With AVX-512 | Without, three runs |
+|---|---|---|
+| The encoder: 25 tokens, the median; 39, the p99 | 4.3; 7.2 | 4.7 to 8.9; 6.8 to 13.0 |
+| Generating the routed expert's 5 million codes | 1.0 | 5.5 to 7.5 |
+| Each of two products: `einsum`; conversion and BLAS | 2.0; 1.1 | 1.6 to 2.3; 1.0 to 1.5 |
+
+The wrong guess was that the products dominate. BLAKE3's output is vectorised across blocks only with AVX-512, which the development machine has and the benchmark's lacks.
+
+| Attempt | Its own effect |
+|---|---|
+| BLAS for one note's product | 11.9 -> 10.5 ms a note with AVX-512. In 400 notes no label changed, and no probability by over 3e-7. |
+| That in blocks of 256 rows, not 1,024 | No faster, and with threads a holder's median rose from 29-33 to 44-48 ms. Dropped. |
+| NumKong's int8 kernel, with the input in three bytes | 0.3 ms a product with AVX-512, and 1.0 against 1.2 with AVX2. Not worth a dependency of 46 MB. |
+| The encoder without memory patterns, or without its arena | No gain. |
+| The child as the default, forked after the encoder is loaded | The next table. It answers after 1 to 8 notes, not 13 to 25. |
+| A version is hashed before its slot is pending; only the hidden layer's factors are decoded | Not measured by themselves. |
+| In a new network, expert k's initial codes are the general expert's, shifted by k | Nothing is generated: 10.5 -> 9.4 ms a note with AVX-512. Training and merges skip it too. |
+
+The shift kept the accuracy. With 30 clinics, 2 MB experts and 20 rounds of `conflict`, three seeds gave 66.3, 66.9 and 71.5%, against 64.7, 67.3 and 71.6%.
+
+Three alternating runs without AVX-512, before the shifted codes, with 8 clinics on 10 cores and about 300 single notes each:
+
+| Busiest holder | p50, ms | p99, ms | Memory, MB |
+|---|---|---|---|
+| Before: threads, the default | 29 to 33 | 52, 164, 161 | 312 to 359 |
+| Before: the child | 26 to 27 | 42, 54, 41 | 465 to 478 |
+| **After: the child, the default** | 22 to 26 | 46, 39, 36 | 365 to 384 |
+| On one core, before; after | 19 to 23; 21 to 26 | 58, 68, 41; 71, 47 and a timeout | 330 to 348; 352 to 404 |
+
+An outbound-only clinic's p99 stayed at 47 to 58 ms, which includes the child's start. The shared memory grows with the packages, to about 70 MB (calculated).
+
+The first three runs with the shifted codes lost half of their CPU time to the host, and timed out before the holder; an outbound-only clinic on one core had a p99 of 81 to 94 ms there.
+Three later runs of 4487a61 alternated with 0830e3b, on 32 cores, with 300 to 700 notes and only one or two rounds in each case:
+
+| | p50, ms | p99, ms | Memory, MB |
+|---|---|---|---|
+| Holder, before | 28, 26, 27 | 55, 53, 124 | 316, 312, 362 |
+| Holder, after | 15, 14, 16 | 22, 21, **41** | 420, 442, 389 |
+| Outbound-only, before | 26, 24, 21 | 50, 38, 37 | 169, 176, 171 |
+| Outbound-only, after | 15, 14, 15 | 23, 27, 21 | 215, 219, 217 |
+
+In the miss, the main process answered 53 of 589 notes, against 1 or 2 in the other runs.

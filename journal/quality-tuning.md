@@ -173,3 +173,78 @@ and the product then adopted the shifts. No method can lead that by 5 points: th
 
 A clinic of 341 notes takes 14.2 ms a round instead of 21.0 for selection, training, the shared update, personalisation and evaluation; training alone 6.2 instead of 11.2 (one run
 each, first generator). The gains come from one gather for all routed experts and from the smaller solver.
+
+# The third tuning, and the 20 MB runs
+
+Everything is simulated unless it says "real". Tuning seeds are 0 to 11.
+
+## The priors of small networks
+
+Wrong guess: that short rows decline with more rounds because they overfit. They underfit. The sampling error of 200 validation notes drove the log prior scale to 3.6 on one seed,
+which then fell by 3 points. Strong priors barely change the overconfidence, so nothing stopped the controller.
+
+| Accuracy; 12 seeds, or 5 with shuffled labels | Text | Columns | Worst decline with columns | Half the labels shuffled | All shuffled |
+|---|---|---|---|---|---|
+| Before | 52.1 | 60.1 | 3.0 | 45.9 | 42.6 |
+| Log scale at most 2 | 52.3 | 60.6 | 0.9 | 45.0 | 40.8 |
+| Target overconfidence + 0.25 per unit above 1.5 | 52.2 | 60.6 | 1.0 | 45.3 | 42.1 |
+| **The same with 0.15** | 52.2 | 60.5 | 1.0 | 45.8 | 42.3 |
+| Pooled regression | 53.1 | 60.3 | | | |
+
+It lowers under-triage with columns from 53.5 to 50.6, and raises the mean calibration error from 0.028 to 0.036. The reported seeds gained only 0.1 and 0.2, and their worst decline
+rose from 1.4 to 1.9. On text alone (eight seeds): no abstention on emergency terms +0.5; no two-note rule on shared updates +0.6; contributions from two notes +0.3; no bigrams,
+no personal parts or a constant target of 0.25, 0.0 to +0.1. The first three cost safety or privacy.
+
+The 300-round runs showed a second fault: after round 16 the noise margin freezes a small network's prior scale, however its notes grow. Here they grow from a quarter over 100 rounds:
+
+| | First `conflict`, 24 clinics | `skew`, 12 | `conflict`, 12 | Second `conflict`, 8 | 3,000 short rows: columns | Text |
+|---|---|---|---|---|---|---|
+| Before | 54.2 | 64.0 | 52.5 | 67.9 | 63.0 | 55.1 |
+| **The scale falls with the squared note count, down to 1** | 58.9 | 68.0 | 58.4 | 72.8 | 62.9 | 53.7 |
+| The same, down to e | 58.8 | 66.7 | 58.4 | 69.3 | 63.2 | 53.2 |
+| Restart at 1.5-fold instead of fourfold growth | 61.3 | 66.8 | 58.9 | 75.0 | 62.5 | 53.9 |
+| A new network on all notes | 62.7 | 70.0 | 61.0 | 74.6 | 62.3 | 54.3 |
+
+The earlier restart is slightly better, but would also reroute the notes of large networks under their cohorts. The next idea is to restart early only while there are no splits.
+Neither change applies to 200 clinics, whose log scale went from -1 to -2.3 under `conflict`.
+
+## Attempts that were not taken
+
+| A new complaint, first generator, ten rounds later | Seed 1 | Seed 2 |
+|---|---|---|
+| Defaults; after 16 rounds | 87.9; 89.1 | 91.6; 91.9 |
+| Contributions from two notes; new word vectors twice as long | 87.9; 87.9 | 91.6; 91.6 |
+| The reassigned expert is reset | 89.1 | 90.2 |
+| A word is new at twofold growth instead of fivefold | 86.9 | 87.7 |
+| Routed proximal factor 2 instead of 5 | 88.8 | 92.2 |
+| Factor 1; 0.4, for the new experts only | 89.3; 89.5 | 92.7; 92.9 |
+| Pooled and retrained | 91.8 | 92.6 |
+
+Wrong guess: that the five-note minimum was the bottleneck. The loss is on the rarer complaint: "cough" is also a finding, and a quarter of its notes stay on old experts. Longer steps for new experts gain 1.5
+of the 3.3 points that the reported seeds lack, and need each expert's age in the shared parts, which is a new format.
+
+Against FedAvg on `iid` (seeds 1 and 2): a merge scale of up to 3 instead of 2, 0.0; routed proximal factor 2.5, -0.1; annealing to 60% instead of 30%, -0.1.
+
+The neural model's loss of 3.2 points on `second/wordings` is the two-note rule on shared updates: 67.0 with it and 69.9 without (seeds 1 to 3 and 103 to 105, 50 clinics, 500 KB). It stays, for privacy.
+Freezing on BANKING77 was not attempted again; two-note-rule.md has the earlier attempts.
+
+## The 20 MB runs
+
+A simulated round of 200 clinics costs about 90 CPU-s (scaled from 12 clinics), mostly in forward passes and deferred remainders. A wrapper that is not in the repository took it to 55 to 70 s. It batched the
+forward passes over clinics, shared embeddings and initial weights between runs, and for seed 104 skipped the tails' lossless packing. Its logits equal the product's within 5e-6. Seed 105 ran later on c8c40e9, with seed 104's wrapper, and without BANKING77.
+Seed 103, the real run and both `conflict` runs of seed 104 predate the shared initial codes; the others have them. The built-in tables were not rerun: `first/conflict` on seed 103 moved by 0.03 with the day's changes.
+The three-seed means of the second generator's label faults and of the pauses combine seed 103 with the rounded mean of the other two.
+
+| `first/conflict`, seed 103 | Round 10 | 20 | 40 |
+|---|---|---|---|
+| Real, 20 MB | 75.2 | 78.9 | 78.9 |
+| Simulated, 20 MB | | 79.1 | 79.4 |
+| 300 KB, five other dither seeds | 76.1-76.2 | 79.0-79.2 | 79.4-79.5 |
+| 200 KB, model seeds 1 and 2 | 76.2, 75.8 | 79.3, 79.1 | 79.5, 79.1 |
+| 200 KB; large clinics start with one part of their sample, and rotate it, as real ones do | 75.8 | 79.2 | 79.1 |
+
+Wrong guess: that rounding noise explains the 0.56 points. It explains 0.1. The gate and the cohorts explain up to 0.4. The real run is still below every simulated one; its clinics shared a core five to one, with 3 s
+between rounds, so they may have trained beside stale experts. A second real run with longer gaps would tell.
+
+After 300 rounds with arriving notes, the neural model's `lowrank` run is 0.5 below `float32` before the change of the priors and 0.8 after it, on the same seed. The built-in model's pairs differ by +0.2 to +1.3, so that may be noise;
+more seeds would tell. The PyTorch example scores 41 to 43% after 20 rounds on that seed, and 34 to 38% after 300.

@@ -17,5 +17,20 @@ idle downlinks, one late step, and no pause of a relay. All 20 relays asked the 
 1.2 s for each of its lineages. Holders are now listed fastest first, equal ones share the requests, and if all are slow, one
 relay fetches the step and serves the others. In the next run of 10 rounds the worst p99 was 4.5 s, against 6.9 to 8.3 s; that run had other changes too.
 
-**Not built.** A standing second relay for each clinic. The coordinator replaces an absent relay about as soon as its clinics
-notice, and their downloads then resume at the new one.
+## Failures at the peak, 100 clinics
+
+**A third of the clinics paused.** Three clinics served their merges late, the last after 14.5 s. We suspected timeouts along paused relays.
+The logs show 32 of the 67 running clinics failing on one blob of expert 4, and the three sources that they name were all paused.
+The other 35 clinics reported every expert current during the pause, so the version was available, but no head named a running source.
+
+A relay that requests a head again now gets three live relays after the holders, different ones each time. They are asked as holders, so
+they serve only a local copy and form no cycle. Other clinics get none, because they retry through their relay. Three add about 100 bytes
+to a head. A relay that lacks the blob answers `not_found`; if no source has it, the requester turns from the step to the whole package.
+The effect on the round time has not been measured.
+
+**Open: slow refresh after the pause.** For the next minute, many remainder merges waited 6 to 15 s for their inputs. A coordinator
+failover falls into the same period. Whether those transfers delay the refresh, which has a lower priority, is unconfirmed.
+
+**Open: a holder at 5% speed.** Four clinics served after 4.5 to 6.1 s, and all others within 2.9 s. The logs do not record relays, so it is
+unconfirmed that the slow node was theirs. A clinic that is no relay stays with a relay that answers probes. It cannot tell a slow relay from a slow
+holder behind it, so a plain timeout would send all clinics to the holders at once. A standing second relay avoids that (hedging.md).

@@ -27,3 +27,21 @@ with no deficit 4 us. The first version also scanned after every new record, and
 Only lineages whose weights had changed were rolled back. Contributions on the others, trained against the reverted shared parts, stayed saved.
 Retiring just those was the first idea, but a contribution in flight would be saved a moment later. Every lineage now gets a new version, which
 invalidates every earlier base. The aggregator's momentum is tied to the version that it produced, which also covers a step that never commits.
+
+## Pacing, and surplus copies
+
+**Problem.** Two holders that paused for 25 s made repair copy 1,350 released versions, which then kept four copies. Every released version
+also kept its third root's copy.
+
+**Pacing.** While both holders of record still have their copies and one is only silent, a source starts one copy a second for each 16 s of the
+absence. A 25 s pause of a holder of 200 versions now costs under 30 copies, and a wiped holder still gets all 200 at once (`test_repair_cost.py`).
+A longer grace period was the simpler option, but it delays every repair after a real loss and then sends the same burst. A fixed byte rate
+would have been too slow for small networks or too fast for large ones.
+
+**Surplus.** An ordinary release rests on a ledger fact that no later record undoes. That is not true of a surplus copy, since a later repair
+may choose the same clinic, and a report that crosses the release would make the coordinator name a holder that has deleted its copy. So the
+clinic answers `Discard`, and its reports of those pins do not count until then. A released version has 2.07 copies after 20 more rounds with 6
+clinics; keeping a third for all retained versions gave 2.63, because rarely trained experts stay in the window.
+
+**A lost third holder of a busy expert.** A run of 12 clinics failed its audit: a wiped clinic stayed on record as the third holder of a checkpoint's remainder.
+The collector skipped experts with a merge or a remainder in progress, and a backlog kept this one busy. It now skips only their discards.

@@ -60,3 +60,53 @@ These went in together, so none has a figure by itself. Two wrong guesses follow
    that tier in one round of five. The rule is gone. A clinic now trains on the valid base that it has.
 2. The last tenth first got twice the others' time. Clinics that woke 0 to 3 s before the opening saved at 3.7 to 4.3 s, and the round sealed at
    2.9 to 3.2 s: 98.8% inclusion in one round of ten, and 97.6% of the rural tier in another. They now get three times.
+
+## Hourly rounds, slow machines and faults at the peak
+
+**Problem.** The straggler timer never expired before the next round was due, so an hourly round could wait 30 minutes. Each paused holder cost its
+authors a timeout of 0.7 s, one after another.
+
+`python -m benchmarks.round_tail --clinics 40 --seeds 2 all` runs real nodes on the virtual clock, with round trips of 20 to 80 ms and training of
+0.35 to 0.6 s. It has no bandwidth or CPU limits, so it shows only timers and round trips. Each row adds to the one above. The figures are the other
+clinics' p99 in seconds, as the mean of two seeds, with the least inclusion if it is under 100%.
+
+| Change | No fault | A holder paused | Two holders paused | A holder 20 times slower | A third paused |
+|---|---|---|---|---|---|
+| Before | 1.22 | 2.16 | 3.33 | 7.51 | 9.67 |
+| The timer ignores the interval, and gives twice the fleet's time instead of three times | 1.20 | 2.13 | 3.32 | 2.61 | 9.57 (99.5%) |
+| Three holders, which are the roots; no wait for authors whose holders are lost | 1.25 | 1.81 | 2.46 | 2.35 | 8.27 (97.2%) |
+| One retry of a slow upload | 1.25 | 1.81 | 2.40 | 2.34 | 7.53 (97.2%) |
+| A lost holder's authors get a new assignment, and redirect running uploads; the overload factor is 3 | 1.25 | 1.81 | 2.36 | 2.34 | 3.67 (98.1%) |
+| Together: connections in advance, the third root as a source, an outage told from an overload, and the wait for authors again | 1.19 | 1.38 | 2.09 | 2.30 | 4.63 |
+| Those authors are probed | | | | | 3.63 |
+| All clinics are probed during an outage; placement by measured size | | | | | 2.87 |
+| Together: relays probed twice as often, spread placement, and unrelated changes | 1.12 | 1.13 | 2.05 | 2.27 | 2.71 |
+
+In the sixth row, a killed root gives 1.20 s, two roots paused at the seal 2.05 s, a clinic cut off from its peers 2.25 s, and a trainer
+30 times slower 2.31 s. The retry gains almost nothing here, where a slow holder is also the slowest author. It stays because a rural author's own timeout
+can be six times as long as usual.
+
+With 200 clinics of which 5% are paused at any time, 18 rounds had a median p99 of 1.28 s, a worst of 2.10 s and full inclusion (seventh row).
+
+**Still missed.** A third of the clinics pausing at once costs 1.6 s, not 1.5 s. Their detection alone takes 1.1 to 1.3 s, because the timeout
+doubles while many peers are silent.
+
+**Large fleets.** Among 1,000 clinics one has just woken or is slow in nearly every round, so a fixed grace period would be part of the median. The
+seal's wait after the last finisher is therefore proportional to the stragglers' share, below one in 150. Its gain is not measured. A fleet
+of 100 always pays the whole grace period for one straggler, because that is 1% of its data. Clinics that have just returned delayed the seals of
+1,000 real clinics by 0.5 to 1 s all the same, so up to one in 300 of them is no longer awaited at all.
+
+**Wrong guesses.**
+
+- With three holders we deleted the merge's wait for authors whose holders are all absent. One group in 27 loses all three when a third
+  of the fleet pauses, and large contributions still have two holders. It is back.
+- A redirected upload stalled for 2 s: the new holder kept waiting for the stream from the old one, which the author no longer fed. A holder now
+  switches to the author when the author asks it.
+- A head listed only the two roots that had reported. If both paused right after the commit, nobody found the third for 3 s.
+- A new assignment changed a running upload's candidates only if it restarted the upload. The retry could then turn to the lost holder. That probably
+  caused the saves after 4.0 to 4.4 s in one real round of 100 clinics.
+- A deadline without the interval would have cut off every round of a model that trains for minutes. It now follows the median training time,
+  and is extended while most clinics train.
+
+**Not done.** Uploading to two holders at once needs no retry, but costs a rural clinic 0.24 s in every round (calculated). Contributions of up to 48 KiB
+already share a holder's fsync. A holder's reports now share a frame for longer in a large fleet; that gain is not measured.

@@ -55,6 +55,7 @@ average of 60 to 120, so the times show only that the difference is below the no
 
 ## Wrong guesses
 
+- An exact weighted sum was assumed to hide its terms. It [named their clinics](sum-attribution.md).
 - The two mask sums looked negligible beside 128 updates. In a network of three clinics they are two fifths of the shared bytes,
   and with hourly rounds the first update no longer fitted the allowance. The probes' share and the first update had to shrink.
 - The sample was limited by the largest permitted update, twice the shared parts. The aggregator now declares its shapes, so the

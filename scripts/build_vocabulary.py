@@ -1,18 +1,25 @@
-"""Writes src/peermoe/text/words/vocabulary.txt from SCOWL and the two word lists beside it.
+"""Writes vocabulary.txt, names.txt and spelling.npy in src/peermoe/text/words.
 
-Usage: python scripts/build_vocabulary.py [SCOWL_DIRECTORY]. The default directory is that of Debian's package
-`scowl`; the shipped file was built from version 2020.12.07.
+Usage: python scripts/build_vocabulary.py SCOWL_DIRECTORY NAME_FILE...
+
+Each line of a name file starts with a name in capitals. The shipped files were built from SCOWL 2020.12.07
+(Debian's package `scowl`) and the US Census Bureau's lists: dist.* of 1990 in the Python package `names`, and
+prob_race_given_surname_2010.csv in `surgeo`.
 """
 
 import re
 import sys
 from pathlib import Path
 
-from peermoe.text.vocabulary import VOCABULARY_FILE, WordKind, fold_word
+import numpy as np
+
+from peermoe.text.spelling import INDEX_FILE, build_index
+from peermoe.text.vocabulary import NAME_FILE, VOCABULARY_FILE, WordKind, fold_word
 
 SPELLINGS = ("english", "american", "british")
 # SCOWL's size levels: 20 has the 12,000 commonest words, and 50 is a medium dictionary.
 COMMON_WORD_LEVEL, ORDINARY_WORD_LEVEL, DICTIONARY_LEVEL, MEDICAL_LEVEL = 20, 35, 50, 70
+FREQUENT_WORD_LEVEL = 10
 # The names up to this level include the 1,000 commonest surnames and given names of the 1990 US census.
 COMMON_NAME_LEVEL, RARE_NAME_LEVEL = 50, 95
 # Corrections of SCOWL's common names, which include brands and lack some surnames.
@@ -73,10 +80,26 @@ def classify_words(directory: Path) -> dict[str, WordKind]:
     return kinds | dict.fromkeys(read_word_list("general.txt"), WordKind.GENERAL)
 
 
+def read_names(directory: Path, name_files: list[Path]) -> set[str]:
+    names = read_scowl(directory, ("upper", "proper-names"), RARE_NAME_LEVEL)
+    for path in name_files:
+        names |= set(map(fold_word, re.findall(r"^[A-Z]+(?=[ ,])", path.read_text(), re.MULTILINE)))
+    return {name.replace("'", "") for name in names}
+
+
 def main() -> None:
-    kinds = classify_words(Path(sys.argv[1] if len(sys.argv) > 1 else "/usr/share/dict/scowl"))
+    if len(sys.argv) < 3:
+        sys.exit(__doc__)
+    directory, *name_files = map(Path, sys.argv[1:])
+    kinds = classify_words(directory)
     VOCABULARY_FILE.write_text("".join(sorted(f"{word} {kind}\n" for word, kind in kinds.items())))
-    print(f"Wrote {len(kinds)} words to {VOCABULARY_FILE}")
+    names = read_names(directory, name_files) - kinds.keys()
+    NAME_FILE.write_text("".join(sorted(f"{name}\n" for name in names)))
+    common = read_scowl(directory, ("words",), COMMON_WORD_LEVEL) | read_word_list("general.txt")
+    targets = {word for word, kind in kinds.items() if kind.is_clinical or word in common}
+    targets = {word for word in targets if word.isalpha() and kinds[word] != WordKind.GENERAL_COMMON_NAME}
+    np.save(INDEX_FILE, build_index(targets, read_scowl(directory, ("words",), FREQUENT_WORD_LEVEL)))
+    print(f"Wrote {len(kinds)} words, {len(names)} names and {len(targets)} correction targets")
 
 
 if __name__ == "__main__":

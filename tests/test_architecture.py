@@ -10,18 +10,19 @@ from pathlib import Path
 
 import pytest
 
-from peermoe.coordinator.core.events import Flush
+from peermoe.coordinator.core.events import Flush, ReleaseRequested
 from tests.coordinator.test_machine import Driver
 
 ROOT_DIRECTORY = Path(__file__).parent.parent
 PACKAGE_DIRECTORY = ROOT_DIRECTORY / "src" / "peermoe"
 RULE_PATTERNS = [
+    "clinic/core/*.py",
     "coordinator/core/*.py",
-    "coordinator/budget.py",
+    "protocol/byte_limits.py",
     "matching/*.py",
     *(f"ledger/{name}.py" for name in ("batch", "recovery", "replication", "state")),
-    *(f"blobs/{name}.py" for name in ("codec", "merge_rule", "plan", "step")),
-    "serving/refresh.py",
+    *(f"blobs/{name}.py" for name in ("codec", "merge_rule", "plan", "merge", "snapshot")),
+    *(f"serving/{name}.py" for name in ("refresh", "refresh_events", "updates")),
     "transport/capacity.py",
 ]
 # Files, sockets, threads and clocks.
@@ -71,6 +72,19 @@ def test_imports_point_downwards_in_the_documented_table(dependencies):
 
 def test_packages_have_no_import_cycle(dependencies):
     assert set(graphlib.TopologicalSorter(dependencies).static_order()) == dependencies.keys()
+
+
+def test_modules_have_no_import_cycle_even_for_type_checking():
+    paths = {
+        ".".join(path.relative_to(PACKAGE_DIRECTORY.parent).with_suffix("").parts): path
+        for path in PACKAGE_DIRECTORY.glob("**/*.py")
+    }
+    graph = {
+        module: paths.keys()
+        & {part for name in list_imports(path) for part in (name, name.rpartition(".")[0])}
+        for module, path in paths.items()
+    }
+    assert set(graphlib.TopologicalSorter(graph).static_order()) == paths.keys()
 
 
 def test_coordinator_and_clinic_do_not_import_each_other(dependencies):
@@ -129,12 +143,18 @@ def test_only_events_and_the_view_cross_the_boundary_of_the_coordinators_core():
 
 def test_the_coordinators_core_has_one_entry_and_reading_it_has_no_effect():
     driver = Driver()
+    driver.send_event(ReleaseRequested("a"))
     driver.save_contribution()
     assert [name for name in dir(driver.machine) if not name.startswith("_")] == ["step", "view"]
     state = copy.deepcopy(driver.view.state)
     for name, member in inspect.getmembers(driver.view):
         if not name.startswith("_") and callable(member):
-            member(*["a"] * len(inspect.signature(member).parameters))
+            member(
+                *[
+                    1 if item.annotation is int else "a"
+                    for item in inspect.signature(member).parameters.values()
+                ]
+            )
     (commit,) = driver.send_event(Flush())
     assert (commit.output.records, commit.output.messages, driver.view.state) == ([], {}, state)
 

@@ -40,9 +40,14 @@ CASES = [
     Case("old-disk", "default-training", "P2 went_backwards"),
     Case("one-holder", "lowrank", "P1 not_held"),
     Case("accepted-fork", "lowrank", "P4 accepted_fork"),
-    # Under lowrank a tracer is too small to outweigh control traffic.
+    Case("expert-bytes", "lowrank", "P3 expert_bytes_on_server"),
     Case("expert-bytes", "float32", "P3 expert_bytes_on_server"),
 ]
+
+
+def create_environment(bug: str) -> dict[str, str]:
+    search_path = filter(None, [str(Path(__file__).with_name("injected")), os.environ.get("PYTHONPATH")])
+    return {**os.environ, "PYTHONPATH": os.pathsep.join(search_path), "PEERMOE_INJECTED_BUG": bug}
 
 
 def run_case(case: Case, directory: Path, checker_options: list[str]) -> Counter[str]:
@@ -50,10 +55,8 @@ def run_case(case: Case, directory: Path, checker_options: list[str]) -> Counter
     directory.mkdir(parents=True)
     generate_data(directory, "skew", 8, seed=1)
     (faults_path := directory / "faults.json").write_text(json.dumps(FAULTS))
-    search_path = filter(None, [str(Path(__file__).with_name("injected")), os.environ.get("PYTHONPATH")])
-    environment = {**os.environ, "PYTHONPATH": os.pathsep.join(search_path), "PEERMOE_INJECTED_BUG": case.bug}
     options = [*WORKLOADS[case.workload].split(), "--round-interval", "1", "--faults", str(faults_path)]
-    with run_cluster(directory, options, environment) as cluster_path:
+    with run_cluster(directory, options, create_environment(case.bug)) as cluster_path:
         report = run_checker(cluster_path, directory, checker_options)
     return Counter(violation["rule"] for violation in report["violations"])
 

@@ -15,6 +15,7 @@ from benchmarks.faults.harness import PEERMOE, run_checker
 from benchmarks.faults.listeners import check_listeners
 from benchmarks.faults.monitor import ClusterMonitor
 from benchmarks.faults.plan import Deployment
+from benchmarks.faults.promotions import PromotionLoad
 from benchmarks.faults.rules import check_records, check_rule
 from peermoe.storage.files import replace_file
 from peermoe.testing.checker.report import Report
@@ -84,11 +85,17 @@ def check_cluster(deployment: Deployment, start_at: float) -> Report:
     # The audit finds the genesis record through this configuration.
     deployment.write_node_config(deployment.manifest.coordinator)
     replace_file(cluster_path := directory / MANIFEST_NAME, msgspec.json.encode(deployment.manifest))
+    mode = cluster_path.stat().st_mode & 0o777
+    check_rule(report, "cluster_file_is_private", mode == 0o600, oct(mode))
     monitor = ClusterMonitor(cluster_path)
     # The checker traces the experts with the most contributions so far.
     check_rule(report, "rounds_start", _wait_until(lambda: (monitor.get_round() or 0) > 2), "no third round")
     options = f"--duration {start_at + plan.duration_s - time.time()} --seed {plan.seed} --readers 24"
-    result = run_checker(cluster_path, directory, options.split())
+    promotions = PromotionLoad(monitor, deployment, report)
+    with promotions.run_load(start_at):
+        result = run_checker(cluster_path, directory, options.split())
+        is_served = _wait_until(lambda: not promotions.list_outdated_clinics())
+    check_rule(report, "every_clinic_serves_the_promotion", is_served, promotions.list_outdated_clinics())
     report.counts.update(result["counts"])
     for violation in result["violations"]:
         report.add_violation(violation["rule"], violation["message"])

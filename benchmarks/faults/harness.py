@@ -42,13 +42,40 @@ def run_cluster(
         launcher.wait(STOP_TIMEOUT_S)
 
 
+@contextmanager
+def start_checker(
+    cluster_path: Path, directory: Path, options: Sequence[str]
+) -> Iterator[subprocess.Popen[bytes]]:
+    """Wait for the checker on leaving, or kill it after an exception. Its files stay in `directory`."""
+    paths = [
+        "--cluster",
+        cluster_path,
+        "--history",
+        directory / "history.jsonl",
+        "--report",
+        directory / "check.json",
+    ]
+    command = [*PEERMOE, "check", *map(str, paths), *options]
+    with (
+        (directory / "check.txt").open("w") as log,
+        subprocess.Popen(command, stdout=log, stderr=log) as checker,
+    ):
+        try:
+            yield checker
+            checker.wait()
+        finally:
+            checker.kill()
+
+
 def run_checker(cluster_path: Path, directory: Path, options: Sequence[str]) -> dict[str, Any]:
-    """Run the checker with tracers. Its files stay in `directory`."""
+    """Run the checker with tracers."""
+    with start_checker(cluster_path, directory, ["--disposable", *options]):
+        pass
+    return read_report(directory)
+
+
+def read_report(directory: Path) -> dict[str, Any]:
     report_path, log_path = directory / "check.json", directory / "check.txt"
-    paths = ["--cluster", cluster_path, "--history", directory / "history.jsonl", "--report", report_path]
-    with log_path.open("w") as log:
-        command = [*PEERMOE, "check", "--disposable", *map(str, paths), *options]
-        subprocess.run(command, stdout=log, stderr=log, check=False)
     if not report_path.exists():
         raise RuntimeError(f"The checker failed: {log_path.read_text()[-4000:]}")
     report: dict[str, Any] = json.loads(report_path.read_text())

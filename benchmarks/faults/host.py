@@ -3,7 +3,6 @@
 import asyncio
 import multiprocessing
 import os
-import resource
 import signal
 import time
 from contextlib import aclosing, closing, suppress
@@ -11,15 +10,18 @@ from functools import partial
 from pathlib import Path
 from typing import Any, Final
 
+import aiohttp
 import msgspec
+import psutil
 import uvloop
 
-from benchmarks.faults import schedule
+from benchmarks.faults import probes, schedule
 from benchmarks.faults.plan import SERVER_NAMES, Deployment
 from peermoe.clinic.main import run_clinic
 from peermoe.coordinator.main import run_coordinator
 from peermoe.data.generate import generate_clinics, write_data_directory
 from peermoe.protocol.reports import FleetView, Status
+from peermoe.runtime.process_settings import raise_descriptor_limit, set_stop_handler
 from peermoe.testing.checker.byte_counter import open_byte_counter
 from peermoe.testing.checker.client import Node as CheckedNode
 from peermoe.testing.checker.history import TrafficSample
@@ -30,13 +32,14 @@ from peermoe.testing.cluster.node_state import copy_state
 from peermoe.testing.cluster.processes import wait_for_pause
 from peermoe.testing.cluster.schedule import Fault
 from peermoe.testing.cluster.supervisor import Program, Supervisor
-from peermoe.testing.emulator.api_proxy import _copy_stream
+from peermoe.testing.emulator.api_proxy import copy_stream
 
 PAUSED_FRACTION: Final = 0.05
 _POLL_INTERVAL_S: Final = 0.25
 _FLEET_INTERVAL_S: Final = 1.0
 # Targets are selected this long before a fault, so that every machine sees the roles from before it.
 _SELECTION_LEAD_S: Final = 3.0
+_LISTENER_INTERVAL_S: Final = 20.0
 _COPY_AGE_S: Final = 8.0
 # The rest of a disk loss's interval lets the coordinator notice it before the next one is considered.
 _REPAIR_WAIT_S: Final = schedule.DISK_LOSS_INTERVAL_S - _COPY_AGE_S - 3
@@ -45,7 +48,7 @@ _REPAIR_WAIT_S: Final = schedule.DISK_LOSS_INTERVAL_S - _COPY_AGE_S - 3
 async def _forward_connection(port: int, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
     with closing(writer), suppress(OSError):
         api_reader, api_writer = await asyncio.open_connection("127.0.0.1", port)
-        await asyncio.gather(_copy_stream(reader, api_writer), _copy_stream(api_reader, writer))
+        await asyncio.gather(copy_stream(reader, api_writer), copy_stream(api_reader, writer))
 
 
 def _copy_state_durably(state_directory: Path, copy_directory: Path) -> None:
@@ -118,6 +121,50 @@ class _HostInjector(FaultInjector):
             fields = {"action": action, "scope": scope or "all", "duration_s": fault.duration_s}
             await self._apply_fault(msgspec.convert({"at_s": 0, "target": name, **fields}, Fault), 0, Path())
 
+    def _write_verdict(self, verdict: probes.Verdict) -> None:
+        self.write_event("verdict", rule=verdict[0], is_satisfied=verdict[1], detail=verdict[2])
+
+    async def _partition_node(self, name: str, scope: str, duration_s: float) -> None:
+        node, pid = self._nodes[name], self._supervisor.find_pid(name)
+        was_serving = False
+        # A paused clinic must not delay its fault.
+        with suppress(TimeoutError):
+            request = self._client._send_request("GET", node, probes.SHARED_WEIGHTS_PATH)
+            was_serving = await asyncio.wait_for(request, _POLL_INTERVAL_S) is not None
+        ends_at = asyncio.get_running_loop().time() + duration_s
+        partition = asyncio.create_task(super()._partition_node(name, scope, duration_s))
+        with suppress(TimeoutError, aiohttp.ClientError):
+            async with asyncio.timeout_at(ends_at):
+                await asyncio.sleep(_POLL_INTERVAL_S)
+                if name in self._plan.links and await self._send_partition_scope(name):
+                    async for verdict in probes.probe_partition(node, self._manifest.token, was_serving):
+                        # A restart ends the partition, and the new process may refuse until it has joined.
+                        if self._supervisor.find_pid(name) == pid:
+                            self._write_verdict(verdict)
+        await partition
+
+    async def _probe_listeners(self, node: Node) -> None:
+        while True:
+            await asyncio.sleep(_LISTENER_INTERVAL_S)
+            pid = self._supervisor.find_pid(node.name)
+            if pid and await self._client.probe_node(node) in ("ready", "standby"):
+                with suppress(psutil.Error):
+                    verdict = await asyncio.to_thread(probes.probe_listeners, node, pid)
+                    # A process that is being killed has closed its listeners.
+                    if await self._client.is_listening(node) and self._supervisor.find_pid(node.name) == pid:
+                        self._write_verdict(verdict)
+
+    async def _probe_rounds(self, node: Node) -> None:
+        last_round = 0
+        while True:
+            await asyncio.sleep(_POLL_INTERVAL_S)
+            results = await self._client.fetch_rounds(node, last_round, _FLEET_INTERVAL_S)
+            if results and (status := await self._client.fetch_status(node)):
+                last_round = results[-1].round
+                for result in results:
+                    for verdict in probes.probe_round(result, status):
+                        self._write_verdict(verdict)
+
     async def _list_under_replicated(self) -> set[str]:
         """Leave out earlier versions: on a paused holder they are left to expire, which takes 8 merges."""
         fleet = await self._fetch_fleet()
@@ -181,7 +228,7 @@ class _HostInjector(FaultInjector):
                 await asyncio.sleep(_POLL_INTERVAL_S)
                 before = await self._client.fetch_status(node)
                 outside_bytes = await asyncio.to_thread(count_bytes)
-                after = await self._client.fetch_status(node)
+                after = await self._client.fetch_status(node, has_exact_bytes=True)
                 if before and after and (before.epoch, before.round) == (after.epoch, after.round):
                     sample = TrafficSample(
                         time_s=time.time() - self._start_at,
@@ -191,6 +238,7 @@ class _HostInjector(FaultInjector):
                         full_model_exchange_bytes=after.full_model_exchange_bytes,
                         metered_bytes=after.server_bytes,
                         outside_bytes=outside_bytes,
+                        later_outside_bytes=await asyncio.to_thread(count_bytes),
                     )
                     self.write_event("traffic", sample=sample)
 
@@ -201,6 +249,9 @@ class _HostInjector(FaultInjector):
                 node, port = self._nodes[name], self._deployment.api_ports[name]
                 await asyncio.start_server(partial(_forward_connection, port), node.address, port)
                 self._supervisor.start_node(name)
+                tasks.create_task(self._probe_listeners(node))
+                if name in SERVER_NAMES:
+                    tasks.create_task(self._probe_rounds(node))
                 if is_counting_bytes and name in SERVER_NAMES:
                     tasks.create_task(self._sample_server_bytes(node))
             tasks.create_task(self._restart_exited_nodes())
@@ -223,7 +274,7 @@ def run_host(deployment: Deployment, host: str, start_at: float, is_counting_byt
     """Run until SIGINT or SIGTERM. `start_at` is the Unix time at which the schedule begins."""
     plan = deployment.plan
     nodes = [node for node in deployment.manifest.nodes if plan.hosts[node.name] == host]
-    resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
+    raise_descriptor_limit()
     if (
         names := plan.links.keys() & {node.name for node in nodes}
     ) and not deployment.data_directory.exists():
@@ -240,8 +291,7 @@ def run_host(deployment: Deployment, host: str, start_at: float, is_counting_byt
         async with aclosing(NodeClient(deployment.manifest.token)) as client:
             injector = _HostInjector(deployment, host, start_at, supervisor, client)
             task = asyncio.create_task(injector.run_nodes(is_counting_bytes))
-            for signal_number in (signal.SIGINT, signal.SIGTERM):
-                asyncio.get_running_loop().add_signal_handler(signal_number, task.cancel)
+            set_stop_handler(task.cancel)
             with suppress(asyncio.CancelledError):
                 await task
 

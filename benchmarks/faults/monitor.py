@@ -16,10 +16,10 @@ class ClusterMonitor:
         self.cluster = json.loads(cluster_path.read_text())
         self.ledger = LedgerModel(Report())
 
-    def send_request(self, url: str, body: bytes | None = None) -> bytes | None:
+    def send_request(self, url: str, body: bytes | None = None, timeout_s: float = 10) -> bytes | None:
         """Send a POST if there is a `body`. Return None on a failure or a refusal."""
         request = urllib.request.Request(url, body, {"Authorization": f"Bearer {self.cluster['token']}"})
-        with suppress(OSError, HTTPException), urllib.request.urlopen(request, timeout=10) as response:
+        with suppress(OSError, HTTPException), urllib.request.urlopen(request, timeout=timeout_s) as response:
             return bytes(response.read())
         return None
 

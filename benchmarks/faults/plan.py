@@ -124,6 +124,7 @@ class Deployment:
             config = ClinicConfig(
                 **fields,
                 link=LinkConfig(uplink_mbps=link.uplink_mbps, downlink_mbps=link.downlink_mbps),
+                round_interval_s=0,
                 coordinator_addresses=list(map(self._format_peer_address, SERVER_NAMES)),
                 source_host=node.address,
                 data_directory=self.data_directory / node.name,

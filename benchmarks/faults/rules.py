@@ -11,12 +11,7 @@ from benchmarks.faults.harness import find_tracebacks
 from benchmarks.faults.plan import Plan
 from peermoe.testing.checker.history import Record, TrafficSample
 from peermoe.testing.checker.report import Report
-from peermoe.testing.checker.rules.traffic import (
-    METER_SLACK_BYTES,
-    METER_TOLERANCE,
-    check_allowance,
-    count_bytes,
-)
+from peermoe.testing.checker.rules.traffic import check_allowance, check_meter
 from peermoe.testing.checker.workload import TEXTS
 
 
@@ -42,22 +37,23 @@ def check_records(records: list[Record], plan: Plan, report: Report) -> None:
 
 
 def _check_selection(records: list[Record], report: Report) -> None:
-    """A trainer saves at most 8 contributions a round, and 8 more if it restarts in that round.
+    """A trainer saves at most 8 contributions a round, and 8 more if it restarts while that is open.
 
     Late work makes only the total decidable.
     """
     save_counts: Counter[str] = Counter()
-    join_counts: Counter[str] = Counter()
-    round_number = 0
+    restart_counts: dict[str, int] = {}
+    round_number, is_round_open = 0, False
     for record in records:
-        if record["type"] == "round_opened":
-            round_number = record["round"]
+        if record["type"] in ("round_opened", "round_closed"):
+            round_number, is_round_open = record["round"], record["type"] == "round_opened"
         elif record["type"] == "contribution_saved" and not record["is_external"]:
             save_counts[name := record["clinic"]] += 1
-            limit = 8 * (round_number + join_counts[name] - 1)
+            limit = 8 * (round_number + restart_counts[name])
             check_rule(report, "at_most_8_experts", save_counts[name] <= limit, record)
         elif record["type"] == "clinic_joined":
-            join_counts[record["clinic"]] += 1
+            name = record["clinic"]
+            restart_counts[name] = restart_counts[name] + is_round_open if name in restart_counts else 0
 
 
 def _check_moves(records: list[Record], report: Report) -> None:
@@ -93,30 +89,6 @@ def _check_retirements(records: list[Record], report: Report) -> None:
             check_rule(report, "retirement_has_a_cause", cause in allowed, (identity, cause))
 
 
-def _check_meter(samples: list[TrafficSample], report: Report) -> None:
-    """Polls of `/v1/status` share a reading of the meter, which may be older than the outside count.
-
-    A reading that differs from the previous sample's was taken between the two neighbours' outside counts.
-    """
-    report.counts["server bytes by the coordinator's meter"] += (
-        samples[-1].metered_bytes - samples[0].metered_bytes
-    )
-    report.counts["server bytes counted from outside"] += count_bytes(samples[0], samples[-1])
-    indices = [
-        index
-        for index in range(1, len(samples) - 1)
-        if samples[index].metered_bytes != samples[index - 1].metered_bytes
-    ]
-    if len(indices) > 1:
-        first, last = indices[0], indices[-1]
-        metered = samples[last].metered_bytes - samples[first].metered_bytes
-        lower = count_bytes(samples[first + 1], samples[last - 1]) * (1 - METER_TOLERANCE) - METER_SLACK_BYTES
-        upper = count_bytes(samples[first - 1], samples[last + 1]) * (1 + METER_TOLERANCE) + METER_SLACK_BYTES
-        check_rule(
-            report, "meter_agrees", lower <= metered <= upper, (samples[0].epoch, lower, metered, upper)
-        )
-
-
 def check_host_outputs(directory: Path, plan: Plan, report: Report) -> None:
     """Count the faults, and check the logs, the nodes' exits and the servers' bytes by nftables."""
     samples = []
@@ -126,6 +98,8 @@ def check_host_outputs(directory: Path, plan: Plan, report: Report) -> None:
         for event in (json.loads(line) for path in paths for line in path.read_text().splitlines()):
             if event["kind"] == "traffic":
                 samples.append(msgspec.convert(event["sample"], TrafficSample))
+            elif event["kind"] == "verdict":
+                check_rule(report, event["rule"], event["is_satisfied"], event["detail"])
             elif event["kind"] == "exited":
                 report.add_violation("node_exited", str(event))
             else:
@@ -137,7 +111,7 @@ def check_host_outputs(directory: Path, plan: Plan, report: Report) -> None:
     for _, group in groupby(samples, lambda sample: sample.epoch):
         epoch_samples = list(group)
         check_allowance(epoch_samples, report)
-        _check_meter(epoch_samples, report)
+        check_meter(epoch_samples, report)
     for path in directory.rglob("*.log"):
         if path.stem in plan.hosts:
             log = path.read_text()

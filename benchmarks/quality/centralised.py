@@ -1,7 +1,7 @@
 """Baselines without federation: local-only training and pooled logistic regression."""
 
 import warnings
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator
 
 import numpy as np
 from scipy import sparse
@@ -13,7 +13,7 @@ from benchmarks.quality.datasets import Dataset
 from benchmarks.quality.metrics import score_clinics, select_best
 from peermoe.model.builtin import create_spec
 from peermoe.model.builtin.local_only import predict_local_only
-from peermoe.model.builtin.measurements import split_measurements
+from peermoe.model.columns import Record, join_words
 
 # Inverse regularisation strengths for each feature weighting, ascending for warm starts.
 _GRID = {"binary": (0.03, 0.1, 0.3, 1, 3), "tfidf": (0.3, 1, 3, 10, 30, 100)}
@@ -33,11 +33,9 @@ def run_local_only(dataset: Dataset) -> dict:
     return select_best([score_precision(precision) for precision in (0.1, 0.5, 2, 8)])
 
 
-def _encode_columns(
-    train: list[str], test: list[str], columns: Sequence[str]
-) -> tuple[np.ndarray, np.ndarray]:
+def _encode_columns(train: list[Record], test: list[Record]) -> tuple[np.ndarray, np.ndarray]:
     """Return standardised numbers, their excess over one deviation on each side, and missing-value flags."""
-    values = np.sinh(split_measurements(train + test, columns)[1])
+    values = np.array([[cell.value for cell in note.cells] for note in train + test], float)
     is_missing = ~np.isfinite(values)
     values = np.where(is_missing, np.nan, values)[:, ~is_missing[: len(train)].all(axis=0)]
     low, median, high = np.nanquantile(values[: len(train)], [0.16, 0.5, 0.84], axis=0)
@@ -55,13 +53,13 @@ def _fit_grid(dataset: Dataset, weighting: str) -> Iterator[dict]:
     vectorizer = CountVectorizer(
         ngram_range=(1, 2), token_pattern=r"\w+", binary=weighting == "binary", dtype=np.float32
     )
-    train = vectorizer.fit_transform(split_measurements(train_notes, dataset.columns)[0])
-    test = vectorizer.transform(split_measurements(test_notes, dataset.columns)[0])
+    train = vectorizer.fit_transform(map(join_words, train_notes))
+    test = vectorizer.transform(map(join_words, test_notes))
     if weighting == "tfidf":
         transformer = TfidfTransformer(sublinear_tf=True)
         train, test = transformer.fit_transform(train), transformer.transform(test)
     if dataset.columns:
-        parts = zip((train, test), _encode_columns(train_notes, test_notes, dataset.columns), strict=True)
+        parts = zip((train, test), _encode_columns(train_notes, test_notes), strict=True)
         train, test = (
             sparse.hstack([words, _COLUMN_SCALES[weighting] * numbers]).tocsr() for words, numbers in parts
         )

@@ -6,28 +6,33 @@ import subprocess
 import sys
 import tempfile
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from benchmarks.quality.datasets import Clinic, Dataset
 from benchmarks.quality.federated import ROUND_COUNT
 from benchmarks.quality.metrics import score_clinics
 from peermoe.cli.node_api import NodeApi
-from peermoe.model.columns import split_columns
+from peermoe.model.columns import get_text
 from peermoe.model.export import load_offline_model
 from peermoe.model.prediction import Predictions, parse_rows
+from peermoe.testing.cluster.manifest import Manifest, load_manifest
 
 _COMMAND = (sys.executable, "-m", "peermoe")
 _TIMEOUT_S = 3600
+_CLIENT_COUNT = 16
 
 
-def _write_training_notes(dataset: Dataset, directory: Path) -> None:
+def write_training_notes(dataset: Dataset, directory: Path) -> None:
     """The test notes are not written, so no node can have seen them."""
     for clinic in dataset.clinics:
         (directory / clinic.name).mkdir(parents=True)
         with (directory / clinic.name / "train.csv").open("w", encoding="utf-8", newline="") as file:
             labels = [dataset.labels[index] for index in clinic.train_labels]
-            cells = (split_columns(dataset.columns, note) for note in clinic.train_texts)
-            rows = ([text, *values, label] for (text, values), label in zip(cells, labels, strict=True))
+            rows = (
+                [get_text(note), *(cell.text for cell in (note.cells if dataset.columns else ())), label]
+                for note, label in zip(clinic.train_texts, labels, strict=True)
+            )
             csv.writer(file).writerows([[*(dataset.columns or ["text"]), "label"], *rows])
 
 
@@ -41,15 +46,20 @@ def _wait_for_report(process: subprocess.Popen, path: Path, round_count: int, lo
         time.sleep(0.2)
 
 
-def _score_cluster(dataset: Dataset, manifest_path: Path) -> dict:
-    manifest = json.loads(manifest_path.read_text())
-    nodes = {node["name"]: NodeApi(node["api_url"], manifest["token"], False) for node in manifest["clinics"]}
+def score_served_models(dataset: Dataset, manifest: Manifest) -> dict:
+    nodes = {node.name: NodeApi(node.api_url, manifest.token, False) for node in manifest.clinics}
 
     def predict_online(clinic: Clinic) -> Predictions:
         answer = nodes[clinic.name].request_json("POST", "/v1/predict", {"texts": clinic.test_texts})
         return parse_rows(answer["predictions"], dataset.labels)
 
-    score = score_clinics(dataset.scored_clinics, predict_online)
+    with ThreadPoolExecutor(_CLIENT_COUNT) as pool:
+        futures = {clinic.name: pool.submit(predict_online, clinic) for clinic in dataset.scored_clinics}
+    return score_clinics(dataset.scored_clinics, lambda clinic: futures[clinic.name].result())
+
+
+def _score_cluster(dataset: Dataset, manifest_path: Path) -> dict:
+    score = score_served_models(dataset, load_manifest(manifest_path))
     if not dataset.unseen_clinics:
         return score
     model_path = manifest_path.with_name("shared.safetensors")
@@ -71,7 +81,7 @@ def _score_cluster(dataset: Dataset, manifest_path: Path) -> dict:
 def run_cluster(dataset: Dataset, round_count: int = ROUND_COUNT, paused_fraction: float = 0.0) -> dict:
     with tempfile.TemporaryDirectory() as directory_name:
         directory = Path(directory_name)
-        _write_training_notes(dataset, directory / "data")
+        write_training_notes(dataset, directory / "data")
         report_path, log_path = directory / "report.json", directory / "cluster.log"
         arguments = ["cluster", "up", "--data", directory / "data", "--state", directory / "state"]
         arguments += ["--rounds", str(round_count), "--keep-running", "--report", report_path]

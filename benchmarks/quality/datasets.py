@@ -12,7 +12,7 @@ from benchmarks import second_generator, short_rows
 from peermoe.config import NoteFormat
 from peermoe.data.generate import LABELS, generate_clinics, write_data_directory
 from peermoe.data.notes import read_notes
-from peermoe.model.columns import join_columns
+from peermoe.model.columns import create_record
 
 UNSEEN_CLINIC_COUNT = 50
 SHORT_ROW_COUNT = 1000
@@ -44,7 +44,7 @@ class Dataset:
     clinics: list[Clinic]
     unseen_clinics: list[Clinic]
     generator: str = ""
-    # The network's columns. The texts are then in the form of `peermoe.model.columns`.
+    # The network's columns. The texts are then records.
     columns: tuple[str, ...] = ()
 
     @property
@@ -99,7 +99,7 @@ def generate_short_dataset(
     columns = short_rows.COLUMNS if has_columns else ()
 
     def split_rows(rows: list[short_rows.Row]) -> tuple[list[str], np.ndarray]:
-        texts = [join_columns(columns, values) if columns else values[0] for values, _ in rows]
+        texts = [create_record(columns, values) if columns else values[0] for values, _ in rows]
         return texts, np.array([label - 1 for _, label in rows])
 
     clinics = [

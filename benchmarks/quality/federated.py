@@ -8,15 +8,18 @@ from unittest import mock
 import msgspec
 import numpy as np
 
+from benchmarks.quality.averaging import AveragingNetwork
 from benchmarks.quality.datasets import Clinic, Dataset
 from benchmarks.quality.metrics import score_clinics, select_best
 from peermoe.blobs.codec import DEFAULT_ENCODING
 from peermoe.blobs.merge_rule import compute_coefficients
 from peermoe.matching import DEFAULT_STRATEGY, create_matcher
-from peermoe.model.builtin import create_aggregator, create_model, create_spec, local_update, personal
+from peermoe.model.builtin import local_update, personal
+from peermoe.model.factors import Factors
 from peermoe.model.layout import ModelLayout
 from peermoe.model.prediction import Predictions, compute_predictions
 from peermoe.model.protocol import ModelSpec, Tensors, Trainer
+from peermoe.model.registry import create_aggregator, create_spec, load_model
 from peermoe.simulation.network import Settings, SimulatedNetwork
 
 ROUND_COUNT = 40
@@ -36,10 +39,14 @@ def is_curve_round(round_number: int, round_count: int) -> bool:
 
 
 def create_network(
-    spec: ModelSpec, clinics: Sequence[Clinic], strategy: str, settings: Settings
+    spec: ModelSpec,
+    clinics: Sequence[Clinic],
+    strategy: str,
+    settings: Settings,
+    network_type: type[SimulatedNetwork] = SimulatedNetwork,
 ) -> SimulatedNetwork:
     matcher = create_matcher(strategy, spec)
-    network = SimulatedNetwork(create_model(spec), create_aggregator(spec), matcher, settings)
+    network = network_type(load_model(spec), create_aggregator(spec), matcher, settings)
     for clinic in clinics:
         network.add_clinic(clinic.name, clinic.train_texts, clinic.train_labels.tolist())
     return network
@@ -56,7 +63,7 @@ def score_network(network: SimulatedNetwork, clinics: Sequence[Clinic]) -> dict:
     return score_clinics(clinics, lambda clinic: network.answer_texts(clinic.name, clinic.test_texts))
 
 
-def _create_shared_predictor(network: SimulatedNetwork) -> functools.partial:
+def create_shared_predictor(network: SimulatedNetwork) -> functools.partial:
     trainer = network.model.create_trainer("offline")
     return functools.partial(predict_labels, trainer, network.shared, network.export_experts())
 
@@ -75,7 +82,7 @@ def _train_network(network: SimulatedNetwork, dataset: Dataset, round_count: int
     return score | {
         "curve": curve,
         "shared": dataset.unseen_clinics
-        and score_clinics(dataset.unseen_clinics, _create_shared_predictor(network)),
+        and score_clinics(dataset.unseen_clinics, create_shared_predictor(network)),
         "lineage_count": sum(map(len, network.lineages.values())),
         "change_counts": dict(network.change_counts),
         "clip_counts": dict(+network.clip_counts),
@@ -100,6 +107,7 @@ def run_product(
     paused_fraction: float = 0.0,
     hundredfold_fraction: float = 0.0,
     trains_experts: bool = True,
+    model: str = "builtin",
     **options: object,
 ) -> dict:
     """`hundredfold_fraction` of the clinics multiply all their updates by 100."""
@@ -109,14 +117,18 @@ def run_product(
         paused_fraction=paused_fraction,
         delta_scales={clinic.name: 100.0 for clinic in faulty_clinics},
     )
-    spec = create_spec(dataset.labels, expert_bytes, options=options, columns=dataset.columns)
+    spec = create_spec(model, dataset.labels, expert_bytes, options=options, columns=dataset.columns)
     if not trains_experts:
         spec = msgspec.structs.replace(spec, experts_per_round=0)
     return _train_network(create_network(spec, dataset.clinics, strategy, settings), dataset, round_count)
 
 
-def _create_full_spec(dataset: Dataset, **options: object) -> ModelSpec:
-    spec = create_spec(dataset.labels, options=FULL_PARTICIPATION | options, columns=dataset.columns)
+def _create_full_spec(
+    dataset: Dataset, model: str = "builtin", expert_bytes: int | None = None, **options: object
+) -> ModelSpec:
+    spec = create_spec(
+        model, dataset.labels, expert_bytes, options=FULL_PARTICIPATION | options, columns=dataset.columns
+    )
     return msgspec.structs.replace(spec, experts_per_round=spec.expert_count)
 
 
@@ -131,21 +143,28 @@ def run_pooled_moe(dataset: Dataset, round_count: int = 30) -> dict:
     for round_number in range(1, round_count + 1):
         network.run_round()
         if round_number % 10 == 0:
-            scores.append(score_clinics(dataset.scored_clinics, _create_shared_predictor(network)))
+            scores.append(score_clinics(dataset.scored_clinics, create_shared_predictor(network)))
     return select_best(scores)
 
 
 @mock.patch.object(local_update, "_MIN_ANNEALING", 1.0)
-def run_fedavg(dataset: Dataset, momentum: float = _FEDAVG_MOMENTUM, **options: object) -> dict:
+def run_fedavg(
+    dataset: Dataset,
+    momentum: float = _FEDAVG_MOMENTUM,
+    model: str = "builtin",
+    expert_bytes: int | None = None,
+    **options: object,
+) -> dict:
     """Full-model FedAvg with server momentum, on the product's model and local solver.
 
     The score has the best fine-tuning. `without_shifts` has the best of those that do not use the product's
     shifts of single topics, and `untuned` has none.
     """
-    spec = _create_full_spec(dataset, personalise=False, **options)
+    spec = _create_full_spec(dataset, model, expert_bytes, personalise=False, **options)
     merge_rule = functools.partial(compute_coefficients, max_scale=1.0)
     settings = Settings("float32", expert_momentum=momentum, merge_rule=merge_rule)
-    network = create_network(spec, dataset.clinics, "usage", settings)
+    network_type = SimulatedNetwork if model == "builtin" else AveragingNetwork
+    network = create_network(spec, dataset.clinics, "usage", settings, network_type)
     result = _train_network(network, dataset, ROUND_COUNT)
     round_bytes = 2 * len(dataset.clinics) * ModelLayout(spec).model_bytes
     result["curve"] = [
@@ -179,7 +198,11 @@ def _predict_fine_tuned(
     trainer.import_personal({})
     selected = sorted(trainer.select_experts(0, shared)) if factor else []
     for update in trainer.train_experts(0, shared, selected, experts.__getitem__):
-        tuned[update.expert] = {"linear": experts[update.expert]["linear"] + factor * update.delta["linear"]}
+        tuned[update.expert] = {
+            name: experts[update.expert][name]
+            + factor * (delta.left @ delta.right if isinstance(delta, Factors) else delta)
+            for name, delta in update.delta.items()
+        }
 
     def compute_logits(texts: list[str]) -> tuple[np.ndarray, np.ndarray]:
         batch = trainer.route_texts(texts, shared)

@@ -6,7 +6,7 @@ import numpy as np
 
 from benchmarks.quality.datasets import Clinic
 from peermoe.model.evaluation import evaluate_predictions
-from peermoe.model.prediction import Predictions, concatenate_predictions
+from peermoe.model.prediction import ABSTAINED, Predictions, concatenate_predictions
 
 # Returns the predictions for a clinic's test notes, or only their label indices.
 Predictor = Callable[[Clinic], Predictions | np.ndarray]
@@ -20,11 +20,12 @@ def score_clinics(clinics: Sequence[Clinic], predict: Predictor) -> dict:
     accuracies = 100 * np.array([np.mean(p == c.test_labels) for p, c in zip(indices, clinics, strict=True)])
     by_size = np.argsort([len(clinic.train_texts) for clinic in clinics], kind="stable")
     labels = np.concatenate([clinic.test_labels for clinic in clinics])
-    urgent_predictions = np.concatenate(indices)[np.isin(labels, _URGENT_INDICES)]
+    predicted = np.concatenate(indices)
+    is_under_triaged = (predicted > labels) | (predicted == ABSTAINED)
     score = {
         "accuracy": float(accuracies.mean()),
         "smallest_quarter": float(accuracies[by_size[: max(1, len(clinics) // 4)]].mean()),
-        "under_triage": 100 * float(np.mean(~np.isin(urgent_predictions, _URGENT_INDICES))),
+        "under_triage": 100 * float(is_under_triaged[np.isin(labels, _URGENT_INDICES)].mean()),
         "clinics": {clinic.name: float(value) for clinic, value in zip(clinics, accuracies, strict=True)},
     }
     if isinstance(results[0], Predictions):

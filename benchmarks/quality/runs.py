@@ -3,7 +3,7 @@
 import itertools
 import json
 from collections.abc import Iterable, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 
 from benchmarks.quality import centralised, cluster, federated, fedmoe_da, hourly
@@ -15,6 +15,7 @@ from benchmarks.quality.datasets import (
     generate_short_dataset,
     partition_banking77,
 )
+from benchmarks.wordings import hold_out_wordings
 from peermoe.data.generate import SCENARIOS
 
 GENERATORS = ("first", "second")
@@ -29,11 +30,15 @@ BANKING_CLINIC_COUNT = 100
 LONG_CLINIC_COUNT = 60
 LONG_ROUND_COUNT = 320
 LONG_SCENARIOS = ("skew", "conflict")
+NEURAL_SCENARIOS = (*SCENARIOS, "wordings")
 _REMOVED = 1e9
 
 # name -> the runner and its arguments
 METHODS = {
     "product": (federated.run_product, {}),
+    "float32": (federated.run_product, {"encoding": "float32"}),
+    "neural": (federated.run_product, {"model": "neural"}),
+    "neural-frozen": (federated.run_product, {"model": "neural", "train_dense": False}),
     "cluster": (cluster.run_cluster, {}),
     "paused": (federated.run_product, {"paused_fraction": 0.05}),
     "cluster-paused": (cluster.run_cluster, {"paused_fraction": 0.05}),
@@ -50,6 +55,7 @@ METHODS = {
     "no-splitting": (federated.run_product, {"strategy": "usage"}),
     "proxy-matching": (federated.run_product, {"strategy": "proxy"}),
     "fedavg": (federated.run_fedavg, {}),
+    "neural-fedavg": (federated.run_fedavg, {"model": "neural"}),
     "fedmoe-da": (fedmoe_da.run_fedmoe_da, {}),
     "pooled-moe": (federated.run_pooled_moe, {}),
     "logistic": (centralised.run_pooled_logistic, {}),
@@ -65,7 +71,7 @@ class Run:
     method: str
     # One of `GENERATORS`, "short" or "banking77".
     generator: str
-    # For `GENERATORS`, a scenario or one of `CORRUPTIONS` of `skew`.
+    # For `GENERATORS`, a scenario, or a variant of `skew`: "wordings" or one of `CORRUPTIONS`.
     scenario: str
     clinic_count: int
     seed: int
@@ -92,6 +98,9 @@ class Run:
             return partition_banking77(banking_directory, self.clinic_count, self.seed)
         if self.generator == "short":
             return generate_short_dataset(self.clinic_count, self.seed, self.scenario == "columns")
+        if self.scenario == "wordings":
+            dataset = generate_dataset(self.generator, "skew", self.clinic_count, self.seed)
+            return replace(hold_out_wordings(dataset, self.generator, self.seed), unseen_clinics=[])
         if self.scenario in CORRUPTIONS:
             return corrupt_labels(
                 generate_dataset(self.generator, "skew", self.clinic_count, self.seed), self.scenario
@@ -138,6 +147,12 @@ def list_suites(seeds: Sequence[int]) -> dict[str, list[Run]]:
         "hourly": list_runs(["arrivals", "new-complaints", "changed-practice"], ["skew"]),
         "long": list_runs(["long"], LONG_SCENARIOS, clinic_count=LONG_CLINIC_COUNT),
         "banking77": list_runs(["product", "logistic"], ["skew"], ["banking77"], BANKING_CLINIC_COUNT),
+        "float32": list_runs(["float32"], ["conflict"]),
+        "neural": list_runs(["neural", "product"], NEURAL_SCENARIOS),
+        "neural-fedavg": list_runs(["neural-fedavg"], ["conflict"]),
+        "neural-banking77": list_runs(
+            ["neural", "neural-frozen"], ["skew"], ["banking77"], BANKING_CLINIC_COUNT
+        ),
         "others": list_runs(["local", "pooled-moe", "fedmoe-da", "no-splitting", "proxy-matching"]),
         "cluster": list_runs(["cluster"]),
         "cluster-short": list_runs(["cluster"], SHORT_SCENARIOS, ["short"], SHORT_CLINIC_COUNT),

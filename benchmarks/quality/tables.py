@@ -31,6 +31,18 @@ def _compare(title: str, *methods: str) -> Row:
     return title, methods, subtract_accuracies, "+z.1f"
 
 
+def _compare_fedavg(*methods: str) -> list[Row]:
+    return [
+        (
+            "Minus fine-tuned FedAvg",
+            methods,
+            lambda a, b: a["accuracy"] - b["without_shifts"]["accuracy"],
+            "+z.1f",
+        ),
+        _compare("Minus FedAvg with peermoe's personal shifts too", *methods),
+    ]
+
+
 def _measure_decline(result: dict) -> float:
     return max(point[1] for point in result["curve"]) - result["accuracy"]
 
@@ -38,13 +50,7 @@ def _measure_decline(result: dict) -> float:
 _SCENARIO_ROWS = [
     _show("**peermoe**, simulated", "product"),
     _show("**peermoe**, real cluster", "cluster"),
-    (
-        "Minus fine-tuned FedAvg",
-        ["product", "fedavg"],
-        lambda a, b: a["accuracy"] - b["without_shifts"]["accuracy"],
-        "+z.1f",
-    ),
-    _compare("Minus FedAvg with peermoe's personal shifts too", "product", "fedavg"),
+    *_compare_fedavg("product", "fedavg"),
     _compare("Minus the same model without experts", "product", "no-experts"),
     _compare("Minus pooled logistic regression", "product", "logistic"),
     _compare("Minus pooled MoE", "product", "pooled-moe"),
@@ -52,6 +58,7 @@ _SCENARIO_ROWS = [
     _compare("Minus no splitting", "product", "no-splitting"),
     _compare("Minus proxy matching", "product", "proxy-matching"),
     _compare("Minus local only", "product", "local"),
+    _compare("Minus the `float32` encoding", "product", "float32"),
     ("Exported model, on unseen clinics", ["product"], lambda result: result["shared"]["accuracy"], ".1f"),
     _show("Under-triage", "product", "under_triage"),
     _show("Under-triage of pooled logistic regression", "logistic", "under_triage"),
@@ -92,6 +99,14 @@ _CHANGE_ROWS = [
         "+z.1f",
     ),
 ]
+_NEURAL_ROWS = [
+    _show("**Neural**", "neural"),
+    _compare("Minus the built-in model", "neural", "product"),
+    _compare("Minus frozen dense tensors", "neural", "neural-frozen"),
+    *_compare_fedavg("neural", "neural-fedavg"),
+    _show("Under-triage", "neural", "under_triage"),
+    _show("Calibration error", "neural", "calibration_error"),
+]
 _LONG_ROWS = [
     _show(f"Round {runs.LONG_ROUND_COUNT}", "long"),
     ("Best earlier round minus that", ["long"], _measure_decline, ".1f"),
@@ -116,6 +131,10 @@ class Tables:
             )
             for name in GENERATORS
         }
+        for name in GENERATORS:
+            columns = [(scenario, name, scenario, CLINIC_COUNT) for scenario in runs.NEURAL_SCENARIOS]
+            sections[f"Neural model, {name} generator"] = _NEURAL_ROWS, columns
+        banking_columns = [("BANKING77", "banking77", "skew", runs.BANKING_CLINIC_COUNT)]
         long_columns = [
             (f"{g}, {s}", g, s, runs.LONG_CLINIC_COUNT) for g in GENERATORS for s in runs.LONG_SCENARIOS
         ]
@@ -127,7 +146,7 @@ class Tables:
             "Faulty clinics and late notes": (_FAULT_ROWS, by_generator),
             "Changes after round 40": (_CHANGE_ROWS, by_generator),
             "Long runs": (_LONG_ROWS, long_columns),
-            "Real text": (_SHORT_ROWS[:4], [("BANKING77", "banking77", "skew", runs.BANKING_CLINIC_COUNT)]),
+            "Real text": (_SHORT_ROWS[:4] + _NEURAL_ROWS[:3], banking_columns),
         }
         return "\n".join(
             f"### {title}\n\n{self._format_section(*parts)}\n" for title, parts in sections.items()

@@ -11,14 +11,16 @@ import argparse
 import multiprocessing
 import sys
 from pathlib import Path
+from typing import get_args
 
 import msgspec
 
 from benchmarks.speed.analysis import load_run
+from benchmarks.speed.figures import list_disqualifications
 from benchmarks.speed.host import run_host
 from benchmarks.speed.plan import LOCAL_HOST, write_bundle
-from benchmarks.speed.presets import PRESETS, Preset
-from benchmarks.speed.summary import describe_run, list_disqualifications
+from benchmarks.speed.presets import PRESETS, Preset, RoleFault
+from benchmarks.speed.summary import describe_run
 from peermoe.cli.progress import create_temporary_directory
 from peermoe.errors import InputError
 from peermoe.runtime.exit_codes import run_and_exit, run_for_exit_code
@@ -42,9 +44,6 @@ def run_benchmark(options: argparse.Namespace) -> None:
     }
     preset = PRESETS[options.benchmark]
     overrides["model_options"] = preset.model_options + options.model_options
-    # The roles keep their shares of the clinics.
-    scale = overrides.get("clinic_count", preset.clinic_count) / preset.clinic_count
-    overrides |= {name: round(scale * getattr(preset, name)) for name in ("hot_clinic_count", "reader_count")}
     arguments = (options.benchmark, msgspec.structs.replace(preset, **overrides), options.seed)
     if options.hosts:
         if not options.bundle:
@@ -78,14 +77,23 @@ def main() -> None:
     run, host, collect = map(commands.add_parser, ("run", "host", "collect"))
     run.add_argument("benchmark", choices=PRESETS)
     run.add_argument("--clinics", dest="clinic_count", type=int)
-    run.add_argument("--rounds", dest="round_count", type=int, help="measured rounds, after the warm-up")
-    run.add_argument("--warm-up-rounds", dest="warm_up_round_count", type=int)
+    run.add_argument("--rounds", dest="round_count", type=int, help="counted rounds, from the third on")
+    run.add_argument("--gap", dest="gap_s", type=float, help="seconds from a close to the next opening")
+    run.add_argument(
+        "--idle-gap", dest="idle_gap_s", type=float, help="the same before faults or idle rounds"
+    )
+    run.add_argument("--idle-rounds", dest="idle_round_count", type=int, help="how many follow an idle gap")
+    run.add_argument("--hospital-notes", dest="hospital_note_count", type=int, help="0 for no large hospital")
+    run.add_argument("--fault", dest="role_faults", action="append", choices=get_args(RoleFault))
     run.add_argument("--model-option", dest="model_options", action="append", default=[])
     for name in ("--model", "--expert-size", "--encoding", "--link-profile"):
         run.add_argument(name)
     run.add_argument("--link-scale", type=float)
     run.add_argument("--paused-fraction", type=float)
     run.add_argument("--release", help="a git revision or a checkout whose nodes run instead of these")
+    run.add_argument(
+        "--release-interval", dest="release_interval_s", type=float, help="for one without `round open`"
+    )
     run.add_argument("--seed", type=int, default=0)
     run.add_argument("--hosts", help="the coordinator's host, then the clinics' hosts, comma-separated")
     run.add_argument("--first-port", type=int, default=12000, help="with --hosts; one more for each node")
@@ -100,7 +108,7 @@ def main() -> None:
             "--output", type=parse_path, required=command is host, help="for the record and logs"
         )
         command.add_argument(
-            "--timeout", type=float, default=3600, help="seconds until the nodes are stopped"
+            "--timeout", type=float, default=3600, help="seconds, besides the gaps, until the nodes stop"
         )
     for command in (run, collect):
         command.add_argument(

@@ -1,26 +1,52 @@
 """Joins the machines' records into each round's figures. It needs clocks that agree within about 50 ms."""
 
 import math
+import statistics
 from bisect import bisect_left
 from collections import defaultdict
-from collections.abc import Iterable, Sequence
-from dataclasses import dataclass
+from collections.abc import Callable, Iterable, Mapping, Sequence
+from dataclasses import dataclass, replace
 from functools import cached_property
 from itertools import pairwise
 from pathlib import Path
+from typing import NamedTuple
 
 from benchmarks.speed.plan import Plan, load_plan
-from benchmarks.speed.records import HostRecord, Merge, NodeRecord, read_records
+from benchmarks.speed.records import HostRecord, Merge, NodeRecord, Probe, read_records
 from peermoe.errors import InputError
 from peermoe.ledger.records import load_genesis
+from peermoe.protocol.reports import ClinicResult, RoundResult
 from peermoe.testing.cluster.assembly import create_report, create_workload
 from peermoe.testing.cluster.report import (
     FaultEvent,
     Report,
+    RoundReport,
     Workload,
     compute_percentile,
     compute_round_report,
 )
+
+
+class Listing(NamedTuple):
+    """When a clinic first listed a version, and its probe if the clinic was in that round's sample."""
+
+    time: float
+    lineage: int
+    version: int
+    probe: Probe | None = None
+
+
+_NEVER_LISTED = Listing(math.inf, 0, 0)
+
+
+class RoundTimes(NamedTuple):
+    """Seconds from the round's opening, by unpaused clinic."""
+
+    # Until it served the merges of its own contributions, and every merge of its lineages.
+    done: dict[str, float]
+    current: dict[str, float]
+    # `current` without the predictions.
+    listed: dict[str, float]
 
 
 @dataclass(frozen=True)
@@ -33,80 +59,137 @@ class Run:
     server: HostRecord
     nodes: dict[str, NodeRecord]
 
-    def is_measured(self, round_number: int) -> bool:
-        return 0 < round_number - self.plan.preset.warm_up_round_count <= self.plan.preset.round_count
+    @cached_property
+    def results(self) -> dict[int, RoundResult]:
+        return {result.round: result for result in self.report.round_results or ()}
 
     @cached_property
-    def _merges_by_round(self) -> dict[int, list[Merge]]:
+    def counted_reports(self) -> list[RoundReport]:
+        return [item for item in self.report.rounds if self.plan.preset.is_counted(item.round)]
+
+    @cached_property
+    def tiers(self) -> dict[str, list[str]]:
+        """The clinics of each link tier, the slowest first."""
+        tiers, links = defaultdict(list), self.workload.links
+        for name, link in sorted(links.items(), key=lambda item: (item[1].uplink_mbps, item[1].inbound)):
+            tiers[f"{link.uplink_mbps:g}/{link.downlink_mbps:g} {'in' if link.inbound else 'out'}"].append(
+                name
+            )
+        return tiers
+
+    @cached_property
+    def merges_by_round(self) -> dict[int, list[Merge]]:
         merges = defaultdict(list)
         for merge in self.server.merges:
             merges[merge.round].append(merge)
         return merges
 
     @cached_property
-    def _served_versions(self) -> dict[str, dict[int, list[tuple[float, int, int]]]]:
-        """clinic -> expert -> (time, lineage, version), in order of time"""
-        served: dict[str, dict[int, list[tuple[float, int, int]]]] = defaultdict(lambda: defaultdict(list))
-        for name, node in self.nodes.items():
-            for sample in node.served:
-                for expert, lineage, version in sample.versions:
-                    served[name][expert].append((sample.time, lineage, version))
-        return served
+    def times(self) -> dict[int, RoundTimes]:
+        """Also has the rounds whose result was lost with their coordinator."""
+        numbers = self.server.round_openings.keys() & self.server.round_closings.keys()
+        return {number: self._compute_times(number) for number in sorted(numbers | self.results.keys())}
 
-    def _find_time_served(self, clinic: str, merge: Merge) -> float:
+    @cached_property
+    def _listings(self) -> dict[str, dict[int, list[Listing]]]:
+        """By polled clinic and expert, in order of time."""
+        listings: dict[str, dict[int, list[Listing]]] = defaultdict(lambda: defaultdict(list))
+        for name, node in self.nodes.items():
+            probes = {(probe.expert, probe.version): probe for probe in node.probes}
+            for time, versions in node.served:
+                for expert, lineage, version in versions:
+                    listings[name][expert].append(
+                        Listing(time, lineage, version, probes.get((expert, version)))
+                    )
+        return dict(listings)
+
+    def find_listing(self, clinic: str, merge: Merge) -> Listing:
         """An expert's version numbers rise across its lineages, so a move to another lineage counts too."""
-        samples = self._served_versions[clinic][merge.expert]
-        return next((time for time, _, version in samples if version >= merge.version), math.inf)
+        listings = self._listings[clinic][merge.expert] if clinic in self._listings else ()
+        return next((item for item in listings if item.version >= merge.version), _NEVER_LISTED)
 
     def _is_followed(self, clinic: str, merge: Merge) -> bool:
-        """Whether the clinic's last version before this one was on the merge's lineage."""
-        samples = self._served_versions[clinic][merge.expert]
-        earlier = [lineage for _, lineage, version in samples if version < merge.version]
-        return bool(earlier) and earlier[-1] == merge.lineage
+        """Whether the clinic listed this version, or was last on its lineage before it."""
+        earlier = [item for item in self._listings[clinic][merge.expert] if item.version <= merge.version]
+        return bool(earlier) and earlier[-1].lineage == merge.lineage
 
-    def _exclude_faulted(self, times: dict[str, float], opened_at: float) -> dict[str, float]:
-        """Keep the clinics that no fault touched between `opened_at` and their own time, relative to it."""
-        faulted_names = {
-            fault.node
-            for fault in self.report.faults
-            if fault.started_at <= times.get(fault.node, 0) and (fault.ended_at or math.inf) >= opened_at
+    def _compute_times(self, round_number: int) -> RoundTimes:
+        opened_at, merges = self.server.round_openings[round_number], self.merges_by_round[round_number]
+        own_listings = defaultdict(list)
+        for merge in merges:
+            for name in self._listings.keys() & merge.clinics:
+                own_listings[name].append(self.find_listing(name, merge))
+        all_listings = {
+            name: [self.find_listing(name, merge) for merge in merges if self._is_followed(name, merge)]
+            + own_listings.get(name, [])
+            for name in self._listings
         }
-        return {name: time - opened_at for name, time in times.items() if name not in faulted_names}
+        # A clinic's probes run one after another, so a version whose first one was fast counts from its
+        # listing, and only an expert's own retries delay the round time.
+        done = _add_prediction_delays(own_listings, lambda time, probe: time + probe.retry_s)
+        current = _add_prediction_delays(
+            all_listings, lambda time, probe: probe.confirmed_at if probe.retry_s else time
+        )
+        listed = _add_prediction_delays(all_listings, lambda time, _: time)
+        if result := self.results.get(round_number):
+            for name in self.workload.links:
+                clinic = result.clinics.get(name, ClinicResult(contribution_count=1))
+                if clinic.contribution_count:
+                    # A clinic that was left out of a merge has waited for at least the whole round.
+                    reported_s = result.duration_s if clinic.done_s is None else clinic.done_s
+                    if name not in done or clinic.done_s is None:
+                        done[name] = max(done.get(name, 0), opened_at + reported_s)
+        return RoundTimes(*(self._exclude_faulted(times, round_number) for times in (done, current, listed)))
 
-    def compute_current_times(self, round_number: int) -> dict[str, float]:
-        """Seconds from the opening until each unpaused clinic was seen to serve all merges of the round."""
-        merges, opened_at = self._merges_by_round[round_number], self.server.round_openings[round_number]
-        times = {
-            name: max(
-                (self._find_time_served(name, merge) for merge in merges if self._is_followed(name, merge)),
-                default=opened_at,
-            )
-            for name in self.workload.links
-            if merges and self._served_versions[name]
-        }
-        return self._exclude_faulted(times, opened_at)
+    def get_closing_time(self, round_number: int) -> float:
+        result = self.results.get(round_number)
+        return result.opened_at + result.duration_s if result else self.server.round_closings[round_number]
 
-    def compute_done_times(self, round_number: int) -> dict[str, float]:
-        """The round time as seen from outside, which also spans a change of coordinator.
+    def _exclude_faulted(self, times: dict[str, float], round_number: int) -> dict[str, float]:
+        """Omit the clinics with a fault during the round. A later fault ends the observation."""
+        opened_at, closed_at = self.server.round_openings[round_number], self.get_closing_time(round_number)
+        for fault in self.report.faults:
+            if fault.node in times and (fault.ended_at or math.inf) >= opened_at:
+                if fault.started_at <= closed_at:
+                    del times[fault.node]
+                else:
+                    times[fault.node] = min(times[fault.node], fault.started_at)
+        return {name: time - opened_at for name, time in times.items()}
 
-        A clinic's contributions are those of its next merged round, so a deferred merge counts in full.
-        """
-        opened_at, times = self.server.round_openings[round_number], {}
-        for number in (round_number + 1, round_number):
-            merges = defaultdict(list)
-            for merge in self._merges_by_round[number]:
-                for name in merge.clinics:
-                    merges[name].append(merge)
-            times |= {
-                name: max(self._find_time_served(name, merge) for merge in merges[name])
-                for name in merges
-                if self._served_versions[name]
-            }
-        return self._exclude_faulted(times, opened_at)
+    def compute_inclusion_rates(self, names: Sequence[str]) -> list[float]:
+        """Return the share of these clinics' contributions that each counted round merged."""
+        links = {name: self.workload.links[name] for name in names}
+        workload = replace(self.workload, links=links, server_mbps=None)
+        return [
+            compute_round_report(self.results[item.round], workload, self.report.faults).inclusion_rate
+            for item in self.counted_reports
+        ]
 
-    def get_measured_interval(self) -> tuple[float, float]:
-        rounds = [item for item in self.report.rounds if self.is_measured(item.round)] or self.report.rounds
-        return rounds[0].opened_at, rounds[-1].opened_at + rounds[-1].duration_s
+    def compute_write_bytes(self, name: str) -> float:
+        """Return a node's mean disk writes in a counted round and the gap after it."""
+        started_at, ended_at = self.get_counted_interval()
+        rate = compute_rate(self.nodes[name].usage, 4, started_at, ended_at)
+        rounds = self.counted_reports or self.report.rounds
+        return rate * (ended_at - started_at) / (rounds[-1].round - rounds[0].round + 1)
+
+    def get_counted_interval(self) -> tuple[float, float]:
+        rounds = self.counted_reports or self.report.rounds
+        return rounds[0].opened_at, self.get_closing_time(rounds[-1].round) + self.plan.preset.gap_s
+
+
+def _add_prediction_delays(
+    listings: Mapping[str, Sequence[Listing]], get_served_time: Callable[[float, Probe], float]
+) -> dict[str, float]:
+    """Return when each clinic served all its `listings`. One without probes gets the median delay."""
+    listed = {name: max(item.time for item in items) for name, items in listings.items() if items}
+    delays = {
+        name: max(0, max(served) - time)
+        for name, time in listed.items()
+        if time < math.inf
+        and (served := [get_served_time(item.time, item.probe) for item in listings[name] if item.probe])
+    }
+    median_delay_s = statistics.median(delays.values() or [0])
+    return {name: time + delays.get(name, median_delay_s) for name, time in listed.items()}
 
 
 def compute_p99(values: Iterable[float]) -> float | None:

@@ -1,49 +1,47 @@
-"""Samples this machine's nodes from outside: CPU time, memory, disk, link counters and served versions."""
+"""Samples this machine's nodes from outside: the CPU time, memory and I/O of all their processes."""
 
 import asyncio
+import os
 import time
 from contextlib import suppress
 from pathlib import Path
 from typing import Final
 
-import aiohttp
-import msgspec
 import psutil  # type: ignore[import-untyped]
 
-from benchmarks.speed.records import HostRecord, NodeRecord, UsageSample, VersionSample
+from benchmarks.speed.records import HostRecord, NodeRecord, UsageSample
 from peermoe.testing.cluster.assembly import OpenCluster
-from peermoe.testing.cluster.manifest import Node
+from peermoe.testing.cluster.processes import list_process_tree
 
-# The resolution of "all current", and of the CPU and link rates.
-_VERSION_INTERVAL_S: Final = 0.2
 _USAGE_INTERVAL_S: Final = 0.5
 # Keeps the sampling of a machine with hundreds of nodes to a few percent of one core.
 _INTERVAL_S_PER_NODE: Final = 0.01
-
-
-class _ServedExpert(msgspec.Struct):
-    expert: int | str
-    lineage: int
-    version: int
-
-
-class _ServedModel(msgspec.Struct):
-    experts: list[_ServedExpert]
 
 
 def _read_cpu_ms(pid: int) -> int:
     return round(1000 * sum(psutil.Process(pid).cpu_times()[:2]))
 
 
-def _sample_node(pid: int, record: NodeRecord) -> None:
-    status = Path(f"/proc/{pid}/status").read_text()
-    kibibytes = sum(int(status.partition(f"\n{field}:")[2].split()[0]) for field in ("RssAnon", "RssShmem"))
-    record.peak_anonymous_bytes = max(record.peak_anonymous_bytes, 1024 * kibibytes)
-    counters = Path(f"/proc/{pid}/net/dev").read_text().partition(" eth0:")[2].split() or ["0"] * 9
-    write_bytes = psutil.Process(pid).io_counters().write_bytes
-    record.usage.append(
-        UsageSample(time.time(), _read_cpu_ms(pid), int(counters[8]), int(counters[0]), write_bytes)
-    )
+def _read_status_bytes(pid: int, field: str, file_name: str = "status") -> int:
+    """A zombie has no memory fields."""
+    text = Path(f"/proc/{pid}/{file_name}").read_text()
+    return 1024 * int((text.partition(f"\n{field}:")[2] or "0").split()[0])
+
+
+def sample_node(main_pid: int, record: NodeRecord) -> None:
+    pids = list_process_tree(main_pid)
+    # Shared memory is mapped by several of the processes, and counts once.
+    anonymous_bytes = max(_read_status_bytes(pid, "RssShmem") for pid in pids)
+    anonymous_bytes += _read_status_bytes(main_pid, "RssAnon")
+    # So do the pages that a forked child still shares with the main process.
+    anonymous_bytes += sum(_read_status_bytes(pid, "Private_Dirty", "smaps_rollup") for pid in pids[1:])
+    record.peak_anonymous_bytes = max(record.peak_anonymous_bytes, anonymous_bytes)
+    record.process_count = max(record.process_count, len(pids))
+    record.core_count = len(set().union(*map(os.sched_getaffinity, pids)))
+    counters = Path(f"/proc/{main_pid}/net/dev").read_text().partition(" eth0:")[2].split() or ["0"] * 9
+    write_bytes = sum(psutil.Process(pid).io_counters().write_bytes for pid in pids)
+    cpu_ms = sum(map(_read_cpu_ms, pids))
+    record.usage.append(UsageSample(time.time(), cpu_ms, int(counters[8]), int(counters[0]), write_bytes))
 
 
 def measure_directory(directory: Path) -> int:
@@ -68,25 +66,5 @@ async def sample_usage(running: OpenCluster, record: HostRecord, state_directory
         for name, node_record in record.nodes.items():
             with suppress(OSError, IndexError, psutil.Error):  # The node is down.
                 if pid := running.supervisor.find_pid(name):
-                    _sample_node(pid, node_record)
-
-
-async def sample_versions(session: aiohttp.ClientSession, node: Node, record: NodeRecord) -> None:
-    seen: set[tuple[int, int, int]] = set()
-    while True:
-        with suppress(aiohttp.ClientError, TimeoutError):
-            async with session.get(f"{node.api_url}/v1/experts") as response:
-                if response.status == 404:
-                    return  # An older release, which does not keep the whole model.
-                body = await response.read()
-            if response.ok:
-                experts = msgspec.json.decode(body, type=_ServedModel).experts
-                served = {
-                    (item.expert, item.lineage, item.version)
-                    for item in experts
-                    if isinstance(item.expert, int)
-                }
-                if served - seen:
-                    record.served.append(VersionSample(time.time(), sorted(served - seen)))
-                seen = served
-        await asyncio.sleep(_VERSION_INTERVAL_S)
+                    sample_node(pid, node_record)
+            await asyncio.sleep(0)  # Requests are being timed on this loop.

@@ -5,7 +5,6 @@ import subprocess
 import sys
 import time
 from contextlib import ExitStack
-from dataclasses import replace
 from itertools import cycle
 from pathlib import Path
 from typing import Final
@@ -14,7 +13,7 @@ import msgspec
 
 from benchmarks.speed.presets import Preset
 from peermoe.cli.options import parse_model_overrides
-from peermoe.data.generate import generate_clinics, write_data_directory
+from peermoe.config import RoundConfig
 from peermoe.data.links import Link, assign_links
 from peermoe.errors import InputError
 from peermoe.storage.files import read_file, replace_file
@@ -24,8 +23,6 @@ from peermoe.testing.cluster.provision import lock_state_directory, provision_cl
 LOCAL_HOST: Final = "127.0.0.1"
 RELEASE_NAME: Final = "release"
 _PLAN_NAME: Final = "plan.json"
-_HOT_NOTE: Final = "55 y/o M c/o chest pain since this morning. HR 96 RR 18"
-_HOT_NOTE_FRACTION: Final = 0.3
 # Runs under the old release, whose initial weights and record format may differ from the working tree's.
 _RELEASE_GENESIS_SCRIPT: Final = """
 import json, pathlib, sys
@@ -45,6 +42,8 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
     # The coordinator's host, then the clinics' hosts. Empty for a run on one machine.
     hosts: list[str]
     first_port: int
+    # False for a release without `peermoe round open`, whose rounds follow `preset.release_interval_s`.
+    has_round_command: bool = True
 
     @property
     def server_host(self) -> str:
@@ -59,6 +58,14 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
         links = self.list_links()
         ranked = sorted(links, key=lambda name: (-links[name].uplink_mbps, not links[name].inbound))
         return dict(zip(ranked, cycle(self.hosts[1:] or [LOCAL_HOST])))
+
+    def find_large_hospital(self) -> str:
+        links = self.list_links()
+        return max(reversed(links), key=lambda name: links[name].uplink_mbps)
+
+    def find_bulk_clinic(self) -> str:
+        """Return the clinic of the `bulk-notes` fault. It is inbound, so that others depend on it."""
+        return next(name for name, link in self.list_links().items() if link.inbound)
 
     def create_options(self, host: str | None, state_directory: Path) -> ClusterOptions:
         """`host` is None to describe the cluster without running any of it."""
@@ -76,6 +83,9 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
             model_overrides=parse_model_overrides(
                 preset.model, preset.model_options, None, preset.expert_size, preset.encoding, self.seed
             ),
+            rounds=RoundConfig()
+            if self.has_round_command
+            else RoundConfig(interval_s=preset.release_interval_s),
             standby_count=1 if preset.role_faults else 0,
             emulate_links=is_emulated,
             link_scale=preset.link_scale or 1,
@@ -84,27 +94,6 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
             execute_commands=is_emulated or bool(preset.release),
             pin_clinics=bool(self.hosts),
         )
-
-
-def write_notes(plan: Plan, host: str, data_directory: Path) -> None:
-    """Every machine generates the same clinics, and keeps its own."""
-    preset, placement, clinics = plan.preset, plan.place_clinics(), []
-    for index, clinic in enumerate(
-        generate_clinics("skew", preset.clinic_count, plan.seed, preset.link_profile)
-    ):
-        if index < preset.hot_clinic_count:
-            count = round(_HOT_NOTE_FRACTION * len(clinic.train_texts))
-            clinic = replace(
-                clinic,
-                train_texts=[_HOT_NOTE] * count + clinic.train_texts[count:],
-                train_labels=["2"] * count + clinic.train_labels[count:],
-            )
-        elif index < preset.hot_clinic_count + preset.reader_count:
-            clinic = replace(clinic, train_texts=[], train_labels=[])
-        if placement[clinic.name] == host:
-            clinics.append(clinic)
-    if clinics:
-        write_data_directory(clinics, data_directory)
 
 
 def _extract_release(plan: Plan, options: ClusterOptions) -> None:
@@ -140,6 +129,11 @@ def write_bundle(
         provision_cluster(options, resources)
     if preset.release:
         _extract_release(plan, options)
+        command = [sys.executable, "-m", "peermoe", "round", "open", "--help"]
+        result = subprocess.run(command, cwd=directory / RELEASE_NAME, capture_output=True, check=False)
+        plan = msgspec.structs.replace(plan, has_round_command=result.returncode == 0)
+        if not plan.has_round_command and (preset.idle_gap_s or preset.role_faults):
+            raise InputError(f"faults and --idle-gap need `peermoe round open`, which {preset.release} lacks")
     replace_file(directory / _PLAN_NAME, msgspec.json.encode(plan))
     return plan
 

@@ -1,5 +1,6 @@
 """What each machine observes of a run, from outside its nodes. Times are Unix times."""
 
+import math
 import zlib
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -22,16 +23,31 @@ class UsageSample(NamedTuple):
 
 
 class VersionSample(NamedTuple):
-    """The versions that a clinic was first seen to serve at `time`, as (expert, lineage, version)."""
+    """The versions that a clinic was first seen to list at `time`, as (expert, lineage, version)."""
 
     time: float
     versions: list[tuple[int, int, int]]
 
 
+class Probe(msgspec.Struct, array_like=True):
+    """Predictions from a newly listed version, repeated until one is within the latency limit."""
+
+    expert: int
+    version: int
+    first_latency_s: float | None = None
+    # When that prediction was requested, and how long after the first.
+    confirmed_at: float = math.inf
+    retry_s: float = math.inf
+
+
 class NodeRecord(msgspec.Struct):
+    process_count: int = 0
+    # The cores on which any of its processes may run.
+    core_count: int = 0
     peak_anonymous_bytes: int = 0
     usage: list[UsageSample] = []
     served: list[VersionSample] = []
+    probes: list[Probe] = []
     state_bytes: int = 0
     exit_code: int | None = None
 
@@ -41,7 +57,8 @@ class Merge(msgspec.Struct, array_like=True):
     expert: int
     lineage: int
     version: int
-    # The authors of the contributions with a positive coefficient.
+    holders: list[str]
+    # The authors of the contributions with a positive coefficient, except those that have left the lineage.
     clinics: list[str]
 
 
@@ -57,18 +74,25 @@ class HostRecord(msgspec.Struct, kw_only=True):
     nodes: dict[str, NodeRecord] = {}
     # (time, the busy percentage of all cores since the previous sample, the emulator's CPU time in ms)
     load: list[tuple[float, float, int]] = []
-    # At the end of the run, and when its first measured round was seen to open.
+    # At the end of the run, and before its first counted round.
     emulator: Statistics | None = None
     warm_up_emulator: Statistics | None = None
+    # When each round was first seen to be closed.
+    round_closings: dict[int, float] = {}
     # These come from the coordinator's machine.
     round_results: list[RoundResult] = []
     round_openings: dict[int, float] = {}
+    # When `peermoe round open` was started.
+    round_requests: dict[int, float] = {}
     merges: list[Merge] = []
+    # By round: new lineages, and moves of one clinic's expert to another lineage.
+    split_counts: dict[int, int] = {}
+    move_counts: dict[int, int] = {}
     checker_report: dict[str, Any] | None = None
 
 
 def write_record(record: HostRecord, output_directory: Path) -> None:
-    content = zlib.compress(msgspec.msgpack.encode(record), 1)
+    content = zlib.compress(msgspec.msgpack.encode(record))
     replace_file(output_directory / f"{record.host}.record", content, 0o644)
 
 

@@ -1,21 +1,17 @@
 """Prints a run: its rounds, where their time went, its resources, and its figures beside their targets."""
 
+import math
 import statistics
-from collections import Counter, defaultdict
+from collections import Counter
 from collections.abc import Iterable, Iterator
-from itertools import pairwise
-from typing import Final
 
 import numpy as np
 
 from benchmarks.speed.analysis import Run, compute_p99, compute_rate
-from benchmarks.speed.role_faults import FAULT_ROUND_INTERVAL
+from benchmarks.speed.figures import list_deviations, list_disqualifications, list_figures
+from peermoe.protocol.reports import ClinicResult, RoundResult
 from peermoe.testing.cluster.report import compute_percentile, find_faulted_nodes
 from peermoe.testing.emulator.forwarder import Statistics
-
-_MINIMUM_INCLUSION_RATE: Final = 0.99
-_MINIMUM_ROUND_COUNT: Final = 10
-_WORST_ROUND_RATIO: Final = 1.5
 
 
 def _format_spread(values: Iterable[float | None], digits: int = 1) -> str:
@@ -36,36 +32,30 @@ def _format_table(rows: list[list[object]]) -> Iterator[str]:
     )
 
 
-def _group_tiers(run: Run) -> dict[str, list[str]]:
-    tiers = defaultdict(list)
-    for name, link in sorted(
-        run.workload.links.items(), key=lambda item: (item[1].uplink_mbps, item[1].inbound)
-    ):
-        tiers[f"{link.uplink_mbps:g}/{link.downlink_mbps:g} {'in' if link.inbound else 'out'}"].append(name)
-    return tiers
-
-
 def describe_rounds(run: Run) -> Iterator[str]:
     columns = (
-        "round p50 p99 outside current closed bound included slowest faulted cohort sealed committed deferred"
+        "round gap p50 p99 reported current listed closed bound included slowest faulted hot splits moves"
     )
-    rows: list[list[object]] = [[*columns.split(), "server MB", "peer MB", "accuracy"]]
-    for item, result in zip(run.report.rounds, run.report.round_results or (), strict=True):
-        times = (
-            *(item.round_time_p50_s, item.round_time_p99_s),
-            compute_p99(run.compute_done_times(item.round).values()),
-            compute_p99(run.compute_current_times(item.round).values()),
+    rows: list[list[object]] = [[*columns.split(), "deferred", "server MB", "peer MB", "accuracy"]]
+    for item in run.report.rounds:
+        number, times = item.round, run.times[item.round]
+        seconds = (
+            item.opened_at - run.get_closing_time(number - 1) if number - 1 in run.times else None,
+            statistics.median(times.done.values()) if times.done else None,
+            *(compute_p99(times.done.values()), item.round_time_p99_s),
+            *(compute_p99(times.current.values()), compute_p99(times.listed.values())),
             *(item.duration_s, item.lower_bound_s),
         )
+        authors = {(merge.expert, name) for merge in run.merges_by_round[number] for name in merge.clinics}
+        trainer_counts = Counter(expert for expert, _ in authors)
         rows.append(
             [
-                item.round if run.is_measured(item.round) else f"({item.round})",
-                *map(_format_seconds, times),
+                number if run.plan.preset.is_counted(number) else f"({number})",
+                *map(_format_seconds, seconds),
                 *(f"{rate:.2%}" for rate in (item.inclusion_rate, item.slowest_tier_inclusion_rate)),
                 item.faulted_clinic_count,
-                max((lineage.merged_count for lineage in result.lineages), default=0),
-                _format_spread(lineage.sealed_s for lineage in result.lineages),
-                _format_spread(lineage.committed_s for lineage in result.lineages),
+                f"{max(trainer_counts.values(), default=0) / run.report.clinic_count:.0%}",
+                *(counts.get(number, 0) for counts in (run.server.split_counts, run.server.move_counts)),
                 len(item.deferrals),
                 *(f"{byte_count / 1e6:.1f}" for byte_count in (item.server_bytes, item.peer_bytes)),
                 "-" if item.accuracy is None else f"{item.accuracy:.1%}",
@@ -74,34 +64,51 @@ def describe_rounds(run: Run) -> Iterator[str]:
     return _format_table(rows)
 
 
+def _list_unpaused(run: Run, round_number: int, names: Iterable[str]) -> list[ClinicResult]:
+    result = run.results[round_number]
+    unpaused_names = (result.clinics.keys() & names) - find_faulted_nodes(run.report.faults, result)
+    return [result.clinics[name] for name in unpaused_names]
+
+
+def describe_phases(run: Run) -> Iterator[str]:
+    rows: list[list[object]] = [
+        ["round", "trained", "saved", "sealed", "committed", "served", "all listed", "all current"]
+    ]
+    for number in (item.round for item in run.counted_reports):
+        clinics = _list_unpaused(run, number, run.workload.links)
+        lineages = [item for item in run.results[number].lineages if item.expert != "shared"]
+        times = run.times[number]
+        phases = (
+            *([getattr(item, field) for item in clinics] for field in ("trained_s", "saved_s")),
+            *([getattr(item, field) for item in lineages] for field in ("sealed_s", "committed_s")),
+            *(times.done.values(), times.listed.values(), times.current.values()),
+        )
+        rows.append([number, *(_format_spread(values, 2) for values in phases)])
+    return _format_table(rows)
+
+
 def describe_tiers(run: Run) -> Iterator[str]:
-    """Times are over the unpaused clinics of all measured rounds; resources are means over those rounds."""
-    results = [item for item in run.report.round_results or () if run.is_measured(item.round)]
-    faulted_names = {item.round: find_faulted_nodes(run.report.faults, item) for item in results}
-    current_times = [run.compute_current_times(item.round) for item in results]
-    interval = run.get_measured_interval()
-    columns = "tier,trained,saved,served,all current,CPU %,up Mbps,down Mbps,write MB/s,anonymous MB,disk GB"
-    rows: list[list[object]] = [[*columns.split(",")]]
+    """Times are over the unpaused clinics of all counted rounds; resources are means over those rounds."""
+    numbers, interval = [item.round for item in run.counted_reports], run.get_counted_interval()
+    columns = "tier,trained,saved,served,all current,least included,CPU %,up Mbps,down Mbps,write MB/round"
+    rows: list[list[object]] = [[*columns.split(","), "anonymous MB", "disk GB"]]
     servers = {name: [name] for name in run.nodes if name not in run.workload.links}
-    for tier, names in (_group_tiers(run) | servers).items():
-        clinics = [
-            item.clinics[name]
-            for item in results
-            for name in (item.clinics.keys() & names) - faulted_names[item.round]
-        ]
+    for tier, names in (run.tiers | servers).items():
+        clinics = [clinic for number in numbers for clinic in _list_unpaused(run, number, names)]
         nodes = [run.nodes[name] for name in names]
         rows.append(
             [
                 tier,
-                *(
-                    _format_spread(getattr(clinic, field) for clinic in clinics)
-                    for field in ("trained_s", "saved_s", "done_s")
-                ),
-                _format_spread(times.get(name) for times in current_times for name in names),
+                _format_spread(clinic.trained_s for clinic in clinics),
+                _format_spread(clinic.saved_s for clinic in clinics),
+                _format_spread(run.times[number].done.get(name) for number in numbers for name in names),
+                _format_spread(run.times[number].current.get(name) for number in numbers for name in names),
+                "-" if tier in servers else f"{min(run.compute_inclusion_rates(names), default=1):.2%}",
                 *(
                     _format_spread((compute_rate(node.usage, column, *interval) / unit for node in nodes), 0)
-                    for column, unit in ((1, 10), (2, 125_000), (3, 125_000), (4, 1e6))
+                    for column, unit in ((1, 10), (2, 125_000), (3, 125_000))
                 ),
+                _format_spread((run.compute_write_bytes(name) / 1e6 for name in names), 0),
                 _format_spread((node.peak_anonymous_bytes / 1e6 for node in nodes), 0),
                 _format_spread(node.state_bytes / 1e9 for node in nodes),
             ]
@@ -109,33 +116,76 @@ def describe_tiers(run: Run) -> Iterator[str]:
     return _format_table(rows)
 
 
+def _describe_clinic(run: Run, result: RoundResult, name: str, until_s: float) -> str:
+    """Name a clinic with its uplink, its CPU use from the opening to `until_s`, and any recent fault."""
+    opened_at = result.opened_at
+    cpu_percent = compute_rate(run.nodes[name].usage, 1, opened_at, opened_at + until_s) / 10
+    details = [f"{run.workload.links[name].uplink_mbps:g} Mbps", f"CPU {cpu_percent:.0f}%"]
+    details += [
+        f"{fault.action} {fault.started_at - opened_at:.1f} to {ended_s:.1f}"
+        for fault in run.report.faults
+        if fault.node == name
+        and fault.started_at <= opened_at + result.duration_s
+        and (ended_s := (fault.ended_at or math.inf) - opened_at) > -run.plan.preset.gap_s
+    ]
+    return f"{name} ({', '.join(details)})"
+
+
 def describe_stragglers(run: Run) -> Iterator[str]:
-    """Name each measured round's last clinic to save and last to serve, which set the round's tail."""
-    for result in (item for item in run.report.round_results or () if run.is_measured(item.round)):
-        faulted_names = find_faulted_nodes(run.report.faults, result)
-        names = [
-            name
-            for name, item in result.clinics.items()
-            if item.contribution_count and name not in faulted_names
-        ]
-        parts = []
-        for label, field in (("saved", "saved_s"), ("served", "done_s")) if names else ():
-            time_s, name = max(
-                (getattr(result.clinics[name], field) or result.duration_s, name) for name in names
+    """Follow each counted round's critical path back from its last clinic."""
+    for result in (run.results[item.round] for item in run.counted_reports if run.times[item.round].done):
+        done_s, name = max((time_s, name) for name, time_s in run.times[result.round].done.items())
+        clinic = result.clinics.get(name, ClinicResult())
+        yield (
+            f"round {result.round}: last {_describe_clinic(run, result, name, done_s)}: "
+            f"trained {_format_seconds(clinic.trained_s)}, saved {_format_seconds(clinic.saved_s)}, "
+            f"reported {_format_seconds(clinic.done_s)}, served {done_s:.2f}, "
+            f"{clinic.included_count} of {clinic.contribution_count} merged"
+        )
+        merges = {
+            (merge.expert, merge.lineage): merge
+            for merge in run.merges_by_round[result.round]
+            if name in merge.clinics
+        }
+        lineages = [item for item in result.lineages if (item.expert, item.lineage) in merges]
+        if lineage := max(lineages, key=lambda item: item.committed_s or 0, default=None):
+            merge = merges[lineage.expert, lineage.lineage]
+            authors = {name: result.clinics.get(name, ClinicResult()) for name in merge.clinics}
+            author = max(authors, key=lambda name: authors[name].saved_s or 0)
+            holders = (
+                _describe_clinic(run, result, item, lineage.committed_s or 0) for item in merge.holders
             )
-            cpu_percent = (
-                compute_rate(run.nodes[name].usage, 1, result.opened_at, result.opened_at + time_s) / 10
+            yield (
+                f"  its last merge, of {len(authors)} for expert {merge.expert}: "
+                f"sealed {_format_seconds(lineage.sealed_s)}, "
+                f"committed {_format_seconds(lineage.committed_s)} on {', '.join(holders)}"
             )
-            uplink_mbps = run.workload.links[name].uplink_mbps
-            parts.append(f"{label} last {time_s:.1f} ({name}, {uplink_mbps:g} Mbps, CPU {cpu_percent:.0f}%)")
-        yield f"round {result.round}: {'; '.join(parts)}"
+            yield (
+                f"  its last author, {_describe_clinic(run, result, author, lineage.sealed_s or 0)}: "
+                f"trained {_format_seconds(authors[author].trained_s)}, "
+                f"saved {_format_seconds(authors[author].saved_s)}"
+            )
+
+
+def describe_probes(run: Run) -> Iterator[str]:
+    clinics = [run.nodes[name] for name in run.workload.links]
+    probes = [probe for node in clinics for probe in node.probes if probe.first_latency_s]
+    latencies_ms = _format_spread(1000 * probe.first_latency_s for probe in probes)
+    yield (
+        f"first prediction from a new version: {latencies_ms} ms "
+        f"in {len(probes):,} probes of {len({probe.expert for probe in probes})} experts"
+    )
+    yield (
+        f"a clinic has up to {max(node.process_count for node in clinics)} processes "
+        f"on up to {max(node.core_count for node in clinics)} cores"
+    )
 
 
 def describe_machines(run: Run) -> Iterator[str]:
     kinds = Counter((host.core_count, host.processor, host.congestion_control) for host in run.hosts)
     for (core_count, processor, congestion_control), count in kinds.most_common():
         yield f"{count} x {core_count} cores of {processor}, TCP {congestion_control}"
-    started_at, ended_at = run.get_measured_interval()
+    started_at, ended_at = run.get_counted_interval()
     loads = [
         [item[1] for item in host.load if started_at <= item[0] <= ended_at] or [0] for host in run.hosts
     ]
@@ -162,75 +212,6 @@ def describe_machines(run: Run) -> Iterator[str]:
             yield f"{name} exited with code {node.exit_code}"
 
 
-def _list_fault_figures(run: Run) -> Iterator[tuple[str, float, float | None]]:
-    """Compare the worst round of each fault and its recovery with the rounds before all faults."""
-
-    def list_times(first_round: int) -> list[float]:
-        numbers = (
-            set(range(first_round, first_round + FAULT_ROUND_INTERVAL)) & run.server.round_openings.keys()
-        )
-        return [time for number in numbers if (time := compute_p99(run.compute_done_times(number).values()))]
-
-    preset = run.plan.preset
-    ordinary_s = statistics.median(list_times(preset.warm_up_round_count))
-    for index, kind in enumerate(preset.role_faults, 1):
-        number = preset.warm_up_round_count + FAULT_ROUND_INTERVAL * index
-        if times := list_times(number):
-            yield (
-                f"{kind} in round {number}, added s",
-                max(times) - ordinary_s,
-                5 if "coordinator" in kind else 2,
-            )
-
-
-def list_figures(run: Run) -> Iterator[tuple[str, float, float | None]]:
-    """Yield each figure's name, value and upper limit. A round's figure is the median over rounds."""
-    if not (rounds := [item for item in run.report.rounds if run.is_measured(item.round)]):
-        return
-    times = [item.round_time_p99_s for item in rounds]
-    series = {
-        "round_time_p99_s": times,
-        "all_current_p99_s": [compute_p99(run.compute_current_times(item.round).values()) for item in rounds],
-        "lower_bound_s": [item.lower_bound_s for item in rounds],
-        "bound_ratio": [item.lower_bound_s and item.round_time_p99_s / item.lower_bound_s for item in rounds],
-        "server_percent": [100 * item.server_bytes / run.report.full_model_exchange_bytes for item in rounds],
-        "coordinator_cpu_s": [item.coordinator_cpu_s for item in rounds],
-        "peak_anonymous_mb": [max(run.nodes[name].peak_anonymous_bytes for name in run.workload.links) / 1e6],
-    }
-    for name, values in series.items():
-        if known := [value for value in values if value is not None]:
-            yield name, statistics.median(known), run.plan.preset.targets.get(name)
-    if run.plan.preset.role_faults:
-        yield from _list_fault_figures(run)
-    else:
-        yield "worst round / median round", max(times) / statistics.median(times), _WORST_ROUND_RATIO
-
-
-def list_disqualifications(run: Run) -> Iterator[str]:
-    rounds = [item for item in run.report.rounds if run.is_measured(item.round)]
-    for item in rounds:
-        if min(item.inclusion_rate, item.slowest_tier_inclusion_rate) < _MINIMUM_INCLUSION_RATE:
-            yield (
-                f"round {item.round} included {item.inclusion_rate:.2%} of the contributions "
-                f"({item.slowest_tier_inclusion_rate:.2%} in the slowest tier); "
-                f"expected {_MINIMUM_INCLUSION_RATE:.0%}"
-            )
-    if len(rounds) < _MINIMUM_ROUND_COUNT:
-        yield f"the run has {len(rounds)} measured rounds; expected at least {_MINIMUM_ROUND_COUNT}"
-    if not run.plan.preset.role_faults and any(
-        later.round != earlier.round + 1 for earlier, later in pairwise(rounds)
-    ):
-        yield "the measured rounds are not consecutive"
-    if run.server.checker_report is None:
-        yield "the history checker did not finish"
-    else:
-        for rule, count in Counter(item["rule"] for item in run.server.checker_report["violations"]).items():
-            example = next(
-                item["message"] for item in run.server.checker_report["violations"] if item["rule"] == rule
-            )
-            yield f"{count} violations of {rule}, such as: {example}"
-
-
 def describe_run(run: Run) -> Iterator[str]:
     preset = run.plan.preset
     yield (
@@ -238,8 +219,17 @@ def describe_run(run: Run) -> Iterator[str]:
         f"model {preset.model} ({preset.expert_size or 'default size'}), {run.report.encoding}, "
         f"{run.report.links} {preset.link_profile} links"
     )
-    yield "Times are seconds since the round opened; a/b/c is median/p99/maximum; (n) is not measured.\n"
-    for section in (describe_rounds, describe_tiers, describe_stragglers, describe_machines):
+    yield "Times are seconds since the round opened; a/b/c is median/p99/maximum; (n) is not counted."
+    yield from list_deviations(run)
+    yield ""
+    for section in (
+        describe_rounds,
+        describe_phases,
+        describe_stragglers,
+        describe_tiers,
+        describe_probes,
+        describe_machines,
+    ):
         yield from section(run)
         yield ""
     for name, value, limit in list_figures(run):

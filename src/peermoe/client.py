@@ -16,11 +16,20 @@ import numpy as np
 import safetensors.numpy
 
 from peermoe.model.protocol import Tensors
-from peermoe.protocol.answers import ExpertName, Prediction, Predictions, SavedContribution, ServedExpert
+from peermoe.protocol.answers import (
+    Channel,
+    ExpertName,
+    Prediction,
+    Predictions,
+    SavedContribution,
+    ServedExpert,
+)
 
 _FIRST_RETRY_S, _MAX_RETRY_EXPONENT = 0.05, 5
 # A reverse proxy answers with the first and the last of these.
 _TEMPORARY_STATUSES = (502, 503, 504)
+# The key of the channel `approved` in `Client.min_versions`. All of its experts have one version.
+_APPROVED_KEY = "approved"
 
 
 class ApiError(Exception):
@@ -50,6 +59,7 @@ class Client:
         ca_file: str | os.PathLike[str] | None = None,
         timeout_s: float = 60.0,
         min_versions: Mapping[str, int] | None = None,
+        channel: Channel | None = None,
     ) -> None:
         """`token` is one for all nodes, or one for each. `min_versions` restores a previous client's."""
         self._urls = [urlsplit(url) for url in ([urls] if isinstance(urls, str) else urls)]
@@ -60,13 +70,14 @@ class Client:
             raise ValueError(f"{len(self._tokens)} tokens do not match {len(self._urls)} urls")
         self._tls_context = ssl.create_default_context(cafile=ca_file)
         self._timeout_s = timeout_s
+        self._channel = channel
         self._min_versions = dict(min_versions or {})
         self._lock = threading.Lock()
         self._node_index = 0
 
     @property
     def min_versions(self) -> dict[str, int]:
-        """The highest version of each expert that this client has seen."""
+        """The highest version of each expert, and of the approved model, that this client has seen."""
         with self._lock:
             return dict(self._min_versions)
 
@@ -98,8 +109,20 @@ class Client:
         return msgspec.json.decode(content, type=SavedContribution)
 
     def _predict_notes(self, notes: dict[str, object]) -> list[Prediction]:
-        body = msgspec.json.encode({**notes, "min_versions": self.min_versions})
+        channel, min_versions = self._channel, self.min_versions
+        approved_version = min_versions.pop(_APPROVED_KEY, 0)
+        if channel == "approved" or (channel is None and approved_version):
+            channel, min_versions = "approved", {"shared": approved_version}
+        fields = {
+            "channel": channel,
+            "min_versions": min_versions,
+            "min_versions_channel": channel or "latest",
+        }
+        body = msgspec.json.encode(notes | fields)
         answer = msgspec.json.decode(self._send_request("/v1/predict", body)[0], type=Predictions)
+        if answer.channel == "approved":
+            self._update_min_versions([(_APPROVED_KEY, answer.shared_version)])
+            return answer.predictions
         used = {
             (used.expert, used.version) for prediction in answer.predictions for used in prediction.experts
         }
@@ -109,7 +132,7 @@ class Client:
     def _format_read_path(self, expert: ExpertName, suffix: str) -> str:
         return f"/v1/experts/{expert}{suffix}?min_version={self.min_versions.get(str(expert), 0)}"
 
-    def _update_min_versions(self, versions: Iterable[tuple[ExpertName, int]]) -> None:
+    def _update_min_versions(self, versions: Iterable[tuple[int | str, int]]) -> None:
         with self._lock:
             for expert, version in versions:
                 self._min_versions[str(expert)] = max(version, self._min_versions.get(str(expert), 0))

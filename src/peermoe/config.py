@@ -14,6 +14,9 @@ BYTES_PER_MEGABIT = 125_000
 Positive = Annotated[float, Meta(gt=0)]
 NonNegative = Annotated[float, Meta(ge=0)]
 Address = Annotated[str, Meta(pattern=r"^([^\s:]+|\[[\w:.%-]+\]):\d{1,5}$", max_length=259)]
+HttpUrl = Annotated[
+    str, Meta(pattern=r"(?a)^https?://([\w.-]+|\[[\w:.]+\])(:\d{1,5})?(/[\w.~%/-]*)?\Z", max_length=500)
+]
 
 
 class Section(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -40,6 +43,8 @@ class ApiConfig(Section, frozen=True, kw_only=True):
     port: Annotated[int, Meta(ge=1, le=65535)]
     token_file: Path
     tls: ApiTlsConfig | None = None
+    # Where browsers reach this coordinator's dashboard through a proxy. The other coordinators link to it.
+    public_url: HttpUrl | None = None
 
 
 class LinkConfig(Section, frozen=True, kw_only=True):
@@ -48,8 +53,6 @@ class LinkConfig(Section, frozen=True, kw_only=True):
     uplink_mbps: Positive = 100.0
     downlink_mbps: Positive = 100.0
     enforce: bool = False
-    # Delay added to every frame sent, to emulate distance in benchmarks.
-    latency_ms: NonNegative = 0.0
 
 
 class NoteFormat(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -108,6 +111,8 @@ class ClinicConfig(NodeConfig, frozen=True, kw_only=True):
 
     # The coordinator, then its standbys.
     coordinator_addresses: Annotated[list[Address], Meta(min_length=1)]
+    # The coordinator's `rounds.interval_s`. It paces connections until a coordinator has stated its period.
+    round_interval_s: NonNegative = 3600.0
     # Without these, certificates are not renewed.
     enrolment_addresses: list[Address] = []
     # None makes the clinic outbound-only.
@@ -130,6 +135,10 @@ class ClinicConfig(NodeConfig, frozen=True, kw_only=True):
     upload_slots: Annotated[int, Meta(ge=2)] = 64
     # For expert weights. Experts that do not fit are served from files.
     expert_memory_mb: Positive = 170.0
+    # Predict in a second process, which shares no GIL with training and merges. By default only the neural
+    # model and the built-in one with small experts do: others would load their framework twice. Turn it on
+    # where that memory is free and the trainer holds the GIL. See journal/prediction-isolation.md.
+    prediction_process: bool | None = None
     disk_limit_mb: Positive | None = None
     # Present if this node is also a ledger witness.
     witness: Credentials | None = None
@@ -144,9 +153,10 @@ def load_config(path: Path, config_type: type[ConfigT]) -> ConfigT:
 
     try:
         values = msgspec.toml.decode(read_text(path))
-        # Release 0.1.0 wrote this option, which no longer exists.
-        if isinstance(values.get("rounds"), dict):
-            values["rounds"].pop("reduction", None)
+        # Release 0.1.0 wrote these options, which no longer exist.
+        for table, key in (("rounds", "reduction"), ("link", "latency_ms")):
+            if isinstance(values.get(table), dict):
+                values[table].pop(key, None)
         return msgspec.convert(values, config_type, dec_hook=resolve_path)
     except msgspec.MsgspecError as error:
         raise InputError(f"cannot load the configuration {path}: {error}") from error

@@ -3,6 +3,8 @@
 Those below a second derive from the failure detector's tick, in `transport.liveness`.
 """
 
+import statistics
+from collections import deque
 from typing import Final
 
 # How often a condition that raises no event is checked, and the first delay of a back-off.
@@ -17,3 +19,19 @@ OPERATION_TIMEOUT_S: Final = 10.0
 HTTP_TIMEOUT_S: Final = 3 * OPERATION_TIMEOUT_S
 # Timers do not follow a clock that is set or a machine that is suspended, so no sleep is longer.
 MAX_SLEEP_S: Final = 3600.0
+
+_TIMEOUT_RATIO, _MIN_TIMEOUT_S = 2.5, 0.35
+_SAMPLE_COUNT = 24
+
+
+class AdaptiveTimeout:
+    """When a small transfer turns to another peer: after a multiple of the recent median duration."""
+
+    def __init__(self) -> None:
+        self._durations_s = deque([STALL_S / _TIMEOUT_RATIO], maxlen=_SAMPLE_COUNT)
+
+    def record_duration(self, duration_s: float) -> None:
+        self._durations_s.append(duration_s)
+
+    def compute_timeout_s(self) -> float:
+        return max(_TIMEOUT_RATIO * statistics.median(self._durations_s), _MIN_TIMEOUT_S)

@@ -26,8 +26,8 @@ class Environment:
         return CacheDirectory(path)
 
     def get_precise_time(self) -> float:
-        """The loop caches its time for one iteration, which a pause of the process can prolong."""
-        return time.monotonic()
+        """The loop's time is cached for one iteration, and excludes a suspend of the machine."""
+        return time.clock_gettime(time.CLOCK_BOOTTIME)
 
     def get_random_bytes(self, count: int) -> bytes:
         """For keys and seeds."""

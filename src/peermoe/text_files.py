@@ -1,7 +1,10 @@
 """Reads the text files that users write: exports, rosters and configuration."""
 
 import codecs
+from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
+from typing import BinaryIO
 
 import webencodings
 
@@ -15,27 +18,48 @@ def check_file_size(path: Path, byte_count: int) -> None:
         raise InputError(f"{path} has {byte_count} bytes, over the limit of {MAXIMUM_FILE_BYTES}; split it")
 
 
-def read_text(path: Path, encoding: str = "utf-8") -> str:
+@contextmanager
+def open_checked_file(path: Path) -> Iterator[BinaryIO]:
     try:
         check_file_size(path, path.stat().st_size)
-        return decode_text(path.read_bytes(), encoding, str(path))
+        with path.open("rb") as file:
+            yield file
     except OSError as error:
         raise InputError(f"cannot read {path}: {error.strerror}") from None
 
 
+def read_text(path: Path, encoding: str = "utf-8") -> str:
+    with open_checked_file(path) as file:
+        return decode_text(file.read(), encoding, str(path))
+
+
 def decode_text(content: bytes, encoding: str, source_name: str) -> str:
-    """A UTF-8 or UTF-16 byte-order mark takes precedence over `encoding`."""
-    try:
-        "".encode(encoding)  # Raises LookupError for codecs such as `hex`, which do not produce text.
-        return webencodings.decode(
-            content, webencodings.Encoding(encoding, codecs.lookup(encoding)), "strict"
-        )[0]
-    except LookupError:
-        raise InputError(f"cannot read {source_name}: unknown encoding {encoding!r}") from None
-    except UnicodeDecodeError as error:
-        row_number = error.object.count(b"\n", 0, error.start) + 1
-        # `from None`, because the original exception holds the file's content.
-        raise InputError(
-            f"{source_name}, row {row_number}: the file is not valid {encoding}; save it as UTF-8 or set the "
-            "encoding option, for example to cp1252"
-        ) from None
+    return TextDecoder(encoding, source_name).decode_bytes(content, is_final=True)
+
+
+class TextDecoder:
+    """Decodes consecutive parts of a file. A UTF-8 or UTF-16 byte-order mark overrides `encoding`."""
+
+    def __init__(self, encoding: str, source_name: str) -> None:
+        try:
+            "".encode(encoding)  # Raises LookupError for codecs such as `hex`, which do not produce text.
+            fallback = webencodings.Encoding(encoding, codecs.lookup(encoding))
+        except LookupError:
+            raise InputError(f"cannot read {source_name}: unknown encoding {encoding!r}") from None
+        self._decoder = webencodings.IncrementalDecoder(fallback, "strict")
+        self._encoding = encoding
+        self._source_name = source_name
+        self._line_count = 0
+
+    def decode_bytes(self, content: bytes, is_final: bool = False) -> str:
+        try:
+            text: str = self._decoder.decode(content, is_final)
+        except UnicodeDecodeError as error:
+            row_number = self._line_count + error.object.count(b"\n", 0, error.start) + 1
+            # `from None`, because the original exception holds the file's content.
+            raise InputError(
+                f"{self._source_name}, row {row_number}: the file is not valid {self._encoding}; save it as "
+                "UTF-8 or set the encoding option, for example to cp1252"
+            ) from None
+        self._line_count += text.count("\n")
+        return text

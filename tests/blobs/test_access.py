@@ -67,12 +67,14 @@ async def test_held_contribution_needs_its_access_key(start_tracer_cluster):  # 
             ):
                 with pytest.raises(RefusalError):
                     await fetch_blob(source, access_key)
-        request = Reduce(SumNode((Term(tracer.contribution_id, digest, len(content), 1.0, (holder,)),)))
+        request = Reduce(
+            SumNode((Term(tracer.contribution_id, digest, len(content), 1.0, (holder,)),)), Priority.MERGE
+        )
         with pytest.raises(RefusalError):
             await (await endpoint.connect_peer(holder)).call_peer(request, PartialSum)
         # Pinned as a version, it would be public.
         offer = Offer(Transfer(digest, len(content), Priority.MERGE), Priority.MERGE)
-        offer.transfer.fail(RefusalError("not_found", "the member does not have the content"))
+        offer.transfer.set_error(RefusalError("not_found", "the member does not have the content"))
         assert (
             await place_blobs(
                 exchange, {Pin(tracer.expert, 0, digest, lineage=tracer.expert): offer}, [holder], 1

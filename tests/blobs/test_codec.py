@@ -7,10 +7,9 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from peermoe.blobs.codec import ENCODINGS, get_encoding
-from peermoe.blobs.step import apply_steps, encode_step
 from peermoe.blobs.store import compute_digest
 from peermoe.errors import InputError
-from tests.blobs.deltas import create_codec
+from tests.blobs.deltas import create_codec, encode_step
 
 SETTINGS = settings(derandomize=True, deadline=None, max_examples=40, database=None)
 # Around the block length and around the length of one pass.
@@ -98,7 +97,7 @@ def test_blob_of_another_shape_or_encoding_is_refused(encoding):
 
 
 @for_all_encodings
-@pytest.mark.filterwarnings("error")
+@pytest.mark.filterwarnings("error", "default::pytest.PytestUnraisableExceptionWarning")
 @settings(SETTINGS, max_examples=150)
 @given(
     edits=st.lists(
@@ -124,30 +123,26 @@ def test_corrupt_blob_is_refused_or_finite(encoding, edits):
 @given(length=st.integers(1, 300), seed=st.integers(0, 999), merge_count=st.integers(1, 12))
 def test_weights_and_remainder_add_up_to_all_merged_sums(encoding, length, seed, merge_count):
     codec = create_codec({"weight": (length,)}, encoding.name)
-    layout = codec.layout
-    weights, remainder = layout.build_file({"weight": np.zeros(length, np.float32)}), None
+    weights, remainder = np.zeros(length, np.float32), None
     expected = np.zeros(length)
     for index in range(merge_count):
         expected += (total := create_vector(length, seed + index))
         step, remainder = encode_step(codec, replace(codec.create_sum(), dense=total), remainder, 0)
-        weights = apply_steps(codec, weights, [step])
+        codec.apply_update(weights, step)
     assert (remainder is None) == encoding.is_lossless
     held_back = 0 if remainder is None else encoding.sum_encoding.decode_blob(remainder, length)
-    np.testing.assert_allclose(
-        layout.view_vector(weights) + held_back, expected, atol=merge_count * 2e-5, rtol=0
-    )
+    np.testing.assert_allclose(weights + held_back, expected, atol=merge_count * 2e-5, rtol=0)
 
 
 def test_contribution_far_below_one_quantisation_step_reaches_the_weights():
     codec = create_codec({"weight": (2,)}, "int4")
-    layout = codec.layout
-    weights, remainder = layout.build_file({"weight": np.zeros(2, np.float32)}), None
+    weights, remainder = np.zeros(2, np.float32), None
     for _ in range(300):
         step, remainder = encode_step(
             codec, replace(codec.create_sum(), dense=np.array([7, 0.01], np.float32)), remainder, 0
         )
-        weights = apply_steps(codec, weights, [step])
-    assert layout.view_vector(weights).tolist() == pytest.approx([2100, 3], abs=0.51)
+        codec.apply_update(weights, step)
+    assert weights.tolist() == pytest.approx([2100, 3], abs=0.51)
 
 
 @for_all_encodings

@@ -1,17 +1,15 @@
 import asyncio
 from collections import Counter
-from unittest import mock
 
 import msgspec
 import numpy as np
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
-from msgspec.structs import replace
 
 from peermoe.blobs.exchange import BlobExchange
 from peermoe.blobs.messages import Fetch, Reduce
-from peermoe.blobs.plan import PreparedTerms, SumNode, Term, build_reduction
+from peermoe.blobs.plan import SumNode, Term, build_reduction
 from peermoe.blobs.reducer import UNAVAILABLE_CODE, Reducer, check_coverage
 from peermoe.blobs.store import compute_digest
 from peermoe.errors import RefusalError
@@ -91,7 +89,7 @@ class ReducerNode:
             cache_bytes=0,
             slot_count=256,
         )
-        self.reducer = Reducer(self._exchange, codec, network.tasks, worker)
+        self.reducer = Reducer(self._exchange, codec, network.tasks, lambda _: worker)
 
     async def _read_blob(self, digest):
         return self.blobs.get(digest)
@@ -128,7 +126,7 @@ def distribute_terms(network, codec):
 @pytest.mark.parametrize(
     ("encoding_name", "tolerance"), [("float32", 2e-6), ("int4", 5e-4), ("lowrank", 5e-4)]
 )
-async def test_reduction_equals_the_direct_sum_whoever_computes_it(tmp_path, encoding_name, tolerance):
+async def test_reduction_equals_the_direct_sum_on_every_peer(tmp_path, encoding_name, tolerance):
     codec = create_codec(SHAPES, encoding_name)
     async with open_network(tmp_path) as network:
         nodes, terms, expected = distribute_terms(network, codec)
@@ -152,52 +150,3 @@ async def test_contribution_that_no_holder_delivers_is_named(tmp_path):
         with pytest.raises(RefusalError) as refusal:
             await asyncio.wait_for(nodes[0].reducer.sum_node(build_reduction(terms, [], 3, 1)), 60)
     assert (refusal.value.code, str(refusal.value)) == (UNAVAILABLE_CODE, "5")
-
-
-@pytest.mark.parametrize("is_root", [False, True])
-async def test_a_sum_started_before_the_plan_has_the_same_bits(tmp_path, is_root):
-    codec = create_codec(SHAPES)
-    async with open_network(tmp_path) as network:
-        nodes, terms, expected = distribute_terms(network, codec)
-        weighted = [replace(term, coefficient=3 * term.coefficient) for term in terms]
-        batches = (tuple(weighted[:10]), tuple(weighted[10:20]), tuple(weighted[20:30]))
-        holder, late, misled = nodes[1:4]
-        plan = build_reduction(
-            terms, [holder.peer.name] * is_root, 3, 1, {holder.peer: PreparedTerms(batches, 1 / 3)}
-        )
-        (node,) = [node for node in list_nodes(plan) if node.prepared.batches]
-        assert (node is plan) == is_root
-        for reducer, sent in ((holder.reducer, batches[:2]), (misled.reducer, (batches[0], batches[2]))):
-            first_digest, wait_for_cpu = terms[0].digest, mock.AsyncMock()
-            await asyncio.gather(
-                *(
-                    reducer.running_sums.add_batch(1, first_digest, *item, wait_for_cpu)
-                    for item in enumerate(sent)
-                )
-            )
-        with mock.patch.object(
-            codec, "add_contributions", wraps=codec.add_contributions
-        ) as add_contributions:
-            sums = [await holder.reducer.sum_node(replace(node, children=()))]
-        assert sum(len(call.args[1]) for call in add_contributions.call_args_list) == 10 + len(node.terms)
-        sums += [await other.reducer.sum_node(replace(node, children=())) for other in (late, misled)]
-        whole = await late.reducer.sum_node(plan)
-    assert len({bytes(codec.encode_sum(item.total)) for item in sums}) == 1
-    check_coverage(plan, whole.contribution_ids)
-    np.testing.assert_allclose(codec.decode_sum(codec.encode_sum(whole.total)), expected, atol=5e-4, rtol=0)
-
-
-async def test_a_prefetched_partial_sum_is_scaled_and_requested_once(tmp_path):
-    codec = create_codec(SHAPES)
-    async with open_network(tmp_path) as network:
-        (root, holder, other, *_), terms, expected = distribute_terms(network, codec)
-        weighted = tuple(replace(term, coefficient=3 * term.coefficient) for term in terms[:20])
-        child = SumNode(reducers=(holder.peer,), prepared=PreparedTerms((weighted,)))
-        plan = build_reduction(terms, [root.peer.name], 3, 1, {root.peer: PreparedTerms((), 1 / 3, (child,))})
-        plan = replace(plan, terms=tuple(terms[20:]), children=())
-        root.reducer.prefetch_sums(1, [child])
-        total, contribution_ids = await root.reducer.sum_node(plan)
-        assert holder.reduce_count == 1
-        assert codec.encode_sum((await other.reducer.sum_node(plan)).total) == codec.encode_sum(total)
-    check_coverage(plan, contribution_ids)
-    np.testing.assert_allclose(codec.decode_sum(codec.encode_sum(total)), expected, atol=5e-4, rtol=0)

@@ -1,7 +1,6 @@
 import asyncio
 import contextlib
 import errno
-import mmap
 import random
 import resource
 import shutil
@@ -124,7 +123,7 @@ async def test_limit_refuses_new_blobs_and_keeps_the_stored_ones(tmp_path, size)
         assert list(store.pins) == [second.pin]
 
 
-async def test_corrupt_database_is_set_aside(tmp_path):
+async def test_corrupt_database_is_quarantined(tmp_path):
     (tmp_path / "blobs.sqlite").write_bytes(content := random.Random(0).randbytes(8192))
     async with open_store(tmp_path) as store:
         await store.put_blobs([entry := create_entry(10)])
@@ -265,14 +264,81 @@ async def test_write_times_out_only_while_the_process_runs(tmp_path, monkeypatch
         await store.put_blobs([create_entry(10, 1)])
 
 
-async def test_large_blob_is_mapped_and_stays_readable_when_its_file_is_replaced(tmp_path):
-    first, second = create_entry(1 << 20), create_entry(1 << 20, clinic="b")
+async def test_blob_that_was_read_does_not_change_with_its_file(tmp_path):
     async with open_store(tmp_path) as store:
-        await store.put_blobs([first])
-        data = await store.read_blob(first.pin.digest)
-        inode = (tmp_path / "blobs" / first.pin.digest).stat().st_ino
-        store.release_pins([first.pin])
-        await store.put_blobs([second])
-        assert isinstance(data.obj, mmap.mmap)
-        assert (tmp_path / "blobs" / first.pin.digest).stat().st_ino != inode
-        assert data == first.data
+        await store.put_blobs([entry := create_entry(1 << 20)])
+        data = await store.read_blob(entry.pin.digest)
+        corrupt_blob(tmp_path, entry)
+        assert compute_digest(data) == entry.pin.digest
+
+
+async def test_blob_with_a_bad_sector_is_dropped_at_start(tmp_path):
+    async with open_store(tmp_path) as store:
+        await store.put_blobs([create_entry(1 << 20), intact := create_entry(10)])
+    with mock.patch.object(Path, "read_bytes", side_effect=OSError(errno.EIO, "Input/output error")):
+        async with open_store(tmp_path) as store:
+            assert list(store.pins) == [intact.pin]
+
+
+async def test_no_flipped_bit_in_the_database_changes_a_pin_or_stops_the_start(tmp_path):
+    entries = [create_entry(size, clinic=clinic) for size, clinic in ((10, "a"), (10, "b"), (50_000, ""))]
+    (original := tmp_path / "original").mkdir()
+    async with open_store(original) as store:
+        await store.put_blobs(entries)
+    # Reopening moves the write-ahead log into the database file.
+    async with open_store(original) as store:
+        content = (original / "blobs.sqlite").read_bytes()
+    # The file header is common to all databases, and free space is zero.
+    for offset in (offset for offset in range(100, len(content), 3) if any(content[offset - 1 : offset + 2])):
+        directory = tmp_path / str(offset)
+        shutil.copytree(original / "blobs", directory / "blobs")
+        (damaged := bytearray(content))[offset] ^= 1 << offset % 8
+        (directory / "blobs.sqlite").write_bytes(damaged)
+        async with open_store(directory) as store:
+            for pin, metadata in store.pins.items():
+                assert Entry(pin, await store.read_blob(pin.digest), metadata) in entries, offset
+                assert store.sizes[pin.digest] in (10, 50_000), offset
+            await store.put_blobs(entries)
+        shutil.rmtree(directory)
+
+
+async def test_database_that_is_damaged_while_running_is_rebuilt_with_its_pins(tmp_path):
+    # Together they exceed SQLite's page cache.
+    entries = [create_entry(100_000), *(create_entry(40_000, seed) for seed in range(20))]
+    async with open_store(tmp_path) as store:
+        await store.put_blobs(entries)
+        for name in ("blobs.sqlite", "blobs.sqlite-wal"):
+            (tmp_path / name).write_bytes(bytes((tmp_path / name).stat().st_size))
+        store.release_pins(entry.pin for entry in entries[1:])
+        with pytest.raises(RefusalError):
+            await store.put_blobs([added := create_entry(10)])
+        await store.put_blobs([added])
+    async with open_store(tmp_path) as store:
+        assert store.pins.keys() == {entries[0].pin, added.pin}
+
+
+@pytest.mark.parametrize(("limit_bytes", "expected_file_count"), [(None, 2), (1000, 5)])
+async def test_cache_frees_only_the_space_that_a_blob_can_use(
+    tmp_path, monkeypatch, limit_bytes, expected_file_count
+):
+    cache_file_sizes = [6 << 20] * 5
+    monkeypatch.setattr("shutil.disk_usage", lambda _: mock.Mock(free=(30 << 20) - sum(cache_file_sizes)))
+    async with open_store(tmp_path, limit_bytes) as store:
+        store.free_cache_space = lambda: bool(cache_file_sizes.pop())
+        with pytest.raises(RefusalError) if limit_bytes else contextlib.nullcontext():
+            await store.put_blobs([create_entry(100_000)])
+    assert len(cache_file_sizes) == expected_file_count
+
+
+@for_both_sizes
+async def test_failed_allocation_drops_no_blob(tmp_path, size):
+    allocation_failure = mock.patch("peermoe.blobs.store.compute_digest", side_effect=MemoryError)
+    async with open_store(tmp_path) as store:
+        await store.put_blobs([entry := create_entry(size)])
+        with allocation_failure:
+            assert await store.read_blob(entry.pin.digest) is None
+        assert list(store.pins) == [entry.pin]
+    with allocation_failure, pytest.raises(MemoryError):
+        BlobStore(tmp_path, None, TaskOwner())
+    async with open_store(tmp_path) as store:
+        assert await store.read_blob(entry.pin.digest) == entry.data

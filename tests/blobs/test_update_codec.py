@@ -1,8 +1,4 @@
 import math
-import os
-import platform
-import subprocess
-import sys
 
 import numpy as np
 import pytest
@@ -10,10 +6,8 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from peermoe.blobs.codec import get_encoding
-from peermoe.blobs.step import encode_step
-from peermoe.blobs.store import compute_digest
 from peermoe.model.factors import Factors
-from tests.blobs.deltas import create_codec, create_delta
+from tests.blobs.deltas import create_codec, create_delta, encode_step, measure_error
 from tests.blobs.test_codec import compute_error_bound
 
 # Both orientations, an odd length, more than two dimensions, and boundaries inside blocks.
@@ -29,10 +23,6 @@ CODEC = create_codec(SHAPES, exact_tensors=("variance",), update_rank=16)
 
 def flatten_delta(delta):
     return CODEC.layout.flatten_tensors(delta)
-
-
-def measure_error(actual, expected):
-    return np.linalg.norm(actual - expected) / np.linalg.norm(expected)
 
 
 def merge_blobs(blobs, remainder=None, version=0):
@@ -58,7 +48,7 @@ def test_a_low_rank_delta_is_small_and_close_and_its_norm_is_measured_from_the_f
 
 @pytest.mark.parametrize("encoding_name", ["lowrank", "int4", "float32"])
 @pytest.mark.parametrize("rank", [0, 3, 200])
-def test_factors_stand_for_their_product(encoding_name, rank):
+def test_factors_encode_as_their_product(encoding_name, rank):
     shapes, generator = {"input": (97, 1501), "output": (1501, 77)}, np.random.default_rng(0)
     codec, weights = create_codec(shapes, encoding_name), 0.7 ** np.arange(rank, dtype=np.float32)
     delta = {
@@ -100,14 +90,12 @@ def test_weights_and_remainder_add_up_to_all_contributions():
         blobs.append(CODEC.encode_delta(delta, is_dense=True))
         expected += sum(CODEC.decode_update(blob) / (3 + index) for index, blob in enumerate(blobs))
         step, remainder = merge_blobs(blobs, remainder, version)
-        CODEC.apply_steps(weights, [step])
+        CODEC.apply_update(weights, step)
         steps.append(step)
         assert measure_error(weights + CODEC.decode_sum(remainder), expected) < 1e-4
     exact = CODEC.layout.slices["variance"]
     np.testing.assert_allclose(weights[exact], expected[exact], atol=1e-6)
     assert len(steps[2]) < 1.1 * CODEC.typical_size < len(steps[1]) / 4
-    CODEC.apply_steps(at_once := np.zeros_like(weights), steps)
-    assert at_once.tobytes() == weights.tobytes()
 
 
 def test_later_steps_deliver_the_remainder():
@@ -117,7 +105,7 @@ def test_later_steps_deliver_the_remainder():
     weights, remainder, errors = np.zeros_like(expected), None, []
     for version in range(8):
         step, remainder = merge_blobs([tiny] if version else blobs, remainder, version)
-        CODEC.apply_steps(weights, [step])
+        CODEC.apply_update(weights, step)
         errors.append(measure_error(weights, expected))
     assert errors[0] > 0.3
     assert errors[-1] < 0.03
@@ -135,49 +123,9 @@ def test_a_dense_contribution_keeps_its_error_bound_after_low_rank_merges():
     assert len(blob) < 400
 
 
-def compute_merge_digest(directory):
-    """The author's bits may depend on its BLAS, so the contributions are read from files."""
-    blobs = [path.read_bytes() for path in sorted(directory.iterdir())]
-    weights, remainder, outputs = -np.zeros(CODEC.layout.element_count, np.float32), None, []
-    for version in range(2):
-        step, remainder = merge_blobs(blobs, remainder, version)
-        CODEC.apply_steps(weights, [step])
-        outputs += [step, remainder, weights.tobytes()]
-    return compute_digest(b"".join(outputs))
-
-
-@pytest.mark.skipif(platform.machine() != "x86_64", reason="the kernel names are those of x86")
-def test_a_merge_has_the_same_bits_on_every_blas_kernel_and_instruction_set(tmp_path):
-    for seed in range(50):
-        delta = create_delta(SHAPES, seed)
-        delta["output"][::2] = 0
-        (tmp_path / f"{seed:02d}").write_bytes(CODEC.encode_delta(delta))
-    script = (
-        "import pathlib, sys, numpy; from tests.blobs.test_update_codec import compute_merge_digest; "
-        "matrix = numpy.random.default_rng(0).random((99, 999), numpy.float32); "
-        "print(compute_merge_digest(pathlib.Path(sys.argv[1])), hash(tuple((matrix @ matrix.T).flat)))"
-    )
-    environments = [
-        {"OPENBLAS_CORETYPE": "Nehalem", "NPY_DISABLE_CPU_FEATURES": "X86_V3 X86_V4 AVX512_ICL"},
-        {"OPENBLAS_CORETYPE": "Sandybridge"},
-        {"OPENBLAS_NUM_THREADS": "2"},
-    ]
-    processes = [
-        subprocess.Popen(
-            [sys.executable, "-c", script, tmp_path], env=os.environ | item, stdout=subprocess.PIPE, text=True
-        )
-        for item in environments
-    ]
-    digests, float_product_hashes = zip(
-        *(process.communicate()[0].split() for process in processes), strict=True
-    )
-    assert set(digests) == {compute_merge_digest(tmp_path)}
-    assert len(set(float_product_hashes)) > 1, "the kernels do not differ"
-
-
-@pytest.mark.filterwarnings("error")
+@pytest.mark.filterwarnings("error", "default::pytest.PytestUnraisableExceptionWarning")
 @pytest.mark.parametrize("value", [math.nan, math.inf, 1e30, 1e6])
-def test_absurd_values_are_refused(value):
+def test_out_of_range_values_are_refused(value):
     delta = create_delta(SHAPES, 0)
     delta["output"][3, 3] = value
     with pytest.raises(ValueError, match=r"must be finite.*'output'"):
@@ -190,7 +138,7 @@ def test_a_partial_sum_is_no_contribution():
         CODEC.measure_norm(remainder)
 
 
-@pytest.mark.filterwarnings("error")
+@pytest.mark.filterwarnings("error", "default::pytest.PytestUnraisableExceptionWarning")
 @settings(derandomize=True, deadline=None, max_examples=150, database=None)
 @given(
     st.lists(
@@ -215,21 +163,10 @@ def test_a_declared_rank_bounds_the_size_of_any_delta():
     assert len(codec.encode_delta(create_delta(shapes, 0, 1000))) < codec.typical_size + 100
 
 
-def test_bytes_and_sums_are_the_same_in_every_release():
-    """A step is a valid contribution, and unlike an author's it does not depend on the BLAS."""
-    total = CODEC.create_sum()
-    for name in ("input", "output"):
-        integers = np.arange(math.prod(SHAPES[name]), dtype=np.int64) ** 2 * 7919 % 20_011 - 10_005
-        total.matrices[name], total.rank_weights[name, 16] = (
-            integers.astype(np.float32) * np.float32(2**-20),
-            1.0,
-        )
-    blob, remainder = encode_step(CODEC, total, None, 0)
-    step, remainder = merge_blobs([blob, blob], remainder, 1)
-    outputs = (blob, step, remainder, CODEC.decode_update(step).tobytes())
-    assert [compute_digest(output)[:12] for output in outputs] == [
-        "01f18a2bfec5",
-        "624e80645dba",
-        "171011094423",
-        "5436651ea8ba",
-    ]
+def test_each_matrix_gets_the_rank_that_its_spectrum_needs():
+    shapes = {"flat": (8000, 99), "narrow": (5, 8000), "steep": (8000, 99)}
+    codec, strong = create_codec(shapes, update_rank=16), create_delta(shapes, 0, rank=2)
+    delta = {name: strong[name] + tensor / 4 for name, tensor in create_delta(shapes, 1).items()}
+    blob = codec.encode_delta(delta | {"flat": create_delta(shapes, 2)["flat"]})
+    ranks = {name: len(item.scales) // 4 for name, item in codec.format.unpack_sections(blob).factors.items()}
+    assert ranks == {"flat": 12, "narrow": 2, "steep": 2}

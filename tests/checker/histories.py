@@ -117,5 +117,5 @@ class HistoryBuilder:
         self.read_ledger_end()
         return check_history([*self.events, history.Footer(cutoff_sequence, True)])
 
-    def get_broken_rules(self, cutoff_sequence=0):
+    def get_violated_rules(self, cutoff_sequence=0):
         return {violation.rule for violation in self.check_history(cutoff_sequence).violations}

@@ -1,5 +1,6 @@
 import json
 
+from tests.support.cluster import COORDINATOR
 from tests.support.commands import run_peermoe
 
 FAULTS = [
@@ -19,6 +20,11 @@ def test_cluster_keeps_its_promises_and_an_edited_history_does_not(start_cluster
     assert counts["tracers confirmed once in served weights"] > 0
     assert counts["holdings confirmed on a peer"] > 0
 
+    # The channel `approved` has version numbers of its own, which the checker must not take for forks.
+    cluster.post_json(COORDINATOR, "/v1/releases", {"name": "approved"})
+    cluster.post_json(COORDINATOR, "/v1/promotions", {"release": "approved"})
+    for name in cluster.clinic_names:
+        cluster.wait_for_json(name, "/v1/status", lambda status: status["served_release"])
     run_peermoe("check", "--cluster", cluster.manifest_file, "--duration", 0.5)
     assert len(cluster.read_ledger("contribution_saved")) == counts["record contribution_saved"]
 

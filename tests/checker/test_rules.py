@@ -61,7 +61,7 @@ def test_history_without_footer_fails(builder):
 )
 def test_illegal_save(builder, fields, rule):
     builder.append_save(**fields)
-    assert builder.get_broken_rules() == {rule}
+    assert builder.get_violated_rules() == {rule}
 
 
 @pytest.mark.parametrize(("merge_count", "expected"), [(8, set()), (9, {"P4 stale_base"})])
@@ -70,7 +70,7 @@ def test_staleness_ignores_empty_versions(builder, merge_count, expected):
     for _ in range(merge_count):
         builder.commit_version([builder.append_save()])
     builder.append_save("b", base_version=1)
-    assert builder.get_broken_rules() == expected
+    assert builder.get_violated_rules() == expected
 
 
 @pytest.mark.parametrize(
@@ -84,12 +84,12 @@ def test_staleness_ignores_empty_versions(builder, merge_count, expected):
 )
 def test_illegal_commit(builder, fields, rule):
     builder.commit_version([builder.append_save()], is_sampled=False, **fields)
-    assert builder.get_broken_rules() == {rule}
+    assert builder.get_violated_rules() == {rule}
 
 
 def test_contribution_listed_twice(builder):
     builder.commit_version([builder.saved])
-    assert builder.get_broken_rules() == {"P2 merged_twice"}
+    assert builder.get_violated_rules() == {"P2 merged_twice"}
 
 
 def test_branch_is_legal_only_after_a_split(builder):
@@ -97,57 +97,57 @@ def test_branch_is_legal_only_after_a_split(builder):
     builder.commit_version([], lineage=64, digest="d1", is_sampled=False)
     builder.append_record("clinics_moved", expert=0, lineage=64, clinics=["b"])
     builder.append_save("b", lineage=64, base_version=1)
-    assert builder.get_broken_rules() == set()
+    assert builder.get_violated_rules() == set()
     builder.append_save("c", lineage=0, base_version=2)
     builder.commit_version([], lineage=65, digest="d1", is_sampled=False)
     builder.append_save("d", lineage=64, base_version=1)
-    assert builder.get_broken_rules() == {"P4 invalid_base", "P4 fork", "P4 wrong_lineage"}
+    assert builder.get_violated_rules() == {"P4 invalid_base", "P4 fork", "P4 wrong_lineage"}
 
 
 def test_rounds_close_in_order(builder):
     sequence = builder.append_record("round_opened", round=1)["sequence"]
-    assert builder.get_broken_rules(sequence) == {"progress round_never_closed"}
+    assert builder.get_violated_rules(sequence) == {"progress round_never_closed"}
     builder.append_record("round_closed", round=1)
-    assert builder.get_broken_rules(sequence) == set()
+    assert builder.get_violated_rules(sequence) == set()
     builder.append_record("round_opened", round=1)
-    assert builder.get_broken_rules(sequence) == {"ledger round_order"}
+    assert builder.get_violated_rules(sequence) == {"ledger round_order"}
 
 
 def test_rollback_retires_contributions_and_earlier_bases(builder):
     retired = [builder.append_save()["contribution_id"]]
     fields = {"version": 2, "parent_version": 1, "restored_version": 0, "retired_contributions": retired}
     builder.append_record("version_rolled_back", expert=0, lineage=0, digest="d0", holders=[], **fields)
-    assert builder.get_broken_rules(cutoff_sequence=9) == set()
+    assert builder.get_violated_rules(cutoff_sequence=9) == set()
     builder.append_save("b", base_version=1)
-    assert builder.get_broken_rules() == {"P4 invalid_base"}
+    assert builder.get_violated_rules() == {"P4 invalid_base"}
 
 
 def test_unmerged_contribution_counts_only_up_to_the_cutoff(builder):
     sequence = builder.append_save()["sequence"]
-    assert builder.get_broken_rules(sequence - 1) == set()
-    assert builder.get_broken_rules(sequence) == {"progress never_merged"}
+    assert builder.get_violated_rules(sequence - 1) == set()
+    assert builder.get_violated_rules(sequence) == {"progress never_merged"}
 
 
 def test_ledger_rewrite_and_truncation(builder):
     builder.read_ledger(1, [{**builder.saved, "clinic": "b"}])
     builder.read_ledger(2, [])
-    assert builder.get_broken_rules() == {"ledger rewritten", "ledger truncated"}
+    assert builder.get_violated_rules() == {"ledger rewritten", "ledger truncated"}
 
 
 def test_short_page_is_not_the_end_of_the_ledger(builder):
     builder.read_expert("a", 2)
     builder.read_ledger(2, builder.records[2:])
     builder.commit_version([builder.append_save()])
-    assert builder.get_broken_rules() == set()
+    assert builder.get_violated_rules() == set()
 
 
 def test_only_sequential_reads_must_be_monotonic(builder):
     builder.read_expert("a", 1)
     builder.read_expert("a", 0, start_s=builder.time_s - 0.5)
-    assert builder.get_broken_rules() == set()
+    assert builder.get_violated_rules() == set()
     fields = {"clinic": "a", "status": 200, **builder.advance_clock()}
     builder.events.append(history.Prediction(min_versions={}, versions=[(0, 0)], **fields))
-    assert builder.get_broken_rules() == {"P2 went_backwards"}
+    assert builder.get_violated_rules() == {"P2 went_backwards"}
 
 
 @pytest.mark.parametrize(
@@ -161,18 +161,18 @@ def test_only_sequential_reads_must_be_monotonic(builder):
 )
 def test_illegal_read(builder, version, fields, rule):
     builder.read_expert("a", version, **fields)
-    assert builder.get_broken_rules() == {rule}
+    assert builder.get_violated_rules() == {rule}
 
 
-def test_restarted_clinic_must_serve_its_floor(builder):
+def test_restarted_clinic_must_serve_its_min_version(builder):
     builder.append_record("clinic_joined", clinic="b")
     builder.read_expert("b", 0)
-    assert builder.get_broken_rules() == {"P2 below_floor"}
+    assert builder.get_violated_rules() == {"P2 below_floor"}
 
 
 def test_forked_base_must_be_refused(builder):
     builder.save_tracer(base_digest="other")
-    assert builder.get_broken_rules() == {"P4 accepted_fork"}
+    assert builder.get_violated_rules() == {"P4 accepted_fork"}
 
 
 def test_receipt_must_precede_no_commit(builder):
@@ -180,43 +180,43 @@ def test_receipt_must_precede_no_commit(builder):
     builder.record_submission(builder.create_tracer(), 201, record)
     builder.read_ledger_end()
     builder.append_save()
-    assert builder.get_broken_rules() == {"P1 receipt_not_in_ledger"}
+    assert builder.get_violated_rules() == {"P1 receipt_not_in_ledger"}
 
 
 def test_replay_must_get_its_receipt(builder):
     builder.record_submission(builder.tracer, 409, error="stale_base")
-    assert builder.get_broken_rules() == {"P1 refused_but_saved"}
+    assert builder.get_violated_rules() == {"P1 refused_but_saved"}
 
 
 def test_second_delta_for_an_identity_must_be_refused(builder):
     builder.record_submission(replace(builder.tracer, seed=99), 200, builder.saved)
-    assert "P2 accepted_conflict" in builder.get_broken_rules()
+    assert "P2 accepted_conflict" in builder.get_violated_rules()
 
 
 def test_refused_identity_may_be_saved_only_by_a_trainer(builder):
     builder.record_submission(builder.create_tracer(), 409, error="conflicting_contribution")
     builder.append_save()
-    assert builder.get_broken_rules() == {"P1 refused_but_saved"}
+    assert builder.get_violated_rules() == {"P1 refused_but_saved"}
     builder.append_save("trainer")
-    assert builder.get_broken_rules() == set()
+    assert builder.get_violated_rules() == set()
 
 
-def test_missing_blob_is_excused_only_by_an_earlier_release(builder):
+def test_missing_blob_is_accepted_only_after_an_earlier_release(builder):
     builder.probe_holder("x", missing=[builder.saved["sequence"]])
-    assert builder.get_broken_rules() == set()
+    assert builder.get_violated_rules() == set()
     saved = builder.append_save()
     builder.probe_holder("x", missing=[saved["sequence"]])
     builder.read_ledger_end()
     builder.commit_version([saved])
-    assert builder.get_broken_rules() == {"P1 not_held"}
+    assert builder.get_violated_rules() == {"P1 not_held"}
 
 
 def test_blob_lost_in_a_restart_must_be_repaired(builder):
     builder.append_record("clinic_joined", clinic="x")
     builder.probe_holder("x", missing=[3])
-    assert builder.get_broken_rules() == {"P1 not_repaired"}
+    assert builder.get_violated_rules() == {"P1 not_repaired"}
     builder.append_record("holders_changed", expert=0, version=1, digest="d1", holders=["y", "z"])
-    assert builder.get_broken_rules() == set()
+    assert builder.get_violated_rules() == set()
 
 
 @pytest.mark.parametrize(
@@ -230,7 +230,39 @@ def test_blob_lost_in_a_restart_must_be_repaired(builder):
 def test_server_bytes(builder, metered_bytes, outside_bytes, expected):
     builder.events.append(history.TrafficSample(0, 1, 1, 0, 10**8, 0, 0))
     builder.events.append(history.TrafficSample(1, 1, 1, 3, 10**8, metered_bytes, outside_bytes))
-    assert builder.get_broken_rules() == expected
+    assert builder.get_violated_rules() == expected
+
+
+@pytest.mark.parametrize(
+    ("readings_mb", "is_violation"),
+    [
+        pytest.param([(9, 17, 18), (34, 34, 34), (63, 63, 63)], False, id="burst during an exact reading"),
+        pytest.param([(9, 17, 18), (34, 34, 34), (63, 56, 63)], True, id="loss after the burst"),
+        pytest.param([(9, 17, 18), (34, 26, 34), (63, 55, 63)], True, id="loss next to the burst"),
+        pytest.param([(0, 0, 30), (30, 30, 30), (40, 48, 40), (50, 58, 90)], True, id="excess"),
+        pytest.param([(0, 0, 0), (30, 20, 30), (60, 60, 60)], True, id="errors that cancel"),
+    ],
+)
+def test_meter_is_compared_with_the_outside_counts_around_its_reading(builder, readings_mb, is_violation):
+    for index, reading in enumerate(readings_mb):
+        earlier, metered, later = (10**6 * count for count in reading)
+        builder.events.append(history.TrafficSample(index, 1, 1, 0, 10**9, metered, earlier, later))
+    assert builder.get_violated_rules() == ({"P3 meter_disagrees"} if is_violation else set())
+
+
+@pytest.mark.parametrize(("is_dense", "expected"), [(False, set()), (True, {"P3 expert_bytes_on_server"})])
+def test_dense_tracer_shows_expert_bytes_beside_small_steps(is_dense, expected):
+    builder = HistoryBuilder()
+    _, saved = builder.save_tracer()
+    builder.commit_version([saved], step_size=200)
+    for event in builder.events:
+        if isinstance(event, history.WeightSample):
+            event.element_count = 5_000_000
+        elif isinstance(event, history.Submission):
+            event.tracer = replace(event.tracer, is_dense=is_dense)
+    builder.events.append(history.TrafficSample(0, 1, 1, 0, 2 * 10**8, 0, 0))
+    builder.events.append(history.TrafficSample(1, 1, 1, 3, 2 * 10**8, 2_600_000, 2_600_000))
+    assert builder.get_violated_rules() == expected
 
 
 @pytest.mark.parametrize(
@@ -243,4 +275,4 @@ def test_expert_bytes_inside_the_allowance(builder, byte_count, expected):
     ]
     builder.events.append(history.TrafficSample(0, 1, 1, 0, 2 * 10**8, 0, 0))
     builder.events.append(history.TrafficSample(1, 1, 1, 3, 2 * 10**8, byte_count, byte_count))
-    assert builder.get_broken_rules() == expected
+    assert builder.get_violated_rules() == expected

@@ -47,7 +47,7 @@ def test_wrong_multiplicity_is_found(encoding, trainer_scale, bug):
     builder.commit_version([record, *others], [0.5] * (1 + len(others)), surplus)
     surplus = 0.5 * {"again_later": expand_tracer(tracer), "refused": expand_tracer(refused)}.get(bug, 0)
     builder.commit_version([builder.save_tracer()[1]], [0.5], surplus)
-    assert "P2 tracer_count" in builder.get_broken_rules()
+    assert "P2 tracer_count" in builder.get_violated_rules()
 
 
 @pytest.mark.parametrize(("base_version", "expected"), [(1, set()), (0, {"P2 tracer_count"})])
@@ -57,7 +57,7 @@ def test_trainer_may_undo_only_a_tracer_in_its_base(base_version, expected):
     builder.commit_version([record])
     trained = builder.append_save("trainer", base_version=base_version)
     builder.commit_version([trained], extra_delta=-0.8 * expand_tracer(tracer))
-    assert builder.get_broken_rules() == expected
+    assert builder.get_violated_rules() == expected
 
 
 def test_dropped_rounding_error_is_found():
@@ -66,7 +66,7 @@ def test_dropped_rounding_error_is_found():
         records = [builder.save_tracer(clinic, slot=0)[1] for clinic in "ab"]
         builder.commit_version(records, [0.95, 0.05], is_sampled=index == 39)
         builder.carried_error *= 0
-    assert builder.get_broken_rules() == {"P2 weights_mismatch"}
+    assert builder.get_violated_rules() == {"P2 weights_mismatch"}
 
 
 def test_tracer_is_exact_in_int4_and_follows_name_order():

@@ -43,6 +43,7 @@ def get_refusal(data, monkeypatch, capsys):
         (("--encoding", "int3"), "'int3'"),
         (("--matching", "astrology"), "'astrology'"),
         (("--latency-ms", "80:20"), "'80:20'"),
+        (("--latency-ms", "20:80"), "needs --emulate-links"),
         (("--model-option", "colour=red"), "colour"),
         (("--label-column", "acuity"), "'acuity'"),
         (("--labels", "1,2"), "unknown label"),

@@ -3,6 +3,7 @@
 import csv
 import json
 
+import openpyxl
 import pytest
 
 from benchmarks.short_rows import COLUMNS, write_data_directory
@@ -49,6 +50,29 @@ def test_every_spelling_of_a_record_gets_the_same_answer(cluster):
     assert urgencies == pytest.approx([urgencies[0]] * 3, abs=0.02)
 
 
+def test_csv_four_decimals_a_workbook_and_json_numbers_get_the_same_answers(cluster, tmp_path):
+    test_file = cluster.data_directory / CLINIC / "test.csv"
+    header, *rows = csv.reader(test_file.read_text().splitlines())
+    rows = [
+        [float(cell) if cell.replace(".", "").isdecimal() else cell or None for cell in row] for row in rows
+    ]
+    workbook = openpyxl.Workbook()
+    with (tmp_path / "decimals.csv").open("w", newline="") as file:
+        for row in [header, *rows]:
+            csv.writer(file).writerow(f"{cell:.4f}" if isinstance(cell, float) else cell for cell in row)
+            workbook.active.append(row)
+    workbook.save(tmp_path / "rows.xlsx")
+    # The arithmetic gives doubles such as 62.00000000000001.
+    rows = [[cell * 0.1 * 10 if isinstance(cell, float) else cell for cell in row] for row in rows]
+    records = [dict(zip(header, row, strict=True)) for row in rows]
+    expected = cluster.post_json(CLINIC, "/v1/predict", {"records": records})["predictions"]
+    for path in (test_file, tmp_path / "decimals.csv", tmp_path / "rows.xlsx"):
+        lines = run_peermoe("predict", *list_clinic_options(cluster), "--input", path).stdout.splitlines()
+        assert list(map(json.loads, lines)) == [
+            {"row": number, **row} for number, row in enumerate(expected, 2)
+        ]
+
+
 def test_another_layout_is_refused_online_and_offline(cluster, tmp_path):
     response = cluster.send_request(
         CLINIC, "POST", "/v1/predict", {"records": [RECORD, {"complaint": "cough"}]}
@@ -67,7 +91,7 @@ def test_evaluate_agrees_with_predict_for_a_clinic_and_its_export(cluster):
         rows = list(csv.DictReader(file))
     predictions = cluster.post_json(CLINIC, "/v1/predict", {"records": rows})["predictions"]
     pairs = [(row["label"], prediction["label"]) for row, prediction in zip(rows, predictions, strict=True)]
-    urgent = [predicted for label, predicted in pairs if label in "12"]
+    is_under_triaged = [predicted is None or predicted > label for label, predicted in pairs if label in "12"]
     for arguments in (
         list_clinic_options(cluster),
         ("--model-file", cluster.directory / "model", "--input", test_file),
@@ -76,9 +100,7 @@ def test_evaluate_agrees_with_predict_for_a_clinic_and_its_export(cluster):
         assert result["confusion_matrix"] == [
             [pairs.count((a, b)) for b in (*"12345", None)] for a in "12345"
         ]
-        assert result["under_triage_rate"] == pytest.approx(
-            1 - sum(p in ("1", "2") for p in urgent) / len(urgent)
-        )
+        assert result["under_triage_rate"] == pytest.approx(sum(is_under_triaged) / len(is_under_triaged))
     assert f"Accuracy           {result['accuracy']:.1%}" in run_peermoe("evaluate", *arguments).stdout
 
 
@@ -96,3 +118,16 @@ def test_join_refuses_other_columns_and_by_default_takes_those_of_the_network(tm
         refusal = deployment.join_clinic(name, token, *columns[:3], "sbp", expected_code=2).stderr
         assert "are ['complaint', 'sbp'], but this network's are ['complaint', 'heartrate']" in refusal
         assert f"Enrolled {name}" in deployment.join_clinic(name, token).stdout
+
+
+def test_join_refuses_further_columns_in_a_network_that_was_created_without_any(tmp_path):
+    with Deployment(tmp_path, clinic_count=3) as deployment:
+        deployment.start_coordinator()
+        name = deployment.clinic_names[0]
+        token = deployment.invite_clinics(f"--witness=witness-1={name}")[name]
+        (tmp_path / "data" / name / "test.csv").unlink()
+        (tmp_path / "data" / name / "train.csv").write_text("complaint,sbp,label\ncough,120,4\n")
+        columns = ("--text-column", "complaint", "--text-column", "sbp")
+        refusal = deployment.join_clinic(name, token, *columns, expected_code=2).stderr
+        assert "are ['complaint', 'sbp'], but this network's are ['text']" in refusal
+        assert f"Enrolled {name}" in deployment.join_clinic(name, token, *columns[:2]).stdout

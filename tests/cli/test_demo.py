@@ -1,6 +1,8 @@
 import os
 import re
 
+import pytest
+
 from tests.support.commands import run_peermoe
 
 
@@ -14,13 +16,14 @@ def test_the_demo_beats_local_only_training_and_cleans_up(tmp_path):
     assert list(tmp_path.iterdir()) == []
 
 
+@pytest.mark.skipif(not os.access("/dev/net/tun", os.R_OK | os.W_OK), reason="needs /dev/net/tun")
 def test_the_benchmark_prints_the_round_time_last(tmp_path):
     arguments = (
         "--clinics",
         6,
         "--rounds",
         2,
-        "--shape-links",
+        "--emulate-links",
         "--latency-ms",
         "20:40",
         "--state-parent",

@@ -4,7 +4,6 @@ import csv
 import hashlib
 import io
 import json
-import socket
 import subprocess
 
 import numpy as np
@@ -12,11 +11,12 @@ import pytest
 import safetensors.numpy
 
 from peermoe.cli.prediction import _read_rows
-from peermoe.config import NoteFormat
+from peermoe.config import NoteFormat, split_address
 from peermoe.data.notes import read_notes
 from peermoe.errors import InputError
 from tests.support.cluster import COORDINATOR, LocalCluster
 from tests.support.commands import PEERMOE, run_peermoe, send_request, wait_until
+from tests.transport.nodes import find_free_address
 
 CLINIC = "clinic-0000"
 
@@ -57,8 +57,7 @@ def test_serve_answers_as_the_clinic_does_even_if_its_file_is_overwritten(cluste
     model_file, token_file = tmp_path / "model.safetensors", tmp_path / "api.token"
     run_command(cluster, "export", "--personal", "--clinic", CLINIC, "--output", model_file)
     sha256 = hashlib.sha256(content := model_file.read_bytes()).hexdigest()
-    with socket.create_server(("127.0.0.1", 0)) as listener:
-        port = listener.getsockname()[1]
+    _, port = split_address(find_free_address())
     with (cluster.data_directory / CLINIC / "test.csv").open() as file:
         body = {"texts": ["", *(row["text"] for row in csv.DictReader(file))]}
 

@@ -1,9 +1,20 @@
 """How an author reacts to the holders that a round assigns."""
 
+import pytest
+
 from peermoe.blobs.messages import Priority
 from peermoe.blobs.store import Pin
-from peermoe.clinic.core.author import AuthorCore, RoundStarted, Send, Submission, Submitted, Upload
-from peermoe.protocol.control import Assignment, Declaration, Holders
+from peermoe.clinic.core.author import (
+    AuthorCore,
+    RoundStarted,
+    Send,
+    Submission,
+    Submitted,
+    Tick,
+    Upload,
+    Uploaded,
+)
+from peermoe.protocol.control import Assignment, Declaration, Holders, Welcome
 from peermoe.transport.endpoint import Peer
 
 ROUND_NUMBER, EXPERT = 2, 7
@@ -34,3 +45,21 @@ def test_assignment_without_candidates_keeps_the_contribution():
 def test_assignment_without_the_expert_refuses_the_contribution():
     _, submission, _ = submit_trained_contribution({})
     assert submission.outcome.code == "conflicting_contribution"
+
+
+def test_upload_without_candidates_survives_its_retry_and_follows_a_new_assignment():
+    core, submission, _ = submit_trained_contribution({EXPERT: []})
+    submission.is_small = True
+    core.step(Holders(submission.declaration, []), 0.1)
+    core.step(Tick(submission.due_at), submission.due_at)
+    candidates = [Peer("east", "127.0.0.2:7402"), Peer("west", "127.0.0.3:7402")]
+    assert Upload(submission) in core.step(Assignment(ROUND_NUMBER, {EXPERT: candidates}), 10.0)
+    assert submission.candidates == candidates
+
+
+@pytest.mark.parametrize(("max_answer_delay_s", "expected_due_at"), [(0.1, 3.5), (48.0, 50.5)])
+def test_declaration_is_repeated_later_in_a_large_fleet(max_answer_delay_s, expected_due_at):
+    core, submission, _ = submit_trained_contribution({EXPERT: [Peer("east", "127.0.0.2:7402")]})
+    core.step(Welcome(1, {}, [], 8.0, max_answer_delay_s=max_answer_delay_s), 0.0)
+    core.step(Uploaded(submission, 2), 0.0)
+    assert submission.due_at == expected_due_at

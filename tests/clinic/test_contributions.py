@@ -167,7 +167,7 @@ def test_largest_accepted_deltas_do_not_block_their_lineage(cluster):
 
 
 @pytest.mark.parametrize("value", [1e12, 1e3])
-def test_absurd_delta_is_refused_and_never_saved(cluster, value):
+def test_out_of_range_delta_is_refused_and_never_saved(cluster, value):
     tracer = cluster.create_tracer(cluster.outbound_names[0], cluster.allocate_expert())
     tracer.delta = np.full_like(tracer.delta, value)
     response = cluster.submit_tracer(tracer)

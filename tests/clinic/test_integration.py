@@ -1,7 +1,5 @@
 """HTTPS, scoped tokens, OpenAPI, the access log and the client, on a network set up as deployed."""
 
-import datetime
-import ipaddress
 import json
 import os
 import shutil
@@ -12,29 +10,16 @@ import sys
 import numpy as np
 import openapi_spec_validator
 import pytest
-from cryptography import x509
-from cryptography.hazmat.primitives import hashes
 
 from peermoe.cli.node_api import create_api, load_node_config
 from peermoe.client import ApiError, Client
-from peermoe.enrolment import authority
+from tests.support.certificates import append_tls_table, write_server_certificate
 from tests.support.cluster import COORDINATOR
 from tests.support.commands import send_request
 from tests.support.deployment import Deployment
 from tests.transport.nodes import find_free_address
 
 NOTE = "chest pain and sweating, quarrington"
-
-
-def write_server_certificate(directory):
-    key, name = authority.generate_key(), x509.Name.from_rfc4514_string("CN=clinic")
-    now, day = datetime.datetime.now(datetime.UTC), datetime.timedelta(days=1)
-    address = x509.SubjectAlternativeName([x509.IPAddress(ipaddress.ip_address("127.0.0.1"))])
-    builder = x509.CertificateBuilder(name, name, key.public_key(), 1, now - day, now + day)
-    authority.write_key(directory / "api.key", key)
-    certificate = builder.add_extension(address, critical=False).sign(key, hashes.SHA256())
-    authority.write_certificate(directory / "api.crt", certificate)
-    return directory / "api.crt"
 
 
 @pytest.fixture(scope="module")
@@ -47,10 +32,7 @@ def deployment(tmp_path_factory):
         deployment.ca_file = write_server_certificate(deployment.directory / name)
         address = find_free_address()
         deployment.url = f"https://{address}"
-        with deployment.get_config_file(name).open("a") as file:
-            file.write(
-                f'[api.tls]\nlisten_address="{address}"\ncertificate_file="api.crt"\nkey_file="api.key"\n'
-            )
+        append_tls_table(deployment.get_config_file(name), address)
         deployment.kill_node(name)
         deployment.start_node(name)
         deployment.wait_for_response(name, "/readyz")

@@ -4,6 +4,8 @@ from unittest import mock
 import pytest
 
 from peermoe.clinic.coordinator_dialer import CoordinatorDialer
+from peermoe.clinic.coordinator_link import CoordinatorLink
+from peermoe.protocol.control import Welcome
 from tests.deterministic.runtime import Process, World
 
 
@@ -12,21 +14,31 @@ def test_silent_connection_starts_keepalives_only_if_the_coordinator_was_up(dial
     world, intervals = World(0), []
     process = Process(world, "clinic")
 
-    async def dial_node(address, credentials):
+    async def dial_node(address, credentials, **__):
         await asyncio.sleep(dial_s)
         connection = mock.Mock(closed=process.create_future(), close_reason=ConnectionResetError())
         connection.identity.role, connection.lease.has_expired = "coordinator", True
         process.call_later(20, connection.closed.set_result, None)
         return connection
 
-    async def serve(connection):
+    async def serve_connection(connection):
         await dialer.wait_for_disconnect(connection, 5)
         intervals.append(connection.watch_liveness.call_args.args[0])
 
-    debt = mock.Mock(**{"compute_delay.return_value": 0})
-    dialer = process.run_function(CoordinatorDialer, mock.Mock(dial_node=dial_node), debt)
+    limiter = mock.Mock(syn_interval_s=0, **{"compute_delay.return_value": 0})
+    dialer = process.run_function(CoordinatorDialer, mock.Mock(dial_node=dial_node), limiter)
     dialer.probe_interval_s = 12
-    process.create_task(dialer.maintain_connection("primary", serve))
+    process.create_task(dialer.maintain_connection("primary", serve_connection))
     world.run_until(80)
     process.kill()
     assert intervals == expected_intervals
+
+
+@pytest.mark.parametrize(("answer_delay_s", "expected_timeout_s"), [(0.024, 5), (48, 48)])
+async def test_only_a_large_fleet_lengthens_the_silence_timeout(answer_delay_s, expected_timeout_s):
+    link = CoordinatorLink(CoordinatorDialer(mock.Mock(), mock.Mock()), ["primary"])
+    link.connection = connection = mock.Mock(closed=asyncio.get_running_loop().create_future())
+    connection.watch_liveness.side_effect = lambda *_: connection.closed.set_result(None)
+    link.handle_welcome(Welcome(1, {}, [], 8.0, max_answer_delay_s=answer_delay_s))
+    await link.dialer.wait_for_disconnect(connection, 5)
+    assert connection.watch_liveness.call_args.args[1] == expected_timeout_s

@@ -1,5 +1,6 @@
 import asyncio
 
+from peermoe.clinic.core.round import TrainerState
 from peermoe.clinic.watchdog import TrainerWatchdog
 from peermoe.ledger.records import MAX_STALENESS
 from peermoe.runtime.tasks import TaskOwner
@@ -8,11 +9,13 @@ from peermoe.runtime.tasks import TaskOwner
 async def test_job_is_overdue_after_the_deadline_and_hung_once_its_result_would_be_stale():
     problems, may_finish = [], asyncio.Event()
     watchdog = TrainerWatchdog(TaskOwner(), lambda *problem: problems.append(problem))
+    states = asyncio.Queue()
+    watchdog.on_change = states.put_nowait
     watchdog.start_round(3, 0.01)
     job = asyncio.ensure_future(watchdog.run_job(may_finish.wait()))
     await asyncio.sleep(0)
     job.cancel()
-    assert not await watchdog.wait_unless_overdue()
+    assert [await states.get(), await states.get()] == [TrainerState.BUSY, TrainerState.OVERDUE]
     watchdog.start_round(3 + MAX_STALENESS, 0.01)
     assert not watchdog.is_hung
     watchdog.start_round(4 + MAX_STALENESS, 0.01)
@@ -20,7 +23,7 @@ async def test_job_is_overdue_after_the_deadline_and_hung_once_its_result_would_
     assert [code for code, _ in problems] == ["trainer_overdue"] * 3
     assert "restart the clinic" in problems[-1][1]
     may_finish.set()
-    await watchdog.wait_until_idle()
+    assert [(await states.get()).name for _ in range(3)] == ["OVERDUE", "HUNG", "IDLE"]
     assert not watchdog.is_overdue
 
 

@@ -4,7 +4,7 @@ from contextlib import ExitStack
 from peermoe.testing.cluster.addresses import list_addresses, reserve_blocks
 
 
-def test_a_reserved_block_is_not_given_out_again_even_while_its_ports_are_free():
+def test_a_reserved_block_is_not_allocated_again_even_while_its_ports_are_free():
     with ExitStack() as reservations:
         first = reserve_blocks(100, [], reservations)
         second = reserve_blocks(100, first, reservations)

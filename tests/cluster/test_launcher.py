@@ -22,7 +22,7 @@ def list_pids(cluster):
 
 
 def test_a_run_reports_its_rounds_and_resumes_under_the_same_identity(start_cluster):
-    cluster = start_cluster("--rounds", 2, "--shape-links", "--report-details", *SYNTHETIC, inbound_count=4)
+    cluster = start_cluster("--rounds", 2, "--report-details", *SYNTHETIC, inbound_count=4)
     report = cluster.wait_for_report()
     assert cluster.launcher.wait(60) == 0
     assert not any(map(processes.is_running, list_pids(cluster)))
@@ -33,7 +33,7 @@ def test_a_run_reports_its_rounds_and_resumes_under_the_same_identity(start_clus
     assert len(report["round_results"][0]["clinics"]) == 6
     for item in report["rounds"]:
         assert item["inclusion_rate"] == 1
-        assert 0 < item["lower_bound_s"] < item["round_time_p99_s"]
+        assert item["lower_bound_s"] is None and item["round_time_p99_s"] > 0
         assert 0 < item["server_bytes"] < 0.1 * report["full_model_exchange_bytes"]
         assert 0 < item["max_peer_upload_bytes"] < item["peer_bytes"]
 
@@ -60,7 +60,7 @@ def test_a_run_reports_its_rounds_and_resumes_under_the_same_identity(start_clus
 
 
 @pytest.mark.parametrize("signal_number", [signal.SIGINT, signal.SIGKILL])
-def test_no_process_is_left_behind(start_cluster, signal_number):
+def test_no_process_is_leaked(start_cluster, signal_number):
     cluster = start_cluster("--rounds", 0, "--keep-running", *SYNTHETIC, clinic_count=5)
     paused, restarted, killed = cluster.clinic_names[:3]
     cluster.pause_node(paused)

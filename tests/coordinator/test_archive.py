@@ -1,11 +1,10 @@
-import asyncio
 import sqlite3
 from unittest import mock
 
 import pytest
 
 from peermoe.coordinator.archive import Archive
-from peermoe.errors import InputError, RefusalError
+from peermoe.errors import RefusalError
 from peermoe.ledger.batch import create_genesis_batch, encode_payload
 from peermoe.ledger.log import BatchLog
 from peermoe.ledger.replication import Replication
@@ -41,6 +40,22 @@ async def test_lookup_covers_the_batches_that_are_not_written_yet(archive):
         archive.lookup_identity("b:0:0", 3)
 
 
+async def test_corruption_that_is_detected_during_a_lookup_proves_no_absence(archive):
+    archive.add_batch(SAVE_BATCH, SAVE_BATCH.decode_records())
+    await archive.read_tail()
+
+    def detect_corruption():
+        # As the worker's thread does, just after the lookup has read `has_history`.
+        archive._corruption = sqlite3.DatabaseError("malformed")
+        return True
+
+    with (
+        mock.patch.object(Archive, "has_history", mock.PropertyMock(side_effect=detect_corruption)),
+        pytest.raises(RefusalError, match="still copying"),
+    ):
+        archive.lookup_identity("a:0:0", 2)
+
+
 async def test_full_disk_does_not_stop_the_copy_of_the_history(tmp_path, tasks):
     archive = Archive(tmp_path, GENESIS, tasks)
     archive.add_batch(SAVE_BATCH, (), starts_at_snapshot=True)
@@ -52,9 +67,11 @@ async def test_full_disk_does_not_stop_the_copy_of_the_history(tmp_path, tasks):
     assert await archive.read_batches(1, 1 << 20) == [GENESIS, SAVE_BATCH]
 
 
-async def test_corruption_during_a_write_names_the_remedy(archive, tasks):
+async def test_corruption_during_a_write_replaces_the_database(archive, tmp_path):
     with (
         mock.patch.object(BatchLog, "extend_chain", side_effect=sqlite3.DatabaseError("malformed")),
-        pytest.raises(InputError, match=r"ledger\.sqlite is corrupt \(malformed\); delete it"),
+        pytest.raises(RefusalError, match="still copying"),
     ):
-        await asyncio.wait_for(tasks.stopped, 60)
+        await archive.read_batches(1, 0)
+    assert await archive.read_batches(1, 0) == [GENESIS]
+    assert list(tmp_path.glob("corrupt-*-ledger.sqlite"))

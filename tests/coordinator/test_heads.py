@@ -57,7 +57,11 @@ def test_paths_are_short_and_use_fast_relays_evenly(clinic_count, profile):
     for message in messages.values():
         assert message.is_relay or message.path
         assert len(message.path) <= 2
-        assert not message.path or messages[message.path[0].name] == Relays(message.path[1:], True)
+        if message.path:
+            relay = messages[message.path[0].name]
+            assert (relay.path, relay.is_relay) == (message.path[1:], True)
+            assert message.backup != message.path[0]
+            assert messages[message.backup.name] == Relays((), True)
     assert sum(not message.path for message in messages.values()) <= 128
     loads = Counter(message.path[0].name for message in messages.values() if message.path)
     assert max(load / members[name].uplink_mbps for name, load in loads.items()) <= 16 / 1000
@@ -71,7 +75,9 @@ def test_only_the_clinics_of_an_absent_relay_move():
     context.fleet.members[relay].is_live = False
     moved = take_messages(context, Relays, 1.0)
     assert orphans
-    assert moved.keys() == orphans | {relay}
+    assert {name for name in moved if moved[name].path != before[name].path} == orphans | {relay}
+    assert all(before[name].backup.name == relay for name in moved.keys() - orphans - {relay})
+    assert all(moved[name].path[0] == before[name].backup for name in orphans)
     assert all(message.path[0].name != relay for message in moved.values())
     context.heads.tree.rebuild_tree()
     assert take_messages(context, Relays) == {}
@@ -110,9 +116,37 @@ def test_fastest_holder_comes_first_and_slow_holders_get_a_gateway():
     take_messages(context, Relays)
     inbound = [member for member in context.fleet.members.values() if member.peer]
     slow, medium, fast = (next(m.name for m in inbound if m.uplink_mbps == rate) for rate in (20, 100, 1000))
+    context.heads.tree.typical_step_size = 50_000
+    assert context.heads.tree.choose_gateway(1, 100) is None
+    context.heads.tree.typical_step_size = 150_000
     commit_version(context, 0, (slow, fast))
     commit_version(context, 1, (slow, medium))
     direct, indirect = take_messages(context, Heads, 1.0)[slow].heads
     assert (direct.holders[0].name, direct.fast_holder_count, direct.gateway) == (fast, 1, None)
     assert indirect.holders[0].name == medium
     assert context.fleet.members[indirect.gateway.name].uplink_mbps == 1000
+
+    commit_version(context, 1, (slow, medium))
+    assert take_messages(context, Heads).keys() == {indirect.gateway.name}
+
+
+def test_relay_that_requests_a_head_again_gets_other_relays_as_sources():
+    context = create_context(200)
+    take_messages(context, Relays)
+    relay, absent_relay, *other_relays = sorted(context.heads.tree.relays)
+    members = context.fleet.members
+    clinic, *holders = [n for n in members if members[n].peer and n not in context.heads.tree.relays][:3]
+    commit_version(context, 0, tuple(holders))
+    take_messages(context, Heads, 1.0)
+    for name in (*holders, absent_relay):
+        members[name].is_live = False
+
+    def request_sources(name):
+        context.heads.repeat_heads(name, [0])
+        (head,) = take_messages(context, Heads)[name].heads
+        return [peer.name for peer in head.holders]
+
+    assert set(request_sources(clinic)) == set(holders)
+    responses = [request_sources(relay) for _ in range(8)]
+    assert all(set(names[:2]) == set(holders) and len(names) == 5 for names in responses)
+    assert {name for names in responses for name in names[2:]} == set(other_relays)

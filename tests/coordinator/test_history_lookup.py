@@ -1,7 +1,10 @@
+from unittest import mock
+
 import pytest
 
 from peermoe.coordinator.archive import Archive
 from peermoe.errors import RefusalError
+from peermoe.ledger.records import ContributionSaved
 from peermoe.runtime.tasks import TaskOwner
 from tests.formats.write_fixtures import create_batches
 from tests.ledger.builders import create_genesis
@@ -29,3 +32,12 @@ async def test_absence_is_not_claimed_until_the_history_behind_a_snapshot_is_cop
     await archive.prepend_history([GENESIS, RECORDS])
     assert archive.lookup_identity("a:0:0", LAST.last_sequence)[1].holders == ("b", "c")
     assert archive.lookup_identity("d:0:0", LAST.last_sequence) is None
+
+
+async def test_repeated_lookups_scan_an_unwritten_batch_once(archive):
+    add_batches(archive, GENESIS, RECORDS)
+    expected = archive.lookup_identity("a:0:0", RECORDS.last_sequence)
+    with mock.patch.object(ContributionSaved, "list_lookup_keys") as list_lookup_keys:
+        assert archive.lookup_identity("a:0:0", RECORDS.last_sequence) == expected
+    assert expected[1].contribution_id == "a:0:0"
+    assert not list_lookup_keys.called

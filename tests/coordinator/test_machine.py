@@ -68,11 +68,11 @@ class Driver:
             self.send_messages(holder, control.Held(PIN, 1.0))
 
     def seal_lineage(self):
-        """Return the plan's two roots, its spare root and the plan."""
+        """Return the plan's three roots and the plan."""
         for clinic in CLINICS:
             self.send_messages(clinic, control.Intent(1, {}, [], None))
-        (first, merge), (second, _), (spare, _) = self.list_messages(control.Merge)
-        return first, second, spare, merge.plan
+        (first, merge), (second, _), (third, _) = self.list_messages(control.Merge)
+        return first, second, third, merge.plan
 
     def report_merge(self, root, plan, label):
         result = control.MergeResult(*(create_digest((label, part)) for part in range(3)))
@@ -170,14 +170,14 @@ def test_unknown_expert_is_refused(driver, expert):
             driver.send_messages("a", message)
 
 
-def test_inputs_stay_held_until_the_spare_root_has_finished(driver):
+def test_inputs_stay_held_until_the_third_root_has_finished(driver):
     driver.save_contribution()
-    first, second, spare, plan = driver.seal_lineage()
+    first, second, third, plan = driver.seal_lineage()
     for root in (first, second):
         driver.report_merge(root, plan, "correct")
     assert driver.list_records(VersionCommitted)
     assert not driver.list_messages(control.Release)
-    driver.report_merge(spare, plan, "correct")
+    driver.report_merge(third, plan, "correct")
     assert {name for name, release in driver.list_messages(control.Release) if PIN in release.pins} == {
         *"abc"
     }

@@ -1,10 +1,11 @@
-"""Roots, prepared sums and norm history in the coordinator's state machine."""
+"""Roots, remainders and norm history in the coordinator's state machine."""
 
 import pytest
 from msgspec.structs import replace
 
 from peermoe.blobs.merge_rule import NormHistory
 from peermoe.blobs.store import Pin
+from peermoe.coordinator.core.attempts import AttemptRegistry
 from peermoe.coordinator.core.context import Context
 from peermoe.coordinator.core.merges import MergeTracker
 from peermoe.ledger.batch import create_genesis_batch, encode_payload, replay_batches
@@ -22,11 +23,12 @@ class Cohort:
         spec = replace(genesis.model, expert_shapes={"weight": (512, 512)}, update_rank=16)
         self.state = create_state(replace(genesis, model=spec, encoding="lowrank"))
         self.context = Context(self.state, 0.0)
-        self.tracker = MergeTracker(self.context, lambda _: None)
+        self.registry = AttemptRegistry(self.context)
+        self.tracker = MergeTracker(self.context, self.registry, lambda _: None)
         self.state.lineages[0].merged_round = -1
         for name in "abcd":
             self.join_clinic(name, f"{name}:1")
-        self.roots = self.context.placement.choose_roots(0, [])
+        self.roots = self.context.placement.list_first_holders(0)
 
     def join_clinic(self, name, address=None):
         self.state.apply_record(ClinicJoined(clinic=name, key=name))
@@ -65,34 +67,32 @@ def cohort():
     return Cohort()
 
 
-def test_the_plan_continues_the_batches_that_the_roots_were_sent(cohort):
-    cohort.save_contributions(20)
-    cohort.save_contributions(2, norm=50.0)
-    cohort.save_contributions(15, example_count=30)
-    sent = [message.terms for name, message in cohort.take_messages() if name == cohort.roots[2]]
-    root = cohort.seal_lineage()[cohort.roots[0]].plan.root
-    assert list(root.prepared.batches) == sent
-    assert ([len(batch) for batch in sent], len(root.terms)) == ([16, 14], 7)
-    assert root.terms[-1].coefficient == pytest.approx(30 * root.prepared.scale)
-
-
-def test_a_batch_with_a_contribution_that_is_clipped_after_all_is_not_used(cohort):
-    cohort.save_contributions(16)
-    cohort.save_contributions(16, norm=2.0)
-    cohort.save_contributions(15, norm=0.5)
-    cohort.state.lineages[0].norm_history = NormHistory(0.15, True)
-    root = cohort.seal_lineage()[cohort.roots[0]].plan.root
-    assert ([len(batch) for batch in root.prepared.batches], len(root.terms)) == ([16], 31)
-
-
-def test_the_spare_stops_yielding_when_a_root_fails(cohort):
+def test_three_equal_roots_need_no_replacement_for_one_that_fails(cohort):
     cohort.save_contributions(1)
-    assert [cohort.seal_lineage()[name].is_spare for name in cohort.roots[2:]] == [True]
-    cohort.tracker.forget_clinic(cohort.roots[0])
-    cohort.tracker.advance_merges()
-    assert [(name, message.is_spare) for name, message in cohort.take_messages()] == [
-        (cohort.roots[2], False)
-    ]
+    assert sorted(cohort.seal_lineage()) == sorted(cohort.roots)
+    for failed, expected_count in zip(cohort.roots, (0, 1), strict=False):
+        cohort.registry.forget_clinic(failed)
+        cohort.tracker.advance_merges()
+        assert len(cohort.take_messages()) == expected_count
+
+
+@pytest.mark.parametrize(("kinds", "expected"), [([True], False), ([True, False], True)])
+def test_only_a_merge_with_a_trainers_contribution_defers_its_remainder(cohort, kinds, expected):
+    for is_external in kinds:
+        cohort.save_contributions(1, is_external=is_external)
+    assert cohort.seal_lineage()[cohort.roots[0]].plan.defers_remainder == expected
+
+
+def test_an_author_that_must_replace_its_holders_is_probed(cohort):
+    (author,) = cohort.announce_authors(1)
+    cohort.save_contribution(author, cohort.roots[:2])
+    (pin,) = cohort.context.holdings.pins_by_clinic[cohort.roots[0]]
+    cohort.context.holdings.add_report(author, pin, 0.0)
+    for name in cohort.roots[:2]:
+        cohort.context.fleet.members[name].is_live = False
+        cohort.context.fleet.absent_names.add(name)
+    assert isinstance(cohort.seal_lineage()[author], control.Replicate)
+    assert cohort.tracker.list_awaited_clinics() == {author}
 
 
 def test_norm_history_survives_a_snapshot_and_bounds_a_lone_api_contribution(cohort):
@@ -107,16 +107,17 @@ def test_norm_history_survives_a_snapshot_and_bounds_a_lone_api_contribution(coh
     assert 1000 * term.coefficient == pytest.approx(0.5)
 
 
-def test_further_groups_send_their_partial_sums_before_the_seal(cohort):
-    """The roots fetch only the late contributions, even if hedged uploads end at other holders."""
-    cohort.context.placement.start_round()
-    authors = cohort.announce_authors(3 * 128)
-    for index, author in enumerate(authors):
-        first, second, third, _ = (peer.name for peer in cohort.context.placement.rank_holders(author, 0))
-        cohort.save_contribution(author, (first, second if index % 5 else third))
-    sent = [message for name, message in cohort.take_messages() if name == cohort.roots[0]]
-    root = cohort.seal_lineage()[cohort.roots[0]].plan.root
-    (children,) = [message.children for message in sent if message.children]
-    assert (root.prepared.children, root.children) == (children, ())
-    assert [len(child.list_terms()) for child in children] == [128, 128 - 32]
-    assert len({term.contribution_id for term in root.list_terms()}) == len(root.list_terms()) == len(authors)
+@pytest.mark.parametrize("has_second_holder", [False, True])
+def test_plan_is_replaced_before_its_roots_time_out_on_an_input_without_holders(cohort, has_second_holder):
+    cohort.save_contributions(1)
+    lost = cohort.roots[2]
+    cohort.save_contribution(*cohort.announce_authors(1), [lost, cohort.roots[0]])
+    if not has_second_holder:
+        holdings = cohort.context.holdings
+        holdings.remove_reports(cohort.roots[0], list(holdings.pins_by_clinic[lost]))
+    cohort.seal_lineage()
+    cohort.context.fleet.members[lost].is_live = False
+    cohort.context.fleet.absent_names.add(lost)
+    cohort.tracker.advance_merges()
+    term_counts = [len(message.plan.root.list_terms()) for _, message in cohort.take_messages()]
+    assert term_counts == ([] if has_second_holder else [1, 1, 1])

@@ -1,3 +1,4 @@
+import random
 from collections import Counter
 
 from msgspec.structs import replace
@@ -5,9 +6,10 @@ from msgspec.structs import replace
 from peermoe.blobs.update_codec import UpdateCodec
 from peermoe.coordinator.core.fleet import Fleet
 from peermoe.coordinator.core.placement import Placement
+from peermoe.coordinator.core.stragglers import update_speeds
 from peermoe.data.links import assign_links
 from peermoe.ledger.state import create_state
-from peermoe.protocol.control import Hello
+from peermoe.protocol.control import Health, Hello
 from tests.ledger.builders import create_genesis
 
 
@@ -29,7 +31,7 @@ def create_placement(clinic_count, profile="reference", encoding="int4"):
         )
         fleet.connect_member(name := f"clinic-{index}", hello).is_live = True
         placement.add_peer(name)
-    placement.start_round()
+    placement.rebalance_groups()
     return fleet, placement
 
 
@@ -39,12 +41,12 @@ def test_holders_are_live_inbound_peers_other_than_the_author_and_stay_the_same(
     for name, holders in first.items():
         assert len(set(holders)) == len(holders) >= 3
         assert all(holder.name != name and fleet.members[holder.name].peer for holder in holders)
-    placement.start_round()
+    placement.rebalance_groups()
     assert {name: placement.rank_holders(name, 0) for name in fleet.members} == first
-    lost, kept = placement.list_first_holders(0)
+    lost, *kept = placement.list_first_holders(0)
     fleet.members[lost].is_live = False
     assert all(holder.name != lost for name in fleet.members for holder in placement.rank_holders(name, 0))
-    assert kept in placement.list_first_holders(0)
+    assert kept == placement.list_first_holders(0)[:2]
 
 
 def test_load_follows_bandwidth():
@@ -60,19 +62,84 @@ def test_load_follows_bandwidth():
     assert 4 <= loads[1000] <= 10
 
 
-def test_low_rank_cohorts_upload_to_their_roots_and_spares_are_idle_peers():
+def test_low_rank_cohorts_upload_to_their_roots_which_stay_the_same():
     fleet, placement = create_placement(1000, encoding="lowrank")
     holders = {lineage: set() for lineage in range(64)}
     for index, name in enumerate(fleet.members):
         for lineage in ((index + offset) % 64 for offset in range(8)):
             holders[lineage].add(placement.rank_holders(name, lineage)[0].name)
-    roots = {lineage: placement.choose_roots(lineage, []) for lineage in holders}
-    assert all(len(roots[lineage]) == 3 and holders[lineage] == set(roots[lineage][:2]) for lineage in roots)
+    roots = {lineage: placement.list_first_holders(lineage) for lineage in holders}
+    assert all(len(roots[lineage]) == 3 and holders[lineage] == set(roots[lineage]) for lineage in roots)
     assert {fleet.members[name].uplink_mbps for names in holders.values() for name in names} == {1000}
-    assert max(placement.loads.values()) == 2
-    assert {placement.loads[names[2]] for names in roots.values()} == {0.5}
-    placement.start_round()
-    assert {lineage: placement.choose_roots(lineage, []) for lineage in holders} == roots
+    assert max(Counter(name for names in roots.values() for name in names).values()) <= 2
+    placement.rebalance_groups()
+    assert {lineage: placement.list_first_holders(lineage) for lineage in holders} == roots
+
+
+def test_a_clinic_that_trains_long_loses_its_groups_and_noise_moves_none():
+    fleet, placement = create_placement(200, encoding="lowrank")
+    generator = random.Random(0)
+
+    def run_rounds(count, long_name=None):
+        for _ in range(count):
+            for index, name in enumerate(fleet.members):
+                placement.rank_holders(name, index % 8)
+            times_s = {
+                member: 1.3 if name == long_name else generator.uniform(0.2, 0.7)
+                for name, member in fleet.members.items()
+            }
+            update_speeds(1, times_s, [], 3.0)
+            placement.rebalance_groups()
+        return [name for lineage in range(8) for name in placement.list_first_holders(lineage)]
+
+    holders = run_rounds(4)
+    assert run_rounds(10) == holders
+    assert holders[0] not in run_rounds(2, holders[0])
+    assert not fleet.members[holders[0]].is_slow
+
+
+def test_merges_of_small_contributions_are_spread_beyond_the_fastest_links():
+    fleet, placement = create_placement(200, encoding="lowrank")
+    for lineage_count in (1, 64, 64, 64):
+        for lineage in range(lineage_count):
+            for name in list(fleet.members)[: 190 if lineage == 0 else 8 + 200 // (lineage + 1)]:
+                placement.rank_holders(name, lineage)
+        placement.record_sizes([32_000])
+        placement.rebalance_groups()
+    counts = Counter(name for lineage in range(64) for name in placement.list_first_holders(lineage))
+    assert max(counts.values()) <= 4
+    assert max(counts[name] for name in placement.list_first_holders(0)) <= 3
+
+
+def test_a_large_fleet_converges_to_one_group_a_peer_and_none_on_a_witness():
+    fleet, placement = create_placement(1000, encoding="lowrank")
+
+    def run_rounds(count):
+        for _ in range(count):
+            for lineage in range(64):
+                for name in list(fleet.members)[: 40 + 900 // (lineage + 1)]:
+                    placement.rank_holders(name, lineage)
+            placement.record_sizes([32_000])
+            placement.rebalance_groups()
+        return [
+            name for _, groups in placement.iterate_candidates() for group in groups for name in group[:3]
+        ]
+
+    witness = run_rounds(1)[0]
+    fleet.members[witness].health = Health("", witness="witness")
+    holders = run_rounds(5)
+    assert witness not in holders
+    assert len(set(holders)) >= 0.95 * len(holders)
+    assert list(placement.take_new_holders())
+    assert run_rounds(3) == holders
+    assert not list(placement.take_new_holders())
+
+
+def test_a_peer_stays_a_candidate_when_it_reports_a_witness():
+    fleet, placement = create_placement(5)
+    for member in fleet.members.values():
+        member.health = Health("", witness=f"witness-{member.name}")
+    assert len(placement.list_first_holders(0)) == 3
 
 
 def test_too_few_reachable_peers_give_fewer_holders():
@@ -83,29 +150,34 @@ def test_too_few_reachable_peers_give_fewer_holders():
     assert [peer.name for peer in placement.rank_holders("clinic-0", 0)] == ["clinic-1"]
 
 
-def test_an_overloaded_holder_gives_up_groups_one_at_a_time():
+def test_an_overloaded_holder_loses_groups_one_at_a_time():
     fleet, placement = create_placement(200, encoding="lowrank")
     hospitals = [member for member in fleet.members.values() if member.uplink_mbps == 1000]
     for member in fleet.members.values():
         member.is_live = member in hospitals[:2]
     for lineage in range(20):
         placement.rank_holders("author", lineage)
-    before = [set(placement.list_first_holders(lineage)) for lineage in range(20)]
+    groups = [set(placement.list_first_holders(lineage)) for lineage in range(20)]
     for member in hospitals[2:]:
         member.is_live = True
         placement.add_peer(member.name)
-    placement.start_round()
-    assert all(holders & set(placement.list_first_holders(lineage)) for lineage, holders in enumerate(before))
-    placement.start_round()
-    assert max(placement.loads.values()) < 3
+    for _ in range(2):
+        placement.rebalance_groups()
+        previous, groups = groups, [set(placement.list_first_holders(lineage)) for lineage in range(20)]
+        assert all(len(old - new) <= 1 for old, new in zip(previous, groups, strict=True))
+    counts = Counter(name for holders in groups for name in holders)
+    assert max(counts.values()) <= 5
+    # Any two roots commit, so two of each lineage's must have no more than an even share of the groups.
+    mean_count = counts.total() / len(hospitals)
+    assert all(sum(counts[name] <= mean_count for name in holders) >= 2 for holders in groups)
 
 
-def test_a_cohort_that_turns_out_large_moves_to_fast_holders():
+def test_a_cohort_that_is_larger_than_estimated_moves_to_fast_holders():
     fleet, placement = create_placement(400, encoding="lowrank")
     names = list(fleet.members)
     for _ in range(3):
         for lineage in range(64):
             for name in names[: 125 if lineage == 63 else 45]:
                 placement.rank_holders(name, lineage)
-        placement.start_round()
-    assert [fleet.members[name].uplink_mbps for name in placement.list_first_holders(63)] == [1000, 1000]
+        placement.rebalance_groups()
+    assert [fleet.members[name].uplink_mbps for name in placement.list_first_holders(63)] == [1000] * 3

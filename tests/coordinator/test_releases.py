@@ -1,12 +1,15 @@
-"""Daily checkpoints and named releases in the coordinator's state driver.machine."""
+"""Daily checkpoints and named releases in the coordinator's state machine."""
 
 import msgspec
 import pytest
 
-from peermoe.coordinator.core import releases
+from peermoe.blobs.plan import compute_plan_hash
+from peermoe.coordinator.core import promotions, releases
 from peermoe.errors import RefusalError
 from peermoe.ledger.state import LedgerState
+from peermoe.protocol.control import AdoptPromotion, Held, Merged, MergeResult
 from tests.coordinator.test_machine import Driver
+from tests.ledger.builders import create_digest
 
 DAY_S = 86_400
 
@@ -46,3 +49,44 @@ def test_a_name_keeps_its_model():
     for name in ("", "daily-2027-01-01", "a/b", "x" * 65, "v1\n"):
         with pytest.raises(RefusalError, match="expected up to 64 letters"):
             releases.create_release(context, name, 0.0)
+
+
+def test_third_root_is_a_source_of_a_released_package_while_its_holders_are_absent():
+    driver = Driver()
+    driver.save_contribution()
+    *roots, plan = driver.seal_lineage()
+    result = MergeResult(*map(create_digest, "wsr"), package_digest=create_digest("package"), package_size=1)
+    reports = [Held(plan.create_pin(digest)) for digest in result.list_digests()]
+    for root in roots:
+        driver.send_messages(root, *reports, Merged(compute_plan_hash(plan), result))
+    releases.create_release(driver.machine._context, "v1", 0.0)
+    for holder in driver.view.state.get_head(0).holders:
+        driver.set_liveness(holder, False)
+    assert [peer.name for peer in driver.view.describe_release("v1", "a").holders[0]] == roots[2:]
+
+
+def test_a_promoted_checkpoint_does_not_expire():
+    driver = Driver()
+    context, names = driver.machine._context, driver.view.state.releases.by_name
+    releases.rotate_checkpoints(context, 0, 1)
+    promotions.promote_release(context, "daily-1970-01-01", [min(context.fleet.members)])
+    for day in range(1, 5):
+        releases.rotate_checkpoints(context, day * DAY_S, 1)
+    assert list(names) == ["daily-1970-01-01", "daily-1970-01-04", "daily-1970-01-05"]
+    promotions.promote_release(context, "daily-1970-01-04", [])
+    releases.rotate_checkpoints(context, 5 * DAY_S, 0)
+    assert list(names) == ["daily-1970-01-04"]
+
+
+def test_a_clinic_adopts_only_its_current_promotion_and_only_with_one_model():
+    driver = Driver()
+    context, state = driver.machine._context, driver.view.state
+    clinic = min(context.fleet.members)
+    releases.create_release(context, "v1", 0.0)
+    for _ in range(2):
+        promotions.promote_release(context, "v1", [])
+    version = state.sequence
+    for number, digest in [(version - 1, "outdated"), (version, "first"), (version, "second")]:
+        promotions.adopt_promotion(context, clinic, AdoptPromotion(number, digest))
+    assert (state.promotions.adoptions[clinic].model_digest, state.sequence) == ("first", version + 1)
+    assert msgspec.msgpack.decode(msgspec.msgpack.encode(state), type=LedgerState) == state

@@ -1,10 +1,16 @@
 """What repair costs while it cannot succeed, and while holders pause again and again."""
 
+import pytest
+
+from peermoe.blobs.store import Pin
 from peermoe.coordinator.core import events
+from peermoe.coordinator.core.attempts import AttemptRegistry
 from peermoe.coordinator.core.releases import create_release
 from peermoe.ledger.records import ReleaseHoldersChanged
+from peermoe.ledger.releases import ReleasedVersion
 from peermoe.protocol import control
 from tests.coordinator.test_machine import Driver
+from tests.ledger.builders import create_digest
 
 
 def advance_time(driver, duration_s):
@@ -45,3 +51,68 @@ def test_only_the_first_pause_of_a_holder_of_a_release_costs_a_record():
     (record,) = driver.list_records(ReleaseHoldersChanged)
     assert set(record.holders) == {*roots, spare}
     assert driver.view.list_under_replicated() == []
+
+
+def create_driver_with_releases(version_count):
+    """Clinics b and c hold every released version of expert 1."""
+    driver = Driver()
+    versions = driver.view.state.releases.versions.setdefault(1, {})
+    for number in range(1, version_count + 1):
+        digest = create_digest(("released", number))
+        versions[digest] = ReleasedVersion(number, digest, ("b", "c"))
+        for holder in "bc":
+            driver.send_messages(holder, control.Held(Pin(1, 0, digest, lineage=1)))
+    return driver
+
+
+def test_copies_are_paced_while_a_holder_is_silent_but_not_once_it_has_lost_its_disk():
+    driver = create_driver_with_releases(200)
+    driver.set_liveness("b", False)
+    advance_time(driver, 25)
+    assert 10 <= len(driver.list_messages(control.Replicate)) <= 30
+    assert len(driver.view.list_under_replicated()) == 200
+    driver.connect_clinic("b")
+    advance_time(driver, 1)
+    assert len({request.pins[0] for _, request in driver.list_messages(control.Replicate)}) == 200
+
+
+def test_a_surplus_copy_is_discarded_and_its_late_report_does_not_count():
+    driver = create_driver_with_releases(1)
+    driver.set_liveness("b", False)
+    advance_time(driver, 10)
+    ((_, request),) = driver.list_messages(control.Replicate)
+    driver.send_messages("d", report := control.Held(request.pins[0]))
+    advance_time(driver, 40)
+    assert not driver.list_messages(control.Discard)
+    driver.set_liveness("b", True)
+    advance_time(driver, 31)
+    assert driver.list_records(ReleaseHoldersChanged)[-1].holders == ("c", "d")
+    assert driver.list_messages(control.Discard) == [("b", control.Discard(request.pins))]
+
+    holdings = driver.machine._context.holdings
+    driver.send_messages("b", report, control.Discarded(request.pins))
+    assert holdings.find_digest_holders(1, report.pin.digest) == {"c", "d"}
+    driver.send_messages("b", report)
+    assert holdings.find_digest_holders(1, report.pin.digest) == {"b", "c", "d"}
+
+
+@pytest.mark.parametrize("is_revoked", [False, True], ids=["empty-disk", "revoked"])
+@pytest.mark.parametrize("is_expert_busy", [False, True])
+def test_a_silent_third_holder_leaves_the_record_once_its_copy_is_lost(
+    is_revoked, is_expert_busy, monkeypatch
+):
+    if is_expert_busy:
+        monkeypatch.setattr(AttemptRegistry, "list_experts", lambda self: set(self._context.state.versions))
+    driver = create_driver_with_releases(1)
+    driver.set_liveness("b", False)
+    advance_time(driver, 10)
+    ((_, request),) = driver.list_messages(control.Replicate)
+    driver.send_messages("d", control.Held(request.pins[0]))
+    advance_time(driver, 2)
+    assert driver.list_records(ReleaseHoldersChanged)[-1].holders == ("c", "d", "b")
+    if is_revoked:
+        driver.send_event(events.RevocationRequested("b", False))
+    else:
+        driver.connect_clinic("b")
+    advance_time(driver, 2)
+    assert driver.list_records(ReleaseHoldersChanged)[-1].holders == ("c", "d")

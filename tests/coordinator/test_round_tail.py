@@ -3,6 +3,8 @@
 import pytest
 
 from peermoe.config import RoundConfig
+from peermoe.coordinator.core.fleet import Member
+from peermoe.coordinator.core.stragglers import StragglerTimer, list_overdue_members, update_speeds
 from peermoe.protocol import control
 from tests.coordinator.test_machine import Driver
 from tests.ledger.builders import CLINICS, create_digest
@@ -47,26 +49,72 @@ class RoundDriver(Driver):
         return next((merge.plan for _, merge in self.list_messages(control.Merge)), None)
 
 
-def test_last_clinics_get_three_times_the_time_of_the_others():
-    driver = RoundDriver()
+@pytest.mark.parametrize("interval_s", [0.0, 3600.0])
+def test_last_clinics_get_twice_the_time_of_the_others_at_any_interval(interval_s):
+    driver = RoundDriver(interval_s)
     driver.advance_to(3.0)
     driver.save_contributions(AUTHORS[:-1])
-    driver.advance_to(8.9)
+    driver.advance_to(5.9)
     assert driver.find_plan() is None
-    driver.advance_to(9.1)
+    driver.advance_to(6.1)
     assert len(driver.find_plan().root.list_terms()) == len(AUTHORS) - 1
 
 
-def test_slow_clinics_are_awaited_while_they_are_many_or_the_next_round_is_not_due():
-    many_slow, not_due = RoundDriver(), RoundDriver(interval_s=20.0)
-    many_slow.save_contributions(AUTHORS[:-3])
-    not_due.save_contributions(AUTHORS[:-1])
-    for driver in (many_slow, not_due):
-        driver.advance_to(15.0)
-        assert driver.find_plan() is None
+@pytest.mark.parametrize("interval_s", [0.0, 3600.0])
+def test_many_slow_clinics_are_awaited_until_a_deadline_that_ignores_the_interval(interval_s):
+    driver = RoundDriver(interval_s)
+    driver.save_contributions(AUTHORS[:-3])
+    driver.advance_to(29.0)
+    assert driver.find_plan() is None
+    driver.advance_to(45.0)
+    assert driver.find_plan()
 
 
-def test_merge_leaves_room_for_an_absent_contributor():
+def test_default_deadline_waits_for_a_model_that_trains_slowly_everywhere():
+    driver = RoundDriver(3600.0)
+    driver.save_contributions(AUTHORS[:2])
+    driver.advance_to(200.0)
+    driver.save_contributions(AUTHORS[2:])
+    assert len(driver.find_plan().root.list_terms()) == len(AUTHORS)
+
+
+@pytest.mark.parametrize(("author_count", "is_sealed"), [(100, False), (400, True)])
+def test_only_a_large_fleet_seals_without_a_clinic_that_has_just_returned(author_count, is_sealed):
+    driver = Driver(RoundConfig(minimum_clinics=len(CLINICS) + author_count))
+    authors = [f"author-{index}" for index in range(author_count)]
+    for name in authors:
+        driver.now = 10.0 * (name == authors[-1])
+        driver.connect_clinic(name, is_inbound=False)
+    for name in (*CLINICS, *authors):
+        driver.send_messages(name, control.Intent(1, {} if name in CLINICS else {0: 10}, [], None))
+    for name in authors[:-1]:
+        pin = RoundDriver.declare_contribution(driver, name)
+        for holder in "bc":
+            driver.send_messages(holder, control.Held(pin, 1.0))
+    assert bool(driver.list_messages(control.Merge)) == is_sealed
+
+
+def test_large_fleet_waits_in_proportion_to_its_stragglers():
+    timer = StragglerTimer(0.0)
+    assert not timer.has_expired(1.0, 1000, 10)
+    assert timer.delays_too_many(1.4, 2)
+    assert not timer.delays_too_many(2.0, 10)
+    assert not timer.has_expired(1.3, 1008, 2)
+    assert not timer.delays_too_many(1.4, 2)
+
+
+def test_clinic_that_is_slow_whenever_it_has_roles_gets_them_with_exponential_backoff():
+    members = [Member(name) for name in AUTHORS]
+    rounds_with_roles = []
+    for round_number in range(1, 70):
+        rounds_with_roles += [] if members[0].is_slow else [round_number]
+        trained_s = dict.fromkeys(members, 0.5) | {members[0]: 0.5 if members[0].is_slow else 5.0}
+        update_speeds(round_number, trained_s, [], 6.0)
+    assert rounds_with_roles == [1, 4, 9, 18, 35, 68]
+    assert not any(member.is_slow for member in members[1:])
+
+
+def test_merge_reserves_weight_for_an_absent_contributor():
     complete, partial = RoundDriver(), RoundDriver()
     complete.save_contributions(AUTHORS)
     for name in AUTHORS[5:]:
@@ -108,3 +156,21 @@ def test_pause_of_the_coordinator_does_not_use_up_the_deadline():
     driver.now = 1000.0
     driver.advance_to(1001.0)
     assert driver.find_plan() is None
+
+
+@pytest.mark.parametrize(("late_count", "overdue_count"), [(0, 0), (2, 2), (3, 0)])
+def test_clinics_that_serve_late_are_overdue_only_if_they_are_few(late_count, overdue_count):
+    served_s = {Member(name): 5.0 if index < late_count else 2.0 for index, name in enumerate(AUTHORS)}
+    assert list_overdue_members(served_s, 1.5) == list(served_s)[:overdue_count]
+    assert list_overdue_members(served_s, 4.5) == []
+
+
+@pytest.mark.parametrize("has_trained", [False, True])
+def test_clinic_that_missed_a_timer_gets_a_grace_period_only_for_its_upload(has_trained):
+    driver = RoundDriver()
+    driver.machine.view._context.fleet.members[LAST].missed_round_count = 1
+    driver.advance_to(1.0)
+    if has_trained:
+        driver.declare_contribution(LAST)
+    driver.save_contributions(AUTHORS[:-1])
+    assert (driver.find_plan() is None) == has_trained

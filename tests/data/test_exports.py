@@ -4,9 +4,9 @@ import pytest
 
 from peermoe.config import NoteFormat
 from peermoe.data.exports import (
+    DEBOUNCE_SECONDS,
     RETRY_SECONDS,
-    SETTLE_SECONDS,
-    UNTERMINATED_SETTLE_SECONDS,
+    UNTERMINATED_DEBOUNCE_SECONDS,
     ExportDirectory,
     check_exports,
 )
@@ -69,28 +69,28 @@ def test_empty_directory_gives_one_empty_snapshot(harness):
 def test_growing_file_waits_until_it_is_unchanged(running, clock_offset):
     for row_count in (1, 2, 3):
         running.write_file("week2.csv", "b,2\n" * row_count, clock_offset=clock_offset)
-        assert running.poll_after(SETTLE_SECONDS / 2) is None
-    assert running.poll_after(SETTLE_SECONDS).train.texts == ["a", "b", "b", "b"]
+        assert running.poll_after(DEBOUNCE_SECONDS / 2) is None
+    assert running.poll_after(DEBOUNCE_SECONDS).train.texts == ["a", "b", "b", "b"]
     assert running.poll_after(100) is None
 
 
 def test_file_cut_in_a_row_waits_for_the_rest(running):
     running.write_file("week2.csv", "2,no che", header="label,text\n")
-    assert running.poll_after(UNTERMINATED_SETTLE_SECONDS - 1) is None
+    assert running.poll_after(UNTERMINATED_DEBOUNCE_SECONDS - 1) is None
     running.write_file("week2.csv", "2,no chest pain\n", header="label,text\n")
-    assert running.poll_after(SETTLE_SECONDS).train.texts == ["a", "no chest pain"]
+    assert running.poll_after(DEBOUNCE_SECONDS).train.texts == ["a", "no chest pain"]
 
 
 def test_file_without_final_line_break_is_read_after_the_longer_delay(running):
     running.write_file("week2.csv", "b,2")
-    assert running.poll_after(SETTLE_SECONDS) is None
-    assert running.poll_after(UNTERMINATED_SETTLE_SECONDS).train.texts == ["a", "b"]
+    assert running.poll_after(DEBOUNCE_SECONDS) is None
+    assert running.poll_after(UNTERMINATED_DEBOUNCE_SECONDS).train.texts == ["a", "b"]
 
 
 def test_failed_file_keeps_its_last_valid_content_and_is_reported_once(running):
     running.write_file("train.csv", "a,9\nb,9\n")
     running.write_file("week2.csv", "c,3\n")
-    snapshot = running.poll_after(SETTLE_SECONDS)
+    snapshot = running.poll_after(DEBOUNCE_SECONDS)
     assert snapshot.train.texts == ["a", "c"]
     assert snapshot.errors == [
         f"{running.directory}/train.csv, row 2: unknown label '9'; expected one of: 1, 2, 3 "
@@ -98,7 +98,7 @@ def test_failed_file_keeps_its_last_valid_content_and_is_reported_once(running):
     ]
     assert running.poll_after(RETRY_SECONDS) is None
     running.write_file("train.csv", "a,1\nb,2\n")
-    snapshot = running.poll_after(SETTLE_SECONDS)
+    snapshot = running.poll_after(DEBOUNCE_SECONDS)
     assert (snapshot.train.texts, snapshot.errors) == (["a", "b", "c"], [])
 
 

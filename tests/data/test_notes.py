@@ -144,6 +144,12 @@ def test_label_set_may_include_words_and_missing_value_markers(read_content):
     assert notes == Notes(["a", "b"], [1, 0], 0)
 
 
+def test_a_column_in_an_unknown_unit_is_reported_by_name(read_content):
+    content = "text,temperature,sbp,label\n" + "cough,375,120,3\n" * 9 + "cough,381,1200,3\n"
+    (problem,) = read_content(content, text_columns=("text", "temperature", "sbp")).problems
+    assert "column 'temperature': 10 of 10 values are not used (implausible_value)" in problem
+
+
 def test_wide_triage_table(read_content):
     content = (
         "subject_id,temperature,heartrate,pain,acuity,chiefcomplaint\n"
@@ -152,7 +158,9 @@ def test_wide_triage_table(read_content):
         "3,97.1000,,0,4.0000,Wound eval\n"
     )
     notes = read_content(content, text_columns=("Chief Complaint", "heartrate"), label_column="acuity")
-    assert notes == Notes(["Cough, Fever heartrate 112.0000", "Wound eval"], [1, 3], 1)
+    values = [(record.text, record.cells[0].value) for record in notes.texts]
+    assert values == [("Cough, Fever", 112), ("Wound eval", None)]
+    assert (notes.label_indices, notes.skipped_row_count) == ([1, 3], 1)
 
 
 @pytest.mark.parametrize(

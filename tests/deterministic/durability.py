@@ -9,7 +9,7 @@ from peermoe.errors import RefusalError
 from peermoe.ledger import records
 from peermoe.model.mean_aggregator import MeanAggregator
 from peermoe.model.protocol import SHARED
-from tests.deterministic.oracle import get_pin
+from tests.deterministic.oracle import get_blob_digest, get_pin
 
 
 def _list_retained(schedule):
@@ -28,6 +28,13 @@ def _list_retained(schedule):
                 merge_count += bool(version.contributions) or lineage == SHARED
     released = (head for heads, _ in schedule.observer.releases.values() for head in heads.values())
     return [*retained, *filter(None, released)]
+
+
+def _list_digests(schedule, version):
+    """Return the blobs that a merge on `version` and its deferred remainders need."""
+    remainders = schedule.oracle.list_deferred_remainders(version)
+    digests = [get_blob_digest(version), version.remainder_digest]
+    return [*filter(None, digests), *(digest for remainder in remainders for digest in remainder.digests)]
 
 
 class ReleaseModel:
@@ -55,9 +62,11 @@ class ReleaseModel:
 def check_releases_held(schedule):
     held = {pin.digest for node in schedule.clinics.values() for pin in node.pins}
     for name, (heads, _) in schedule.observer.releases.items():
-        assert all(head.digest in held for head in heads.values()), (
+        assert all(held.issuperset(_list_digests(schedule, head)) for head in heads.values()), (
             f"P1: a version of {name} has no copy left"
         )
+    for chain in filter(None, schedule.oracle.chains.values()):
+        assert held.issuperset(_list_digests(schedule, chain[-1])), f"P1: a remainder of {chain[-1]} is lost"
 
 
 def control_releases(schedule):
@@ -99,7 +108,7 @@ def _list_deficits(schedule, nodes):
     } | {
         f"version {version.version} of expert {version.expert}"
         for version in _list_retained(schedule)
-        if sum(version.digest in held for held in digests) < 2
+        if any(sum(digest in held for held in digests) < 2 for digest in _list_digests(schedule, version))
     }
 
 
@@ -125,13 +134,15 @@ def read_replica_count(schedule):
         limit: _list_deficits(schedule, [node for node in resume_times if resume_times[node] <= limit])
         for limit in {world.now, *(time for time in resume_times.values() if time > world.now)}
     }
+    earlier_records = list(oracle.records.values())
 
     async def check_count():
         with contextlib.suppress(RefusalError):
             epoch = coordinator.service.get_core().view.state.epoch
             subjects = await coordinator.service.list_under_replicated()
-            # A superseded coordinator cannot know of later records.
-            if subjects or _has_later_epoch(oracle, epoch):
+            assert not _has_later_epoch(earlier_records, epoch), "a replaced coordinator reports its count"
+            # A coordinator that is superseded during the read cannot know of later records.
+            if subjects or _has_later_epoch(oracle.records.values(), epoch):
                 return
             oracle.counts["zero_replica_counts"] += 1
             limit = max(limit for limit in deficits_by_resume_time if limit <= world.now)
@@ -145,10 +156,8 @@ def read_replica_count(schedule):
     return f"after {fault} at {holder.name}"
 
 
-def _has_later_epoch(oracle, epoch):
-    return any(
-        isinstance(item, records.EpochStarted) and item.epoch > epoch for item in oracle.records.values()
-    )
+def _has_later_epoch(ledger_records, epoch):
+    return any(isinstance(item, records.EpochStarted) and item.epoch > epoch for item in ledger_records)
 
 
 class StatefulAggregator(MeanAggregator):
@@ -168,5 +177,5 @@ def check_rollbacks(schedule, new_records, earlier_ids):
     if rollbacks := [record for record in new_records if isinstance(record, records.VersionRolledBack)]:
         if not any(isinstance(record, records.VersionCommitted) for record in new_records):
             _check_restored_release(schedule, rollbacks[-1].release)
-        survivors = earlier_ids & schedule.oracle.pending.keys()
-        assert not survivors, f"{sorted(survivors)} are still unmerged after a rollback"
+        unretired_ids = earlier_ids & schedule.oracle.pending.keys()
+        assert not unretired_ids, f"{sorted(unretired_ids)} are still unmerged after a rollback"

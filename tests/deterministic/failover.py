@@ -20,7 +20,7 @@ def _settle_network(schedule):
     """Return the active coordinator and the standby, once every node is connected to both."""
     world = schedule.world
     world.slow_share, deadline = 0.0, world.now + 60
-    schedule.start_rival()
+    schedule.start_other_coordinator()
     while True:
         schedule.advance_time(schedule.random.uniform(0.5, 1.5))
         active = find_active(schedule)
@@ -52,7 +52,7 @@ def fail_active_coordinator(schedule):
     )
     schedule.advance_time(3 * MAX_TAKEOVER_S)
     assert schedule.oracle.counts["epoch_started"] == epoch_count + 1, "the takeover flaps"
-    # After a power loss, witnesses take longer to give up their old connections.
+    # After a power loss, witnesses take longer to close their old connections.
     assert fault == "power loss" or active.service.ledger.find_leader() == f"{standby.name}:1"
     return f"{fault} of {active.name}"
 

@@ -193,7 +193,7 @@ class LedgerSchedule:
             coordinator.append_record(record, self.random.random() < self.snapshot_share)
 
     def start_coordinator(self, _, predecessor):
-        """The predecessor crashes or goes on as a rival. The new disk is its own, an old one or empty."""
+        """The predecessor crashes or keeps running. The new disk is its own, an old one or empty."""
         self.counts["coordinators"] += 1
         old_tail = self.read_tail(self.random.randint(1, len(self.acknowledged)))
         tails = [self.acknowledged[:1], old_tail, predecessor.local_tail if predecessor else old_tail]
@@ -276,7 +276,7 @@ class LedgerSchedule:
                 pass
 
     def run_to_completion(self, coordinator):
-        """The witnesses answer in a fixed order, so no liveness is owed to chance."""
+        """The witnesses answer in a fixed order, so liveness does not depend on the seed."""
         order, call_count = self.random.sample(self.names, len(self.names)), 0
         while names := [name for name in order if coordinator.start_call(name)]:
             for name in names:

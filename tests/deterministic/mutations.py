@@ -22,6 +22,7 @@ class Mutation(NamedTuple):
     wrapper: Callable
     # The faults that expose it soonest, repeated to raise their weight; by default each seed draws its own.
     fault_names: tuple[str, ...] = ()
+    variant: str = "dense"
 
 
 def _lower_promise_quorum(original, recovery, *arguments):
@@ -51,12 +52,13 @@ def _vote_while_empty(original, witness, request):
 
 def _skip_parent_check(original, tracker, clinic, message):
     """Commit a merge that a rollback has overtaken. That takes bypassing the ledger's own checks too."""
-    attempt = tracker._attempts.get(message.plan_hash)
-    head = attempt and tracker._state.get_head(attempt.plan.lineage)
-    if head and head.number != attempt.plan.parent_version:
-        attempt.plan, attempt.terms = replace(attempt.plan, parent_version=head.number), []
+    attempt = tracker._registry.find_attempt(clinic, message.plan_hash)
+    merge = attempt and tracker._find_merge(attempt)
+    head = merge and tracker._state.get_head(merge.plan.lineage)
+    if head and head.number != merge.plan.parent_version:
+        merge.plan, attempt.terms = replace(merge.plan, parent_version=head.number), []
         head.digest = message.result.digest
-        tracker._commit_merge(message.plan_hash, message.result, list(attempt.roots)[:2])
+        tracker._commit_merge(merge, message.result, list(attempt.roots)[:2])
     original(tracker, clinic, message)
 
 
@@ -109,7 +111,29 @@ def _ignore_releases(original, holdings, expert):
         return original(holdings, expert)
 
 
+def _count_lead_twice(original, index, record, parent, merged, round_number):
+    remainder_ids = original(index, record, parent, merged, round_number)
+    if inputs := index.find_inputs(record.version):
+        inputs.added_digests += [index.by_id[key].lead_digest for key in record.added_remainder_ids]
+    return remainder_ids
+
+
+def _keep_added_remainders(original, index, record, parent, merged, round_number):
+    return *record.added_remainder_ids, *original(index, record, parent, merged, round_number)
+
+
+def _release_merged_pins(original, holdings, pin):
+    with mock.patch.object(holdings._state, "remainders", {} if pin.clinic else holdings._state.remainders):
+        return original(holdings, pin)
+
+
+def _forget_remainder_ids(original, outbox, record):
+    is_rollback = isinstance(record, VersionRolledBack)
+    return original(outbox, replace(record, remainder_ids=()) if is_rollback else record)
+
+
 _WITNESS_LINK = "peermoe.clinic.witness_link.WitnessLink"
+_APPLY_MERGE = "peermoe.ledger.remainders.RemainderIndex.apply_merge"
 _CORE = "peermoe.coordinator.core"
 MUTATIONS = {
     "majority-promise": Mutation(
@@ -130,18 +154,18 @@ MUTATIONS = {
     ),
     "no-redial-limit": Mutation(
         "system",
-        "peermoe.clinic.dial_debt.DialDebt.compute_delay",
+        "peermoe.protocol.reconnects.ReconnectRateLimiter.compute_delay",
         lambda *_: 0,
         ("loop_coordinator_crashes",),
     ),
     "restart-renews-allowance": Mutation(
         "system",
-        "peermoe.coordinator.allowance.Allowance.__init__",
+        "peermoe.coordinator.byte_bucket.ByteBucket.__init__",
         lambda original, *arguments: original(*arguments[:4]),
         ("loop_coordinator_crashes",),
     ),
     "lease-never-lapses": Mutation(
-        "system", f"{_WITNESS_LINK}._lapse_lease", lambda _, link: None, ("fail_active_coordinator",)
+        "system", f"{_WITNESS_LINK}._expire_lease", lambda _, link: None, ("fail_active_coordinator",)
     ),
     "no-lease": Mutation(
         "system",
@@ -210,8 +234,26 @@ MUTATIONS = {
     ),
     "no-step-remainder": Mutation(
         "system",
-        "peermoe.clinic.merge_root.encode_step",
-        lambda original, codec, total, _, version: original(codec, total, None, version),
+        "peermoe.clinic.merge_root.compute_version",
+        lambda original, *arguments: original(*arguments[:5], [], *arguments[6:]),
+    ),
+    "no-added-remainders": Mutation(
+        "system",
+        "peermoe.clinic.merge_root.compute_deferred_remainder",
+        lambda original, *arguments: original(*arguments[:4], [], *arguments[5:]),
+        variant="lowrank",
+    ),
+    "lead-counted-twice": Mutation("system", _APPLY_MERGE, _count_lead_twice, variant="lowrank"),
+    "remainder-added-twice": Mutation("system", _APPLY_MERGE, _keep_added_remainders, variant="lowrank"),
+    "inputs-released-early": Mutation(
+        "system", f"{_CORE}.holdings.Holdings._is_obsolete", _release_merged_pins, variant="lowrank"
+    ),
+    "rollback-forgets-remainders": Mutation(
+        "system",
+        f"{_CORE}.outbox.Outbox.append_record",
+        _forget_remainder_ids,
+        ("roll_back_model",),
+        "lowrank",
     ),
 }
 # The seeds that last exposed the mutations with the longest searches, which try them first. A change to the

@@ -1,15 +1,18 @@
 """The machines of a simulated network. Each keeps a disk, and runs one real node process at a time."""
 
+import shutil
 from pathlib import Path
 
 from peermoe.clinic.node import ClinicNode
 from peermoe.config import ApiConfig, ClinicConfig, CoordinatorConfig, Credentials, LinkConfig
 from peermoe.coordinator.service import CoordinatorService
 from peermoe.ledger.witness import Promise, Witness
+from peermoe.model.layout import ModelLayout
 from peermoe.runtime.tasks import TaskOwner
 from tests.deterministic.durability import StatefulAggregator
 from tests.deterministic.observer import ObservedClinicNode
 from tests.deterministic.runtime import Process
+from tests.deterministic.server_bytes import ROUND_INTERVAL_S
 from tests.deterministic.substitutes import Disk, SimulatedEnvironment
 
 COORDINATOR_NAMES = ("primary", "standby")
@@ -26,6 +29,13 @@ def _create_common_fields(role, name, directory):
         "credentials": _create_credentials(role, name),
         "api": ApiConfig(port=1, token_file=Path()),
     }
+
+
+class _ObservedProcess(Process):
+    def run_ready(self):
+        super().run_ready()
+        if self.is_alive:
+            self.on_step()
 
 
 class Node:
@@ -57,12 +67,16 @@ class Node:
         return images
 
     def start_process(self, images, downtime_s=0.0):
-        self.process = Process(self._world, self.name)
+        self.process = _ObservedProcess(self._world, self.name)
+        self.process.on_step = self._handle_step
         self.process.disk = Disk(images)
         self.process.pause(downtime_s)
         self.tasks = self.process.run_function(TaskOwner)
         self.tasks.stopped.add_done_callback(self._handle_stop)
         self.service = self.process.run_function(self._create_service)
+
+    def _handle_step(self):
+        """Called whenever the process has nothing left to run at the current time."""
 
     def _handle_stop(self, stopped):
         if not stopped.cancelled():
@@ -93,22 +107,41 @@ class Coordinator(Node):
 
 class Clinic(Node):
     def __init__(self, world, name, directory, genesis, is_inbound, witness):
+        # Blobs above the inline size are real files.
+        self._blob_directory = directory / name / "blobs"
+        self._blob_directory.mkdir(parents=True)
+        expert_mb = ModelLayout(genesis.model).expert.file_size / 1e6
         config = ClinicConfig(
-            **_create_common_fields("clinic", name, directory),
+            **_create_common_fields("clinic", name, directory / name),
             coordinator_addresses=[f"{coordinator}:1" for coordinator in COORDINATOR_NAMES],
+            round_interval_s=ROUND_INTERVAL_S,
             listen_address=f"{name}:1" if is_inbound else None,
             link=LinkConfig(uplink_mbps=world.random.choice((10, 100, 1000))),
             # Every expert in memory, one of them, or none.
-            expert_memory_mb=world.random.choice((1.0, 0.0005, 0.0001)),
+            expert_memory_mb=world.random.choice((3000, 1.4, 0.3)) * expert_mb,
             witness=witness and _create_credentials("witness", witness),
         )
         super().__init__(world, name, config, genesis)
         # True from a disk loss or a revocation until everything that the clinic held has two holders again.
         self.is_unrepaired = False
+        self.enrolled_at = 0.0
 
     @property
     def pins(self):
         return self.service.context.store.pins
+
+    def copy_disk(self):
+        return super().copy_disk() | {"blob_files": [path.name for path in self._blob_directory.iterdir()]}
+
+    def start_process(self, images, downtime_s=0.0):
+        shutil.rmtree(self._blob_directory)
+        self._blob_directory.mkdir()
+        for digest in images.get("blob_files", ()):
+            (self._blob_directory / digest).write_bytes(self.observer.get_blob(digest))
+        super().start_process(images, downtime_s)
+
+    def _handle_step(self):
+        self.observer.check_versions(self.name, self.service.model)
 
     def get_witness_reply(self):
         return Witness(self.process.disk.open_database("witness.sqlite")).handle_request(Promise(0, ""))
@@ -118,5 +151,5 @@ class Clinic(Node):
         return (
             ObservedClinicNode(self.observer, *arguments)
             if self.observer.checks_promises
-            else ClinicNode(*arguments)
+            else ClinicNode(*arguments, enrolled_at=self.enrolled_at)
         )

@@ -27,9 +27,25 @@ class Observer:
         self._oracle = schedule.oracle
         # round -> the ephemeral keys of the updates in its unmasked sum
         self._unmasked_sets = {}
+        # (clinic, expert) -> the model of its process, and the version that `check_versions` last saw there
+        self._read_versions = {}
 
     def record_blob(self, digest, content):
-        self._schedule.blobs[digest] = bytes(content)
+        """`content` is None if the blob is a file."""
+        if digest not in self._schedule.blobs:
+            paths = self._schedule.directory.glob(f"*/blobs/{digest}")
+            self._schedule.blobs[digest] = next(paths).read_bytes() if content is None else bytes(content)
+
+    def get_blob(self, digest):
+        return self._schedule.blobs[digest]
+
+    def check_versions(self, name, model):
+        """With `reads_every_version`, read each version as soon as the clinic offers it."""
+        for expert in model.experts if self._schedule.variant.reads_every_version else ():
+            if self._read_versions.get((name, expert)) != (current := (model, model.get_version(expert))):
+                self._read_versions[name, expert] = current
+                is_read = self._schedule.read_expert(name, model, expert) is not None
+                self._oracle.counts["immediate_reads"] += is_read
 
     def check_batch(self, batch):
         oracle, numbered_records = self._oracle, batch.decode_records()

@@ -5,13 +5,15 @@ It keeps its own model of the ledger, and uses none of LedgerState's rules.
 
 import math
 from collections import Counter
+from dataclasses import dataclass
 
 import numpy as np
 
 from peermoe.blobs.codec import get_encoding
-from peermoe.blobs.store import Pin
+from peermoe.blobs.package import PackageCodec
+from peermoe.blobs.store import Pin, compute_digest
+from peermoe.blobs.update_codec import UpdateCodec
 from peermoe.ledger import records
-from peermoe.model.layout import ModelLayout
 from peermoe.model.protocol import SHARED
 from peermoe.protocol import control
 
@@ -21,6 +23,34 @@ _WEIGHT_TOLERANCE = 2e-6
 
 def get_pin(saved):
     return Pin(saved.expert, saved.base_version, saved.digest, saved.clinic)
+
+
+def compute_merge_error(codec, blobs, parent_digests, child_digests, terms):
+    """Return parent + sum of coefficient x contribution - child.
+
+    A version is the digests of its weights and of remainders, and stands for their sum. `terms` are (digest,
+    coefficient). If each contribution has arrived exactly once, the result is the deferred remainder.
+    """
+
+    def decode_version(digest, *remainder_digests):
+        weights = codec.layout.view_vector(blobs[digest]).astype(np.float64)
+        return weights + sum(codec.decode_sum(blobs[digest]) for digest in filter(None, remainder_digests))
+
+    change = sum(coefficient * codec.decode_update(blobs[digest]) for digest, coefficient in terms)
+    return decode_version(*parent_digests) + change - decode_version(*child_digests)
+
+
+def get_blob_digest(version):
+    return version.package_digest or version.digest
+
+
+@dataclass
+class Remainder:
+    """A deferred one. Until it is saved, `digests` are its inputs, and `expected` is its value."""
+
+    digests: list
+    expected: np.ndarray | None = None
+    round: int = 0
 
 
 class Oracle:
@@ -36,7 +66,16 @@ class Oracle:
         self.assignments = {}
         self.round = 0
         self._genesis, self._nodes, self._blobs = genesis, nodes, blobs
-        self._encoding, self._layout = get_encoding(genesis.encoding), ModelLayout(genesis.model).expert
+        self._codec = UpdateCodec(genesis.model, genesis.encoding)
+        self._dense_size = get_encoding(genesis.encoding).get_size(self._codec.layout.element_count)
+        # (expert, version) -> the digest of what its ancestry has merged, but its weights do not contain yet
+        self._remainder_digests = {}
+        # (expert, version) -> id -> the deferred remainders that it lacks
+        self._deferred = {}
+        digests = genesis.initial_digests
+        self._packages = PackageCodec(
+            self._codec, digests, lambda expert: self._codec.layout.view_tensors(blobs[digests[expert]])
+        )
         self._digests = {(expert, 0): digest for expert, digest in genesis.initial_digests.items()}
         self._saved_ids = set()
         self._saved = set()
@@ -56,7 +95,15 @@ class Oracle:
         if not self.chains[lineage]:
             return 0, self._digests[lineage, 0], None
         head = self.chains[lineage][-1]
-        return head.version, head.digest, getattr(head, "remainder_digest", None)
+        return head.version, head.digest, self._remainder_digests[head.expert, head.version]
+
+    def list_deferred_remainders(self, version):
+        return list(self._deferred[version.expert, version.version].values())
+
+    def list_unsaved_remainders(self, max_round):
+        heads = (chain[-1] for chain in self.chains.values() if chain)
+        remainders = (item for head in heads for item in self.list_deferred_remainders(head))
+        return [item for item in remainders if item.expected is not None and item.round <= max_round]
 
     def list_missing_copies(self):
         """Return (clinic, subject, the sequence that named the holder) for each copy that does not exist."""
@@ -67,7 +114,9 @@ class Oracle:
             if get_pin(saved) not in self._nodes[name].pins
         ]
         for lineage, holders in self.head_holders.items():
-            digests = set(filter(None, self.get_head(lineage)[1:]))
+            digests = set(
+                filter(None, (get_blob_digest(self.chains[lineage][-1]), self.get_head(lineage)[2]))
+            )
             missing += [
                 (name, f"the head of lineage {lineage}", sequence)
                 for name, sequence in holders.items()
@@ -83,12 +132,12 @@ class Oracle:
         """P1: a holder of record has the blob, unless it was named before it returned with a lost disk."""
         for name, subject, sequence in self.list_missing_copies():
             node = self._nodes[name]
-            is_excused = (
+            is_exempt = (
                 node.is_unrepaired and (node.service.context.link.joined_sequence or math.inf) > sequence
             )
-            assert is_excused, f"P1: {name} does not hold {subject}, although record {sequence} says so"
+            assert is_exempt, f"P1: {name} does not hold {subject}, although record {sequence} says so"
 
-    def _name_holders(self, record):
+    def _record_holders(self, record):
         return dict.fromkeys(record.holders, len(self.records))
 
     def acknowledge_records(self, numbered_records):
@@ -143,14 +192,20 @@ class Oracle:
                 self._check_save(record)
             case records.VersionCommitted() | records.VersionRolledBack():
                 self._check_version(record)
+            case records.RemainderSaved():
+                self._check_remainder(record)
+            case records.RemainderLost():
+                raise AssertionError(f"P1: one failure lost a remainder in {record}")
+            case records.HoldersChanged() if record.contribution_id in self._saved_ids - self.pending.keys():
+                assert len(set(record.holders) - {record.contribution_id.split(":")[0]}) == 2
             case records.HoldersChanged() if record.contribution_id:
                 saved, _ = self.pending[record.contribution_id]
                 assert len(set(record.holders) - {saved.clinic}) == 2, f"P1: bad holders in {record}"
-                self.pending[record.contribution_id] = saved, self._name_holders(record)
+                self.pending[record.contribution_id] = saved, self._record_holders(record)
             case records.HoldersChanged():
                 assert not record.remainder_lost, f"P1: one failure lost a remainder in {record}"
                 if record.version and record.version == self.get_head(record.lineage)[0]:
-                    self.head_holders[record.lineage] = self._name_holders(record)
+                    self.head_holders[record.lineage] = self._record_holders(record)
             case records.LineageSplit():
                 self.chains[record.lineage] = list(self.chains[record.source])
                 self._digests.setdefault((record.lineage, 0), self._digests[record.expert, 0])
@@ -164,7 +219,7 @@ class Oracle:
                 self.revoked.add(record.name)
                 self._retired_ids.update(record.retired_contributions)
                 for identity in record.retired_contributions:
-                    assert self.pending.pop(identity)[0].clinic == record.name
+                    assert self._retire_contribution(identity).clinic == record.name
             case records.ContributionRefused():
                 self._delta_refusals[record.expert, record.base_digest, record.digest] = len(self.records)
             case records.RoundClosed():
@@ -190,7 +245,7 @@ class Oracle:
             self._check_delta(record)
         self._saved.add(key)
         self._saved_ids.add(record.contribution_id)
-        self.pending[record.contribution_id] = record, self._name_holders(record)
+        self.pending[record.contribution_id] = record, self._record_holders(record)
 
     def _check_delta(self, record):
         key = (record.expert, record.base_digest, record.digest)
@@ -215,31 +270,68 @@ class Oracle:
         assert record.parent_version == parent_version, f"P4: {record} does not extend {parent_version}"
         assert all(number < record.version for expert, number in self._digests if expert == record.expert)
         assert len(set(record.holders) - self.revoked) == 2, f"P1: bad holders in {record}"
+        # A version without contributions inherits its source's remainder, whatever its record says.
+        remainder_digest = parent_remainder
+        deferred = dict(self._deferred.get((record.expert, parent_version), {}))
+        if record.package_digest:
+            weights = self._packages.materialise_weights(record.expert, self._blobs[record.package_digest])
+            assert compute_digest(weights) == record.digest, f"P4: the package of {record} has other weights"
+            self._blobs[record.digest] = bytes(weights)
         if isinstance(record, records.VersionRolledBack):
             assert record.digest == self._digests[record.expert, record.restored_version]
+            remainder_digest = self._remainder_digests.get((record.expert, record.restored_version))
+            deferred = self._deferred.get((record.expert, record.restored_version), {})
             for identity in record.retired_contributions:
-                del self.pending[identity]
+                self._retire_contribution(identity)
         elif record.contributions:
-            expected = self._decode_version(parent_digest, parent_remainder)
-            for entry in record.contributions:
-                saved, _ = self.pending.pop(entry.contribution_id, (None, None))
-                assert saved and saved.lineage == record.lineage, f"P2: {entry} is not unmerged here"
-                expected += entry.coefficient * self._encoding.decode_blob(
-                    self._blobs[saved.digest], expected.size
-                )
-            error = np.abs(self._decode_version(record.digest, record.remainder_digest) - expected).max()
-            assert error < _WEIGHT_TOLERANCE, (
-                f"P4: {record} is {error} from its parent plus its contributions"
-            )
-            self.counts["merged_contributions"] += len(record.contributions)
+            self._check_merge(record, parent_digest, parent_remainder, deferred)
+            remainder_digest = record.remainder_digest
         elif record.expert != SHARED:
             assert record.digest == parent_digest, f"P4: the empty {record} changes the weights"
         self._digests[record.expert, record.version] = record.digest
+        self._remainder_digests[record.expert, record.version] = remainder_digest
+        self._deferred[record.expert, record.version] = deferred
         self.chains[record.lineage].append(record)
-        self.head_holders[record.lineage] = self._name_holders(record)
+        self.head_holders[record.lineage] = self._record_holders(record)
 
-    def _decode_version(self, digest, remainder_digest):
-        vector = self._layout.view_vector(self._blobs[digest]).astype(np.float64)
-        if remainder_digest:
-            vector += self._encoding.sum_encoding.decode_blob(self._blobs[remainder_digest], vector.size)
-        return vector
+    def _retire_contribution(self, identity):
+        assert identity in self.pending, f"P2: the retired {identity} is not unmerged here"
+        return self.pending.pop(identity)[0]
+
+    def _check_merge(self, record, parent_digest, parent_remainder, deferred):
+        """Turns the parent's `deferred` remainders into those of the new version."""
+        terms = []
+        for entry in record.contributions:
+            saved, _ = self.pending.pop(entry.contribution_id, (None, None))
+            assert saved and saved.lineage == record.lineage, f"P2: {entry} is not unmerged here"
+            terms.append((saved.digest, entry.coefficient))
+            self.counts["factored_contributions"] += len(self._blobs[saved.digest]) < self._dense_size / 2
+        added = []
+        for remainder_id in record.added_remainder_ids:
+            remainder = deferred.pop(remainder_id, None)
+            assert remainder and remainder.expected is None, f"P2: {record} may not add {remainder_id}"
+            added += remainder.digests
+        if record.defers_parent_remainder:
+            deferred[f"{record.version}-parent"] = Remainder([parent_remainder])
+        elif parent_remainder:
+            added.append(parent_remainder)
+        child_digests = record.digest, record.remainder_digest
+        error = compute_merge_error(self._codec, self._blobs, (parent_digest, *added), child_digests, terms)
+        if record.defers_remainder:
+            parents = map(get_blob_digest, self.chains[record.lineage][-1:])
+            inputs = [*parents, *added, *dict(terms), get_blob_digest(record), record.remainder_digest]
+            deferred[str(record.version)] = Remainder(inputs, error, record.round)
+        else:
+            peak = np.abs(error).max()
+            assert peak < _WEIGHT_TOLERANCE, f"P4: {record} is {peak} from its parent plus its contributions"
+        self.counts["added_remainders"] += len(record.added_remainder_ids)
+        self.counts["merged_contributions"] += len(terms)
+        self.counts["factored_steps"] += 0 < record.step_size < self._dense_size / 2
+
+    def _check_remainder(self, record):
+        remainder = self._deferred[record.expert, record.version][str(record.version)]
+        assert len(set(record.holders) - self.revoked) == 2, f"P1: bad holders in {record}"
+        remainder.digests = [record.lead_digest, record.tail_digest]
+        value = sum(self._codec.decode_sum(self._blobs[digest]) for digest in remainder.digests)
+        error, remainder.expected = np.abs(value - remainder.expected).max(), None
+        assert error < _WEIGHT_TOLERANCE, f"P2: {record} is {error} from what its merge has left out"

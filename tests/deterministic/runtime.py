@@ -5,7 +5,7 @@ import heapq
 import itertools
 import math
 import random
-from collections import deque
+from collections import defaultdict, deque
 
 _serial_numbers = itertools.count()
 # IP-level bytes of SYN and RST; of one side's handshake; and of a frame's headers and its ACK.
@@ -35,6 +35,10 @@ class World:
         self.now = 0.0
         # The share of network and disk operations that take about a hundred times as long.
         self.slow_share = 0.0
+        # node -> its part of the one-way latency of its connections
+        self.latencies_s = defaultdict(float)
+        # (node, name of a worker) -> the time that each of its jobs takes in addition
+        self.job_times_s = defaultdict(float)
         # (host, port) -> process
         self.listeners = {}
         # (sending node, receiving node) -> when the partition between them heals
@@ -70,14 +74,21 @@ class World:
         self.now = deadline
 
 
+def _resume_process():
+    """Its event makes the world run the callbacks that queued up during a pause."""
+
+
 class Process(asyncio.AbstractEventLoop):
     def __init__(self, world, node):
         self.world = world
         self.node = node
         self.is_alive = True
         self.paused_until = 0.0
+        # The CPU time of each callback.
+        self.callback_time_s = 0.0
         self.ready = deque()
         self.streams = {}
+        self.blocked_hosts = set()
         self.accept_stream = self.identity = None
         self._tasks = {}
 
@@ -86,6 +97,9 @@ class Process(asyncio.AbstractEventLoop):
         while self.ready:
             if not (handle := self.ready.popleft()).cancelled():
                 handle._run()
+                if self.callback_time_s and self.is_alive and handle._callback is not _resume_process:
+                    self.pause(self.callback_time_s)
+                    return
 
     def run_function(self, function, *arguments):
         """Call `function` inside this process now, from outside any process."""
@@ -98,10 +112,14 @@ class Process(asyncio.AbstractEventLoop):
 
     def pause(self, duration_s):
         self.paused_until = max(self.paused_until, self.world.now + duration_s)
-        self.call_at(self.paused_until, lambda: None)
+        self.call_at(self.paused_until, _resume_process)
 
     def kill(self, notice_s=0.0):
         """Peers see their connections close after `notice_s`, as after a power loss."""
+        if self.callback_time_s:
+            # A task cannot unwind if the callbacks of a finished future are dropped.
+            self.callback_time_s = 0.0
+            self.run_ready()
         self.is_alive = False
         for stream in list(self.streams):
             stream.reset(notice_s)
@@ -156,14 +174,17 @@ class Process(asyncio.AbstractEventLoop):
 
     async def connect_stream(self, stream, address):
         world = self.world
-        await asyncio.sleep(world.draw_delay(0.005))
+        round_trip_s = 2 * (world.latencies_s[self.node] + world.latencies_s[address[0]])
+        await asyncio.sleep(world.draw_delay(0.005) + round_trip_s)
         while (
             (server := world.listeners.get(address))
             and server.is_alive
             and address not in world.refused_addresses
         ):
             directions = [(self.node, server.node), (server.node, self.node)]
-            if all(world.blocked_until.get(direction, 0) <= world.now for direction in directions):
+            if self.node in server.blocked_hosts:
+                world.count_bytes((self.node, server.node), _REFUSAL_BYTES // 2)
+            elif all(world.blocked_until.get(direction, 0) <= world.now for direction in directions):
                 stream.peer = Stream(server, server.identity)
                 stream.peer.peer = stream
                 stream.deliver_event(server.accept_stream, stream.peer)
@@ -194,6 +215,7 @@ class Stream:
         world, receiver = self.process.world, self.peer.process
         self.process.streams[self] = receiver.streams[self.peer] = None
         sent_at = max(world.now, world.blocked_until.get((self.process.node, receiver.node), 0))
+        delay_s += world.latencies_s[self.process.node] + world.latencies_s[receiver.node]
         self._last_arrival = max(self._last_arrival, sent_at + delay_s + world.draw_delay(0.003))
         receiver.call_at(self._last_arrival, callback, *arguments)
 

@@ -62,6 +62,21 @@ def loop_clinic_crashes(schedule):
     return _loop_crashes(schedule, lambda: nodes)
 
 
+def loop_all_crashes(schedule):
+    """Both coordinators and the clinics without a witness lose their disks at every start."""
+    generator, world = schedule.random, schedule.world
+    uptime_s, ends_at = generator.choice((1.0, 2.0, 4.0)), world.now + 4 * ROUND_INTERVAL_S
+    wiped_nodes = [*schedule.coordinators, *(n for n in schedule.clinics.values() if not n.config.witness)]
+    while world.now < ends_at:
+        for node in schedule.list_nodes():
+            images = node.stop_process()
+            # Only a clinic's cached files are lost, because the loss of several blob stores could violate P1.
+            kept_images = {} if node in schedule.coordinators else images | {"cache": {}}
+            node.start_process(kept_images if node in wiped_nodes else images, 0.05)
+        world.run_until(world.now + uptime_s * generator.uniform(0.5, 1.5))
+    return f"every {uptime_s} s until {ends_at:.1f} s"
+
+
 def reset_peers_and_retry(schedule):
     """Restarted clinics' peers answer with resets, while clients keep reading and submitting."""
     schedule.advance_time(2)
@@ -90,5 +105,5 @@ async def _retry_reads(model, expert, ends_at):
 
 ACTIONS = {
     action.__name__: action
-    for action in (loop_coordinator_crashes, loop_clinic_crashes, reset_peers_and_retry)
+    for action in (loop_coordinator_crashes, loop_clinic_crashes, loop_all_crashes, reset_peers_and_retry)
 }

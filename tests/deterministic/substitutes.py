@@ -2,6 +2,7 @@
 
 import asyncio
 import sqlite3
+import ssl
 
 from peermoe.config import split_address
 from peermoe.environment import Environment
@@ -11,6 +12,9 @@ from peermoe.storage.database import prepare_database
 from peermoe.transport.tls import Identity
 from tests.deterministic.runtime import Stream
 
+# A ClientHello of 517 bytes, an alert, and ten segments' headers.
+_POSTPONEMENT_BYTES = 1060
+
 
 class _Cache:
     def __init__(self, files):
@@ -19,13 +23,15 @@ class _Cache:
     def list_names(self):
         return list(self.files)
 
-    def map_file(self, name):
+    def read_file(self, name):
         if name not in self.files:
             raise FileNotFoundError(name)
-        return memoryview(self.files[name])
+        return self.files[name]
 
     def write_file(self, name, content):
         self.files[name] = bytes(content)
+
+    overwrite_file = write_file
 
     def delete_file(self, name):
         self.files.pop(name, None)
@@ -74,17 +80,33 @@ class RandomMatcher:
 
 
 class _Worker(Worker):
-    def __init__(self, on_start):
+    def __init__(self, name, on_start):
+        self._name = name
         self._on_start = on_start
 
     async def run_function(self, function, *arguments, **keywords):
         """A crash during the first delay loses the write; during the second, only its acknowledgement."""
-        world = asyncio.get_running_loop().world
+        world = (process := asyncio.get_running_loop()).world
         self._on_start(function)
-        await asyncio.sleep(world.draw_delay(0.002))
+        await asyncio.sleep(world.draw_delay(0.002) + world.job_times_s[process.node, self._name])
         result = function(*arguments, **keywords)
         await asyncio.sleep(world.draw_delay(0.001))
         return result
+
+
+class _EarlyStream(Stream):
+    def deliver_event(self, callback, *arguments, **options):
+        server = self.peer.process
+        if callback is server.accept_stream and server.postpones_early():
+            self.peer = None
+            self.process.world.count_bytes((self.process.node, server.node), _POSTPONEMENT_BYTES)
+        else:
+            super().deliver_event(callback, *arguments, **options)
+
+    async def complete_handshake(self):
+        if self.peer is None:
+            raise ssl.SSLError("TLSV1_ALERT_ACCESS_DENIED")
+        return await super().complete_handshake()
 
 
 class _Network:
@@ -95,18 +117,22 @@ class _Network:
         role, name = credentials.certificate_file.parts
         return Identity(name, role, f"key-{name}")
 
-    async def connect_stream(self, address, credentials, source_host):
-        stream = Stream(self._process, self.load_identity(credentials))
+    async def connect_stream(self, address, credentials, source_host, is_early):
+        stream = (_EarlyStream if is_early else Stream)(self._process, self.load_identity(credentials))
         await self._process.connect_stream(stream, split_address(address))
         return stream
 
-    async def accept_streams(self, address, credentials, meter):
+    async def accept_streams(self, address, credentials, meter, postpones_early):
         """A restarted process exists at once, so that its disk can be read, but listens only once it runs."""
         process, accepted = self._process, asyncio.Queue()
         process.accept_stream, process.identity = accepted.put_nowait, self.load_identity(credentials)
+        process.postpones_early = postpones_early
         process.world.listeners[split_address(address)] = process
         while True:
-            yield await accepted.get()
+            yield (stream := await accepted.get()), stream.peer.process.node
+
+    def block_hosts(self, address, hosts):
+        self._process.blocked_hosts = hosts
 
 
 class SimulatedEnvironment(Environment):
@@ -120,7 +146,7 @@ class SimulatedEnvironment(Environment):
             if name == "blob-writer" and "write" in function.__name__:
                 self._observer.last_steps["put_blobs"] = self._process.node
 
-        return _Worker(record_step)
+        return _Worker(name, record_step)
 
     def open_database(self, path, schema, *, is_durable, check=None):
         database = self._process.disk.open_database(path.name)

@@ -7,6 +7,7 @@ import random
 import tempfile
 from collections import Counter
 from pathlib import Path
+from typing import NamedTuple
 
 import msgspec
 import numpy as np
@@ -32,7 +33,7 @@ FAULT_NAMES = (
     "crash_clinic",
     "crash_coordinator",
     "lose_disk",
-    "start_rival",
+    "start_other_coordinator",
     "reset_connections",
     "partition_nodes",
     "submit_contribution",
@@ -47,11 +48,29 @@ EXCLUSIVE_ACTIONS = server_bytes.ACTIONS | failover.ACTIONS
 # A message that a clinic receives, or the start of a write to its blob store.
 STEP_NAMES = (None, None, "put_blobs", "put_blobs", "Merge", "Merge", "Assignment", "Heads", "RoundClosing")
 # Virtual seconds in which the network must settle after the last fault. A refused node redials within 45 s.
-SETTLE_TIMEOUT_S = 120.0
+CONVERGENCE_TIMEOUT_S = 120.0
+
+
+class Variant(NamedTuple):
+    # The default encoding, with the smallest matrix that travels as factors. Otherwise an expert is a short
+    # vector in `int4` or `float32`.
+    is_low_rank: bool = False
+    # A read applies the pending steps, so only a variant without this covers steps that stay unapplied.
+    reads_every_version: bool = False
+
+
+VARIANTS = {
+    "dense": Variant(),
+    "dense-read": Variant(reads_every_version=True),
+    "lowrank": Variant(is_low_rank=True),
+    "lowrank-read": Variant(is_low_rank=True, reads_every_version=True),
+}
+_MATRIX_ROW_COUNT = 256
 
 
 class SystemSchedule:
-    def __init__(self, seed, directory, has_real_allowance=False, checks_promises=True):
+    def __init__(self, seed, directory, clinic_allowance_bytes=None, checks_promises=True, variant="dense"):
+        self.directory, self.variant = directory, VARIANTS[variant]
         self.world = world = World(seed)
         self.random = generator = world.random
         names = [f"clinic-{index}" for index in range(generator.choice((5, 6, 7)))]
@@ -67,9 +86,16 @@ class SystemSchedule:
             },
             seed=seed,
         )
+        if self.variant.is_low_rank:
+            settings = ModelSettings(
+                model="synthetic",
+                expert_bytes=4 * _MATRIX_ROW_COUNT**2,
+                options={**settings.options, "row_count": _MATRIX_ROW_COUNT},
+                seed=seed,
+            )
         max_staleness = generator.choice((1, 2, 8))
         # By default the allowance lets a tiny model have a large one's fast probes.
-        clinic_bytes = server_bytes.ALLOWANCE_BYTES_PER_CLINIC if has_real_allowance else 10**7
+        clinic_bytes = clinic_allowance_bytes or 10**7
         self.genesis = msgspec.structs.replace(
             create_genesis("simulation", settings, {name: f"key-{name}" for name in witnesses}),
             retained_versions=generator.randint(0, max_staleness),
@@ -89,7 +115,7 @@ class SystemSchedule:
         }
         self.oracle = Oracle(self.genesis, self.clinics, self.blobs)
         rounds = RoundConfig(
-            interval_s=server_bytes.ROUND_INTERVAL_S if has_real_allowance else 1.0,
+            interval_s=server_bytes.ROUND_INTERVAL_S if clinic_allowance_bytes else 1.0,
             deadline_s=generator.choice((2.0, 8.0)),
             minimum_clinics=len(names),
             start_timeout_s=10,
@@ -126,7 +152,7 @@ class SystemSchedule:
         world.slow_share = generator.choice((0.0, 0.02, 0.1))
         mean_gap_s, duration_s = generator.choice((0.3, 0.8)), generator.uniform(6, 16)
         if generator.random() < 0.5 and set(fault_names) <= set(FAULT_NAMES):
-            self.start_rival()
+            self.start_other_coordinator()
         self.advance_time(0.5)
         while world.now < duration_s:
             self.advance_time(generator.expovariate(1 / mean_gap_s))
@@ -192,7 +218,7 @@ class SystemSchedule:
         )
         return node.name
 
-    def start_rival(self):
+    def start_other_coordinator(self):
         for node in self.coordinators:
             if not (node.process and node.process.is_alive):
                 node.start_process(node.copy_disk())
@@ -257,12 +283,12 @@ class SystemSchedule:
             version, digest = generator.choice(
                 [(version, digest)] * 4 + [(version, "0" * 64), (1000, digest)]
             )
-            delta = (
-                np.random.default_rng(generator.getrandbits(32)).uniform(-1e-3, 1e-3, 70).astype(np.float32)
+            codec, delta_generator = (
+                node.service.context.codec,
+                np.random.default_rng(generator.getrandbits(32)),
             )
-            data = node.service.context.codec.encode_delta(
-                node.service.context.layout.expert.split_vector(delta)
-            )
+            delta = delta_generator.uniform(-1e-3, 1e-3, codec.layout.element_count).astype(np.float32)
+            data = codec.encode_delta(codec.layout.split_vector(delta), is_dense=True)
             declaration = Declaration(expert, version, digest, compute_digest(data), 50, is_external=True)
             self._submissions.append((node, declaration, data))
         if not node.is_running or not node.service.model.has_joined:
@@ -318,6 +344,8 @@ class SystemSchedule:
             return f"round {self.oracle.round + 1} does not close"
         if self.oracle.pending:
             return f"{list(self.oracle.pending)} are not merged"
+        if self.oracle.list_unsaved_remainders(min_round):
+            return "a deferred remainder is not saved"
         if not durability.is_fully_replicated(self):
             return "a version lacks two holders"
         for node in members:
@@ -331,17 +359,17 @@ class SystemSchedule:
 
     def check_liveness(self):
         """Once the faults stop, a whole round runs and every contribution is merged and served."""
-        min_round, deadline = self.oracle.round + 2, self.world.now + SETTLE_TIMEOUT_S
+        min_round, deadline = self.oracle.round + 2, self.world.now + CONVERGENCE_TIMEOUT_S
         while reason := self.explain_unsettled(min_round):
             assert self.world.now < deadline, f"liveness: {reason}"
             self.advance_time(0.1)
 
 
 @contextlib.contextmanager
-def open_schedule(seed, has_real_allowance=False, checks_promises=True):
+def open_schedule(seed, clinic_allowance_bytes=None, checks_promises=True, variant="dense"):
     """Start the nodes of `seed`. An exception gets the faults so far as a note."""
     with tempfile.TemporaryDirectory() as directory:
-        schedule = SystemSchedule(seed, Path(directory), has_real_allowance, checks_promises)
+        schedule = SystemSchedule(seed, Path(directory), clinic_allowance_bytes, checks_promises, variant)
         # The product draws its jitter from this generator.
         random.seed(schedule.random.random())
         logger, log_checker = logging.getLogger("peermoe"), LogChecker(schedule.observer)
@@ -351,7 +379,9 @@ def open_schedule(seed, has_real_allowance=False, checks_promises=True):
                 node.start_process({})
             yield schedule
         except Exception as error:
-            error.add_note("\n".join([f"seed {seed} failed at {schedule.world.now:.3f} s", *schedule.trace]))
+            error.add_note(
+                "\n".join([f"seed {seed} ({variant}) failed at {schedule.world.now:.3f} s", *schedule.trace])
+            )
             raise
         finally:
             for node in schedule.list_nodes():
@@ -359,10 +389,11 @@ def open_schedule(seed, has_real_allowance=False, checks_promises=True):
             logger.removeHandler(log_checker)
 
 
-def run_system_schedule(seed: int, fault_names: tuple[str, ...] = ()) -> Counter[str]:
+def run_system_schedule(seed: int, fault_names: tuple[str, ...] = (), variant: str = "dense") -> Counter[str]:
     """Return event counts. Any exception is a violation."""
     has_real_allowance = not server_bytes.ACTIONS.keys().isdisjoint(fault_names)
-    with open_schedule(seed, has_real_allowance) as schedule:
+    allowance_bytes = server_bytes.ALLOWANCE_BYTES_PER_CLINIC if has_real_allowance else None
+    with open_schedule(seed, allowance_bytes, variant=variant) as schedule:
         schedule.run_faults(fault_names)
         schedule.check_liveness()
     return schedule.oracle.counts + Counter(virtual_ms=round(1000 * schedule.world.now))

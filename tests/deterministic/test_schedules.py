@@ -9,6 +9,7 @@ import pytest
 
 from tests.deterministic.mutations import MUTATIONS
 from tests.deterministic.system_schedule import EXCLUSIVE_ACTIONS, FAULT_NAMES
+from tests.support.sweeps import mark_exhaustive
 
 
 def run_schedules(arguments):
@@ -31,13 +32,27 @@ def test_ledger_schedules_keep_every_acknowledged_batch():
     assert min(result["counts"][name] for name in ("batches", "snapshots", "disk_losses", "resets")) > 100
 
 
+@pytest.mark.parametrize("variant", ["dense-read", "lowrank"])
+def test_first_system_schedules_keep_the_promises(variant):
+    (result,) = run_schedules(f"--system 2 --variants {variant}")
+    assert not result["failures"], next(iter(result["failures"].values()))
+    assert result["counts"]["version_committed"] > 0
+
+
+@pytest.mark.exhaustive
 def test_system_schedules_keep_the_promises():
     # A rollback takes effect only inside the retention window, so it gets schedules of its own.
-    results = [*run_schedules("--system 20"), *run_schedules("--system 6 --faults roll_back_model")]
+    results = [
+        *run_schedules("--system 20 --variants dense dense-read"),
+        *run_schedules("--system 6 --variants dense dense-read lowrank --faults roll_back_model"),
+        *run_schedules("--system 6 --variants lowrank"),
+        *run_schedules("--system 4 --variants lowrank-read --first-seed 6"),
+    ]
     for result in results:
         assert not result["failures"], next(iter(result["failures"].values()))
     event_names = {name for result in results for name in result["counts"]}
     assert event_names >= {*FAULT_NAMES, "lineage_split", "holders_changed", "takeovers"}
+    assert event_names >= {"factored_contributions", "factored_steps", "immediate_reads"}
 
 
 @pytest.mark.parametrize("action", EXCLUSIVE_ACTIONS)
@@ -47,11 +62,26 @@ def test_allowance_and_failover_rules_hold(action):
     assert result["counts"][action] >= 2
 
 
+@pytest.mark.parametrize("seed", mark_exhaustive([3, 13, 16, 21, 31, 43, 46, 113], excluding=[3, 13, 113]))
+def test_backlog_of_declarations_drains_within_the_allowance(seed):
+    (result,) = run_schedules(f"--system 1 --first-seed {seed} --faults reset_peers_and_retry")
+    assert not result["failures"], next(iter(result["failures"].values()))
+
+
+def test_low_rank_schedules_detect_a_dropped_remainder_and_a_double_merge():
+    results = run_schedules("--system 20 --variants lowrank --mutations no-added-remainders double-merge")
+    for result, message in zip(results, ("its merge has left out", "is not unmerged here"), strict=True):
+        (failure,) = result["failures"].values()
+        assert message in failure
+
+
+@pytest.mark.exhaustive
 def test_seed_determines_a_schedule():
-    first, second = (run_schedules("--ledger 20 --system 2") for _ in range(2))
+    first, second = (run_schedules("--ledger 20 --system 2 --variants dense lowrank") for _ in range(2))
     assert [result["counts"] for result in first] == [result["counts"] for result in second]
 
 
+@pytest.mark.exhaustive
 @pytest.mark.parametrize("name", MUTATIONS)
 def test_mutation_violates_an_invariant(mutation_results, name):
     (failure,) = mutation_results[name]["failures"].values()

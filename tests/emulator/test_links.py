@@ -61,7 +61,7 @@ def test_cluster_trains_on_emulated_links_with_default_link_settings(start_clust
     assert all(item["merged_contribution_count"] > 0 and item["lower_bound_s"] for item in report["rounds"])
     name = cluster.clinic_names[0]
     link = load_config(Path(cluster.nodes[name].config_file), ClinicConfig).link
-    assert (link.enforce, link.latency_ms) == (False, 0)
+    assert not link.enforce
     cluster.kill_nodes(name)
     cluster.start_node(name)
     cluster.wait_for_ready(name)

@@ -44,7 +44,7 @@ def wait_for_merges(deployment, coordinator, *authors):
 
 def test_a_network_survives_revocation_replacements_and_departure(tmp_path):
     with Deployment(tmp_path, "--round-interval", 1, *SMALL_MODEL, clinic_count=7) as deployment:
-        *founders, outbound, newcomer = deployment.clinic_names
+        *founders, outbound, new_clinic = deployment.clinic_names
         tokens = deployment.start_founders(5)
         tokens |= deployment.invite_clinics(outbound)
         deployment.join_clinic(outbound, tokens[outbound], inbound=False)
@@ -70,10 +70,10 @@ def test_a_network_survives_revocation_replacements_and_departure(tmp_path):
             ),
         )
         deployment.join_clinic(
-            newcomer, deployment.invite_clinics(f"--witness=witness-5={newcomer}")[newcomer]
+            new_clinic, deployment.invite_clinics(f"--witness=witness-5={new_clinic}")[new_clinic]
         )
-        deployment.start_node(newcomer)
-        wait_for_merges(deployment, COORDINATOR, newcomer)
+        deployment.start_node(new_clinic)
+        wait_for_merges(deployment, COORDINATOR, new_clinic)
 
         # The coordinator's machine is lost, and the standby starts without any state.
         records = deployment.read_ledger()
@@ -81,7 +81,7 @@ def test_a_network_survives_revocation_replacements_and_departure(tmp_path):
         deployment.start_coordinator(STANDBY)
         deployment.wait_for_ready(STANDBY)
         wait_until(lambda: deployment.read_ledger(coordinator=STANDBY)[: len(records)] == records)
-        wait_for_merges(deployment, STANDBY, *founders, outbound, newcomer)
+        wait_for_merges(deployment, STANDBY, *founders, outbound, new_clinic)
         assert "5 of 5 witnesses connected" in deployment.run_command(STANDBY, "status").stdout
         assert "already used" in deployment.join_clinic("copy", tokens[outbound], expected_code=1).stderr
         deployment.kill_node(stolen)
@@ -92,7 +92,7 @@ def test_a_network_survives_revocation_replacements_and_departure(tmp_path):
         )
 
         deployment.run_command(outbound, "leave")
-        wait_for_merges(deployment, STANDBY, *founders, newcomer)
+        wait_for_merges(deployment, STANDBY, *founders, new_clinic)
         records = deployment.read_ledger(coordinator=STANDBY)
         revocations = {record["name"]: record for record in records if record["type"] == "node_revoked"}
         assert revocations.keys() == {stolen, "witness-5", outbound}
@@ -105,7 +105,7 @@ def test_certificates_renew_while_running_and_a_lost_witness_is_recovered(tmp_pa
     lifetime_s = 30
     arguments = ("--witnesses", 3, "--round-interval", 3, "--certificate-days", lifetime_s / 86400)
     with Deployment(tmp_path, *arguments, *SMALL_MODEL, clinic_count=4) as deployment:
-        first, second, lost, newcomer = deployment.clinic_names
+        first, second, lost, new_clinic = deployment.clinic_names
         deployment.start_founders(3)
         paths = list(tmp_path.glob("*/[cw][!a]*.crt"))
         assert len(paths) == 7
@@ -117,15 +117,15 @@ def test_certificates_renew_while_running_and_a_lost_witness_is_recovered(tmp_pa
         deployment.kill_node(lost)
         deployment.kill_node(COORDINATOR)
         deployment.start_coordinator()
-        token = deployment.invite_clinics(f"--witness=witness-3={newcomer}", "--recover")[newcomer]
+        token = deployment.invite_clinics(f"--witness=witness-3={new_clinic}", "--recover")[new_clinic]
         assert (
             "waiting for 3 of 3 witnesses"
             in deployment.run_command(COORDINATOR, "status", expected_code=1).stderr
         )
-        deployment.join_clinic(newcomer, token)
-        deployment.start_node(newcomer)
+        deployment.join_clinic(new_clinic, token)
+        deployment.start_node(new_clinic)
         # The running clinics make new connections, which only renewed certificates can open.
-        wait_for_merges(deployment, COORDINATOR, first, second, newcomer)
+        wait_for_merges(deployment, COORDINATOR, first, second, new_clinic)
         wait_until(
             lambda: [record["name"] for record in deployment.read_ledger("node_revoked")] == ["witness-3"]
         )

@@ -49,6 +49,10 @@ class Network:
     def get_state(self):
         return self.state if self.is_running else None
 
+    def get_invitation_cutoffs(self):
+        """A standby that has never followed the ledger."""
+        return {}
+
     def list_connected_witnesses(self):
         return self.connected_witnesses
 
@@ -78,8 +82,8 @@ class Network:
             NodeRevoked(name=name, role=role, keys=tuple(self.state.keys[role][name]), reason="")
         )
 
-    async def settle_claims(self):
-        task = asyncio.create_task(self.registrar.settle_claims())
+    async def resolve_claims(self):
+        task = asyncio.create_task(self.registrar.resolve_claims())
         for _ in range(10):
             await asyncio.sleep(0)
         task.cancel()
@@ -144,7 +148,7 @@ async def test_a_founding_key_is_handed_to_one_clinic_without_the_ledger(network
     assert await network.get_refusal(recovery_token) == "name_in_use"
 
     network.is_running, network.connected_witnesses = True, ["witness-1"]
-    await network.settle_claims()
+    await network.resolve_claims()
     assert network.state.keys["clinic"] == {"north": {get_fingerprint(reply.clinic)}}
     assert not network.founding_key_file.exists()
     assert not network.state.revoked_keys
@@ -168,7 +172,7 @@ async def test_a_recovery_invitation_works_once_without_the_ledger_and_revokes_t
     reply = await network.enrol_key(token)
     assert await network.get_refusal(token) == "used_invitation"
     network.is_running = True
-    await network.settle_claims()
+    await network.resolve_claims()
     assert network.state.keys["witness"]["witness-2"] == {get_fingerprint(reply.witness)}
     assert network.state.revoked_keys == {"old"}
 
@@ -178,11 +182,12 @@ async def test_claim_on_a_standby_is_revoked_if_the_ledger_had_withdrawn_its_tok
     network, cutoff_ms, is_withdrawn_first
 ):
     token = network.create_token("north", "witness-2", is_recovery=True, issued_at_ms=1)
+    CutoffStore(network.config).merge_cutoffs({"north": 1, "witness-2": 1})
     network.state.apply_record(InvitationsWithdrawn(cutoffs_ms={"north": cutoff_ms}))
     network.is_running = False
     reply = await network.enrol_key(token)
     network.is_running = True
-    await network.settle_claims()
+    await network.resolve_claims()
     issued_keys = {get_fingerprint(reply.clinic), get_fingerprint(reply.witness)}
     assert network.state.revoked_keys == (issued_keys if is_withdrawn_first else {"old"})
     assert (network.state.keys["witness"]["witness-2"] == {"old"}) == is_withdrawn_first

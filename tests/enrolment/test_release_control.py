@@ -96,6 +96,12 @@ def test_a_new_network_starts_from_an_export_and_goes_on_training(deployment, tm
         content[-2] ^= 1
         copy.write_bytes(content)
         assert (
+            "is damaged"
+            in restored.join_clinic(supplier, token, "--from-export", copy, expected_code=2).stderr
+        )
+        # Without its digests, as release 0.1 wrote it, only the genesis record shows the difference.
+        copy.write_bytes(content.replace(b"_digest", b"_absent", 2))
+        assert (
             "is not the file"
             in restored.join_clinic(supplier, token, "--from-export", copy, expected_code=2).stderr
         )

@@ -2,19 +2,9 @@
 
 import shutil
 
-import safetensors.numpy
-
 from tests.support.cluster import COORDINATOR
 from tests.support.commands import wait_until
 from tests.support.deployment import SMALL_MODEL, Deployment
-
-
-def save_contribution(deployment, name, expert):
-    response = deployment.send_request(name, "GET", f"/v1/experts/{expert}/weights")
-    delta = {key: 0 * tensor + 1e-3 for key, tensor in safetensors.numpy.load(response.body).items()}
-    query = f"base_version={response.headers['X-Version']}&base_digest={response.headers['X-Digest']}"
-    path = f"/v1/experts/{expert}/contributions?{query}&example_count=10"
-    return deployment.post_json(name, path, safetensors.numpy.save(delta))["contribution_id"]
 
 
 def test_a_replaced_or_revoked_machine_can_keep_its_saved_contributions(tmp_path):
@@ -27,7 +17,9 @@ def test_a_replaced_or_revoked_machine_can_keep_its_saved_contributions(tmp_path
         deployment.wait_for_ready(stolen)
         # The next round is an hour away, so both stay unmerged.
         wait_until(lambda: deployment.read_ledger("round_closed"))
-        saved_ids = {save_contribution(deployment, name, index) for index, name in enumerate((lost, stolen))}
+        saved_ids = {
+            deployment.save_constant_delta(name, index, 1e-3, 10) for index, name in enumerate((lost, stolen))
+        }
 
         deployment.kill_node(lost)
         shutil.rmtree(tmp_path / lost)

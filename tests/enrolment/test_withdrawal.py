@@ -1,5 +1,11 @@
 """Withdrawal of unused invitations, on real processes."""
 
+import sqlite3
+import sys
+from contextlib import closing
+
+from peermoe.ledger.batch import replay_batches
+from peermoe.ledger.log import BatchLog
 from tests.support.cluster import COORDINATOR
 from tests.support.commands import wait_until
 from tests.support.deployment import SMALL_MODEL, STANDBY, Deployment
@@ -8,6 +14,14 @@ from tests.support.deployment import SMALL_MODEL, STANDBY, Deployment
 def assert_withdrawn(deployment, token):
     assert "(withdrawn_invitation)" in deployment.join_clinic("refused", token, expected_code=1).stderr
     assert not (deployment.directory / "refused").exists()
+
+
+def read_stored_cutoffs(ledger_file):
+    with closing(sqlite3.connect(ledger_file)) as database:
+        database.execute("BEGIN")
+        log = BatchLog(database)
+        tail = log.read_batches(log.get_position().snapshot_index, sys.maxsize)
+    return replay_batches(tail).invitation_cutoffs_ms if tail else {}
 
 
 def test_revoke_and_a_new_invitation_void_a_token_also_on_a_standby(tmp_path):
@@ -47,3 +61,26 @@ def test_revoke_and_a_new_invitation_void_a_token_also_on_a_standby(tmp_path):
         valid_tokens |= deployment.invite_clinics("revoked", coordinator=STANDBY)
         for name, token in valid_tokens.items():
             assert f"Enrolled {name}." in deployment.join_clinic(name, token).stdout
+
+
+def test_standby_refuses_withdrawn_witness_tokens_while_no_coordinator_is_active(tmp_path):
+    with Deployment(tmp_path, "--witnesses", 3, *SMALL_MODEL, clinic_count=3) as deployment:
+        # Before the ledger has run, the standby knows of neither the invitation nor its withdrawal.
+        deployment.create_standby()
+        token = deployment.invite_clinics("--witness=witness-1=north")["north"]
+        deployment.run_command(COORDINATOR, "revoke", "north", expected_code=1)
+        deployment.start_coordinator(STANDBY)
+        assert "issued on another machine" in deployment.join_clinic("north", token, expected_code=1).stderr
+        assert not list((tmp_path / "north").rglob("witness*.crt"))
+        deployment.kill_node(STANDBY)
+
+        deployment.start_founders(3)
+        deployment.start_coordinator(STANDBY)
+        tokens = deployment.invite_clinics("--witness=witness-1=south", "--recover", coordinator=STANDBY)
+        deployment.invite_clinics("south")
+        deployment.run_command(COORDINATOR, "revoke", "south")
+        wait_until(lambda: "south" in read_stored_cutoffs(tmp_path / STANDBY / "state" / "ledger.sqlite"))
+        for name in [STANDBY, COORDINATOR, *deployment.clinic_names]:
+            deployment.kill_node(name)
+        deployment.start_coordinator(STANDBY)
+        assert_withdrawn(deployment, tokens["south"])

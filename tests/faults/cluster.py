@@ -17,7 +17,7 @@ from peermoe.storage.files import replace_file
 from tests.faults import scripted_model
 from tests.faults.scripted_model import TENSOR_NAME
 from tests.support.cluster import COORDINATOR, LocalCluster
-from tests.support.commands import wait_until
+from tests.support.commands import format_contribution_path, wait_until
 
 # Far above every timeout in these tests, so a round that waits for its deadline fails its test.
 ROUND_DEADLINE_S = 240
@@ -42,8 +42,7 @@ class Tracer:
 
     @property
     def path(self):
-        query = f"base_version={self.base_version}&base_digest={self.base_digest}&example_count=10"
-        return f"/v1/experts/{self.expert}/contributions?{query}"
+        return format_contribution_path(self.expert, self.base_version, self.base_digest, 10)
 
 
 class TracerCluster(LocalCluster):
@@ -81,16 +80,10 @@ class TracerCluster(LocalCluster):
             clinic_count=inbound_count + outbound_count,
             note_limit=10,
         )
-        names = sorted(path.name for path in self.data_directory.iterdir() if path.is_dir())
         # Scoring them would make every clinic fetch experts that no test has asked it for.
         for path in self.data_directory.glob("*/test.csv"):
             path.unlink()
-        # The inbound clinics have the faster downlinks, which makes them the witness hosts.
-        rows = [f"{name},{holder_uplink_mbps},200,true" for name in names[:inbound_count]]
-        rows += [f"{name},100,100,false" for name in names[inbound_count:]]
-        header = "clinic,uplink_mbps,downlink_mbps,inbound"
-        (self.data_directory / "links.csv").write_text("\n".join([header, *rows]))
-        self.outbound_names = names[inbound_count:]
+        self.outbound_names = self.write_test_links(inbound_count, holder_uplink_mbps)
         self.encoding = encoding
         self.element_count = expert_bytes // 4
         self.model = scripted_model.create_scripted_model(list("12345"), expert_bytes)
@@ -124,6 +117,15 @@ class TracerCluster(LocalCluster):
         """Let the current round proceed, and return its number."""
         round_number = self.get_status()["round"]
         self.update_script(last_allowed_round=round_number)
+        return round_number
+
+    def block_trainer(self, clinic, expert):
+        """Let the current round proceed until `clinic` is training `expert`, and return its number."""
+        marker_file = self.model_directory / f"training-{clinic}"
+        marker_file.unlink(missing_ok=True)
+        self.update_script(example_counts={clinic: {expert: 10}}, blocked_trainers=[clinic])
+        round_number = self.allow_round()
+        wait_until(marker_file.exists)
         return round_number
 
     def run_round(self):

@@ -1,11 +1,11 @@
 """Checks the promises for one expert of a `TracerCluster`, from the ledger, the holdings and the weights."""
 
-import itertools
 from collections import Counter
 
 import numpy as np
 
 from peermoe.blobs.codec import get_encoding
+from peermoe.testing.checker.ledger_model import replay_records
 from tests.faults.cluster import TIMEOUT_S
 from tests.faults.scripted_model import TENSOR_NAME, create_tracer
 from tests.support.commands import wait_until
@@ -41,15 +41,12 @@ def wait_for_holders(cluster, get_holders, digest):
 
 
 def _check_ledger(cluster, expert, versions):
-    for parent, child in itertools.pairwise(versions):
-        assert child["parent_version"] == parent["version"] < child["version"], "the lineage forked"
+    assert replay_records(cluster.list_records()).report.violations == []
+    assert {version["lineage"] for version in versions[1:]} <= {expert}
     assert not cluster.list_records("holders_changed", expert=expert, remainder_lost=True)
     saved = cluster.list_records("contribution_saved", expert=expert)
     assert saved, f"no contribution to expert {expert} was saved"
-    for record in saved:
-        assert len(set(record["holders"]) - {record["clinic"]}) >= 2, record
     saved_counts = Counter(record["contribution_id"] for record in saved)
-    assert set(saved_counts.values()) == {1}, saved_counts
     assert Counter(entry["contribution_id"] for entry in _list_merged(versions)) == saved_counts
     for tracer in cluster.tracers:
         if tracer.expert == expert and tracer.receipt:

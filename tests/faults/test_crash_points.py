@@ -107,6 +107,10 @@ def test_leaf_reducer_crash(cluster, point):
         cluster.commit_version(cluster.outbound_names[0], expert)
     author, faulty_node = cluster.list_records("contribution_saved", expert=expert)[-1]["holders"]
     tracers = [cluster.save_contribution(author, expert, base) for base in cluster.list_versions(expert)]
+    # Small contributions that only roots hold are not summed first, and a receipt precedes the third copy.
+    digests = {cluster.get_saved_record(tracer)["digest"] for tracer in tracers}
+    peers = set(cluster.inbound_names) - {author}
+    wait_until(lambda: sum(digests.issubset(cluster.list_blobs(name)) for name in peers) == 3)
     crash = Crash(cluster, faulty_node, point)
     cluster.merge_contributions()
     crash.wait_for_exit()

@@ -1,8 +1,6 @@
 """Disks that are full, that fail every write, or that never complete one."""
 
 import os
-import resource
-from contextlib import contextmanager
 from functools import partial
 from pathlib import Path
 
@@ -10,17 +8,7 @@ from peermoe.blobs.codec import get_encoding
 from peermoe.blobs.store import compute_digest
 from tests.faults.promises import check_promises, wait_for_holders
 from tests.support.cluster import COORDINATOR
-
-
-@contextmanager
-def fail_writes(pid):
-    """Every write to a file fails with EFBIG, as it would with ENOSPC."""
-    _, hard_limit = limits = resource.prlimit(pid, resource.RLIMIT_FSIZE)
-    resource.prlimit(pid, resource.RLIMIT_FSIZE, (0, hard_limit))
-    try:
-        yield
-    finally:
-        resource.prlimit(pid, resource.RLIMIT_FSIZE, limits)
+from tests.support.damage import fail_writes
 
 
 def test_full_disks_refuse_new_work_and_keep_what_is_saved(start_tracer_cluster):
@@ -55,7 +43,7 @@ def test_full_disks_refuse_new_work_and_keep_what_is_saved(start_tracer_cluster)
         check_promises(cluster, kept.expert)
 
 
-def test_one_full_disk_delays_nobody_else(cluster):
+def test_one_full_disk_delays_no_other_clinic(cluster):
     author, expert = cluster.outbound_names[0], cluster.allocate_expert()
     faulty_node = cluster.commit_version(author, expert)["holders"][0]
     blobs = cluster.list_blobs(faulty_node)
@@ -105,7 +93,7 @@ def test_writes_fail_on_the_coordinator(cluster):
     check_promises(cluster, expert)
 
 
-def test_holder_with_a_hung_disk_is_hedged(cluster):
+def test_holder_with_a_hung_disk_is_replaced(cluster):
     """Its event loop still answers every probe."""
     author, expert = cluster.outbound_names[0], cluster.allocate_expert()
     cluster.commit_version(author, expert)

@@ -15,13 +15,13 @@ CLUSTER_OPTIONS = {"encoding": "float32", "expert_bytes": 64 << 10}
 def test_retry_at_another_clinic_is_merged_once(cluster):
     (first, second), expert = cluster.outbound_names, cluster.allocate_expert()
     cluster.partition_node(first, "peers")
-    stranded = cluster.create_tracer(first, expert)
-    assert cluster.submit_tracer(stranded).status == 503
-    cluster.tracers[-1] = retry = replace(stranded, clinic=second)
+    unsaved = cluster.create_tracer(first, expert)
+    assert cluster.submit_tracer(unsaved).status == 503
+    cluster.tracers[-1] = retry = replace(unsaved, clinic=second)
     assert cluster.save_tracer(retry) == 201
     cluster.partition_node(first, "none")
-    assert cluster.save_tracer(stranded) == 200
-    assert stranded.receipt == retry.receipt
+    assert cluster.save_tracer(unsaved) == 200
+    assert unsaved.receipt == retry.receipt
     assert len(cluster.list_records("contribution_saved", expert=expert)) == 1
     check_promises(cluster, expert)
 
@@ -29,16 +29,16 @@ def test_retry_at_another_clinic_is_merged_once(cluster):
 def test_refusal_ends_the_attempts_of_another_clinic(cluster):
     (first, second), expert = cluster.outbound_names, cluster.allocate_expert()
     cluster.partition_node(first, "peers")
-    stranded = cluster.create_tracer(first, expert)
-    assert cluster.submit_tracer(stranded).status == 503
+    unsaved = cluster.create_tracer(first, expert)
+    assert cluster.submit_tracer(unsaved).status == 503
     cluster.save_contribution(second, expert)
-    assert cluster.submit_tracer(replace(stranded, clinic=second)).status == 409
+    assert cluster.submit_tracer(replace(unsaved, clinic=second)).status == 409
     cluster.partition_node(first, "none")
     cluster.restart_nodes(first)
     cluster.wait_for_json(first, "/v1/status", lambda status: not status["unsaved_contribution_count"])
     assert not cluster.list_records("contribution_saved", expert=expert, clinic=first)
     # A client's new request is judged afresh.
-    assert cluster.save_tracer(stranded) == 201
+    assert cluster.save_tracer(unsaved) == 201
     check_promises(cluster, expert)
 
 

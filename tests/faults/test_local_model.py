@@ -36,7 +36,7 @@ def test_paused_reader_catches_up_by_steps_and_a_restart_downloads_nothing(clust
     assert count_peer_bytes(cluster) - before < 4 * cluster.element_count / 100
 
 
-def test_caught_up_clinic_predicts_and_exports_with_all_other_nodes_dead(start_tracer_cluster):
+def test_caught_up_clinic_predicts_and_exports_with_all_other_nodes_killed(start_tracer_cluster):
     cluster = start_tracer_cluster()
     (author, reader), experts = cluster.outbound_names, range(EXPERT_COUNT - 1)[::8]
     for expert in experts:
@@ -59,3 +59,19 @@ def test_caught_up_clinic_predicts_and_exports_with_all_other_nodes_dead(start_t
     cluster.restart_node(reader, wait=False)
     response = wait_until(lambda: cluster.send_request(reader, "POST", "/v1/predict", {"texts": texts}))
     assert (response.status, response.parse_json()["error"]) == (503, "catching_up")
+
+
+def test_export_is_refused_while_a_committed_version_is_missing(cluster):
+    (author, reader), expert = cluster.outbound_names, cluster.allocate_expert()
+    cluster.partition_node(reader, "peers")
+    cluster.commit_version(author, expert)
+    for scope in ("personal", "shared"):
+        response = cluster.send_request(reader, "GET", f"/v1/model?scope={scope}")
+        assert response.status == 503
+        assert f"version 1 of expert {expert}" in response.parse_json()["message"]
+
+    cluster.partition_node(reader, "none")
+    cluster.wait_for_response(reader, "/v1/model")
+    tensors = safetensors.numpy.load(cluster.send_request(reader, "GET", "/v1/model").body)
+    expected = cluster.read_weights(author, expert, min_version=1)[2]
+    assert (tensors[f"experts.{expert}.{TENSOR_NAME}"] == expected).all()

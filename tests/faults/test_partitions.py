@@ -28,7 +28,7 @@ def list_coordinator_sockets(cluster, clinic):
     }
 
 
-def cut_off_node(cluster, name, clinic, duration_s):
+def isolate_node(cluster, name, clinic, duration_s):
     """Healing closes every connection that was cut, so return once `clinic` has new ones."""
     old_sockets = wait_until(lambda: list_coordinator_sockets(cluster, clinic))
     cluster.partition_node(name)
@@ -79,7 +79,7 @@ def test_all_peer_links_are_cut(cluster):
 
 
 def test_head_holder_without_peer_links_delays_no_merge(cluster):
-    """The coordinator still hears the clinic, and so keeps choosing it as a holder and as a root."""
+    """The coordinator still reaches the clinic, and so keeps choosing it as a holder and as a root."""
     author, experts = cluster.outbound_names[0], [cluster.allocate_expert() for _ in range(6)]
     for expert in experts:
         cluster.save_contribution(author, expert)
@@ -87,17 +87,17 @@ def test_head_holder_without_peer_links_delays_no_merge(cluster):
     faulty_node = cluster.get_head(experts[0])["holders"][0]
 
     cluster.partition_node(faulty_node, "peers")
-    # The faulty_node's own attempt shows that it is cut off, and makes its later calls fail at once.
-    stranded = cluster.create_tracer(faulty_node, cluster.allocate_expert())
-    assert cluster.submit_tracer(stranded).status == 503
+    # The faulty node's own attempt shows that it is cut off, and makes its later calls fail at once.
+    unsaved = cluster.create_tracer(faulty_node, cluster.allocate_expert())
+    assert cluster.submit_tracer(unsaved).status == 503
     for expert in experts:
         assert faulty_node not in cluster.save_contribution(author, expert).receipt["holders"]
     cluster.run_round()
     unmerged = cluster.list_unmerged()
 
     cluster.partition_node(faulty_node, "none")
-    cluster.save_tracer(stranded)
-    for expert in (*experts, stranded.expert):
+    cluster.save_tracer(unsaved)
+    for expert in (*experts, unsaved.expert):
         check_promises(cluster, expert)
     assert unmerged == []
 
@@ -128,18 +128,28 @@ def test_nothing_is_saved_without_a_majority_of_witnesses(cluster):
     expert = cluster.allocate_expert()
     paused_names = cluster.witness_host_names[:3]
     tracer = cluster.create_tracer(cluster.outbound_names[0], expert)
+    committed = cluster.list_records()
     for name in paused_names:
         cluster.pause_node(name)
     with ThreadPoolExecutor(1) as executor:
         submission = executor.submit(cluster.save_tracer, tracer)
         cluster.wait_for_json(
-            COORDINATOR, "/v1/status", lambda status: "3 of 5" in status["detail"], TIMEOUT_S
+            COORDINATOR, "/v1/status?confirm=false", lambda status: "3 of 5" in status["detail"], TIMEOUT_S
         )
-        receipt, records = tracer.receipt, cluster.list_records("contribution_saved", expert=expert)
+        receipt, records = tracer.receipt, []
+        while (
+            page := cluster.send_request(COORDINATOR, "GET", f"/v1/ledger?after={len(records)}")
+        ).status == 200:
+            assert page.parse_json()["records"], "the ledger's end is reported without a majority"
+            records += page.parse_json()["records"]
         for name in paused_names:
             cluster.resume_node(name)
         submission.result()
-    assert (receipt, records) == (None, [])
+    assert (receipt, page.parse_json()["error"]) == (None, "ledger_unavailable")
+    assert records[: len(committed)] == committed, "committed records are refused without a majority"
+    assert not [
+        record for record in records if record["type"] == "contribution_saved" and record["expert"] == expert
+    ]
     check_promises(cluster, expert)
 
 
@@ -150,7 +160,9 @@ def test_commit_completes_after_its_acknowledgements_are_lost(cluster):
     for name in paused_names:
         cluster.pause_node(name)
     cluster.restart_node(restarted, wait=False)
-    cluster.wait_for_json(COORDINATOR, "/v1/status", lambda status: "3 of 5" in status["detail"], TIMEOUT_S)
+    cluster.wait_for_json(
+        COORDINATOR, "/v1/status?confirm=false", lambda status: "3 of 5" in status["detail"], TIMEOUT_S
+    )
 
     cluster.partition_node(COORDINATOR)
     for name in paused_names:
@@ -172,7 +184,7 @@ def test_short_partition_of_the_coordinator_defers_no_lineage(cluster):
     wait_until(lambda: cluster.list_records("contribution_saved", clinic=fast, expert=expert))
 
     # After this long, one absent clinic would no longer be awaited.
-    cut_off_node(cluster, COORDINATOR, fast, duration_s=3)
+    isolate_node(cluster, COORDINATOR, fast, duration_s=3)
     cluster.update_script(blocked_trainers=[])
     cluster.wait_for_round(round_number + 1)
     cluster.update_script(example_counts={})
@@ -184,13 +196,9 @@ def test_short_partition_of_the_coordinator_defers_no_lineage(cluster):
 
 def test_connections_drop_during_training(cluster):
     clinic, expert = cluster.outbound_names[0], cluster.allocate_expert()
-    marker_file = cluster.model_directory / f"training-{clinic}"
-    marker_file.unlink(missing_ok=True)
-    cluster.update_script(example_counts={clinic: {expert: 10}}, blocked_trainers=[clinic])
-    cluster.allow_round()
-    wait_until(marker_file.exists)
+    cluster.block_trainer(clinic, expert)
 
-    cut_off_node(cluster, clinic, clinic, duration_s=0)
+    isolate_node(cluster, clinic, clinic, duration_s=0)
     cluster.update_script(blocked_trainers=[])
     cluster.run_rounds_until(lambda: cluster.list_records("contribution_saved", expert=expert), "the save")
     cluster.update_script(example_counts={})

@@ -89,7 +89,7 @@ def test_concurrent_cold_starts_form_one_network(start_cluster):
         cluster.stop_launcher()
 
 
-def test_author_restart_between_save_and_merge_does_not_hold_up_the_round(start_tracer_cluster):
+def test_author_restart_between_save_and_merge_does_not_delay_the_round(start_tracer_cluster):
     """No request tells the new process about the expert, but the round waits for it to serve the merge."""
     cluster = start_tracer_cluster()
     tracer = cluster.save_contribution(cluster.outbound_names[0], cluster.allocate_expert())

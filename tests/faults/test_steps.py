@@ -101,7 +101,7 @@ def test_unknown_step_is_replaced_by_a_full_download(cluster, reader, field):
 
 @pytest.mark.parametrize("is_restarted", [False, True], ids=["running", "restarted"])
 def test_older_head_is_ignored(cluster, reader, is_restarted):
-    """A restarted clinic has only its floor to tell that the head is old."""
+    """A restarted clinic has only its minimum version to tell that the head is old."""
     digest = cluster.list_versions(reader.expert)[1]["digest"]
     reader.override_head(version=1, digest=digest, parent_digest=None, step_digest=None)
     cluster.commit_version(reader.author, reader.expert)

@@ -79,6 +79,11 @@ def test_corrupt_databases_are_rebuilt(cluster):
     check_promises(cluster, tracer.expert)
 
 
+def read_last_sequence(path):
+    with closing(sqlite3.connect(f"file:{path}?mode=ro", uri=True)) as database:
+        return database.execute("SELECT IFNULL(MAX(last_sequence), 0) FROM batches").fetchone()[0]
+
+
 def damage_batch(path, sequence, damage):
     """Flip a bit of the stored batch with the record `sequence`, or zero the database page that has it."""
     with closing(sqlite3.connect(path)) as database:
@@ -98,16 +103,18 @@ def damage_batch(path, sequence, damage):
 
 @pytest.mark.parametrize("damage", ["bit", "page"])
 @pytest.mark.parametrize("role", ["coordinator", "witness"])
-def test_damaged_ledger_copy_is_not_believed(cluster, role, damage):
+def test_damaged_ledger_copy_is_rejected(cluster, role, damage):
     tracer = cluster.save_contribution(cluster.outbound_names[0], cluster.allocate_expert())
     cluster.merge_contributions()
-    cluster.list_records()
+    record_count = len(cluster.list_records())
+    faulty_node = COORDINATOR if role == "coordinator" else cluster.witness_host_names[0]
+    path = Path(cluster.nodes[faulty_node].state_directory) / FILE_NAMES[role]
+    # A commit waits neither for the coordinator's periodic write, nor for a minority of the witnesses.
+    wait_until(lambda: read_last_sequence(path) >= record_count)
 
-    def damage_copy(name):
-        path = Path(cluster.nodes[name].state_directory) / FILE_NAMES[role]
+    def damage_copy(_):
         damage_batch(path, tracer.receipt["sequence"], damage)
 
-    faulty_node = COORDINATOR if role == "coordinator" else cluster.witness_host_names[0]
     log_length = len(cluster.read_log(faulty_node))
     if role == "coordinator":
         cluster.restart_nodes(COORDINATOR, change_disk=damage_copy)
@@ -129,6 +136,31 @@ def test_damaged_ledger_copy_is_not_believed(cluster, role, damage):
         cluster.wait_for_clinics()
     assert "is corrupt" in cluster.read_log(faulty_node)[log_length:]
     assert cluster.save_tracer(tracer) == 200
+    check_promises(cluster, tracer.expert)
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "UPDATE saves SET entries = zeroblob(length(entries))",
+        "UPDATE batches SET content = x'00' WHERE last_sequence <= {sequence}",
+    ],
+    ids=["saves", "batches"],
+)
+def test_late_retry_gets_its_receipt_from_a_coordinator_with_a_damaged_database(cluster, statement):
+    tracer = cluster.save_contribution(cluster.outbound_names[0], cluster.allocate_expert())
+    cluster.merge_contributions()
+    # Afterwards only the history has the contribution.
+    for _ in range(MAX_STALENESS + 2):
+        cluster.commit_version(cluster.outbound_names[0], tracer.expert)
+    records, epoch = cluster.list_records(), cluster.get_status()["epoch"]
+    path = Path(cluster.nodes[COORDINATOR].state_directory) / FILE_NAMES["coordinator"]
+    with closing(sqlite3.connect(path, isolation_level=None)) as database:
+        database.execute(statement.format(sequence=len(records)))
+
+    assert cluster.save_tracer(tracer) == 200
+    assert cluster.list_records()[: len(records)] == records
+    assert cluster.get_status()["epoch"] == epoch
     check_promises(cluster, tracer.expert)
 
 

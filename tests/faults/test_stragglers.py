@@ -70,11 +70,7 @@ def test_round_does_not_wait_for_a_paused_holder(cluster):
 
 def test_blocked_trainer_is_not_evicted(cluster):
     clinic, expert = cluster.outbound_names[0], cluster.allocate_expert()
-    marker_file = cluster.model_directory / f"training-{clinic}"
-    marker_file.unlink(missing_ok=True)
-    cluster.update_script(example_counts={clinic: {expert: 10}}, blocked_trainers=[clinic])
-    round_number = cluster.allow_round()
-    wait_until(marker_file.exists)
+    round_number = cluster.block_trainer(clinic, expert)
     joined_records = cluster.list_records("clinic_joined", clinic=clinic)
 
     # The duration of the fault: ten probe intervals, and four times the lease.

@@ -1,11 +1,15 @@
 """Running standbys take over from a paused or killed coordinator."""
 
 import json
+from pathlib import Path
+
+import pytest
 
 from tests.faults.cluster import TIMEOUT_S
 from tests.faults.promises import check_promises
 from tests.support.cluster import COORDINATOR
 from tests.support.commands import run_peermoe, wait_until
+from tests.support.sweeps import mark_exhaustive
 
 STANDBY = "standby-1"
 
@@ -69,10 +73,11 @@ def test_partitioned_coordinator_reports_no_end_of_the_ledger(start_tracer_clust
     assert json.loads(status.stdout)["status"]["epoch"] == cluster.get_status()["epoch"]
 
 
-def test_launcher_follows_the_active_coordinator(tmp_path):
+@pytest.mark.parametrize("kill_at_s", mark_exhaustive([0, 1.5], excluding=[1.5]))
+def test_launcher_follows_the_active_coordinator(tmp_path, kill_at_s):
     faults = [
-        {"at_s": 1.5, "action": "kill", "target": "server", "duration_s": 1},
-        {"at_s": 5.5, "action": "pause", "target": "server", "duration_s": 60},
+        {"at_s": kill_at_s, "action": "kill", "target": "server", "duration_s": 1},
+        {"at_s": kill_at_s + 4, "action": "pause", "target": "server", "duration_s": 60},
     ]
     (tmp_path / "faults.json").write_text(json.dumps(faults))
     run_peermoe("data", "generate", "--scenario", "skew", "--clinics", 5, "--output", tmp_path / "data")
@@ -95,5 +100,17 @@ def test_launcher_follows_the_active_coordinator(tmp_path):
     assert [node["name"] for node in manifest["standbys"]] == [STANDBY, "standby-2"]
     first, second = report["faults"]
     assert (first["node"], second["node"]) == (COORDINATOR, STANDBY)
-    assert [entry["round"] for entry in report["rounds"]] == [1, 2, 3, 4, 5]
+    successor_log = Path(manifest["standbys"][0]["log_file"]).read_text()
+    if (reported_rounds := [entry["round"] for entry in report["rounds"]]) != [1, 2, 3, 4, 5]:
+        # Only the process that closed a round has its result, so a kill as round 1 closes loses that.
+        assert (kill_at_s, reported_rounds) == (0, [2, 3, 4, 5])
+        assert "round 1 closed" not in successor_log
     assert report["rounds"][-1]["opened_at"] > second["started_at"]
+
+
+def test_round_opens_although_the_idle_coordinator_is_frozen(start_tracer_cluster):
+    cluster = start_tracer_cluster("--standbys", 1, "--round-interval", 3600, outbound_count=1)
+    cluster.release_rounds()
+    cluster.wait_for_json(COORDINATOR, "/v1/status", lambda status: "opens in" in status["detail"])
+    cluster.pause_node(COORDINATOR)
+    assert run_peermoe("round", "open", "--cluster", cluster.manifest_file).stdout == "Round 2 has opened.\n"

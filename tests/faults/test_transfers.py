@@ -1,25 +1,55 @@
 """Downloads from throttled holders."""
 
+import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
+from msgspec.structs import replace
+
+from peermoe.config import ClinicConfig, load_config
+from peermoe.enrolment.config_file import write_config
 from tests.faults.cluster import TIMEOUT_S
 from tests.faults.promises import check_promises
 from tests.support.commands import wait_until
+
+
+def cap_bandwidth(cluster):
+    """Configure every clinic as `join --cap-bandwidth` does."""
+    for name in cluster.clinic_names:
+        path = Path(cluster.nodes[name].config_file)
+        config = load_config(path, ClinicConfig)
+        write_config(path, replace(config, link=replace(config.link, enforce=True)))
+    cluster.restart_nodes(*cluster.clinic_names)
 
 
 def get_sent_bytes(cluster, name):
     return cluster.get_json(name, "/v1/status")["peer_bytes_total"]
 
 
+def wait_for_idle_peers(cluster):
+    """Return each inbound clinic's sent bytes, once none has changed for a second."""
+
+    def find_constant_counts():
+        counts = {name: get_sent_bytes(cluster, name) for name in cluster.inbound_names}
+        time.sleep(1)
+        return all(get_sent_bytes(cluster, name) == count for name, count in counts.items()) and counts
+
+    return wait_until(find_constant_counts, TIMEOUT_S, "the end of all transfers")
+
+
 def test_download_resumes_from_another_holder(start_tracer_cluster):
     expert_bytes = 1 << 20
-    cluster = start_tracer_cluster(
-        "--shape-links", encoding="float32", expert_bytes=expert_bytes, holder_uplink_mbps=2
-    )
+    cluster = start_tracer_cluster(encoding="float32", expert_bytes=expert_bytes, holder_uplink_mbps=2)
+    cap_bandwidth(cluster)
     # The author is no use as the reader: the step of a merge of one contribution is that contribution.
     (author, reader), expert = cluster.outbound_names, cluster.allocate_expert()
-    holders = cluster.commit_version(author, expert)["holders"]
-    bytes_before = {name: get_sent_bytes(cluster, name) for name in holders}
+    # Every clinic downloads the version. The reader does so last, so that only its bytes are counted.
+    cluster.kill_nodes(reader)
+    cluster.commit_version(author, expert)
+    for name in (author, *cluster.inbound_names):
+        cluster.read_weights(name, expert, min_version=1)
+    bytes_before = wait_for_idle_peers(cluster)
+    cluster.start_node(reader, wait=False)
 
     def find_source():
         sent = {name: get_sent_bytes(cluster, name) - count for name, count in bytes_before.items()}
@@ -32,19 +62,21 @@ def test_download_resumes_from_another_holder(start_tracer_cluster):
         assert source_bytes < 0.9 * expert_bytes
         digest = download.result()[1]
 
-    # Every clinic downloads this version, so tests/blobs/test_exchange.py counts the resumed bytes.
+    del bytes_before[source]
+    resumed_bytes = sum(get_sent_bytes(cluster, name) - count for name, count in bytes_before.items())
+    assert 0 < resumed_bytes < expert_bytes
     assert digest == cluster.get_head(expert)["digest"]
 
 
 def test_upload_slots_are_never_exceeded(start_tracer_cluster):
     cluster = start_tracer_cluster(
-        "--shape-links",
         encoding="float32",
         expert_bytes=256 << 10,
         inbound_count=3,
         outbound_count=7,
         holder_uplink_mbps=2,
     )
+    cap_bandwidth(cluster)
     cluster.reconfigure_clinics(cluster.inbound_names, upload_slots=2)
     (author, *readers), expert = cluster.outbound_names, cluster.allocate_expert()
     head = cluster.commit_version(author, expert)

@@ -8,6 +8,7 @@ listen_address = "127.0.0.1:7000"
 credentials = { ca_file = "ca.pem", certificate_file = "node.pem", key_file = "node.key" }
 api = { port = 7001, token_file = "token" }
 rounds = { interval_s = 60, reduction = "striped" }
+link = { enforce = false, latency_ms = 0.0 }
 """
 
 

@@ -19,7 +19,7 @@ from peermoe.ledger.witness import Admit, Append, PrependHistory, Promise, ReadB
 from peermoe.runtime.tasks import TaskOwner
 from tests.ledger.builders import create_genesis
 
-VACANT = msgspec.msgpack.encode(LeaseView())
+NO_LEADER_VIEW = msgspec.msgpack.encode(LeaseView())
 NAMES = ("a", "b", "c", "d", "e")
 GENESIS = create_genesis_batch(create_genesis(NAMES))
 
@@ -146,7 +146,7 @@ def test_recovery_waits_for_the_only_witness_that_has_not_lost_a_record(witnesse
     assert "x" in replay_batches(exchange_requests(recovery, witnesses, NAMES).adopted).joined_sequences
 
 
-def test_network_is_not_founded_again_while_a_witness_is_unheard(witnesses):
+def test_network_is_not_founded_again_while_a_witness_is_unreachable(witnesses):
     assert Writer(witnesses).commit_join("x", NAMES)
     witnesses.update({name: create_empty_witness() for name in "abcd"})
     assert start_recovery(witnesses, "abcd").adopted is None
@@ -155,7 +155,7 @@ def test_network_is_not_founded_again_while_a_witness_is_unheard(witnesses):
     assert writer.state.joined_sequences.keys() == {"x", "y"}
 
 
-def test_empty_witnesses_do_not_revive_a_superseded_writer(witnesses):
+def test_empty_witnesses_do_not_reactivate_a_superseded_writer(witnesses):
     old = Writer(witnesses)
     assert old.commit_join("x", NAMES)
     assert Writer(witnesses, "abcd").commit_join("y", "abcd")
@@ -274,12 +274,12 @@ async def test_recovery_completes_when_its_source_reconnects(tmp_path, witnesses
     for name in "abcd":
         connection = StallingConnection(name)
         connection.witness = witnesses[name]
-        driver.handle_notification(connection, VACANT)
+        driver.handle_notification(connection, NO_LEADER_VIEW)
     start = tasks.start_task(driver.start_epoch())
     await asyncio.wait_for(is_reading.wait(), 10)
-    driver.handle_notification(WitnessConnection("e"), VACANT)
+    driver.handle_notification(WitnessConnection("e"), NO_LEADER_VIEW)
     await asyncio.sleep(0.05)
-    driver.handle_notification(WitnessConnection("a"), VACANT)
+    driver.handle_notification(WitnessConnection("a"), NO_LEADER_VIEW)
     assert (await asyncio.wait_for(start, 10)).sequence == 2
     await tasks.cancel_tasks()
 
@@ -290,7 +290,7 @@ async def test_old_acknowledgement_does_not_count_towards_a_majority(tmp_path):
     driver = create_driver(tmp_path, create_genesis("abc"), tasks := TaskOwner(), lambda: clock.now)
     first, second, third = connections = [WitnessConnection(name) for name in "abc"]
     for connection in connections:
-        driver.handle_notification(connection, VACANT)
+        driver.handle_notification(connection, NO_LEADER_VIEW)
     state = await driver.start_epoch()
     second.is_open.clear()
     third.is_open.clear()
@@ -306,3 +306,15 @@ async def test_old_acknowledgement_does_not_count_towards_a_majority(tmp_path):
     first.is_open.set()
     await asyncio.wait_for(commit, 10)
     await tasks.cancel_tasks()
+
+
+def test_witness_that_replaces_its_database_on_a_live_connection_is_admitted_only_with_the_log(witnesses):
+    writer = Writer(witnesses)
+    assert writer.commit_join("x", NAMES)
+    replication, witnesses["a"] = writer.replication, create_empty_witness()
+    request = Promise(replication.epoch, "")
+    replication.handle_reply("a", request, witnesses["a"].handle_request(request))
+    writer.replicate_log(NAMES[1:])
+    assert isinstance(replication.get_request("a"), Append)
+    writer.replicate_log(NAMES)
+    assert read_log(witnesses["a"]) == writer.batches

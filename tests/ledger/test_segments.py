@@ -6,6 +6,7 @@ import random
 import sqlite3
 from contextlib import closing
 from pathlib import Path
+from unittest import mock
 
 import msgspec
 import pytest
@@ -124,6 +125,8 @@ async def compacted(tmp_path):
         async with asyncio.timeout(60):
             while await store._run_operation(lambda witness: witness.log.list_compactable_batches(30_000)):
                 await asyncio.sleep(0.01)
+        # Operations run in order, so the compactor's last read ends before a test damages the rows.
+        await store._run_operation(lambda _: None)
         assert database.execute("SELECT COUNT(*) FROM segments").fetchone()[0] >= 3
         yield store, chain, database
     await tasks.cancel_tasks()
@@ -149,14 +152,26 @@ async def test_damaged_segment_becomes_missing_history(compacted):
     assert list_hashes(await read_history(store)) == list_hashes(chain)
 
 
-async def test_start_reads_no_history_and_later_damage_empties_the_witness(compacted, tmp_path):
+async def test_start_reads_no_history_and_later_damage_becomes_missing_history(compacted, tmp_path):
     _, chain, database = compacted
     (index,) = database.execute("SELECT MIN(batch_index) FROM batches").fetchone()
     database.execute("UPDATE batches SET content = x'00' WHERE batch_index = ?", (index,))
     store = WitnessStore(tmp_path, tasks := TaskOwner(), HOST_ENVIRONMENT)
     await tasks.cancel_tasks()
     assert (await store.handle_request(Promise(0, ""))).position.last_index == len(chain)
-    with pytest.raises(RefusalError, match="corrupt"):
-        await store.handle_request(ReadBatches(index, 1))
-    reply = await store.handle_request(Promise(0, ""))
-    assert (reply.position.last_index, reply.is_voter) == (0, False)
+    reply = await store.handle_request(ReadBatches(index, 1))
+    assert index not in [batch.index for batch in reply.batches]
+    assert (reply.position.first_index, reply.position.last_index) == (index + 1, len(chain))
+    assert (await store.handle_request(PrependHistory([chain[index - 1]]))).position.first_index == 1
+    assert list_hashes(await read_history(store)) == list_hashes(chain)
+
+
+async def test_failed_allocation_does_not_empty_the_witness(compacted):
+    store, chain, _ = compacted
+    with (
+        mock.patch("peermoe.ledger.log.decode_segment", side_effect=MemoryError),
+        pytest.raises(RefusalError),
+    ):
+        await store.handle_request(ReadBatches(1, 1))
+    assert (await store.handle_request(Promise(0, ""))).position.last_index == len(chain)
+    assert list_hashes(await read_history(store)) == list_hashes(chain)

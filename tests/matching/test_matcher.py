@@ -172,3 +172,14 @@ def test_a_new_part_splits_from_the_lineage_of_most_of_its_members():
 def test_an_unknown_strategy_is_refused():
     with pytest.raises(InputError, match="'nearest'"):
         create_matcher("nearest", SPEC)
+
+
+def test_scores_that_arrive_with_signatures_rejoin_until_the_move_commits():
+    matcher, cohorts = create_matcher("residual", SPEC), create_cohorts(MINORITY)
+    reports = create_reports(0.6)
+    for clinic, report in create_scores(matcher.create_requests(9, cohorts, USAGE), 6.0, 5.0).items():
+        reports[clinic] = MatchReport(reports[clinic].signatures, report.scores)
+    expected = [Move(expert, expert, MINORITY) for expert in CONFLICTING_EXPERTS]
+    assert matcher.decide_changes(10, cohorts, reports) == expected
+    assert matcher.create_requests(14, cohorts, USAGE)[CLINICS[0]].signature_request.group_count == 2
+    assert matcher.decide_changes(14, cohorts, create_reports(0.6)) == expected

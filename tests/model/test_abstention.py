@@ -1,4 +1,6 @@
 import itertools
+import re
+from collections import Counter
 
 import numpy as np
 import pytest
@@ -22,6 +24,15 @@ BANKING_QUERIES = [
 ]
 
 
+def split_words(text):
+    return set(re.findall("[a-z]+", text.lower()))
+
+
+def find_repeated_words(clinic):
+    counts = Counter(word for text in clinic.train_texts for word in split_words(text))
+    return {word for word, count in counts.items() if count >= 2}
+
+
 def export_model(directory, clinics, round_count):
     spec = registry.create_spec("builtin", LABELS)
     network = create_network(spec, clinics, "usage", Settings())
@@ -39,8 +50,12 @@ def test_a_small_network_answers_its_own_notes_and_abstains_on_other_topics(tmp_
         generate_short_dataset(3, 0, False, 200) if is_short else generate_dataset(source, "skew", 4, 0)
     ).clinics
     model = export_model(tmp_path, clinics, 2)
-    own = model.predict_texts([text for clinic in clinics for text in clinic.test_texts])
+    # The model cannot read a note of which the two-note rule has withheld every word, and may abstain on it.
+    trained_words = set().union(*map(find_repeated_words, clinics))
+    texts = [text for clinic in clinics for text in clinic.test_texts]
+    own = model.predict_texts([text for text in texts if split_words(text) & trained_words])
     assert np.mean(own.label_indices == ABSTAINED) <= 0.01
+    assert np.mean(model.predict_texts(texts).label_indices == ABSTAINED) <= (0.02 if is_short else 0.01)
     assert model.predict_texts(BANKING_QUERIES).abstain_reasons.count("unfamiliar_text") >= 44
     assert (
         model.predict_texts(["", " ?! ", "asdf qwer zxcv", "боль в груди"]).abstain_reasons
@@ -70,4 +85,20 @@ def test_any_model_abstains_on_empty_text_and_on_initial_weights(shared_version,
     trainer, versions = PlainTrainer(), {SHARED: shared_version, 0: 0, 1: 3}
     predictions = compute_predictions(trainer, ["a", "b", " "], trainer, {}, {}, versions)
     assert predictions.abstain_reasons == expected
-    assert predictions.format_rows(["x", "y"])[1] == {"label": "y", "probabilities": {"x": 0, "y": 1}}
+    assert predictions.format_rows(["x", "y"])[1] == {
+        "label": "y",
+        "probabilities": {"x": 0, "y": 1},
+        "ignored": [],
+    }
+
+
+def test_a_small_network_gives_no_reassuring_label_for_an_untrained_emergency(tmp_path):
+    clinics = generate_dataset("first", "skew", 3, 0).clinics
+    model = export_model(tmp_path, clinics, 4)
+    texts = [text for clinic in clinics for text in clinic.test_texts]
+    mild_text = texts[model.predict_texts(texts).label_indices.argmax()]
+    findings = ("anaphalaxis after bee sting", "EPIGLOTTITIS", "DKA", "no pulse", "turning blue", "in a coma")
+    predictions = model.predict_texts([f"{finding}. {mild_text}" for finding in findings])
+    assert {row["label"] for row in predictions.format_rows(LABELS)} <= {None, "1", "2"}
+    assert ("text", "untrained_words: dka") in predictions.ignored[2]
+    assert model.predict_texts([f"no epiglottitis. {mild_text}"]).abstain_reasons == [None]

@@ -1,3 +1,5 @@
+from unittest import mock
+
 import numpy as np
 import pytest
 
@@ -5,10 +7,12 @@ from peermoe.config import NoteFormat
 from peermoe.data.schema import bind_columns, join_records
 from peermoe.errors import InputError
 from peermoe.model import registry
-from peermoe.model.builtin.measurements import split_measurements
+from peermoe.model.columns import join_words
 from peermoe.model.evaluation import evaluate_predictions
+from peermoe.model.filtering import FilteredTrainer
 from peermoe.model.prediction import Predictions
 from peermoe.model.protocol import SHARED
+from peermoe.text import TextFilter, Vocabulary
 
 COLUMNS = ("complaint", "pain", "pain score", "seen by")
 FORMAT = bind_columns(NoteFormat(), COLUMNS)
@@ -29,13 +33,18 @@ def test_a_clinic_may_reorder_the_columns_and_rename_only_the_free_text():
 
 def test_numbers_are_measurements_and_other_values_are_text():
     notes = [
-        join_values("chest pain 2\x1fpain 9", "7/10", "37,5 C", "nurse"),
+        join_values("chest pain 2\x1fpain 9", "7/10", "3,5", "nurse"),
         join_values("", None, "N/A", 0),
     ]
-    texts, values = split_measurements([*notes, "back pain since 3 days pain 4"], COLUMNS)
-    assert texts == ["chest pain 2 pain 9 | seen by nurse", "", "back pain since 3 days"]
-    expected = [[7, 37.5, np.nan], [np.inf, np.inf, 0], [4, np.nan, np.nan]]
-    np.testing.assert_allclose(np.sinh(values), expected, rtol=1e-5)
+    assert list(map(join_words, notes)) == ["chest pain 2 pain 9 | seen by nurse", ""]
+    assert [[cell.value for cell in note.cells] for note in notes] == [[7, 3.5, None], [None, None, 0]]
+
+
+def test_a_custom_trainer_gets_a_record_as_one_filtered_string():
+    trainer = mock.Mock()
+    note = join_values("cough", "7/10", "3.0000", "Zebulon Quarrington")
+    FilteredTrainer(trainer, TextFilter(Vocabulary()), COLUMNS).set_notes([note], [0])
+    trainer.set_notes.assert_called_once_with(["cough\x1fpain 7/10\x1fpain score 3\x1fseen by "], [0])
 
 
 def test_names_and_record_numbers_in_a_column_change_no_update():

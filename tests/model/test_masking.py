@@ -19,7 +19,7 @@ ROUND = 7
 
 
 class MaskedRound:
-    def __init__(self, clinic_count=5, seed=0):
+    def __init__(self, clinic_count=5, seed=0, is_sparse=False):
         generator = np.random.default_rng(seed)
         self.unmaskers = [Unmasker(os.urandom(32), LAYOUT.element_count) for _ in range(3)]
         self.updates = [
@@ -30,6 +30,9 @@ class MaskedRound:
             }
             for _ in range(clinic_count)
         ]
+        if is_sparse:
+            for index, update in enumerate(self.updates):
+                update["weights"] *= np.arange(500) % clinic_count == index
         self.weights = generator.uniform(0.1, 1, clinic_count)
         quantised = [aggregation.quantise_update(LAYOUT, SharedUpdate(update, 10)) for update in self.updates]
         self.headers, self.values = zip(*quantised, strict=True)
@@ -42,12 +45,15 @@ class MaskedRound:
         envelopes = [envelopes[index] for envelopes in self.envelopes[rows]]
         return SumTerms(ROUND, envelopes, SIZES, self.plan.multipliers[rows].tolist())
 
-    def compute_sums(self, unmasker_indices):
+    def unmask_total(self, unmasker_indices):
         total = aggregation.add_terms(SIZES, self.plan.multipliers, self.masked)
         for index, shares in assign_shares(range(3), unmasker_indices).items():
             seed_indices = [list_shares(index).index(share) for share in shares]
             total -= self.unmaskers[index].sum_masks(self.create_terms(index), seed_indices)
-        return aggregation.decode_sums(LAYOUT, self.plan, total)
+        return total
+
+    def compute_sums(self, unmasker_indices):
+        return aggregation.decode_sums(LAYOUT, self.plan, self.unmask_total(unmasker_indices))
 
 
 @pytest.mark.parametrize("clinic_count", [3, 128])
@@ -67,6 +73,30 @@ def test_a_masked_update_is_uniform_even_without_the_shares_of_one_unmasker():
     remainder = sum(masked_round.masked) - masked_round.unmaskers[0].sum_masks(terms, [0, 1])
     for vector in (*masked_round.masked, remainder):
         assert np.abs(np.unpackbits(vector.view(np.uint8)).reshape(-1, 32).mean(axis=0) - 0.5).max() < 0.07
+
+
+@pytest.mark.parametrize("clinic_count", [3, 10])
+def test_no_multiplier_is_recognisable_in_the_elements_to_which_one_clinic_contributed(clinic_count):
+    masked_round = MaskedRound(clinic_count, is_sparse=True)
+    total = masked_round.unmask_total([0, 1]).view(np.int32)[LAYOUT.slices["weights"]].reshape(4, 500)
+    for index, multiplier in enumerate(masked_round.plan.multipliers[:, 2]):
+        phases = np.exp(2j * np.pi * total[:, index::clinic_count] / multiplier)
+        # The mean has length 1 for exact multiples, and about 1 / sqrt(size) for uniform remainders.
+        assert abs(phases.mean()) < 3 / np.sqrt(phases.size)
+
+
+def test_an_element_to_which_no_clinic_contributed_is_zero_and_the_largest_sum_does_not_overflow():
+    layout = Layout({"values": (4000,)})
+    for peak in range(2**15 - 10, 2**15 + 1):
+        values = np.resize(np.array([0, peak, 0, -peak], np.float32), 4000)
+        header, vector = aggregation.quantise_update(layout, SharedUpdate({"values": values}, 1))
+        plan = aggregation.SumPlan(
+            np.full((4, 1), 2**14, np.uint32), [2.0 ** (header.exponents[0] - 16)], [np.inf]
+        )
+        total = aggregation.add_terms([4000], plan.multipliers, [vector] * 4)
+        for seed in aggregation.derive_dither_seeds(vector, ROUND):
+            total -= aggregation.create_dither([4000], plan.multipliers, [seed])
+        assert np.allclose(aggregation.decode_sums(layout, plan, total)["values"], values, rtol=1e-3, atol=0)
 
 
 def test_an_unmasker_answers_for_one_set_in_a_round_even_after_a_restart():

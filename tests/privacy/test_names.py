@@ -19,6 +19,9 @@ SECOND_IDENTITIES = [
     ("Maria van der Berg", "943 476 5919"),
     ("Burns, Frank", "0042"),
     ("J. R. Young", "9X71"),
+    # One edit from clinical words.
+    ("Colin Feaver", "1200"),
+    ("Rasha Siezure", "62"),
 ]
 TEMPLATES = ("{0}, MRN {1}. {2}", "{2}\nMrs {0} #{1}", "Name: {0}. ID: {1}. {2}", "{2}. seen by {0}")
 SENT_METHODS = ("count_usage", "select_experts", "train_shared", "compute_signatures", "score_expert")

@@ -3,11 +3,14 @@
 import json
 import subprocess
 
+import msgspec
+
 from peermoe.model.export import load_offline_model
+from peermoe.protocol.answers import IgnoredField, Predictions
 from tests.support.cluster import LocalCluster
 from tests.support.commands import PEERMOE
 
-NOTE = "45yo F c/o sore throat. denies drooling. with stridor"
+NOTE = "45yo F c/o sore throat. denies drooling. with fever"
 VARIANTS = [
     NOTE,
     NOTE.replace(". ", ".\u00a0"),
@@ -47,6 +50,14 @@ def test_vocabulary_applies_everywhere_and_changes_on_resumption(tmp_path):
         lines = subprocess.check_output([*PEERMOE, *command]).splitlines()
         offline = [json.loads(line)["probabilities"] for line in lines]
         assert [row == offline[0] for row in offline] == [True, True, True, True, False]
+        name_entry = {"field": "text", "reason": "name_or_identifier"}
+        assert [json.loads(line)["ignored"] for line in lines] == [[], [], [], [name_entry], []]
+        answer = cluster.post_json(cluster.clinic_names[0], "/v1/predict", {"texts": ["no puede respirar"]})
+        (prediction,) = msgspec.convert(answer, Predictions).predictions
+        assert (prediction.label, prediction.ignored) == (
+            None,
+            [IgnoredField("text", "unknown_words: puede respirar")],
+        )
 
         cluster.stop_launcher()
         cluster.start_launcher("--keep-running", "--rounds", 0, "--vocabulary", "none")

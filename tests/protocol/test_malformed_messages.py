@@ -14,6 +14,7 @@ import zstandard
 from peermoe.clinic.coordinator_dialer import CoordinatorDialer
 from tests.deterministic.runtime import Stream
 from tests.deterministic.system_schedule import open_schedule
+from tests.support.sweeps import mark_exhaustive
 
 HEADER = struct.Struct("<IBBI")
 # Values of the right type pass the decoder, and so reach the rules behind it.
@@ -98,7 +99,7 @@ def run_with_faulty_clinic(seed, change_frame):
         return (schedule.oracle.counts - counts)["round_closed"]
 
 
-@pytest.mark.parametrize("seed", range(16))
+@pytest.mark.parametrize("seed", mark_exhaustive(range(16), excluding=range(3)))
 def test_corrupt_frames_stop_no_other_node(seed):
     generator, corrupt_share = random.Random(seed), (0.03, 0.1, 0.3)[seed % 3]
 

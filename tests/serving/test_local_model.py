@@ -31,7 +31,7 @@ class Exchange:
         count = 0
         while not condition():
             if transfer := self.transfers and self.transfers.pop(0):
-                transfer.complete(self._blobs[transfer.digest])
+                transfer.set_result(self._blobs[transfer.digest])
                 count += 1
             await asyncio.sleep(0.002)
         return count
@@ -46,7 +46,7 @@ async def open_model(directory, chains, downlink_bytes_per_s=1000, resident_coun
     model.handle_heads(chains.heads.values())
     try:
         async with asyncio.timeout(60):
-            await exchange.deliver_until(lambda: not model._planner.unrestored)
+            await model.wait_for_versions({e: 0 for e, head in chains.heads.items() if not head.version})
             yield model, exchange
     finally:
         await tasks.cancel_tasks()
@@ -54,7 +54,7 @@ async def open_model(directory, chains, downlink_bytes_per_s=1000, resident_coun
 
 @pytest.mark.parametrize(
     ("missed_count", "used_version", "downlink_bytes_per_s", "expected_version"),
-    [(5, None, 1000, 0), (5, 0, 1000, 1), (12, None, 1000, 5), (5, None, 1e9, 5)],
+    [(5, None, 1000, 0), (5, 0, 1000, 5), (12, None, 1000, 12), (5, None, 1e9, 5)],
 )
 async def test_training_waits_for_a_valid_base_and_for_the_head_only_if_it_is_near(
     tmp_path, missed_count, used_version, downlink_bytes_per_s, expected_version
@@ -114,7 +114,7 @@ async def test_small_experts_that_are_not_trained_wait_for_the_closing_or_a_requ
             await request
         else:
             model.report_when_current(1)
-            await exchange.deliver_until(lambda: model.reporter.current_round == 1)
+            await exchange.deliver_until(lambda: model.current_round == 1)
         assert model.get_version(2) == 1
 
 
@@ -122,12 +122,12 @@ async def test_retries_wait_even_if_the_experts_have_failed_different_numbers_of
     chains = Chains(4096)
     async with open_model(tmp_path, chains, 1e9) as (model, exchange):
         model.handle_heads([chains.commit_version(expert) for expert in range(2)])
-        model._planner.failure_counts.update({0: 30, 1: 20})
+        model._core.failure_counts.update({0: 30, 1: 20})
         failure_count = 0
         for _ in range(200):
             await asyncio.sleep(0)
             if exchange.transfers:
-                exchange.transfers.pop(0).fail(RefusalError("peers_unreachable", ""))
+                exchange.transfers.pop(0).set_error(RefusalError("peers_unreachable", ""))
                 failure_count += 1
                 for _ in range(8):
                     await asyncio.sleep(0)

@@ -2,11 +2,16 @@ import asyncio
 import json
 import threading
 from types import SimpleNamespace
+from unittest.mock import AsyncMock, Mock
 
 import numpy as np
+import pytest
+from aiohttp import StreamReader
+from aiohttp.test_utils import make_mocked_request
 
 from peermoe.environment import HOST_ENVIRONMENT
 from peermoe.model.protocol import SHARED
+from peermoe.serving.api import PredictionApi
 from peermoe.serving.prediction import Predictor
 from peermoe.serving.versions import ServedVersion
 
@@ -47,6 +52,34 @@ async def test_large_request_lets_a_small_one_pass_and_keeps_its_versions():
     assert {prediction["experts"][0]["version"] for prediction in predictions} == {1}
 
 
+@pytest.mark.parametrize("large_count", [1_000, 10_000])
+async def test_medium_request_does_not_wait_for_a_batch_of_a_large_one(large_count):
+    model = ParityModel()
+    large = asyncio.ensure_future(model.predict_texts(["13"] * large_count))
+    await asyncio.to_thread(model.is_waiting.wait)
+    assert len((await model.predict_texts(["2"] * 200))["predictions"]) == 200
+    model.may_continue.set()
+    assert len((await large)["predictions"]) == large_count
+
+
+async def test_large_chunked_bodies_are_read_one_at_a_time():
+    def send_chunked_body(content):
+        stream = StreamReader(Mock(), 1 << 16, loop=asyncio.get_running_loop())
+        stream.feed_data(content)
+        stream.feed_eof()
+        return asyncio.ensure_future(api.answer_request(make_mocked_request("POST", "/", payload=stream)))
+
+    model, select_model, padding = ParityModel(), AsyncMock(return_value=None), b" " * (3 << 20)
+    api = PredictionApi(Mock(columns=()), model._predictor, AsyncMock(), select_model)
+    large = [send_chunked_body(b'{"texts": ["13"]}' + padding) for _ in range(2)]
+    await asyncio.to_thread(model.is_waiting.wait)
+    assert (await send_chunked_body(b'{"texts": ["2"]}')).status == 200
+    decoded_count = select_model.await_count
+    model.may_continue.set()
+    assert [response.status for response in await asyncio.gather(*large)] == [200, 200]
+    assert decoded_count == 2
+
+
 async def test_waiting_model_blocks_neither_the_event_loop_nor_other_requests():
     model = ParityModel()
     for _ in range(3):
@@ -59,4 +92,8 @@ async def test_waiting_model_blocks_neither_the_event_loop_nor_other_requests():
 
 
 async def test_empty_request_names_the_shared_version():
-    assert await ParityModel().predict_texts([]) == {"predictions": [], "shared_version": 1}
+    assert await ParityModel().predict_texts([]) == {
+        "predictions": [],
+        "shared_version": 1,
+        "channel": "latest",
+    }

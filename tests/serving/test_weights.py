@@ -1,11 +1,18 @@
-import mmap
+import tracemalloc
+from types import SimpleNamespace
 
 import pytest
+from msgspec.structs import replace
 
+from peermoe.blobs.store import compute_digest
 from peermoe.errors import RefusalError
-from peermoe.protocol.control import MAX_STEP_COUNT
-from peermoe.serving.versions import UNCONFIRMED
-from tests.serving.chains import EXPERT_COUNT, Chains, get_version_id
+from peermoe.storage.cache import CACHE_RESERVED_BYTES
+from tests.serving.chains import EXPERT_COUNT, Chains
+from tests.support.damage import flip_bit
+
+# The memory, in dense experts, with which the packages are cached, stay in memory, or make a small model.
+CACHED, RESIDENT, SMALL = 1, 6, 100
+each_memory_limit = pytest.mark.parametrize("resident_count", [CACHED, RESIDENT, SMALL])
 
 
 @pytest.fixture
@@ -17,157 +24,176 @@ def list_suffixes(directory):
     return sorted(path.suffix for path in directory.iterdir())
 
 
-def is_mapped(served):
-    return isinstance(memoryview(served.weights).obj, mmap.mmap)
+def check_served(store, head):
+    served = store.get_served(head.expert)
+    assert (*served[:2], compute_digest(served.weights)) == (head.lineage, head.version, head.digest)
 
 
-def test_cold_expert_stores_only_steps_until_it_is_read(chains, tmp_path):
-    store = chains.open_store(tmp_path)
-    heads = [chains.advance_expert(store, 0) for _ in range(3)]
-    assert list_suffixes(tmp_path) == [".step"] * 3
-    assert store.get_version_id(0) == get_version_id(heads[-1])
-
-    served = store.load_version(0)
-    assert (served.version, served.weights) == (3, chains.blobs[heads[-1].digest])
-    assert is_mapped(served)
-    assert list_suffixes(tmp_path) == [".safetensors"]
-    chains.advance_expert(store, 0)
-    assert store.load_version(0).version == 4
-    assert served.weights == chains.blobs[heads[-1].digest]
-
-
-def test_only_as_many_hot_experts_as_fit_stay_in_memory(chains, tmp_path):
-    store = chains.open_store(tmp_path, resident_count=2)
-    store.hot_experts = {0, 1, 2}
-    for expert in range(EXPERT_COUNT):
-        chains.advance_expert(store, expert, is_urgent=True)
-    assert [is_mapped(store.get_verified_version(e)) for e in range(4)] == [False, False, True, True]
-    assert store.choose_compaction(is_due=False) is None
-
-    store.hot_experts = {1}
-    store.evict_experts()
-    assert [is_mapped(store.get_verified_version(e)) for e in range(2)] == [True, False]
-
-
-@pytest.mark.parametrize("is_damaged", [False, True])
-def test_eviction_writes_nothing_and_never_lowers_the_served_version(chains, tmp_path, is_damaged):
-    store = chains.open_store(tmp_path)
-    chains.advance_expert(store, 0, is_urgent=True)
-    store.hot_experts = {0}
-    head = [chains.advance_expert(store, 0, is_urgent=True) for _ in range(2)][-1]
-    store.hot_experts, files = (), set(tmp_path.iterdir())
-    store.evict_experts()
-    assert (set(tmp_path.iterdir()), store.get_verified_version(0).version) == (files, 1)
-    if is_damaged:
-        next(tmp_path.glob("*.step")).unlink()
-    assert store.load_version(0).version == (UNCONFIRMED if is_damaged else head.version)
-
-
-def test_experts_that_training_reads_are_compacted_in_different_rounds(chains, tmp_path):
-    store, compacted = chains.open_store(tmp_path), []
-    store.read_experts = {0, 1, 3}
-    for round_number in range(1, 7):
+def test_packages_in_memory_are_written_in_different_rounds_and_old_files_are_deleted(chains, tmp_path):
+    store, written = chains.open_store(tmp_path, RESIDENT), {}
+    for round_number in range(1, 15):
         for expert in range(EXPERT_COUNT):
-            chains.advance_expert(store, expert)
-        while (expert := store.choose_compaction(is_due=False)) is not None:
-            compacted.append((round_number, expert))
-            store.compact_expert(expert)
-    assert compacted == [(4, 0), (5, 1)]
+            check_served(store, chains.advance_expert(store, expert))
+        for path in tmp_path.glob("*.package"):
+            written.setdefault(path, round_number)
+    assert sorted(written.values()) == [3, 4, 5, 6, 9, 10, 11, 12]
+    assert sorted(path.suffix for path in tmp_path.glob("v3.0.*")) == [".package", ".step", ".step"]
 
 
-def test_compaction_takes_the_oldest_checkpoint_and_bounds_the_steps(chains, tmp_path):
-    store = chains.open_store(tmp_path, keeps_steps=True)
-    for expert in (2, 1):
+def test_readers_keep_their_versions_within_the_memory_limit(chains, tmp_path):
+    store = chains.open_store(tmp_path)
+    heads = [chains.advance_expert(store, expert) for expert in range(EXPERT_COUNT)]
+    pinned = [store.get_served(head.expert) for head in heads]
+    for expert in [*range(EXPERT_COUNT)] * 3:
         chains.advance_expert(store, expert)
-    assert (store.choose_compaction(is_due=False), store.choose_compaction(is_due=True)) == (None, 2)
-    heads = []
-    for _ in range(2 * MAX_STEP_COUNT):
-        heads.append(chains.advance_expert(store, 1))
-        if (expert := store.choose_compaction(is_due=False)) is not None:
-            store.compact_expert(expert)
-    assert len(list(tmp_path.glob("v2.1.*.safetensors"))) == 1
-    assert (
-        sum(path.stat().st_size for path in tmp_path.glob("v2.1.*.step"))
-        < 1.5 * chains.layout.expert.file_size
-    )
-    # A paused peer gets its steps, although they are part of the checkpoint by now.
-    for head in heads[-12:]:
-        assert store.find_expert(head.step_digest) == 1
-        assert store.read_blob(1, head.step_digest) == chains.blobs[head.step_digest]
+    tracemalloc.start()
+    assert all(version.tensors["weight"].any() for version in pinned)
+    assert [compute_digest(version.weights) for version in pinned] == [head.digest for head in heads]
+    used_bytes, _ = tracemalloc.get_traced_memory()
+    tracemalloc.stop()
+    assert used_bytes < 1.1 * chains.layout.expert.file_size
 
-
-@pytest.mark.parametrize("has_checkpoint", [False, True])
-def test_restart_reuses_the_files_once_a_head_confirms_them(chains, tmp_path, has_checkpoint):
-    store = chains.open_store(tmp_path, keeps_steps=True)
-    chains.advance_expert(store, 0, is_urgent=has_checkpoint)
-    head = chains.advance_expert(store, 0)
-
-    store = chains.open_store(tmp_path)
-    assert store.get_stored_versions()[0] == 2
-    assert store.get_version_id(0) == (0, UNCONFIRMED, head.digest)
-    store.install_steps(0, get_version_id(head), (), (), False)
-    assert store.load_version(0)[1:4] == (2, head.digest, chains.blobs[head.digest])
-
-
-def test_checkpoint_of_format_version_1_is_reused_and_replaced(chains, tmp_path):
-    head = chains.commit_version(3)
-    (tmp_path / "3.safetensors").write_bytes(chains.blobs[head.digest])
-    (tmp_path / "shared.safetensors").write_bytes(b"half a file")
-    store = chains.open_store(tmp_path)
-    assert store.get_version_id(3).digest == head.digest
-    head = chains.advance_expert(store, 3, is_urgent=True)
-    assert [path.name for path in tmp_path.iterdir()] == [f"v2.3.2.{head.digest}.safetensors"]
-
-
-@pytest.mark.parametrize(("pattern", "kept_index"), [("*.safetensors", 0), ("v2.0.2.*.step", 1)])
-def test_restart_drops_what_follows_a_damaged_file(chains, tmp_path, pattern, kept_index):
-    store, heads = chains.open_store(tmp_path), [chains.heads[0]]
-    heads += [chains.advance_expert(store, 0, is_urgent) for is_urgent in (True, False, False)]
-    (path,) = tmp_path.glob(pattern)
-    path.unlink()
-    path.write_bytes(bytes(chains.layout.expert.file_size))
-    assert chains.open_store(tmp_path).get_version_id(0).digest == heads[kept_index].digest
-    assert len(list_suffixes(tmp_path)) == kept_index
-
-
-def test_step_that_is_damaged_on_disk_is_never_served(chains, tmp_path):
-    store = chains.open_store(tmp_path)
-    verified = chains.advance_expert(store, 0, is_urgent=True)
+    del pinned
     chains.advance_expert(store, 0)
-    (path,) = tmp_path.glob("*.step")
-    path.write_bytes(path.read_bytes()[:-1] + b"?")
-    assert store.load_version(0).digest == verified.digest
-    assert store.problems == [(0, "step_rejected")]
+    assert len(list(tmp_path.glob("v3.0.*"))) == 2
 
 
-@pytest.mark.parametrize("resident_count", [1, 100])
+def test_peers_get_the_package_its_parent_and_the_recent_steps(chains, tmp_path):
+    store = chains.open_store(tmp_path, keeps_steps=True)
+    heads = [chains.advance_expert(store, 1) for _ in range(20)]
+    assert sum(path.stat().st_size for path in tmp_path.glob("*.step")) < chains.layout.expert.file_size
+    for digest in [*(head.step_digest for head in heads[-12:]), *(head.blob_digest for head in heads[-2:])]:
+        assert store.read_blob(store.find_expert(digest), digest) == chains.blobs[digest]
+
+
+@each_memory_limit
+def test_rollback_move_and_return_download_only_new_steps(chains, tmp_path, resident_count):
+    store = chains.open_store(tmp_path, resident_count)
+    previous, _ = [chains.advance_expert(store, 0) for _ in range(8)][-2:]
+    own = chains.repeat_version(previous)
+    assert chains.install_head(store, own) == 0
+
+    scored = chains.commit_version(0, chains.commit_version(0, replace(own, lineage=70)))
+    assert [chains.install_head(store, scored, is_prefetch=True) > 0 for _ in range(2)] == [True, False]
+    check_served(store, own)
+    own, target = chains.advance_expert(store, 0), chains.commit_version(0, scored)
+    assert chains.install_head(store, target) == target.step_size
+    check_served(store, target)
+
+    own = chains.repeat_version(own)
+    assert chains.install_head(store, own) == 0
+    check_served(store, own)
+
+
+@each_memory_limit
+def test_new_number_keeps_the_identity_of_the_tensors(chains, tmp_path, resident_count):
+    store = chains.open_store(tmp_path, resident_count)
+    head, tensors = chains.advance_expert(store, 0), store.get_served(0).tensors
+    chains.install_head(store, head := replace(chains.repeat_version(head), lineage=70))
+    check_served(store, head)
+    assert store.get_served(0).tensors is tensors
+
+
+@each_memory_limit
+def test_restart_reuses_the_files_once_a_head_confirms_them(chains, tmp_path, resident_count):
+    store = chains.open_store(tmp_path, resident_count)
+    head = [chains.advance_expert(store, 0) for _ in range(10)][-1]
+    if resident_count == SMALL:
+        assert (list(store.unsaved_experts), list_suffixes(tmp_path)) == ([0], [])
+        store.save_expert(0)
+
+    store = chains.open_store(tmp_path, resident_count)
+    assert (store.get_stored_versions()[0], store.get_served(0)) == (10, None)
+    assert chains.install_head(store, head) == 0
+    check_served(store, head)
+
+
+@each_memory_limit
+def test_index_restores_the_served_version_and_not_the_newest_file(chains, tmp_path, resident_count):
+    store = chains.open_store(tmp_path, resident_count)
+    previous, _ = (chains.advance_expert(store, 0) for _ in range(2))
+    chains.install_head(store, head := chains.repeat_version(previous))
+    store.save_versions()
+    (store := chains.open_store(tmp_path, resident_count)).restore_versions()
+    check_served(store, head)
+
+    flip_bit(*tmp_path.glob("*.index"), 8)
+    (store := chains.open_store(tmp_path, resident_count)).restore_versions()
+    assert store.get_served(0) is None
+
+
+def test_files_of_format_versions_1_and_2_are_reused_and_replaced(chains, tmp_path):
+    first, checkpoint, second = (chains.commit_version(expert) for expert in (3, 2, 2))
+    (tmp_path / "3.safetensors").write_bytes(chains.blobs[first.digest])
+    (tmp_path / f"v2.2.1.{checkpoint.digest}.safetensors").write_bytes(chains.blobs[checkpoint.digest])
+    name = f"v2.2.2.0.{checkpoint.digest}.{second.digest}.{second.step_digest}.step"
+    (tmp_path / name).write_bytes(chains.blobs[second.step_digest])
+    store = chains.open_store(tmp_path)
+    for head in (first, second):
+        assert chains.install_head(store, head) == 0
+        check_served(store, head)
+        for _ in range(2):
+            check_served(store, chains.advance_expert(store, head.expert))
+    assert list_suffixes(tmp_path) == [".package"] * 4
+
+
+@pytest.mark.parametrize("pattern", ["*.package", "v3.0.9.*.step"])
+def test_restart_drops_what_depends_on_a_damaged_file(chains, tmp_path, pattern):
+    store = chains.open_store(tmp_path, RESIDENT)
+    head = [chains.advance_expert(store, 0) for _ in range(10)][-1]
+    flip_bit(*tmp_path.glob(pattern), 1000)
+    store = chains.open_store(tmp_path, RESIDENT)
+    with pytest.raises(RefusalError, match="corrupt"):
+        chains.install_head(store, head)
+    assert (store.get_served(0), store.problems) == (None, [(0, "corrupt_blob")])
+    assert chains.install_head(store, head) == len(chains.blobs[head.blob_digest])
+    check_served(store, head)
+
+
+def test_package_that_is_damaged_while_running_is_never_served(chains, tmp_path):
+    store = chains.open_store(tmp_path)
+    heads = [chains.advance_expert(store, expert) for expert in (0, 1)]
+    for path in tmp_path.iterdir():
+        flip_bit(path, 1000)
+    # The store has memory for one expert, which is the last one installed.
+    check_served(store, heads[1])
+    with pytest.raises(RefusalError, match="corrupt"):
+        store.get_served(0).tensors["weight"]
+    assert (store.get_served(0), store.problems) == (None, [(0, "corrupt_blob")])
+
+
+@each_memory_limit
 def test_step_with_another_result_is_rejected(chains, tmp_path, resident_count):
     store = chains.open_store(tmp_path, resident_count)
-    verified, head = chains.advance_expert(store, 0, is_urgent=True), chains.commit_version(0)
-    with pytest.raises(RefusalError, match=f"not {head.digest}"):
-        store.install_steps(
-            0, get_version_id(head), head.list_steps(), [chains.blobs[verified.step_digest]], True
-        )
-    assert store.load_version(0).digest == verified.digest
+    verified, head = chains.advance_expert(store, 0), chains.commit_version(0)
+    with pytest.raises(RefusalError, match=f"not {head.blob_digest}"):
+        chains.install_head(store, replace(head, step_digest=verified.step_digest))
+    check_served(store, verified)
 
 
 def test_failing_disk_keeps_the_expert_in_memory(chains, tmp_path):
     store = chains.open_store(directory := tmp_path / "missing" / "checkpoints")
-    head = chains.advance_expert(store, 0)
-    assert store.load_version(0).weights == chains.blobs[head.digest]
-    assert set(store.problems) == {(0, "disk_full")}
-    assert not store.compact_expert(0)
+    for head in [chains.advance_expert(store, expert) for expert in (0, 1)]:
+        check_served(store, head)
+    assert store.problems == [(0, "disk_full"), (1, "disk_full")]
+    store.save_expert(0)
     directory.parent.mkdir()
-    assert store.compact_expert(store.choose_compaction(is_due=True))
-    assert is_mapped(store.load_version(0))
+    store.save_expert(1)
+    assert (list(store.unsaved_experts), list_suffixes(directory)) == ([0], [".package"])
 
 
-def test_small_model_writes_nothing_until_a_checkpoint_is_due(chains, tmp_path):
-    store = chains.open_store(tmp_path, resident_count=100)
-    head = [chains.advance_expert(store, 0) for _ in range(20)][-1]
-    store.load_version(1)
-    assert store.is_in_memory(0)
-    assert (store.choose_compaction(is_due=False), list_suffixes(tmp_path)) == (None, [])
-    store.compact_expert(store.choose_compaction(is_due=True))
-    assert store.choose_compaction(is_due=True) is None
-    assert chains.open_store(tmp_path, resident_count=100).get_version_id(0).digest == head.digest
+def test_files_leave_the_reserved_space_free_and_are_evicted(chains, tmp_path, monkeypatch):
+    def get_disk_usage(_):
+        used_bytes = sum(path.stat().st_size for path in tmp_path.iterdir())
+        return SimpleNamespace(free=CACHE_RESERVED_BYTES + 2.5 * chains.layout.expert.file_size - used_bytes)
+
+    monkeypatch.setattr("shutil.disk_usage", get_disk_usage)
+    store = chains.open_store(tmp_path)
+    for _ in range(2):
+        heads = [chains.advance_expert(store, expert) for expert in range(EXPERT_COUNT)]
+    assert list_suffixes(tmp_path) == [".package"] * 2
+    while store.free_disk_space():
+        pass
+    assert list_suffixes(tmp_path) == []
+    for head in heads:
+        check_served(store, head)

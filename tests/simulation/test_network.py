@@ -10,7 +10,8 @@ from benchmarks.quality.cluster import run_cluster
 from benchmarks.quality.datasets import CORRUPTIONS, Clinic, generate_dataset, generate_short_dataset
 from benchmarks.quality.federated import create_network, run_product, score_network
 from benchmarks.quality.hourly import run_changed_practice
-from peermoe.matching import create_matcher
+from peermoe.matching import DEFAULT_STRATEGY, create_matcher
+from peermoe.matching.protocol import Move, Split
 from peermoe.model.builtin import create_aggregator, create_spec, score_local_only
 from peermoe.simulation.network import Settings
 
@@ -72,7 +73,7 @@ def test_hundredfold_updates_are_attributed_and_cost_little(dataset, result):
     assert faulty["accuracy"] > result["accuracy"] - 4
 
 
-def test_clinics_with_broken_labels_report_a_small_weight(dataset):
+def test_clinics_with_uninformative_labels_report_a_small_weight(dataset):
     clinics = sorted(dataset.clinics, key=lambda clinic: -len(clinic.train_texts))
     for index, corrupt in enumerate(CORRUPTIONS.values(), 4):
         clinics[index] = dataclasses.replace(
@@ -125,7 +126,6 @@ def test_a_clinic_that_changes_its_practice_serves_the_new_one(dataset):
 def test_an_export_sorted_by_label_is_no_change_of_practice(dataset):
     clinic = max(dataset.clinics, key=lambda clinic: len(clinic.train_texts))
     order = np.argsort(clinic.train_labels)
-    accuracies = []
     network = create_network(
         create_spec(dataset.labels, options={"max_training_note_count": 200}),
         dataset.clinics,
@@ -134,15 +134,39 @@ def test_an_export_sorted_by_label_is_no_change_of_practice(dataset):
     )
     for _ in range(5):
         network.run_round()
-    for rows in (np.sort(order), order):
-        network.add_clinic(
-            clinic.name, [clinic.train_texts[row] for row in rows], clinic.train_labels[rows].tolist()
+    network.add_clinic(
+        clinic.name, [clinic.train_texts[row] for row in order], clinic.train_labels[order].tolist()
+    )
+    trainer = network.trainers[clinic.name]
+    trainer.personalise_model(5, network.shared, network.export_experts().__getitem__)
+    personalised_accuracy = score_network(network, [clinic])["accuracy"]
+    trainer.import_personal({})
+    assert personalised_accuracy >= score_network(network, [clinic])["accuracy"]
+
+
+def test_unrepresentative_validation_notes_do_not_cause_underfitting():
+    # With a constant overconfidence target, the log prior scale reaches 3.6 and accuracy falls by 3 points.
+    result = run_product(generate_short_dataset(6, 4, has_columns=True), 30)
+    assert result["accuracy"] >= max(accuracy for _, accuracy, *_ in result["curve"]) - 1.5
+
+
+def test_growing_network_weakens_its_priors_and_approaches_a_new_network():
+    dataset = generate_dataset("first", "skew", 12, 2)
+    initial_clinics = [
+        dataclasses.replace(
+            clinic, train_texts=clinic.train_texts[:count], train_labels=clinic.train_labels[:count]
         )
-        network.trainers[clinic.name].personalise_model(
-            5, network.shared, network.export_experts().__getitem__
-        )
-        accuracies.append(score_network(network, [clinic])["accuracy"])
-    assert accuracies[1] > accuracies[0] - 3
+        for clinic in dataset.clinics
+        for count in [len(clinic.train_texts) * 3 // 10]
+    ]
+    network = create_network(create_spec(dataset.labels), initial_clinics, DEFAULT_STRATEGY, Settings())
+    for _ in range(18):
+        network.run_round()
+    for clinic in dataset.clinics:
+        network.trainers[clinic.name].set_notes(clinic.train_texts, clinic.train_labels.tolist())
+    for _ in range(30):
+        network.run_round()
+    assert score_network(network, dataset.clinics)["accuracy"] > run_product(dataset, 30)["accuracy"] - 1.5
 
 
 def test_short_noisy_rows_gain_from_columns_stay_calibrated_and_do_not_decline():
@@ -231,3 +255,17 @@ def test_the_simulator_agrees_with_the_real_cluster(dataset):
     real, simulated = run_cluster(dataset, round_count=2), run_product(dataset, round_count=2)
     assert real["accuracy"] == pytest.approx(simulated["accuracy"], abs=0.5)
     assert real["shared"]["accuracy"] == pytest.approx(simulated["shared"]["accuracy"], abs=0.2)
+
+
+def test_late_contribution_to_a_closed_lineage_is_dropped():
+    dataset = generate_short_dataset(6, 0, has_columns=False)
+    # With a fraction of 2, every clinic delivers late.
+    network = create_network(
+        create_spec(dataset.labels), dataset.clinics, "usage", Settings(paused_fraction=2)
+    )
+    clinics = [dataset.clinics[0].name]
+    network._apply_change(Split(0, 0, clinics))
+    network.run_round()
+    network._apply_change(Move(0, 0, clinics))
+    network.run_round()
+    assert list(network.lineages[0]) == [0]

@@ -7,11 +7,15 @@ import subprocess
 from dataclasses import replace
 from pathlib import Path
 
+import numpy as np
+import safetensors.numpy
+
 from peermoe.data.generate import generate_clinics, write_data_directory
+from peermoe.data.links import Link, write_links
 from peermoe.testing.cluster import processes
 from peermoe.testing.cluster.manifest import load_manifest
 from peermoe.testing.cluster.node_state import copy_state, replace_state
-from tests.support.commands import PEERMOE, send_request, wait_until
+from tests.support.commands import PEERMOE, format_contribution_path, send_request, wait_until
 
 COORDINATOR = "coordinator"
 
@@ -65,6 +69,14 @@ class NodeApis:
             COORDINATOR, "/v1/status", lambda status: status["round"] >= round_number, timeout_s
         )
 
+    def save_constant_delta(self, clinic, expert, value, example_count):
+        """Return the contribution's id. Its base is the version that `clinic` serves."""
+        base = self.send_request(clinic, "GET", f"/v1/experts/{expert}/weights")
+        delta = {name: np.full_like(item, value) for name, item in safetensors.numpy.load(base.body).items()}
+        version, digest = base.headers["X-Version"], base.headers["X-Digest"]
+        path = format_contribution_path(expert, version, digest, example_count)
+        return self.post_json(clinic, path, safetensors.numpy.save(delta))["contribution_id"]
+
     def read_ledger(self, record_type=None, coordinator=COORDINATOR, after=0):
         records = []
         while page := self.wait_for_json(coordinator, f"/v1/ledger?after={after + len(records)}")["records"]:
@@ -106,6 +118,15 @@ class LocalCluster(NodeApis):
 
     def __exit__(self, *_):
         self.stop_launcher()
+
+    def write_test_links(self, inbound_count, inbound_uplink_mbps=100, uplinks_mbps=()):
+        """Return the outbound-only clinics. Faster downlinks make the others the witness hosts."""
+        names = sorted(path.name for path in self.data_directory.iterdir() if path.is_dir())
+        links = dict.fromkeys(names[:inbound_count], Link(inbound_uplink_mbps, 200, True))
+        links |= {names[index]: Link(rate, 200, True) for index, rate in enumerate(uplinks_mbps)}
+        links |= dict.fromkeys(names[inbound_count:], Link(100, 100, False))
+        write_links(links, self.data_directory / "links.csv")
+        return names[inbound_count:]
 
     # The launcher
 

@@ -11,6 +11,11 @@ from urllib.parse import urlsplit
 PEERMOE = [sys.executable, "-m", "peermoe"]
 
 
+def format_contribution_path(expert, base_version, base_digest, example_count):
+    query = f"base_version={base_version}&base_digest={base_digest}&example_count={example_count}"
+    return f"/v1/experts/{expert}/contributions?{query}"
+
+
 def run_peermoe(*arguments, expected_code=0, timeout_s=300, **keywords):
     """Return the completed process. No command may print a traceback."""
     result = subprocess.run(

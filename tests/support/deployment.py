@@ -10,7 +10,7 @@ from peermoe.cli.node_api import create_api, load_node_config
 from peermoe.config import format_address
 from peermoe.testing.cluster.addresses import list_addresses, reserve_blocks
 from tests.support.cluster import COORDINATOR, NodeApis, write_test_data
-from tests.support.commands import PEERMOE, run_peermoe, send_request
+from tests.support.commands import PEERMOE, run_peermoe, send_request, wait_until
 
 STANDBY = "standby"
 SMALL_MODEL = ("--model", "synthetic", "--expert-size", "64KiB", "--model-option", "used_expert_count=3")
@@ -78,16 +78,38 @@ class Deployment(NodeApis):
             expected_code=expected_code,
         )
 
-    def start_node(self, name):
+    def allocate_port(self):
+        return next(self._addresses).port
+
+    def start_node(self, name, *arguments):
         config_file = self.get_config_file(name)
         with (self.directory / f"{name}.log").open("ab") as log:
-            command = [*PEERMOE, config_file.stem, "run", "--config", config_file]
+            command = [*PEERMOE, config_file.stem, "run", "--config", config_file, *map(str, arguments)]
             self.processes[name] = subprocess.Popen(command, stdout=log, stderr=log)
 
     def start_coordinator(self, name=COORDINATOR):
         """Return once it listens, which is before its ledger runs."""
         self.start_node(name)
         self.wait_for_response(name, "/metrics")
+
+    def wait_for_active_coordinator(self):
+        def find_active():
+            names = (COORDINATOR, STANDBY)
+            return next((n for n in names if self.send_request(n, "GET", "/v1/status").status == 200), None)
+
+        return wait_until(find_active)
+
+    def wait_for_prediction(self, name, body):
+        def find_answer():
+            response = self.send_request(name, "POST", "/v1/predict", body)
+            return response.status == 200 and response.parse_json()
+
+        return wait_until(find_answer, description=f"a prediction at {name}")
+
+    def stop_node(self, name):
+        process = self.processes.pop(name)
+        process.terminate()
+        process.wait()
 
     def kill_node(self, name):
         process = self.processes.pop(name)
@@ -108,6 +130,15 @@ class Deployment(NodeApis):
             self.start_node(name)
         self.wait_for_ready(COORDINATOR)
         return tokens
+
+    def start_network(self, witness_count):
+        """Start every clinic and a standby."""
+        self.start_founders(witness_count)
+        for name, token in self.invite_clinics(*self.clinic_names[witness_count:]).items():
+            self.join_clinic(name, token)
+            self.start_node(name)
+        self.create_standby()
+        self.start_coordinator(STANDBY)
 
     def create_standby(self):
         """Copy the coordinator's directory without its state, as the deployment guide describes."""

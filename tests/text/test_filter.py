@@ -87,7 +87,7 @@ def test_clinical_text_is_unchanged(text):
 
 
 def test_removed_word_keeps_the_clause_structure():
-    assert filter_text("no xqzv bleeding. denies zzkw. with stridor") == "no bleeding. denies. with stridor"
+    assert filter_text("no xqzv bleeding. denies zzkw. with stridor") == "no; bleeding. denies. with stridor"
 
 
 @pytest.mark.parametrize("text", ["", " \n", "asdf qwer zxcv", "\u80f8\u75db", "\u0431\u043e\u043b\u044c."])
@@ -122,7 +122,7 @@ def test_long_repetitive_text_is_filtered(unit):
 
 def test_every_shipped_word_is_found():
     entries = [line.split() for line in VOCABULARY_FILE.read_text().splitlines()]
-    assert all(find_word_kind(word) == kind for word, kind in [*entries[::7], entries[-1]])
+    assert all(find_word_kind(word) == kind for word, kind in entries)
     assert [find_word_kind(word) for word in ("", "aaaa", "zzzz", "quarrington")] == [None] * 4
 
 

@@ -1,17 +1,26 @@
 """Real endpoints on loopback, with certificates from one authority."""
 
 import contextlib
-import socket
 
 from peermoe.config import Credentials, LinkConfig
 from peermoe.enrolment.authority import create_authority
 from peermoe.runtime.tasks import TaskOwner
+from peermoe.testing.cluster.addresses import list_addresses, reserve_blocks
 from peermoe.transport.endpoint import Endpoint, Peer
 
 
+def _generate_ports():
+    with contextlib.ExitStack() as reservations:
+        while True:
+            yield from (address.port for address in list_addresses(reserve_blocks(1, [], reservations)))
+
+
+_PORTS = _generate_ports()
+
+
 def find_free_address():
-    with socket.create_server(("127.0.0.1", 0)) as listener:
-        return f"127.0.0.1:{listener.getsockname()[1]}"
+    """The port is reserved, because any outgoing connection can take an ephemeral one before it is bound."""
+    return f"127.0.0.1:{next(_PORTS)}"
 
 
 class Network:

@@ -41,7 +41,7 @@ def test_estimate_follows_a_changed_link(ratio):
     assert delay_s < 0.035
 
 
-def test_fast_probe_of_an_idle_peer_excuses_queues_on_all_busy_connections():
+def test_fast_probe_of_an_idle_peer_discounts_queues_on_all_busy_connections():
     rates = []
     for idle_delay_s in (0.002, 0.09):
         estimator = CapacityEstimator(1e7)

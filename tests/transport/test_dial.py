@@ -69,7 +69,8 @@ async def test_hanging_lookup_takes_one_thread_and_the_last_answer_is_used(monke
 
 
 @pytest.mark.parametrize("status", ["200 Connection established", "407 Proxy Authentication Required"])
-async def test_proxy_gets_the_name_and_the_credentials(monkeypatch, status):
+@pytest.mark.parametrize("password", ["p%40ss", "p@ss", "pw#1", "pw[1", "12/pw?x", "p://w"])
+async def test_proxy_gets_the_name_and_the_credentials(monkeypatch, status, password):
     requests = []
 
     async def answer_connect(reader, writer):
@@ -78,14 +79,26 @@ async def test_proxy_gets_the_name_and_the_credentials(monkeypatch, status):
         writer.close()
 
     async with await asyncio.start_server(answer_connect, "127.0.0.1", 0) as proxy:
-        monkeypatch.setenv("HTTPS_PROXY", f"http://user:p%40ss@127.0.0.1:{proxy.sockets[0].getsockname()[1]}")
+        monkeypatch.setenv(
+            "HTTPS_PROXY", f"http://user:{password}@127.0.0.1:{proxy.sockets[0].getsockname()[1]}"
+        )
         if status.startswith("200"):
             assert await get_peer_host("coordinator.test:7400") == "127.0.0.1"
         else:
             with pytest.raises(ConnectionError, match=r"answered CONNECT coordinator\.test:7400 with .*407"):
                 await get_peer_host("coordinator.test:7400")
     assert requests[0].startswith(b"CONNECT coordinator.test:7400 HTTP/1.1\r\n")
-    assert base64.b64encode(b"user:p@ss") in requests[0]
+    assert base64.b64encode(f"user:{password.replace('%40', '@')}".encode()) in requests[0]
+
+
+@pytest.mark.parametrize(
+    "url", ["http://user:Secr3t", "socks5://user:Secr3t@127.0.0.1:1", "user:Secr3t@[::1", "user:Secr3t@"]
+)
+def test_an_invalid_proxy_url_is_not_quoted(monkeypatch, url):
+    monkeypatch.setenv("HTTPS_PROXY", url)
+    with pytest.raises(ConnectionError, match="HTTPS_PROXY must have the form") as raised:
+        dial.find_proxy("coordinator.test", 7400)
+    assert "Secr3t" not in str(raised.value)
 
 
 @pytest.mark.parametrize(

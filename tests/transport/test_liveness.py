@@ -97,7 +97,7 @@ def test_busy_peer_is_suspected_once_and_does_not_delay_other_verdicts():
     assert len(busy.stall_times) == len(paused.stall_times) == 1
 
 
-def test_own_pause_blames_no_peer():
+def test_own_pause_expires_no_lease():
     node = Node()
     target = node.add_target(0.2)
     node.world.run_until(0.26)
@@ -107,7 +107,7 @@ def test_own_pause_blames_no_peer():
     assert not target.stall_times
 
 
-def test_coordinator_withholds_verdicts_while_nobody_answers():
+def test_coordinator_withholds_verdicts_while_no_peer_answers():
     node, changes = Node(COORDINATOR_POLICY), []
     targets = [node.add_target(None, 0) for _ in range(100)]
     for target in targets:
@@ -117,12 +117,12 @@ def test_coordinator_withholds_verdicts_while_nobody_answers():
     node.world.run_until(10)
     assert not changes
     node.process.run_function(targets[1].lease.renew)
-    node.world.run_until(13)
+    node.world.run_until(10.1)
     assert targets[0].stall_times
     assert not targets[1].stall_times
 
 
-def test_byte_from_just_before_a_partition_does_not_condemn_a_probed_clinic():
+def test_byte_from_just_before_a_partition_does_not_expire_lease():
     node = Node(COORDINATOR_POLICY)
     probed, other = node.add_target(), node.add_target(None, 0)
     node.world.run_until(0.21)
@@ -137,6 +137,30 @@ def test_lease_of_a_paused_clinic_expires_in_half_a_second():
     paused, _ = node.add_target(), node.add_target(ROUND_TRIP_S, 0)
     node.world.run_until(0.7)
     assert paused.stall_times
+
+
+def start_outage(late_count):
+    """Of 100 clinics, 10 are silent from time 0, `late_count` answer late, and one answers in time."""
+    node = Node(COORDINATOR_POLICY)
+    for index in range(100):
+        answer_delay_s = None if index < 10 else 0.3 if index < 10 + late_count else ROUND_TRIP_S
+        node.add_target(answer_delay_s, int(index <= 10 + late_count))
+    node.world.run_until(0.55)
+    for lease in list(node.detector.leases)[10:]:
+        lease.target.answer_delay_s = ROUND_TRIP_S
+    return node
+
+
+@pytest.mark.parametrize(("late_count", "is_overloaded"), [(0, False), (2, False), (10, True)])
+def test_clinics_probed_during_an_outage_get_the_usual_timeout_unless_many_answer_late(
+    late_count, is_overloaded
+):
+    node = start_outage(late_count)
+    paused = [node.add_target() for _ in range(30)]
+    for target in paused:
+        node.process.run_function(node.detector.probe_lease, target.lease)
+    node.world.run_until(node.world.now + 1.5 * node.detector.compute_timeout(paused[0].lease))
+    assert {not target.stall_times for target in paused} == {is_overloaded}
 
 
 def run_pool(dial_node, use_pool):
@@ -157,8 +181,8 @@ async def time_failure(pool, loop, name):
     return loop.time() - started_at
 
 
-def test_clinic_that_reaches_no_peer_fails_at_once_until_one_is_heard():
-    async def hang(address, on_connect):
+def test_clinic_that_reaches_no_peer_fails_at_once_until_one_responds():
+    async def connect_forever(address, on_connect):
         await asyncio.Event().wait()
 
     async def use_pool(pool, loop):
@@ -171,7 +195,7 @@ def test_clinic_that_reaches_no_peer_fails_at_once_until_one_is_heard():
         assert not pool.is_isolated
         return [0 < value < 1 for value in times], sum(times)
 
-    is_awaited, total_s = run_pool(hang, use_pool)
+    is_awaited, total_s = run_pool(connect_forever, use_pool)
     assert is_awaited == [True, False, True, True, False]
     assert total_s < 3
 

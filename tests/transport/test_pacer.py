@@ -45,7 +45,7 @@ def test_preempted_frame_keeps_its_progress():
     assert pace_frames([(0, 9, "bulk"), (0.5, 1, "urgent")]) == [("urgent", 1.5), ("bulk", 2)]
 
 
-def test_idle_link_saves_up_no_burst():
+def test_idle_link_accumulates_no_burst():
     assert pace_frames([(100, 1, "a"), (100, 1, "b")]) == [("a", 101), ("b", 102)]
 
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import select
+import socket
 
 import pytest
 import uvloop
@@ -32,16 +33,33 @@ def wait_for_event(connection, event):
     assert poller.poll(60_000)
 
 
+async def open_connection(network, recorder):
+    """Return its dialled and its accepted end. `recorder` handles the latter."""
+    server, peer = network.start_endpoint("server", {"clinic": recorder})
+    client, _ = network.start_endpoint("client", {"clinic": NotificationRecorder()})
+    dialled = await client.dial_node(peer.address)
+    (accepted,) = server.connections
+    await accepted.greeted
+    return dialled, accepted
+
+
+async def test_one_wakeup_reads_a_backlog_of_short_records_up_to_a_limit(tmp_path):
+    async with open_network(tmp_path) as network:
+        dialled, accepted = await open_connection(network, recorder := NotificationRecorder())
+        for number in range(100):
+            send_at_once(dialled, number)
+        # The FIN follows the data.
+        socket.socket.shutdown(dialled._stream._socket, socket.SHUT_WR)
+        wait_for_event(accepted, select.POLLRDHUP)
+        accepted._stream._read_records()
+        assert recorder.bodies == [bytes([number]) for number in range(64)]
+
+
 @pytest.mark.parametrize("run_loop", [uvloop.run, asyncio.run])
 def test_reset_delivers_the_queued_frames_and_closes_the_connection(tmp_path, run_loop):
     async def reset_connection():
         async with open_network(tmp_path) as network, asyncio.timeout(20):
-            recorder = NotificationRecorder()
-            server, peer = network.start_endpoint("server", {"clinic": recorder})
-            client, _ = network.start_endpoint("client", {"clinic": NotificationRecorder()})
-            dialled = await client.dial_node(peer.address)
-            (accepted,) = server.connections
-            await accepted.greeted
+            dialled, accepted = await open_connection(network, recorder := NotificationRecorder())
             for number in range(3):
                 send_at_once(dialled, number)
             # Closing a socket with unread data resets its connection.

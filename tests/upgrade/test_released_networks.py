@@ -1,33 +1,43 @@
-"""Networks, configurations and exports that release 0.1.0 wrote open whole and go on training."""
+"""Networks, configurations and exports that the two releases 0.1.0 wrote open whole and go on training."""
 
-import io
 import json
+import shutil
 import subprocess
-import tarfile
-from pathlib import Path
+from contextlib import ExitStack
 
 import numpy as np
 import pytest
+import safetensors.numpy
 
+from peermoe.testing.cluster.addresses import reserve_blocks
 from tests.support.cluster import LocalCluster
-from tests.support.commands import run_peermoe
+from tests.support.commands import run_peermoe, wait_until
+from tests.support.sweeps import mark_exhaustive
 
-RELEASED_COMMIT = "a601946"
+FIRST_COMMIT, SECOND_COMMIT = "a601946", "5fe5481"
 ROUND_COUNT = 3
 CLINIC = "clinic-0005"
 EXPERTS = ("shared", *range(64))
+# Six clinics and three rounds are too few for the released matcher to find a split.
+FORCED_SPLIT = """
+def decide_changes(self, round_number, cohorts, reports):
+    return [Split(0, 0, ["clinic-0003", "clinic-0004", "clinic-0005"])] if round_number == 1 else []
+SignatureMatcher.decide_changes = decide_changes
+"""
 
 
 @pytest.fixture(scope="module")
-def released_directory(tmp_path_factory):
-    command = ["git", "archive", RELEASED_COMMIT, "src", "examples"]
-    archive = subprocess.run(command, cwd=Path(__file__).parents[2], capture_output=True)
-    if archive.returncode:
-        pytest.skip(f"the checkout lacks commit {RELEASED_COMMIT}")
-    directory = tmp_path_factory.mktemp("released")
-    with tarfile.open(fileobj=io.BytesIO(archive.stdout)) as files:
-        files.extractall(directory, filter="data")
-    return directory
+def released_directories(extract_commit, tmp_path_factory):
+    directory = shutil.copytree(extract_commit(SECOND_COMMIT), tmp_path_factory.mktemp("split") / "source")
+    with (directory / "src/peermoe/matching/matcher.py").open("a") as file:
+        file.write(FORCED_SPLIT)
+    return {FIRST_COMMIT: extract_commit(FIRST_COMMIT), SECOND_COMMIT: directory}
+
+
+@pytest.fixture
+def port_reservations():
+    with ExitStack() as reservations:
+        yield reservations
 
 
 def read_digests(cluster, expert_count):
@@ -37,15 +47,44 @@ def read_digests(cluster, expert_count):
     }
 
 
+def check_release(cluster, digests, model_file):
+    """Release v1 gives the clinic its own cohort's weights, in a promotion and in a rollback."""
+    run_peermoe("promote", "v1", "--clinic", CLINIC, "--cluster", cluster.manifest_file)
+    run_peermoe("export", "--offline", "--config", cluster.nodes[CLINIC].config_file, "--output", model_file)
+    cluster.post_json("coordinator", "/v1/rollbacks", {"release": "v1"})
+    wait_until(lambda: read_digests(cluster, len(digests) - 1) == digests)
+    exported = safetensors.numpy.load_file(model_file)
+    restored = safetensors.numpy.load(cluster.send_request(CLINIC, "GET", "/v1/experts/0/weights").body)
+    for name, tensor in restored.items():
+        assert np.array_equal(exported[f"experts.0.{name}"], tensor)
+
+
 def predict_offline(model_file, texts, *options, **keywords):
     output = run_peermoe("predict", "--model-file", model_file, *options, *texts, **keywords).stdout
     return np.array([list(json.loads(line)["probabilities"].values()) for line in output.splitlines()])
 
 
-@pytest.mark.parametrize("model", ["builtin", "builtin-1MB", "pytorch"])
-def test_released_network_resumes(released_directory, tmp_path, monkeypatch, model):
+@pytest.mark.parametrize(
+    ("commit", "model"),
+    mark_exhaustive(
+        [
+            *((FIRST_COMMIT, model) for model in ("builtin", "builtin-1MB", "pytorch")),
+            *((SECOND_COMMIT, model) for model in ("builtin", "neural", "pytorch")),
+        ],
+        excluding=[(FIRST_COMMIT, "builtin"), (SECOND_COMMIT, "builtin")],
+    ),
+)
+def test_released_network_resumes(
+    released_directories, port_reservations, tmp_path, monkeypatch, commit, model
+):
+    released_directory, has_releases = released_directories[commit], commit == SECOND_COMMIT
     factory = f"{released_directory}/examples/torch_moe.py:create_model"
-    options = {"builtin": [], "builtin-1MB": ["--expert-size", "1MB"], "pytorch": ["--model", factory]}[model]
+    options = {
+        "builtin": [],
+        "builtin-1MB": ["--expert-size", "1MB"],
+        "neural": ["--model", "neural", "--expert-size", "1MB"],
+        "pytorch": ["--model", factory],
+    }[model]
     offline_options = ["--factory", factory] if model == "pytorch" else []
     if model == "pytorch":
         pytest.importorskip("torch")
@@ -57,16 +96,30 @@ def test_released_network_resumes(released_directory, tmp_path, monkeypatch, mod
         with cluster:
             cluster.wait_for_report()
             cluster.wait_for_json("coordinator", "/v1/status", lambda s: not s["unmerged_contribution_count"])
+            pending_ids = set()
+            if has_releases:
+                assert cluster.get_json(CLINIC, "/v1/experts/0")["lineage"] != 0
+                cluster.post_json("coordinator", "/v1/pause")
+                cluster.post_json("coordinator", "/v1/releases", {"name": "v1"})
+                pending_ids = {
+                    cluster.save_constant_delta(name, 0, 1e-4, 9) for name in ("clinic-0000", CLINIC)
+                }
             records = cluster.read_ledger()
             expert_count = records[0]["model"]["expert_count"]
             digests = read_digests(cluster, expert_count)
+            answer = cluster.post_json(CLINIC, "/v1/predict", {"texts": texts})
             run_peermoe("export", "--config", cluster.nodes[CLINIC].config_file, "--output", model_file)
+        # The launcher's reservation has ended, and the stored configurations need the same ports.
+        network = json.loads((cluster.state_directory / "network" / "network.json").read_text())
+        blocks = network["address_blocks"]
+        assert reserve_blocks(1, blocks, port_reservations) == blocks
         probabilities = predict_offline(model_file, texts, *offline_options)
-    assert records[0]["encoding"] == "int4", "the first run did not use the released code"
+    assert records[0]["encoding"] == ("lowrank" if has_releases else "int4")
+    assert "channel" not in answer, "the first run did not use the released code"
     assert predict_offline(model_file, texts, *offline_options) == pytest.approx(probabilities, abs=0.02)
 
     # The stored configurations start as they are.
-    processes = [subprocess.Popen(node.command, stderr=subprocess.DEVNULL) for node in cluster.nodes.values()]
+    processes = [subprocess.Popen(node.command) for node in cluster.nodes.values()]
     try:
         assert read_digests(cluster, expert_count) == digests
         upgraded_records = cluster.read_ledger()
@@ -78,8 +131,11 @@ def test_released_network_resumes(released_directory, tmp_path, monkeypatch, mod
             process.terminate()
         for process in processes:
             process.wait()
+    port_reservations.close()
 
     with cluster:
+        assert cluster.wait_for_ready("coordinator")["unmerged_contribution_count"] >= len(pending_ids)
+        cluster.post_json("coordinator", "/v1/resume")
         rounds = cluster.wait_for_report()["rounds"]
         assert [row["round"] for row in rounds] == [4, 5, 6]
         assert min(row["inclusion_rate"] for row in rounds) > 0.9
@@ -88,4 +144,9 @@ def test_released_network_resumes(released_directory, tmp_path, monkeypatch, mod
         assert cluster.get_json("coordinator", "/v1/fleet")["problem_counts"].keys() <= {
             "shared_update_declined"
         }
+        assert pending_ids <= {
+            item["contribution_id"] for record in merged for item in record["contributions"]
+        }
+        if has_releases:
+            check_release(cluster, digests, tmp_path / "approved.safetensors")
         run_peermoe("audit", "--cluster", cluster.manifest_file)

@@ -7,7 +7,7 @@ from pathlib import Path
 from benchmarks.faults.directed import register_schedule
 from tests.support.commands import wait_until
 
-PADDING_TIMEOUT_S = 230
+PADDING_TIMEOUT_S = 120
 
 
 def count_segments(network, name):
@@ -21,7 +21,8 @@ def lose_disks_after_compaction(network):
     """History that survives only in the witnesses' segments is served whole, and still yields receipts."""
     author, hosts = network.outbound_names[0], network.witness_host_names
     tracer = network.save_tracer(author, 17)
-    network.read_base(author, 17, 1)
+    with network.open_rounds():
+        network.read_base(author, 17, 1)
     for _ in range(10):
         network.commit_version(author, 17)
     # A segment takes 8 MB of records, and each of these rollbacks adds one for every lineage.

@@ -4,14 +4,12 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from benchmarks.faults.directed import register_schedule
-from benchmarks.faults.directed.network import TIMEOUT_S
-from tests.support.commands import wait_until
 
 # With fewer than ten clinics no split reaches the matcher's threshold.
 MATCHING = {"arguments": ("--matching", "residual-unconfirmed"), "interval_s": 0.5, "inbound_count": 8}
 
 
-def strand_tracer(network, tracer, clinic):
+def submit_unsaved_tracer(network, tracer, clinic):
     """Return a copy of the clinic's disk that has the unsaved delta. The clinic is left stopped."""
     with network.block_packets([clinic], network.inbound_names, "reject with tcp reset"):
         assert network.submit_tracer(tracer, clinic) == 503
@@ -27,7 +25,7 @@ def wait_for_cohorts(network, minority, expert):
         lineages = {name: network.read_base(name, expert)["lineage"] for name in network.clinic_names}
         return {name for name in lineages if lineages[name] == lineages[minority[0]]} == set(minority)
 
-    wait_until(is_partitioned, TIMEOUT_S, f"a cohort of {minority}")
+    network.run_rounds_until(is_partitioned, f"a cohort of {minority}")
 
 
 def restore_disk(network, clinic, copy):
@@ -52,7 +50,7 @@ def restore_old_disk_after_cohort_moves(network):
     )
     with network.block_packets([author], peers, "reject with tcp reset"):
         assert network.submit_tracer(abandoned, author) == 503
-        copy = strand_tracer(network, resubmitted, author)
+        copy = submit_unsaved_tracer(network, resubmitted, author)
     network.wipe_nodes(author)
     wait_for_cohorts(network, [other, *peers[:3]], 3)
     statuses = [network.resolve_tracer(tracer, author) for tracer in (resubmitted, abandoned)]
@@ -81,7 +79,7 @@ def retry_across_split(network):
 
 @register_schedule()
 def submit_everywhere_during_failover(network):
-    """Eight clinics get the same delta at once, while the coordinator dies before or after its commit."""
+    """Eight clinics get the same delta at once, while the coordinator crashes before or after its commit."""
     for expert, point in enumerate(("before_save_commit", "after_save_commit"), 17):
         network.pause_training()
         name, tracer = network.get_active_name(), network.create_tracer(expert, network.get_head(expert))
@@ -92,7 +90,7 @@ def submit_everywhere_during_failover(network):
                     lambda clinic, tracer=tracer: network.resolve_tracer(tracer, clinic), network.clinic_names
                 )
             )
-        network.expect(set(statuses) <= {200, 201}, f"one delta got the statuses {statuses}")
+        network.check_condition(set(statuses) <= {200, 201}, f"one delta got the statuses {statuses}")
         network.wait_for_exit(name)
         network.start_nodes(name)
         network.resume_training()
@@ -100,11 +98,11 @@ def submit_everywhere_during_failover(network):
 
 
 @register_schedule()
-def refuse_then_restore_stranded_copy(network):
-    """A 409 at one clinic ends a stranded copy at another, also across the loss of both coordinators."""
+def refuse_then_restore_unsaved_copy(network):
+    """A 409 at one clinic ends an unsaved copy at another, also across the loss of both coordinators."""
     (author, other), third = network.outbound_names, network.inbound_names[0]
     tracer = network.create_tracer(17, network.get_head(17))
-    copy = strand_tracer(network, tracer, author)
+    copy = submit_unsaved_tracer(network, tracer, author)
     network.commit_version(other, 17)
     assert network.resolve_tracer(tracer, other) == 409
     # The base keeps its digest under a new number, on which the delta is a new request.
@@ -119,7 +117,8 @@ def refuse_bad_bases(network):
     author, other = network.outbound_names
     initial = network.get_head(17)
     saved = network.save_tracer(author, 17)
-    network.read_base(author, 17, 1)
+    with network.open_rounds():
+        network.read_base(author, 17, 1)
     versions = [network.commit_version(author, 17) for _ in range(9)]
     network.wipe_nodes(network.get_active_name())
     head = versions[-1]
@@ -131,7 +130,9 @@ def refuse_bad_bases(network):
     for code, base in cases:
         tracer = network.create_tracer(17, base)
         network.resolve_tracer(tracer, other)
-        network.expect(tracer.answers[-1][2].get("error") == code, f"expected {code}: {tracer.answers[-1]}")
+        network.check_condition(
+            tracer.answers[-1][2].get("error") == code, f"expected {code}: {tracer.answers[-1]}"
+        )
     assert network.resolve_tracer(saved, other) == 200
     network.call_coordinator("POST", "/v1/rollbacks", {"round": network.get_status()["round"] - 1})
     assert network.resolve_tracer(network.create_tracer(17, head), other) == 409
@@ -171,7 +172,7 @@ def refuse_while_first_clinic_is_paused(network):
 
 
 @register_schedule()
-def refuse_while_first_clinic_is_cut_off(network):
+def refuse_while_first_clinic_is_partitioned(network):
     """The same, with a clinic whose first declaration reaches the coordinator only after the refusal."""
     author, other = network.outbound_names
     tracer = network.create_tracer(17, network.get_head(17))

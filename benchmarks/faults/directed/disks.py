@@ -13,14 +13,20 @@ from tests.support.commands import wait_until
 WITNESS_GAP_S = 10
 
 
-def wipe_in_turn(network, names):
-    """Lose each disk as soon as the fault model allows it. The witnesses' databases survive."""
+def wipe_blobs(network, *names):
+    """Restart `names` together, with only their witnesses' databases."""
+    network.kill_nodes(*names)
     for name in names:
-        network.kill_nodes(name)
         for path in Path(network.nodes[name].state_directory).iterdir():
             if not path.name.startswith("witness"):
                 shutil.rmtree(path) if path.is_dir() else path.unlink()
-        network.start_nodes(name)
+    network.start_nodes(*names)
+
+
+def wipe_in_turn(network, names):
+    """Lose each disk as soon as the fault model allows it. The witnesses' databases survive."""
+    for name in names:
+        wipe_blobs(network, name)
         network.wait_for_repair()
 
 
@@ -48,7 +54,9 @@ def count_with_silent_holder(network):
     with network.pause_nodes(first):
         network.wait_for_repair()
         changes = network.list_records("holders_changed", contribution_id=tracer.receipt["contribution_id"])
-        network.expect(changes and first not in changes[-1]["holders"], f"the count is 0 with {first} paused")
+        network.check_condition(
+            changes and first not in changes[-1]["holders"], f"the count is 0 with {first} paused"
+        )
     network.replace_disks({second: copies[second], network.get_active_name(): None})
     network.wipe_nodes(author)
     with network.block_packets([second], network.inbound_names):
@@ -60,7 +68,7 @@ def count_with_silent_holder(network):
         for name in network.inbound_names
         if saved["digest"] in network.get_json(name, "/v1/blobs")["blobs"]
     ]
-    network.expect(len(holders) >= 2, f"the count is 0, but only {holders} hold the contribution")
+    network.check_condition(len(holders) >= 2, f"the count is 0, but only {holders} hold the contribution")
 
 
 @register_schedule()
@@ -91,7 +99,7 @@ def restart_with_old_model_files(network):
         wait_until(lambda: network.call_node(isolated, "GET", "/v1/status")[0], TIMEOUT_S, isolated)
         network.wait_for_rounds(5)
         status, answer = network.call_node(isolated, "GET", "/v1/experts/0")
-        network.expect(status == 503, f"a clinic that restarted while cut off answered {answer}")
+        network.check_condition(status == 503, f"a clinic that restarted while cut off answered {answer}")
     network.wait_for_catch_up(*copies)
     network.wait_for_rounds(3)
     network.kill_nodes(lazy)
@@ -105,7 +113,7 @@ def restart_with_old_model_files(network):
 
 @register_schedule()
 def rejoin_replaced_coordinator_with_old_disk(network):
-    """A restarted clinic that reaches only a replaced coordinator must not take its heads as floors."""
+    """A restarted clinic that reaches only a replaced coordinator must not accept its outdated heads."""
     clinic, old_name = network.outbound_names[0], network.get_active_name()
     new_name, copy = network.get_standby_name(), network.copy_node_state(clinic)
     with (
@@ -113,7 +121,8 @@ def rejoin_replaced_coordinator_with_old_disk(network):
         network.block_packets(network.inbound_names, [old_name]),
     ):
         wait_until(lambda: network.call_node(new_name, "GET", "/v1/status")[0] == 200, TIMEOUT_S, "takeover")
-        network.read_base(clinic, 0, network.read_base(clinic, 0)["version"] + 3)
+        with network.open_rounds():
+            network.read_base(clinic, 0, network.read_base(clinic, 0)["version"] + 3)
         time.sleep(1)
         network.replace_disks({clinic: copy})
         with network.block_packets([clinic], [new_name]):
@@ -124,7 +133,7 @@ def rejoin_replaced_coordinator_with_old_disk(network):
 
 @register_schedule()
 def kill_every_node(network):
-    """All nodes die at once, twice. The second time, both coordinators and one holder lose their disks."""
+    """All nodes crash at once, twice. The second time, both coordinators and one holder lose their disks."""
     for wiped in ([], [*network.coordinator_names, network.get_head(0)["holders"][0]]):
         network.kill_nodes(*network.nodes)
         network.replace_disks(dict.fromkeys(wiped))

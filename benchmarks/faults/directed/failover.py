@@ -38,7 +38,7 @@ def lose_witness_copies(network, is_one_old):
             network.replace_witness_database(name, copy if is_one_old and name == lost[0] else None)
         network.start_nodes(*lagging, *lost, *network.coordinator_names)
         expect_no_coordinator(network, 7)
-    network.expect(
+    network.check_condition(
         network.resolve_tracer(tracer, network.outbound_names[1]) == 200, "the retry is not a repeat"
     )
 
@@ -71,8 +71,8 @@ def fail_over_with_wiped_witness(network):
 
 
 @register_schedule()
-def cut_coordinator_one_way(network):
-    """The active coordinator only hears, and then the next one only sends."""
+def partition_coordinator_one_way(network):
+    """The active coordinator only receives, and then the next one only sends."""
     times = []
     for is_sending_cut in (True, False):
         old_name, new_name = network.get_active_name(), network.get_standby_name()
@@ -86,7 +86,7 @@ def cut_coordinator_one_way(network):
 
 @register_schedule()
 def read_ledger_of_replaced_coordinator(network):
-    """A coordinator that hears no witness must not go on saying that the ledger ends before a receipt."""
+    """A coordinator that reaches no witness must not report that the ledger ends before a receipt."""
     old_name, new_name = network.get_active_name(), network.get_standby_name()
     with network.block_packets(network.clinic_names, [old_name]):
         wait_for_takeover(network, new_name)
@@ -140,6 +140,21 @@ def pause_witness_majority(network):
         network.wipe_nodes(name)
     network.wait_for_rounds(2)
     rollback_count = len(network.list_records("version_rolled_back"))
-    network.expect(
+    network.check_condition(
         rollback_count in (0, model.EXPERT_COUNT + 1), f"{rollback_count} lineages were rolled back"
     )
+
+
+@register_schedule()
+def restart_all_with_wiped_coordinators(network):
+    """Coordinators without a ledger postpone early handshakes, yet need the restarted witnesses' copies."""
+    network.commit_version(network.outbound_names[0], 17)
+    network.kill_nodes(*network.clinic_names)
+    network.wipe_nodes(*network.coordinator_names)
+    network.start_nodes(*network.clinic_names)
+    started_at = time.monotonic()
+    network.wait_for_catch_up(*network.clinic_names)
+    return {
+        "recovery_s": round(time.monotonic() - started_at),
+        "postponed": sum("has an empty disk" in network.read_log(name) for name in network.clinic_names),
+    }

@@ -1,21 +1,28 @@
 """Roots, holders and the coordinator fail in the middle of low-rank merges."""
 
+import signal
+import statistics
 import time
+from contextlib import suppress
 
 from benchmarks.faults.directed import register_schedule
-from benchmarks.faults.directed.disks import WITNESS_GAP_S
+from benchmarks.faults.directed.disks import WITNESS_GAP_S, wipe_in_turn
 from benchmarks.faults.directed.network import TIMEOUT_S
-from tests.support.commands import wait_until
 
 
 def crash_at_point(network, name, point):
-    network.arm_crash(name, point)
-    network.wait_for_exit(name, TIMEOUT_S)
+    # A clinic that has just been restarted can still be listed as a holder before its API listens.
+    network.wait_for_ready(name)
+    # The node can reach the point before it has sent its answer.
+    with suppress(ConnectionResetError):
+        network.arm_crash(name, point)
+    with network.open_rounds():
+        network.wait_for_exit(name, TIMEOUT_S)
 
 
 @register_schedule()
 def crash_roots_and_holders(network):
-    """A holder of the head dies at each step, and stays down for a round."""
+    """A holder of the head crashes at each step, and stays down for a round."""
     for point in (
         "root.before_fsync",
         "root.after_fsync",
@@ -73,9 +80,8 @@ def isolate_root_from_peers(network):
         head = network.get_head(0)
         name, started_at = head["holders"][0], time.monotonic()
         with network.block_packets(network.clinic_names, [name], verdict):
-            wait_until(
+            network.run_rounds_until(
                 lambda head=head: network.get_head(0)["version"] >= head["version"] + 3,
-                TIMEOUT_S,
                 "three merges",
             )
         durations_s.append(round(time.monotonic() - started_at))
@@ -85,7 +91,7 @@ def isolate_root_from_peers(network):
 
 @register_schedule(inbound_count=18)
 def fail_roots_of_batched_merges(network):
-    """Roots and the coordinator fail in a cohort of 19, whose first 16 contributions are summed early."""
+    """Roots and the coordinator fail in a cohort of 19, whose contributions are summed in batches."""
     for point in ("holder.after_report", "root.before_fsync", "root.after_report"):
         name = network.get_head(1)["holders"][0]
         crash_at_point(network, name, point)
@@ -97,3 +103,42 @@ def fail_roots_of_batched_merges(network):
     network.wait_for_rounds(2)
     with network.pause_nodes(network.get_head(1)["holders"][1]):
         network.wait_for_rounds(2)
+
+
+@register_schedule()
+def crash_coordinator_between_plan_and_commit(network):
+    """Roots have merged saves that never commit. The successor plans the same version, also without them."""
+    for paused_names in ([], network.outbound_names, network.inbound_names[:1]):
+        name, standby_name = network.get_active_name(), network.get_standby_name()
+        command = network.nodes[standby_name].command
+        network.kill_nodes(name, standby_name)
+        command[2] = f"{__package__}.stalled_commit"
+        network.start_nodes(standby_name)
+        command[2], process = "peermoe", network._restarted_processes[-1]
+        assert network.run_rounds_until(process.poll, "the crash") == -signal.SIGKILL
+        with network.pause_nodes(*paused_names):
+            network.start_nodes(name, standby_name)
+            network.wait_for_rounds(1)
+        network.wait_for_rounds(2)
+
+
+@register_schedule(is_flat=True, inbound_count=18, row_count=768)
+def fail_roots_of_sparse_merges(network):
+    """Sparse contributions, partial sums and steps mix with dense API contributions, and count once."""
+    fail_roots_of_batched_merges(network)
+    wipe_in_turn(network, network.get_head(1)["holders"])
+    step_sizes = [record["step_size"] for record in network.list_records("version_committed", expert=1)]
+    # A dense step has over half a byte for each element.
+    assert statistics.median(step_sizes) < network.expert_shape[0] / 2, step_sizes
+
+
+@register_schedule()
+def crash_authors_before_shared_download(network):
+    """An author crashes between its save and the download of its masked update. The masks still cancel."""
+    for name in (*network.outbound_names, *network.inbound_names[:3]):
+        crash_at_point(network, name, "author.after_receipt")
+        version = network.read_base(network.inbound_names[-1], "shared")["version"]
+        with network.open_rounds():
+            network.read_base(network.inbound_names[-1], "shared", version + 1)
+        network.start_nodes(name)
+        network.wait_for_catch_up(name)

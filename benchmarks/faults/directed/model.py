@@ -1,6 +1,8 @@
 """The synthetic model with rank-16 deltas, whose cohorts follow `script.json` beside a copy of this file."""
 
 import json
+import math
+import time
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -21,6 +23,8 @@ TRAINED_EXPERTS = (0, 1)
 ROW_AMPLITUDE = 2.0**-7
 # Only these experts have signatures, so only their lineages split.
 MATCHED_EXPERTS = range(16)
+# While this file exists, trainers do not finish personalising, and so delay the round's close.
+BLOCKING_FILE_NAME = "block-personalisation"
 
 
 def _read_script():
@@ -38,13 +42,39 @@ class GroupedTrainer(synthetic.SyntheticTrainer):
         # The last clinic only follows expert 1, so it applies low-rank steps lazily.
         contributed = dict.fromkeys((0,) if clinic == _read_script()["last_clinic"] else TRAINED_EXPERTS, 40)
         self._experts = synthetic.ClinicExperts(dict.fromkeys(MATCHED_EXPERTS, 10) | contributed, contributed)
+        self._label_indices, self._bias = [], np.zeros(len(spec.labels), np.float32)
+
+    def set_notes(self, texts, label_indices):
+        self._label_indices = list(label_indices)
+
+    def personalise_model(self, round_number, shared, load_expert):
+        """The bias depends on the notes and on expert 0, so every answer shows both."""
+        while Path(__file__).with_name(BLOCKING_FILE_NAME).exists():
+            time.sleep(0.05)
+        counts = np.bincount(self._label_indices, minlength=self._bias.size)
+        self._bias = (counts / 10 + load_expert(0)[synthetic.TENSOR_NAME].flat[: counts.size]).astype(
+            np.float32
+        )
+
+    def export_personal(self):
+        return {"bias": self._bias}
+
+    def import_personal(self, tensors):
+        self._bias = tensors["bias"]
+
+    def predict_batch(self, batch, shared, experts):
+        odds = super().predict_batch(batch, shared, experts) * np.exp(self._bias)
+        return odds / odds.sum(axis=1, keepdims=True)
 
     def train_experts(self, round_number, shared, experts, load_expert):
         for update in super().train_experts(round_number, shared, experts, load_expert):
             if update.expert == 1:
-                left = np.zeros((self._spec.expert_shapes[synthetic.TENSOR_NAME][0], 1), np.float32)
+                shape = self._spec.expert_shapes[synthetic.TENSOR_NAME]
+                left = np.zeros((math.prod(shape) // COLUMN_COUNT, 1), np.float32)
                 left[get_tracer_row(self._clinic)] = 1
                 delta = Factors(left, np.full((1, COLUMN_COUNT), ROW_AMPLITUDE, np.float32))
+                if len(shape) == 1:
+                    delta = (delta.left @ delta.right).ravel()
                 yield ExpertUpdate(1, {synthetic.TENSOR_NAME: delta}, update.example_count)
             else:
                 yield update
@@ -61,13 +91,13 @@ class GroupedModel(synthetic.SyntheticModel):
         return GroupedTrainer(self.spec, clinic)
 
 
-def create_model(labels, row_count=None):
-    """256 rows make the smallest matrix that `lowrank` sends as factors."""
-    row_count = row_count or _read_script()["row_count"]
+def create_model(labels, expert_shape=None):
+    """256 rows make the smallest matrix that `lowrank` sends as factors. It sends such a vector sparsely."""
+    shape = expert_shape or _read_script()["expert_shape"]
     options = {
         "expert_count": EXPERT_COUNT,
         "experts_per_round": len(TRAINED_EXPERTS),
-        "row_count": row_count,
+        "row_count": shape[0] if len(shape) == 2 else 0,
     }
-    spec = synthetic.create_spec(labels, 4 * row_count * COLUMN_COUNT, options=options)
+    spec = synthetic.create_spec(labels, 4 * math.prod(shape), options=options)
     return GroupedModel(msgspec.structs.replace(spec, name="grouped"))

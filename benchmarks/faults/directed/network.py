@@ -9,6 +9,7 @@ import subprocess
 import threading
 import time
 from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -17,14 +18,17 @@ import numpy as np
 import safetensors.numpy
 from blake3 import blake3
 
+from benchmarks.faults.approved_answers import ApprovedAnswers
 from benchmarks.faults.directed import model
 from peermoe.model.synthetic import TENSOR_NAME
 from peermoe.storage.files import replace_file
+from peermoe.testing.checker.workload import TEXTS
 from peermoe.testing.cluster.node_state import replace_state
 from tests.support.cluster import LocalCluster
-from tests.support.commands import wait_until
+from tests.support.commands import format_contribution_path, wait_until
 
 TIMEOUT_S = 60
+HOUR_S = 3600
 SLOT_LENGTH = 128
 TRACER_AMPLITUDE = 2.0**-7
 # Clients contribute to both experts with trainers, one that can split, and one that does neither.
@@ -62,8 +66,22 @@ class Tracer:
 class Network(LocalCluster):
     """Every request and answer goes to `history.jsonl`. It must run in its own network namespace."""
 
-    def __init__(self, directory, arguments=(), interval_s=1, inbound_count=6, row_count=256):
+    def __init__(
+        self,
+        directory,
+        arguments=(),
+        interval_s=1,
+        inbound_count=6,
+        row_count=256,
+        is_hourly=False,
+        is_flat=False,
+        uplinks_mbps=(),
+    ):
+        """With `is_hourly`, rounds open only within `open_rounds`, so most faults hit an idle network."""
         self.interval_s, self.row_count = interval_s, row_count
+        self.expert_shape = (row_count * model.COLUMN_COUNT,) if is_flat else (row_count, model.COLUMN_COUNT)
+        self.is_hourly = is_hourly or not self.has_short_rounds
+        interval_s = HOUR_S if is_hourly else interval_s
         self._last_clinic = f"clinic-{inbound_count + 1:04}"
         self._script_file = directory / "script.json"
         self.set_minority([])
@@ -76,16 +94,10 @@ class Network(LocalCluster):
             inbound_count=inbound_count,
             note_limit=10,
         )
-        # The faster downlinks make inbound clinics the witness hosts.
-        rows = [
-            f"clinic-{index:04},100,{'200,true' if index < inbound_count else '100,false'}"
-            for index in range(inbound_count + 2)
-        ]
-        (self.data_directory / "links.csv").write_text(
-            "\n".join(["clinic,uplink_mbps,downlink_mbps,inbound", *rows])
-        )
+        self.write_test_links(inbound_count, uplinks_mbps=uplinks_mbps)
         self.records, self.tracers, self.reads, self.violations = [], [], [], []
         self.revoked_names = set()
+        self.approved_answers, self.default_answer_counts = ApprovedAnswers(), Counter()
         self.started_at = time.monotonic()
         self._history = (directory / "history.jsonl").open("a", buffering=1)
         self._slots = [itertools.count() for _ in range(model.EXPERT_COUNT)]
@@ -118,7 +130,7 @@ class Network(LocalCluster):
         }
         self._history.write(json.dumps(event | fields) + "\n")
 
-    def expect(self, condition, message):
+    def check_condition(self, condition, message):
         if not condition:
             self.violations.append(message)
             self.log_event("violation", message=message)
@@ -134,7 +146,9 @@ class Network(LocalCluster):
         else:
             status, answer = response.status, response.parse_json() if response.body else {}
         self.log_event("request", node=name, method=method, path=path, status=status, answer=answer)
-        self.expect(status < 500 or status == 503, f"{name} answered {method} {path} with {status} {answer}")
+        self.check_condition(
+            status < 500 or status == 503, f"{name} answered {method} {path} with {status} {answer}"
+        )
         return status, answer
 
     def try_coordinator(self, method, path, body=None, timeout_s=2):
@@ -167,9 +181,31 @@ class Network(LocalCluster):
         active_name = self.get_active_name()
         return next(name for name in self.coordinator_names if name != active_name)
 
+    @contextmanager
+    def open_rounds(self):
+        """In an hourly network, act as an operator who asks for a round at the schedule's own interval."""
+        has_ended = threading.Event()
+
+        def request_rounds():
+            while self.is_hourly and not has_ended.is_set():
+                self.try_coordinator("POST", "/v1/rounds")
+                has_ended.wait(min(max(self.interval_s, 0.1), 1))
+
+        with ThreadPoolExecutor(1) as pool:
+            requests = pool.submit(request_rounds)
+            try:
+                yield
+            finally:
+                has_ended.set()
+            requests.result()
+
+    def run_rounds_until(self, condition, description):
+        with self.open_rounds():
+            return wait_until(condition, TIMEOUT_S, description)
+
     def wait_for_rounds(self, count):
         target = self.get_status()["round"] + count
-        wait_until(lambda: self.get_status()["round"] >= target, TIMEOUT_S, f"round {target}")
+        self.run_rounds_until(lambda: self.get_status()["round"] >= target, f"round {target}")
 
     def wait_for_repair(self):
         def is_repaired():
@@ -194,10 +230,18 @@ class Network(LocalCluster):
                 return False
             page = result[1]["records"]
             if page and self.records:
-                self.expect(page[0] == self.records[-1], f"record {after + 1} changed to {page[0]}")
-            self.expect(page, f"{self.active_name} served a ledger that ends before record {after + 1}")
+                self.check_condition(page[0] == self.records[-1], f"record {after + 1} changed to {page[0]}")
+            self.check_condition(
+                page, f"{self.active_name} served a ledger that ends before record {after + 1}"
+            )
             self.records += page[len(self.records) - after :]
-            return len(page) <= 1
+            if len(page) > 1:
+                return False
+            # A page also ends before a large batch, so only an empty one is the end of the ledger.
+            if not (result := self.try_coordinator("GET", f"/v1/ledger?after={len(self.records)}")):
+                return False
+            self.records += result[1]["records"]
+            return not result[1]["records"]
 
     def list_records(self, record_type, **fields):
         wait_until(self.follow_ledger, TIMEOUT_S, "the end of the ledger")
@@ -235,11 +279,9 @@ class Network(LocalCluster):
     def submit_tracer(self, tracer, clinic, timeout_s=15):
         delta = np.zeros(self.row_count * model.COLUMN_COUNT, np.float32)
         delta[tracer.indices] = tracer.values
-        path = (
-            f"/v1/experts/{tracer.expert}/contributions?base_version={tracer.base['version']}"
-            f"&base_digest={tracer.base['digest']}&example_count={tracer.example_count}"
-        )
-        body = safetensors.numpy.save({TENSOR_NAME: delta.reshape(self.row_count, -1)})
+        base = tracer.base
+        path = format_contribution_path(tracer.expert, base["version"], base["digest"], tracer.example_count)
+        body = safetensors.numpy.save({TENSOR_NAME: delta.reshape(self.expert_shape)})
         status, answer = self.call_node(clinic, "POST", path, body, timeout_s)
         tracer.answers.append((clinic, status, answer))
         return status
@@ -269,7 +311,7 @@ class Network(LocalCluster):
                     return record
             return None
 
-        record = wait_until(find_merge, TIMEOUT_S, f"the merge of {contribution_id}")
+        record = self.run_rounds_until(find_merge, f"the merge of {contribution_id}")
         self.read_base(clinic, expert, record["version"])
         return record
 
@@ -293,7 +335,7 @@ class Network(LocalCluster):
             try:
                 step()
             except Exception as error:
-                self.expect(False, f"a client failed: {error!r}")
+                self.check_condition(False, f"a client failed: {error!r}")
 
     def _step_reader(self, clinic):
         """One sequential reader per clinic, so the order of `reads` is the order of its answers."""
@@ -303,7 +345,8 @@ class Network(LocalCluster):
                 ("GET", "/v1/experts", None),
                 ("GET", f"/v1/experts/{expert}/weights?min_version=0", None),
                 ("GET", f"/v1/experts/{expert}/weights?min_version={self._highest_versions[expert]}", None),
-                ("POST", "/v1/predict", {"texts": [f"pain {random.randrange(100)}"]}),
+                ("POST", "/v1/predict", {"texts": [f"pain {random.randrange(100)}"], "channel": "latest"}),
+                ("POST", "/v1/predict", {"texts": TEXTS}),
             ]
         )
         try:
@@ -311,15 +354,23 @@ class Network(LocalCluster):
         except (OSError, http.client.HTTPException):
             return
         if response.status != 200:
-            self.expect(response.status == 503, f"{clinic} answered {path} with {response.status}")
+            self.check_condition(response.status == 503, f"{clinic} answered {path} with {response.status}")
             return
         if "weights" in path:
             version, digest = int(response.headers["X-Version"]), blake3(response.body).hexdigest()
             served = [{"expert": expert, "version": version, "digest": digest}]
-            self.expect(version >= int(path.rpartition("=")[2]), f"P2: {clinic} served {version} for {path}")
+            self.check_condition(
+                version >= int(path.rpartition("=")[2]), f"P2: {clinic} served {version} for {path}"
+            )
             self._highest_versions[expert] = max(version, self._highest_versions[expert])
         else:
             answer = response.parse_json()
+            if body and "channel" not in body:
+                for rule, is_satisfied, detail in self.approved_answers.check_answer(clinic, answer):
+                    self.check_condition(is_satisfied, f"{rule}: {detail}")
+                self.default_answer_counts[clinic] += 1
+                if answer["channel"] == "approved":
+                    return
             served = answer["predictions"][0]["experts"] if body else answer["experts"]
         self.reads += [(clinic, path, item) for item in served]
         self.log_event(
@@ -345,7 +396,7 @@ class Network(LocalCluster):
         replace_file(
             self._script_file,
             json.dumps(
-                {"minority": names, "row_count": self.row_count, "last_clinic": self._last_clinic}
+                {"minority": names, "expert_shape": self.expert_shape, "last_clinic": self._last_clinic}
             ).encode(),
         )
 

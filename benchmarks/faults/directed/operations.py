@@ -8,11 +8,11 @@ import numpy as np
 import safetensors.numpy
 
 from benchmarks.faults.directed import model, register_schedule
-from benchmarks.faults.directed.deltas import MATCHING, restore_disk, strand_tracer, wait_for_cohorts
+from benchmarks.faults.directed.deltas import MATCHING, restore_disk, submit_unsaved_tracer, wait_for_cohorts
 from benchmarks.faults.directed.disks import wipe_in_turn
 from benchmarks.faults.directed.network import TIMEOUT_S
 from peermoe.model.synthetic import TENSOR_NAME
-from tests.support.commands import wait_until
+from tests.support.commands import format_contribution_path, wait_until
 
 
 def list_merged_ids(network):
@@ -29,14 +29,14 @@ def roll_back_model(network, **target):
 
 @register_schedule()
 def roll_back_with_pending_contributions(network):
-    """Saved and stranded deltas on unchanged lineages never merge after a rollback."""
+    """Saved and unsaved deltas on unchanged lineages never merge after a rollback."""
     author, other = network.outbound_names
     network.commit_version(other, 19)
     network.wait_for_rounds(2)
     network.pause_training()
     pending = [network.save_tracer(other, expert) for expert in (17, 19)]
-    stranded = network.create_tracer(18, network.get_head(18))
-    copy = strand_tracer(network, stranded, author)
+    unsaved = network.create_tracer(18, network.get_head(18))
+    copy = submit_unsaved_tracer(network, unsaved, author)
     roll_back_model(network, round=network.get_status()["round"] - 1)
     network.wipe_nodes(network.get_active_name())
     restore_disk(network, author, copy)
@@ -44,7 +44,7 @@ def roll_back_with_pending_contributions(network):
     network.resume_training()
     network.wait_for_rounds(3)
     assert not list_merged_ids(network) & {tracer.receipt["contribution_id"] for tracer in pending}
-    assert network.resolve_tracer(stranded, author) == 409
+    assert network.resolve_tracer(unsaved, author) == 409
     network.commit_version(other, 17)
     for _ in range(4):
         time.sleep(0.37)
@@ -107,7 +107,8 @@ def revoke_and_leave_with_pending_contributions(network):
     network.call_coordinator("POST", "/v1/revocations", {"name": retired})
     network.wipe_nodes(network.get_active_name())
     network.resume_training()
-    assert network.call_node(leaving, "POST", "/v1/leave", timeout_s=TIMEOUT_S)[0] == 200
+    with network.open_rounds():
+        assert network.call_node(leaving, "POST", "/v1/leave", timeout_s=TIMEOUT_S)[0] == 200
     network.replace_disks({leaving: None})
     network.wait_for_rounds(2)
     merged = {
@@ -126,15 +127,17 @@ def revoke_whole_cohort(network):
     network.call_coordinator("POST", "/v1/revocations", {"name": first, "keep_contributions": True})
     network.call_coordinator("POST", "/v1/revocations", {"name": second})
     network.wipe_nodes(network.get_active_name())
-    wait_until(lambda: network.list_records("lineage_closed", lineage=lineage), TIMEOUT_S, "lineage_closed")
+    network.run_rounds_until(
+        lambda: network.list_records("lineage_closed", lineage=lineage), "lineage_closed"
+    )
 
 
 def submit_constant(network, clinic, expert, version, value, example_count):
     base = network.read_base(clinic, expert, version)
-    query = f"base_version={version}&base_digest={base['digest']}&example_count={example_count}"
+    path = format_contribution_path(expert, version, base["digest"], example_count)
     delta = np.full((network.row_count, model.COLUMN_COUNT), value, np.float32)
     body = safetensors.numpy.save({TENSOR_NAME: delta})
-    return network.call_node(clinic, "POST", f"/v1/experts/{expert}/contributions?{query}", body)[0]
+    return network.call_node(clinic, "POST", path, body)[0]
 
 
 @register_schedule()
@@ -149,15 +152,16 @@ def submit_outliers(network):
     assert submit_constant(network, other, paired_expert, 0, 2e-4, 40) == 201
     network.resume_training()
     initial = network.read_weights(author, expert)[2]
-    for version, (value, expected_status) in enumerate([(255, 201), (254, 201), (253, 201), (1e12, 422)]):
-        assert submit_constant(network, author, expert, version, value, 10**9) == expected_status
+    with network.open_rounds():
+        for version, (value, expected_status) in enumerate([(255, 201), (254, 201), (253, 201), (1e12, 422)]):
+            assert submit_constant(network, author, expert, version, value, 10**9) == expected_status
     distance = float(np.linalg.norm(network.read_weights(author, expert, 3)[2] - initial))
     saves = network.list_records("contribution_saved", is_external=False)
     trainer_norm = max(record["norm"] for record in saves)
-    network.expect(distance < 3 * 4 * trainer_norm, f"three outliers moved the expert by {distance}")
+    network.check_condition(distance < 3 * 4 * trainer_norm, f"three outliers moved the expert by {distance}")
     (merge,) = network.list_records("version_committed", expert=paired_expert)
     coefficient = min(entry["coefficient"] for entry in merge["contributions"])
-    network.expect(coefficient > 0.1, f"a tiny delta reduced a coefficient to {coefficient}")
+    network.check_condition(coefficient > 0.1, f"a tiny delta reduced a coefficient to {coefficient}")
     return {"distance_in_trainer_norms": round(distance / trainer_norm, 2), "coefficient": coefficient}
 
 

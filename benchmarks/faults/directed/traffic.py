@@ -1,14 +1,21 @@
 """P3, counted by nftables over both coordinators, from a round's opening until long before the next."""
 
 import json
+import re
+import sqlite3
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import closing, contextmanager
+from functools import partial
+from pathlib import Path
 
-from benchmarks.faults.directed import register_schedule
+from benchmarks.faults.directed import model, register_schedule
 from benchmarks.faults.directed.network import TIMEOUT_S
+from peermoe.ledger.log import BatchLog
+from peermoe.ledger.witness import DATABASE_NAME
 from peermoe.testing.checker.byte_counter import run_nft
 from tests.support.commands import wait_until
+from tests.support.damage import fail_writes
 
 DURATION_S = 50
 # Small experts make the allowance small, so that DURATION_S is enough to exhaust it.
@@ -31,16 +38,32 @@ def open_server_counter(network):
     run_nft("delete", "table", "ip", "count")
 
 
+def run_round(network, round_number):
+    """It polls the logs, because ledger reads would use up a small network's optional bytes."""
+    network.call_coordinator("POST", f"/v1/rounds?round={round_number}")
+    message = f"round {round_number} closed"
+    wait_until(
+        lambda: any(message in network.read_log(name) for name in network.coordinator_names), TIMEOUT_S
+    )
+
+
 @contextmanager
-def count_server_bytes(network, result):
-    """Yield the deadline of the fault, and check the allowance after it."""
+def count_server_bytes(network, result, round_count=0):
+    """Run `round_count` more rounds, yield the deadline of the fault, and check the last round's bytes."""
+    earlier_bytes = 0
+    for round_number in range(2, 2 + round_count):
+        earlier_bytes = network.get_status()["server_bytes"]
+        network.call_coordinator("POST", f"/v1/rounds?round={round_number}")
+        wait_until(partial(network.list_records, "round_closed", round=round_number), TIMEOUT_S)
     status = network.get_status()
     with open_server_counter(network) as get_byte_count:
         yield time.monotonic() + DURATION_S
         # The meter has the round itself, which closed before the counter existed.
-        byte_count = status["server_bytes"] + get_byte_count()
+        byte_count = status["server_bytes"] - earlier_bytes + get_byte_count()
     result["server_share"] = share = round(byte_count / status["full_model_exchange_bytes"], 4)
-    network.expect(share < 0.1, f"P3: {byte_count} server bytes are {share:.1%} of a full-model exchange")
+    network.check_condition(
+        share < 0.1, f"P3: {byte_count} server bytes are {share:.1%} of a full-model exchange"
+    )
 
 
 @register_schedule(**LONG_ROUND)
@@ -78,13 +101,17 @@ def reset_coordinator_connections(network):
     return result
 
 
-def restart_in_loop(network, list_victims, restart_nodes):
+def restart_in_loop(network, list_fault_targets, restart_nodes, round_count=0):
+    # With their true `round_interval_s`, these clinics would be killed before their first SYN.
+    for name in network.clinic_names:
+        path = Path(network.nodes[name].config_file)
+        path.write_text("round_interval_s = 0\n" + re.sub("round_interval_s = .*", "", path.read_text()))
     result = {"restart_count": 0}
-    with count_server_bytes(network, result) as deadline:
+    with count_server_bytes(network, result, round_count) as deadline:
         while time.monotonic() < deadline:
-            restart_nodes(*(victims := list_victims(result["restart_count"])))
+            restart_nodes(*(targets := list_fault_targets(result["restart_count"])))
             wait_until(
-                lambda victims=victims: network.call_node(victims[-1], "GET", "/v1/status")[0], TIMEOUT_S
+                lambda targets=targets: network.call_node(targets[-1], "GET", "/v1/status")[0], TIMEOUT_S
             )
             time.sleep(1)
             result["restart_count"] += 1
@@ -105,22 +132,156 @@ def wipe_standby_in_loop(network):
 
 
 @register_schedule(**LONG_ROUND)
-def measure_empty_starts(network):
-    """An empty disk has no dial debt, so nothing bounds these starts. This only measures their cost."""
-    names, repeat_count = [*network.outbound_names, network.witness_host_names[0]], 6
-    with open_server_counter(network) as get_byte_count:
-        for _ in range(repeat_count):
-            network.wipe_nodes(*names)
-            network.wait_for_catch_up(*names)
-        return {"bytes_per_start": get_byte_count() // (repeat_count * len(names))}
+def wipe_clinics_in_loop(network):
+    """Outbound clinics and one witness host restart with empty disks."""
+    names = [*network.outbound_names, network.witness_host_names[0]]
+    return restart_in_loop(network, lambda _: names, partial(wipe_clinics, network))
+
+
+def restart_with_disks(network, *names):
+    network.kill_nodes(*names)
+    start_without_clinic_limits(network, names)
+
+
+def wipe_clinics(network, *names):
+    network.replace_disks(dict.fromkeys(names))
+    start_without_clinic_limits(network, names)
+
+
+def start_without_clinic_limits(network, names):
+    """A clinic with a blob store and no stored counts dials at once, so the coordinator must limit it."""
+    for name in set(names).intersection(network.clinic_names):
+        directory = Path(network.nodes[name].state_directory)
+        directory.mkdir(exist_ok=True)
+        (directory / "blobs.sqlite").touch()
+        (directory / "reconnects" / "coordinators.v1").unlink(missing_ok=True)
+    network.start_nodes(*names)
 
 
 @register_schedule(**LONG_ROUND)
 def restart_clinics_in_loop(network):
     """Every clinic and witness restarts in a loop, and keeps its disk."""
+    return restart_in_loop(network, lambda _: network.clinic_names, partial(restart_with_disks, network))
 
-    def restart_nodes(*names):
-        network.kill_nodes(*names)
-        network.start_nodes(*names)
 
-    return restart_in_loop(network, lambda _: network.clinic_names, restart_nodes)
+@register_schedule(**LONG_ROUND)
+def restart_all_nodes_in_loop(network):
+    """Both coordinators restart together with the clinics, so no process remembers the reconnections."""
+    names = [*network.coordinator_names, *network.clinic_names]
+    return restart_in_loop(network, lambda _: names, partial(restart_with_disks, network))
+
+
+@register_schedule(**LONG_ROUND)
+def wipe_witness_host_in_loop(network):
+    """One witness needs the batches of 12 rounds at each start. Another clinic can still rejoin."""
+    result = restart_in_loop(
+        network, lambda _: network.witness_host_names[:1], partial(wipe_clinics, network), 12
+    )
+    restart_with_disks(network, network.outbound_names[0])
+    network.wait_for_catch_up(network.outbound_names[0])
+    return result
+
+
+@register_schedule(**LONG_ROUND)
+def fail_witness_writes(network):
+    """One witness cannot store the batches of 24 rounds, while the network waits for the next round."""
+    result = {}
+    with (
+        fail_writes(network.get_pid(network.witness_host_names[0])),
+        count_server_bytes(network, result, 24) as deadline,
+    ):
+        time.sleep(deadline - time.monotonic())
+    return result
+
+
+def submit_to_further_experts(network):
+    """Their versions enlarge the ledger's snapshot and the holders' reports."""
+    experts = range(len(model.TRAINED_EXPERTS), model.EXPERT_COUNT)
+    for name in network.inbound_names:
+        expert = experts[len(network.tracers) % len(experts)]
+        network.submit_tracer(network.create_tracer(expert, network.get_head(expert)), name)
+
+
+def count_recovery_bytes(network):
+    path = Path(network.nodes[network.witness_host_names[0]].state_directory, DATABASE_NAME)
+    with closing(sqlite3.connect(f"file:{path}?mode=ro", uri=True)) as database:
+        return BatchLog(database).count_tail_bytes(0)
+
+
+@register_schedule(interval_s=3600, row_count=10)
+def grow_ledger_until_rounds_shrink(network):
+    """Once the ledger's reserve leaves too few optional bytes, a clinic trains its two experts in turn."""
+    clinic, experts_by_round = network.outbound_names[0], []
+    allowance_bytes = network.get_status()["allowance_bytes"]
+
+    def list_round_records(kind, round_number):
+        # Without optional bytes, committed records are served, but the ledger's end is not confirmed.
+        network.follow_ledger()
+        return [item for item in network.records if (item["type"], item.get("round")) == (kind, round_number)]
+
+    for round_number in range(2, 100):
+        submit_to_further_experts(network)
+        with open_server_counter(network) as get_byte_count:
+            run_round(network, round_number)
+            byte_count = get_byte_count()
+        assert byte_count < allowance_bytes, f"P3: {byte_count} server bytes"
+        wait_until(partial(list_round_records, "round_closed", round_number), TIMEOUT_S)
+        experts_by_round.append(
+            {
+                record["expert"]
+                for record in list_round_records("version_committed", round_number)
+                if any(entry["contribution_id"].startswith(clinic) for entry in record["contributions"])
+            }
+        )
+        if experts_by_round[-4:] == [{0}, {1}, {0}, {1}]:
+            return {"rounds": round_number, "server_bytes": byte_count}
+    raise AssertionError(f"{clinic} never alternated between experts 0 and 1: {experts_by_round}")
+
+
+# A witness delays each refusal by a twentieth of a period, so hourly rounds would exceed the timeout.
+@register_schedule(interval_s=60, row_count=32, arguments=("--round-deadline", 10))
+def wipe_coordinator_until_recovery_is_refused(network):
+    """Witnesses refuse repeated long recoveries for at most a period, and the ledger is then complete."""
+    name, period_s = network.get_active_name(), 60 + 2 * 10
+
+    def list_refusal_delays():
+        return [
+            int(delay) for delay in re.findall(r"repeated recoveries .* in (\d+) s", network.read_log(name))
+        ]
+
+    def is_active():
+        return network.call_node(name, "GET", "/v1/status?confirm=false", timeout_s=2)[0] == 200
+
+    network.stop_load()
+    # With a read of less than two handshakes per clinic, the handshakes' back-off may apply first.
+    while count_recovery_bytes(network) < 11_000 * len(network.clinic_names):
+        submit_to_further_experts(network)
+        run_round(network, network.get_status()["round"] + 1)
+    network.pause_training()
+    expected, wipe_count = network.list_records("version_committed"), 0
+    last_round = network.get_status()["round"]
+    network.kill_nodes(network.get_standby_name())
+    while not list_refusal_delays():
+        assert wipe_count < 30, f"no refusal after {wipe_count} recoveries"
+        network.wipe_nodes(name)
+        wipe_count += 1
+        wait_until(lambda: list_refusal_delays() or is_active(), TIMEOUT_S, "a recovery or its refusal")
+    assert wipe_count > 1, "the first recovery was refused"
+    delay_s = max(list_refusal_delays())
+    assert delay_s <= period_s, f"a refusal for {delay_s} s exceeds the period of {period_s} s"
+    wait_until(is_active, delay_s + TIMEOUT_S, "the recovery after the refusal")
+    # The history's copy can take several refills of the token bucket, and rounds are shorter than periods.
+    network.resume_training()
+    for round_number in range(last_round + 1, last_round + 5):
+        run_round(network, round_number)
+    network.records = []
+    versions = network.list_records("version_committed")
+    assert [version for version in versions if version["round"] <= last_round] == expected
+    merged_ids = [
+        entry["contribution_id"]
+        for version in versions
+        if version["expert"] != "shared"
+        for entry in version["contributions"]
+    ]
+    assert len(merged_ids) == len(set(merged_ids)), "a contribution was merged twice"
+    return {"wipe_count": wipe_count, "delay_s": delay_s}

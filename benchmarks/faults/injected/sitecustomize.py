@@ -2,16 +2,18 @@
 
 import os
 from collections.abc import Callable
-from functools import partialmethod
+from functools import partial, partialmethod
 from typing import Any
 
 import msgspec
 
 from peermoe.blobs.store import compute_digest
 from peermoe.blobs.update_codec import UpdateCodec
+from peermoe.clinic import merge_root
 from peermoe.clinic.author import Author
 from peermoe.clinic.holder import Holder
 from peermoe.coordinator.sessions import Sessions
+from peermoe.ledger.records import VersionRolledBack
 from peermoe.ledger.state import LedgerState
 from peermoe.serving.local_model import LocalModel
 from peermoe.serving.versions import ServedVersion
@@ -25,8 +27,8 @@ def wrap_method(owner: type, name: str, wrapper: Callable[..., Any]) -> None:
 
 
 def is_affected(blob: Any) -> bool:
-    """Select a quarter of the blobs, so that a run with 40 tracers almost certainly includes one."""
-    return compute_digest(blob)[0] in "0123"
+    """Select one blob in 16."""
+    return compute_digest(blob)[0] == "0"
 
 
 def inject_one_holder() -> None:
@@ -42,7 +44,7 @@ def inject_one_holder() -> None:
 
 
 def inject_double_merge() -> None:
-    """Both roots add one contribution in 4 twice, so their digests agree and the ledger looks correct."""
+    """Both roots add one contribution in 16 twice, so their digests agree and the ledger looks correct."""
 
     def add_twice(self: Any, original: Any, total: Any, terms: Any) -> None:
         original(self, total, [*terms, *(term for term in terms if is_affected(term[0]))])
@@ -51,7 +53,7 @@ def inject_double_merge() -> None:
 
 
 def inject_lost_contribution() -> None:
-    """Both roots leave out one contribution in 4, which the ledger still lists as merged."""
+    """Both roots leave out one contribution in 16, which the ledger still lists as merged."""
 
     def skip_terms(self: Any, original: Any, total: Any, terms: Any) -> None:
         original(self, total, [term for term in terms if not is_affected(term[0])])
@@ -59,17 +61,42 @@ def inject_lost_contribution() -> None:
     wrap_method(UpdateCodec, "add_contributions", skip_terms)
 
 
+def inject_scaled_remainder(part_index: int, factor: float) -> None:
+    """All roots multiply the lead (0) or the tail (1) of one deferred remainder, that of version 3."""
+
+    def compute_scaled(self: Any, original: Any, plan: Any, *arguments: Any) -> Any:
+        result, blobs = original(self, plan, *arguments)
+        if plan.version == 3:
+            codec = self._context.codec
+            codec.add_sum(total := codec.create_sum(), blobs[part_index].data, factor)
+            blobs[part_index] = merge_root._create_transfer(codec.encode_sum(total))
+        return type(result)(blobs[0].digest, blobs[0].size, blobs[1].digest, blobs[1].size), blobs
+
+    wrap_method(merge_root.MergeRoot, "_compute_remainder", compute_scaled)
+
+
+def inject_dropped_remainders(is_rollback: bool) -> None:
+    """The ledger's state lists no deferred remainder for a rollback's version, or a split's."""
+
+    def append_version(self: Any, original: Any, record: Any, merge_count: int, remainder_ids: Any) -> Any:
+        is_split = record.lineage != record.expert and not getattr(record, "contributions", True)
+        is_dropped = isinstance(record, VersionRolledBack) if is_rollback else is_split
+        return original(self, record, merge_count, () if is_dropped else remainder_ids)
+
+    wrap_method(LedgerState, "_append_version", append_version)
+
+
 def inject_old_disk() -> None:
-    """A restarted clinic serves the version on its disk, whatever its floor."""
+    """A restarted clinic serves the version on its disk, whatever its minimum version."""
 
     async def read_from_disk(self: Any, original: Any, expert: int, min_version: int = 0) -> Any:
         cache, name = self._store._files[expert]._directory, f"served-{expert}"
         if self.get_version(expert) < 0 and not min_version and name in cache.list_names():
-            lineage, version, digest, weights = msgspec.msgpack.decode(cache.map_file(name))
-            return ServedVersion(lineage, version, digest, weights, {})
+            lineage, version, digest, weights = msgspec.msgpack.decode(cache.read_file(name))
+            return ServedVersion(lineage, version, digest, lambda: weights, {})
         served = await original(self, expert, min_version)
         if name not in cache.list_names():
-            cache.write_file(name, msgspec.msgpack.encode(served[:4]))
+            cache.write_file(name, msgspec.msgpack.encode((*served[:3], served.weights)))
         return served
 
     wrap_method(LocalModel, "read_version", read_from_disk)
@@ -106,6 +133,11 @@ INJECTORS = {
     "one-holder": inject_one_holder,
     "double-merge": inject_double_merge,
     "lost-contribution": inject_lost_contribution,
+    "dropped-lead": partial(inject_scaled_remainder, 0, 0.0),
+    "dropped-tail": partial(inject_scaled_remainder, 1, 0.0),
+    "doubled-tail": partial(inject_scaled_remainder, 1, 2.0),
+    "split-drops-remainder": partial(inject_dropped_remainders, is_rollback=False),
+    "rollback-drops-remainder": partial(inject_dropped_remainders, is_rollback=True),
     "old-disk": inject_old_disk,
     "accepted-fork": inject_accepted_fork,
     "expert-bytes": inject_expert_bytes,

@@ -32,6 +32,8 @@ class AuditReport(msgspec.Struct, kw_only=True):
     record_count: int = 0
     snapshot_count: int = 0
     last_hash: str = ""
+    # Whether a majority of the witnesses has confirmed the end of the ledger.
+    is_confirmed: bool = True
     confirmed_holding_count: int = 0
     # Missing when asked for, but merged, superseded or repaired before the audit ended.
     superseded_holding_count: int = 0
@@ -41,7 +43,14 @@ class AuditReport(msgspec.Struct, kw_only=True):
 
 
 def iterate_holdings(state: LedgerState) -> Iterator[Holding]:
-    """Yield what the ledger obliges peers to hold: every unmerged contribution and every head."""
+    """Yield what the ledger obliges peers to hold: unmerged contributions, heads and remainders."""
+    for expert, remainders in state.remainders.items():
+        subject = f"a deferred remainder of expert {expert}"
+        for blob in remainders.blobs.values():
+            yield from (Holding(holder, blob.digest, subject) for holder in blob.holders)
+        for inputs in remainders.list_inputs():
+            for pending in inputs.contributions.values():
+                yield from (Holding(holder, pending.record.digest, subject) for holder in pending.holders)
     for lineage, chain in state.lineages.items():
         for contribution_id, pending in chain.pending.items():
             for holder in pending.holders:

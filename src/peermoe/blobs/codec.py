@@ -60,7 +60,7 @@ class Encoding:
     def get_size(self, element_count: int) -> int:
         if self.is_lossless:
             return HEADER.size + 4 * element_count
-        return HEADER.size + _count_blocks(element_count) * (2 + BLOCK_LENGTH * self.bits // 8)
+        return HEADER.size + count_blocks(element_count) * (2 + BLOCK_LENGTH * self.bits // 8)
 
     @use_default_float_environment()
     def encode_vector(self, vector: Vector, limit: float = MAX_MAGNITUDE) -> memoryview:
@@ -68,13 +68,13 @@ class Encoding:
         blob = np.empty(self.get_size(vector.size), np.uint8).data
         HEADER.pack_into(blob, 0, MAGIC, FORMAT_VERSION, self.bits, vector.size)
         if self.is_lossless:
-            _check_magnitude(vector, limit)
+            check_magnitude(vector, limit)
             np.frombuffer(blob, np.float32, offset=HEADER.size)[:] = vector
             return blob.toreadonly()
         for start, scales, packed in self._iterate_passes(blob, vector.size):
             blocks = _pad_blocks(vector[start : start + _PASS_LENGTH])
             peaks = _find_block_peaks(blocks)
-            _check_magnitude(peaks, limit)
+            check_magnitude(peaks, limit)
             # The scale is rounded up to bfloat16, so no code exceeds max_code.
             exact_scales = np.maximum(peaks / np.float32(self.max_code), _MIN_SCALE)
             scales[:] = (exact_scales.view(np.uint32) + 0xFFFF) >> 16
@@ -83,12 +83,14 @@ class Encoding:
         return blob.toreadonly()
 
     @use_default_float_environment()
-    def accumulate_blob(self, blob: Buffer, total: Vector, coefficient: float = 1.0) -> None:
-        """Add `coefficient` x the decoded blob to `total`."""
-        for start, values in self._decode_passes(blob, total.size):
+    def accumulate_blob(
+        self, blob: Buffer, total: Vector, coefficient: float = 1.0, padded_length: int = 0
+    ) -> None:
+        """Add `coefficient` x the decoded blob to `total`. With `padded_length`, the blob is that long."""
+        for start, values in self._decode_passes(blob, padded_length or total.size):
             if coefficient != 1.0:
                 values = values * np.float32(coefficient)
-            total[start : start + values.size] += values
+            total[start : start + values.size] += values[: total.size - start]
 
     def decode_blob(self, blob: Buffer, element_count: int) -> Vector:
         vector = np.zeros(element_count, np.float32)
@@ -125,7 +127,7 @@ class Encoding:
     def _iterate_passes(
         self, blob: Buffer, element_count: int
     ) -> Iterator[tuple[int, NDArray[np.uint16], NDArray[np.uint8]]]:
-        scales = np.frombuffer(blob, np.uint16, _count_blocks(element_count), HEADER.size)
+        scales = np.frombuffer(blob, np.uint16, count_blocks(element_count), HEADER.size)
         packed = np.frombuffer(blob, np.uint8, offset=HEADER.size + scales.nbytes)
         for start in range(0, element_count, _PASS_LENGTH):
             stop = start + _PASS_LENGTH
@@ -163,6 +165,7 @@ ENCODINGS: Final = {
         Encoding("int2", 2),
     )
 }
+FLOAT32: Final = ENCODINGS["float32"]
 
 
 def get_encoding(name: str) -> Encoding:
@@ -174,7 +177,16 @@ def get_encoding(name: str) -> Encoding:
     return ENCODINGS[name]
 
 
-def _count_blocks(element_count: int) -> int:
+def read_encoding(blob: Buffer) -> Encoding:
+    """Return the encoding that the header of `blob` names. Raises ValueError if there is none."""
+    bits = HEADER.unpack_from(blob)[2] if len(blob) >= HEADER.size else 0
+    for encoding in ENCODINGS.values():
+        if encoding.bits == bits:
+            return encoding
+    raise ValueError(f"the blob has {bits} bits per element, which is no known encoding")
+
+
+def count_blocks(element_count: int) -> int:
     return -(-element_count // BLOCK_LENGTH)
 
 
@@ -194,7 +206,7 @@ def _expand_scales(scales: NDArray[np.uint16]) -> Vector:
     return (scales.astype(np.uint32) << 16).view(np.float32)[:, None]
 
 
-def _check_magnitude(values: Vector, limit: float) -> None:
+def check_magnitude(values: Vector, limit: float) -> None:
     peak = np.abs(values).max(initial=0.0)
     if not peak <= limit:
         raise ValueError(f"values must be finite and at most {limit:g} in magnitude, found {peak}")

@@ -1,14 +1,18 @@
-"""One blob's download: a flow from one source at a time, which resumes at the next when one fails."""
+"""One blob's download. It resumes at the next source when one fails, and is hedged when one is slow."""
 
+import asyncio
 import logging
 from collections.abc import Callable, Iterable, Sequence
+from dataclasses import dataclass
+from functools import partial
 from typing import Final, NamedTuple, Protocol
 
 from peermoe.blobs.access import PUBLIC, is_expected_content
 from peermoe.blobs.messages import Fetch, Sources
-from peermoe.durations import OPERATION_TIMEOUT_S
+from peermoe.blobs.store import compute_digest
+from peermoe.durations import OPERATION_TIMEOUT_S, AdaptiveTimeout
 from peermoe.errors import RefusalError
-from peermoe.runtime.tasks import Signal, Worker
+from peermoe.runtime.tasks import Signal, Worker, discard_futures
 from peermoe.runtime.timeouts import Countdown
 from peermoe.transport.connection import Connection
 from peermoe.transport.endpoint import Endpoint, Peer
@@ -26,16 +30,48 @@ _RETRY_TICKS: Final = 5
 # A source that answers with one of these codes is alive, so it is asked again for this long.
 _TEMPORARY_CODES: Final = ("busy", "no_progress")
 _NO_UPSTREAM: Final = Sources()
+# A relay's upstream hedges its own request after one timeout, so it is bypassed only after this many.
+_BYPASS_TIMEOUT_COUNT: Final = 2
 
 
 class Source(NamedTuple):
     node: Peer | Connection
     # None for a blob that the node has offered.
     upstream: Sources | None
+    is_backup_relay: bool = False
+
+
+@dataclass(eq=False, slots=True)
+class _Request:
+    source: Source
+    # Of the next byte that `inflow` delivers.
+    offset: int = 0
+    inflow: Inflow | None = None
+    # The hedge timeouts that have expired since the request's start.
+    timeout_count: int = 0
+
+    def allows_hedge(self, source: Source, is_relay: bool) -> bool:
+        """Only a relay bypasses its upstream, because all clinics together would overload the holders."""
+        if (upstream := self.source.upstream) is None or source.upstream is None:
+            return False
+        if not source.is_backup_relay and source.node in (*upstream.relays, *upstream.holders):
+            return is_relay and self.timeout_count >= _BYPASS_TIMEOUT_COUNT
+        return self.timeout_count > 0 and source.node != self.source.node
+
+    async def wait_for_end(self) -> Exception | None:
+        error = await self.inflow.ended if self.inflow else None
+        self.cancel()
+        return error
+
+    def cancel(self) -> None:
+        if self.inflow:
+            self.inflow.cancel()
+        # The flow refers back to this request and its transfer, whose blob would await a garbage collection.
+        self.inflow = None
 
 
 class Reader(Protocol):
-    def wake(self) -> None: ...
+    def wake_sender(self) -> None: ...
 
     def abort(self, error: RefusalError) -> None: ...
 
@@ -71,16 +107,20 @@ class Transfer:
         self.error: RefusalError | None = None
         self.changed = Signal()
         self.readers: dict[Reader, None] = {}
-        # The source that is being tried.
-        self.source: Source | None = None
         self._sources: list[Source] = []
-        self._inflow: Inflow | None = None
+        self._requests: list[_Request] = []
         self._forwarded_bytes = 0
         self._callbacks: list[Callable[[Transfer], None]] = []
 
     @property
     def key(self) -> tuple[str, int, bytes]:
         return self.digest, self.size, self.access_key
+
+    @property
+    def is_relayed(self) -> bool:
+        """Whether the transfer waits only for nodes that may themselves be waiting for the blob."""
+        upstreams = (request.source.upstream for request in self._requests)
+        return all(upstream is None or upstream.holders for upstream in upstreams)
 
     def add_done_callback(self, callback: Callable[["Transfer"], None]) -> None:
         """Call `callback` once `is_verified` or `error` is set, at once if that is so already."""
@@ -89,15 +129,15 @@ class Transfer:
         else:
             self._callbacks.append(callback)
 
-    def complete(self, data: bytes | memoryview) -> None:
+    def set_result(self, data: bytes | memoryview) -> None:
         self.data, self.received, self.is_verified = memoryview(data).toreadonly(), self.size, True
         self._wake_readers()
-        self._finish()
+        self._finish_transfer()
 
-    def fail(self, error: RefusalError) -> None:
+    def set_error(self, error: RefusalError) -> None:
         self.error = error
         self._abort_readers()
-        self._finish()
+        self._finish_transfer()
 
     def add_sources(self, sources: Iterable[Source], priority: int) -> None:
         if new_sources := [source for source in sources if source not in self._sources]:
@@ -105,19 +145,21 @@ class Transfer:
             self.changed.notify_waiters()
         if priority < self.priority:
             self.priority = priority
-            if self._inflow:
-                self._inflow.raise_priority(priority)
+            for request in self._requests:
+                if request.inflow:
+                    request.inflow.raise_priority(priority)
 
     def switch_sources(self, sources: Sequence[Source]) -> None:
         is_new = bool(sources) and sources[0] not in self._sources
         self.add_sources(sources, self.priority)
-        if is_new and self._inflow:
-            self._inflow.cancel()
+        for request in self._requests if is_new else ():
+            if request.source.node != sources[0].node:
+                request.cancel()
 
     def accept_push(self, connection: Connection, push_id: int, buffer: memoryview) -> None:
         """Call before `download` starts."""
-        self.data, self._inflow = buffer, Inflow(self._receive_piece, self.priority)
-        connection.accept_push(push_id, self._inflow)
+        self.data, self._requests = buffer, [_Request(Source(connection, None))]
+        connection.accept_push(push_id, self._create_inflow(self._requests[0]))
 
     async def wait_for_data(self) -> memoryview:
         while not (self.is_verified or self.error):
@@ -127,14 +169,20 @@ class Transfer:
         return self.data
 
     async def download(
-        self, endpoint: Endpoint, worker: Worker, retry_s: float, allocate_buffer: Callable[[int], memoryview]
+        self,
+        endpoint: Endpoint,
+        worker: Worker,
+        retry_s: float,
+        allocate_buffer: Callable[[int], memoryview],
+        hedge_timeout: AdaptiveTimeout | None,
     ) -> None:
         """Complete the transfer, or fail it once all sources have failed for `retry_s`.
 
         The error's code is `not_found` if a holder lacks the blob, and otherwise `peers_unreachable`.
         """
-        if self._inflow:
-            await self._inflow.ended
+        if self._requests:
+            await self._requests[0].wait_for_end()
+            self._cancel_requests()
             if self.received == self.size and await self._verify_data(worker):
                 return
         countdowns: tuple[Countdown, Countdown] | None = None
@@ -142,47 +190,103 @@ class Transfer:
             received, is_temporary = self.received, False
             code, reason = "peers_unreachable", "there is no source"
             tried: list[Source] = []
-            while source := next((source for source in self._sources if source not in tried), None):
-                tried.append(source)
+            while any(source not in tried for source in self._sources):
                 if self.data.readonly:
                     self.data = allocate_buffer(self.size)
-                if (error := await self._pull_data(endpoint, source)) is None:
+                for source, error in await self._try_sources(endpoint, tried, hedge_timeout):
+                    logger.debug("download of %s interrupted: %s", self.digest, reason := str(error))
+                    if isinstance(error, RefusalError) and source.upstream is not None:
+                        is_temporary |= error.code in _TEMPORARY_CODES
+                        if error.code == "not_found" and not source.upstream.holders:
+                            code = error.code
+                if self.received == self.size:
                     if await self._verify_data(worker):
                         return
                     reason = "a source sent bytes with another digest"
-                    continue
-                logger.debug("download of %s interrupted: %s", self.digest, reason := str(error))
-                if isinstance(error, RefusalError) and source.upstream is not None:
-                    is_temporary |= error.code in _TEMPORARY_CODES
-                    if error.code == "not_found" and not source.upstream.holders:
-                        code = error.code
+                    # Any of the concurrent sources may be the corrupt one, so each is asked again alone.
+                    if hedge_timeout and len(tried) > 1:
+                        hedge_timeout, tried = None, []
             if countdowns is None or self.received > received:
                 countdowns = Countdown(retry_s), Countdown(2 * OPERATION_TIMEOUT_S)
             if [countdown.has_expired() for countdown in countdowns][is_temporary]:
-                self.fail(RefusalError(code, f"cannot fetch blob {self.digest}: {reason}"))
+                self.set_error(RefusalError(code, f"cannot fetch blob {self.digest}: {reason}"))
                 return
             await self.changed.wait_for_change(_RETRY_TICKS * TICK_S)
 
-    async def _pull_data(self, endpoint: Endpoint, source: Source) -> Exception | None:
-        node, upstream = self.source = source
+    async def _try_sources(
+        self, endpoint: Endpoint, tried: list[Source], hedge_timeout: AdaptiveTimeout | None
+    ) -> list[tuple[Source, Exception]]:
+        """Ask sources until all bytes have arrived, append them to `tried`, and return the failures."""
+        tasks: dict[asyncio.Task[Exception | None], _Request] = {}
+        failures = []
+        try:
+            while (source := self._choose_source(tried)) or tasks:
+                if source:
+                    tried.append(source)
+                    self._requests.append(request := _Request(source))
+                    tasks[asyncio.create_task(self._fetch_data(endpoint, request, hedge_timeout))] = request
+                timeout_s = hedge_timeout.compute_timeout_s() if hedge_timeout else None
+                done, _ = await asyncio.wait(tasks, timeout=timeout_s, return_when=asyncio.FIRST_COMPLETED)
+                for task in done:
+                    self._requests.remove(request := tasks.pop(task))
+                    if error := task.result():
+                        failures.append((request.source, error))
+                if self.received == self.size:
+                    break
+                if not (done or endpoint.link.downlink.is_bottleneck(self.priority)):
+                    for request in self._requests:
+                        request.timeout_count += 1
+        finally:
+            discard_futures(tasks)
+            self._cancel_requests()
+        return failures
+
+    def _choose_source(self, tried: list[Source]) -> Source | None:
+        for source in self._sources:
+            if source not in tried and all(
+                request.allows_hedge(source, bool(self.readers)) for request in self._requests
+            ):
+                return source
+        return None
+
+    async def _fetch_data(
+        self, endpoint: Endpoint, request: _Request, hedge_timeout: AdaptiveTimeout | None
+    ) -> Exception | None:
+        (node, upstream, _), get_time = request.source, asyncio.get_running_loop().time
         try:
             connection = await endpoint.connect_peer(node) if isinstance(node, Peer) else node
-            request = Fetch(self.digest, self.size, self.received, self.priority, upstream, self.access_key)
-            connection.start_download(request, inflow := Inflow(self._receive_piece, self.priority))
+            message = Fetch(self.digest, self.size, self.received, self.priority, upstream, self.access_key)
+            connection.start_download(message, self._create_inflow(request))
         except ConnectionError as error:
+            request.cancel()
             return error
-        self._inflow = inflow
-        if (failure := await inflow.ended) is None and self.received < self.size:
-            return ConnectionAbortedError(f"{connection.identity.name} ended after {self.received} bytes")
-        return None if self.received == self.size else failure
+        started_at = get_time()
+        failure = await request.wait_for_end()
+        if self.received < self.size:
+            name = connection.identity.name
+            return failure or ConnectionAbortedError(f"{name} ended after {request.offset} bytes")
+        if hedge_timeout:
+            hedge_timeout.record_duration(get_time() - started_at)
+        return None
 
-    def _receive_piece(self, piece: memoryview) -> None:
-        stop = self.received + len(piece)
+    def _create_inflow(self, request: _Request) -> Inflow:
+        request.offset = self.received
+        request.inflow = Inflow(partial(self._receive_chunk, request), self.priority)
+        return request.inflow
+
+    def _cancel_requests(self) -> None:
+        while self._requests:
+            self._requests.pop().cancel()
+
+    def _receive_chunk(self, request: _Request, chunk: memoryview) -> None:
+        """Concurrent flows deliver the same bytes, so only those beyond `received` are copied."""
+        start = request.offset
+        request.offset = stop = start + len(chunk)
         if stop > self.size:
-            assert self._inflow
-            self._inflow.cancel()
+            request.cancel()
+        if not self.received < stop <= self.size:
             return
-        self.data[self.received : stop] = piece
+        self.data[self.received : stop] = chunk[self.received - start :]
         self.received = stop
         if self.readers and (stop - self._forwarded_bytes >= _FORWARD_BYTES or stop == self.size):
             self._wake_readers()
@@ -191,7 +295,7 @@ class Transfer:
         if await worker.run_sized(
             self.size // 4, is_expected_content, self.data, self.digest, self.access_key
         ):
-            self.complete(self.data)
+            self.set_result(self.data)
         else:
             logger.warning("download of %s: a source sent bytes with another digest", self.digest)
             self.received = self._forwarded_bytes = 0
@@ -201,18 +305,22 @@ class Transfer:
     def _wake_readers(self) -> None:
         self._forwarded_bytes = self.received
         for reader in self.readers:
-            reader.wake()
+            reader.wake_sender()
 
     def _abort_readers(self) -> None:
         for reader in list(self.readers):
             reader.abort(RefusalError("not_found", f"the source does not have blob {self.digest}"))
 
-    def _finish(self) -> None:
-        if self._inflow:
-            self._inflow.cancel()
-        # Both refer to connections, and the flow back to this transfer, whose blob would await a collection.
-        self._inflow, self.source, self._sources = None, None, []
+    def _finish_transfer(self) -> None:
+        self._cancel_requests()
+        # A cached transfer must not keep connections alive.
+        self._sources = []
         self.changed.notify_waiters()
         callbacks, self._callbacks = self._callbacks, []
         for callback in callbacks:
             callback(self)
+
+
+def create_transfer(data: bytes | memoryview, priority: int, digest: str | None = None) -> Transfer:
+    """Return the complete transfer of a local blob. Without `digest`, this hashes `data`."""
+    return Transfer(digest or compute_digest(data), len(data), priority, data)

@@ -14,7 +14,7 @@ from peermoe.blobs.download import SMALL_BLOB_BYTES, Source, Transfer, list_sour
 from peermoe.blobs.messages import Fetch, OfferedBlob, Priority, Sources
 from peermoe.blobs.offer import Offer as Offer
 from peermoe.blobs.offer import TransferFlow
-from peermoe.durations import DEFERRAL_S
+from peermoe.durations import DEFERRAL_S, AdaptiveTimeout
 from peermoe.errors import RefusalError
 from peermoe.runtime.tasks import TaskOwner, Worker
 from peermoe.transport.connection import BulkData, Connection
@@ -82,6 +82,8 @@ class BlobExchange:
         self._offers: dict[str, list[Offer]] = {}
         # A slot is one peer's connection, with the number of large blobs that it is being sent.
         self._slots: Counter[Connection] = Counter()
+        # Of urgent and of background downloads, which queue behind the urgent ones.
+        self._hedge_timeouts = AdaptiveTimeout(), AdaptiveTimeout()
         tasks.start_service(self._sweep_periodically())
 
     def start_transfer(
@@ -125,11 +127,15 @@ class BlobExchange:
         self, connection: Connection, blob: OfferedBlob, priority: int, retry_s: float
     ) -> Transfer:
         """Call while the Store request is handled, because pushed bytes follow it at once."""
-        is_new = (blob.pin.digest, blob.size, blob.access_key) not in self._downloads
+        sources = [Source(connection, None)]
+        running = self._downloads.get((blob.pin.digest, blob.size, blob.access_key))
+        if running and connection.identity.name == blob.pin.clinic:
+            # The author has stopped sending to the holder from which this transfer is streamed.
+            running.switch_sources(sources)
         transfer = self.start_transfer(
-            blob.pin.digest, blob.size, [Source(connection, None)], priority, retry_s, blob.access_key
+            blob.pin.digest, blob.size, sources, priority, retry_s, blob.access_key
         )
-        if blob.push_id and is_new and not transfer.is_verified:
+        if blob.push_id and not (running or transfer.is_verified):
             transfer.accept_push(connection, blob.push_id, self.allocate_buffer(blob.size))
         elif blob.push_id:
             connection.decline_push(blob.push_id)
@@ -214,8 +220,13 @@ class BlobExchange:
             # nothing between two sweeps aborts its readers.
             await asyncio.sleep(DEFERRAL_S)
             self._trim_cache()
-            # Stale routes can make two relays fetch from each other. Their requesters then go on.
-            relayed = {key: transfer for key, transfer in self._downloads.items() if _is_relayed(transfer)}
+            # Stale routes can make two relays fetch from each other, and a repeated upload two holders. Their
+            # requesters then go on.
+            relayed = {
+                key: transfer
+                for key, transfer in self._downloads.items()
+                if key in self._remote_keys and transfer.is_relayed
+            }
             for key, transfer in relayed.items():
                 if progress.get(key) == transfer.received:
                     for reader in list(transfer.readers):
@@ -248,16 +259,18 @@ class BlobExchange:
         try:
             data = await self._read_permitted(transfer)
             if data is not None:
-                transfer.complete(data)
+                transfer.set_result(data)
             else:
                 self._remote_keys.add(transfer.key)
                 for reader in list(transfer.readers):
                     if isinstance(reader, _ServedFlow) and reader.is_local_only:
                         reader.abort(RefusalError("not_found", f"the holder does not have {transfer.digest}"))
-                await transfer.download(self.endpoint, self._worker, retry_s, self.allocate_buffer)
+                is_small = transfer.size <= SMALL_BLOB_BYTES
+                timeout = self._hedge_timeouts[transfer.priority >= Priority.REPAIR] if is_small else None
+                await transfer.download(self.endpoint, self._worker, retry_s, self.allocate_buffer, timeout)
         finally:
             if not (transfer.is_verified or transfer.error):
-                transfer.fail(RefusalError("peers_unreachable", f"the fetch of {transfer.digest} ended"))
+                transfer.set_error(RefusalError("peers_unreachable", f"the fetch of {transfer.digest} ended"))
 
     def _finish_transfer(self, transfer: Transfer) -> None:
         del self._downloads[transfer.key]
@@ -269,8 +282,3 @@ class BlobExchange:
 def _get_relay_priority(priority: int) -> int:
     """All of a relay's clinics wait for its download, so that gets a higher priority than their requests."""
     return Priority.MERGE if priority < Priority.UPLOAD else priority - 1
-
-
-def _is_relayed(transfer: Transfer) -> bool:
-    """Whether the transfer waits for a node that may itself be waiting for the blob."""
-    return bool(transfer.source and transfer.source.upstream and transfer.source.upstream.holders)

@@ -22,7 +22,7 @@ _MAX_GROWTH, _MAX_SMALL_COHORT_GROWTH, _MAX_DECAY = 3.0, 1.5, 0.5
 _NEGLIGIBLE_NORM: Final = 1e-4
 
 
-class MergeInput(NamedTuple):
+class MergeInput(msgspec.Struct, frozen=True, gc=False):
     example_count: int
     norm: float
     staleness: int
@@ -30,7 +30,7 @@ class MergeInput(NamedTuple):
     is_external: bool = False
 
 
-class Coefficient(NamedTuple):
+class Coefficient(msgspec.Struct, frozen=True, gc=False):
     value: float  # in (0, 1]
     clip_factor: float  # below 1 if the contribution's norm was clipped
 

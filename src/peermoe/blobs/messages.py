@@ -9,7 +9,7 @@ from peermoe.blobs.access import PUBLIC, AccessKey
 from peermoe.blobs.plan import SumNode
 from peermoe.blobs.store import Digest, Pin
 from peermoe.transport.endpoint import Peer
-from peermoe.transport.frames import BACKGROUND_PRIORITY, DEFERRABLE_PRIORITY
+from peermoe.transport.frames import BACKGROUND_PRIORITY, DEFERRABLE_PRIORITY, NON_URGENT_PRIORITY
 
 Count = Annotated[int, msgspec.Meta(ge=0)]
 PriorityValue = Annotated[int, msgspec.Meta(ge=1, le=255)]
@@ -21,8 +21,8 @@ class Priority(enum.IntEnum):
     MERGE = 1
     FOREGROUND = 2
     UPLOAD = 10
-    SPARE_MERGE = 90
     SHARED_UPDATE = 100
+    REMAINDER = NON_URGENT_PRIORITY
     REPAIR = BACKGROUND_PRIORITY
     BACKLOG = 180
     REFRESH = DEFERRABLE_PRIORITY
@@ -59,11 +59,11 @@ class OfferedBlob(msgspec.Struct, frozen=True, array_like=True):
 
 
 class Store(_Request, frozen=True):
-    """Hold `blobs`, and stream them on to `forward_count` of `candidates`."""
+    """Hold `blobs`, and stream them on to `forward_count` of `candidates`. The answer awaits one of them."""
 
     blobs: Annotated[list[OfferedBlob], msgspec.Meta(max_length=3)]
     candidates: Annotated[list[Peer], msgspec.Meta(max_length=8)]
-    forward_count: Annotated[int, msgspec.Meta(ge=0, le=1)]
+    forward_count: Annotated[int, msgspec.Meta(ge=0, le=2)]
     priority: PriorityValue
 
 
@@ -75,9 +75,12 @@ class Reduce(_Request, frozen=True):
     """Compute and offer the node's sum."""
 
     node: SumNode
+    priority: PriorityValue
 
 
 class PartialSum(msgspec.Struct, frozen=True, array_like=True):
     digest: Digest
     size: Count
     contribution_ids: list[str]
+    # A small sum itself, which saves the round trip of a `Fetch`.
+    data: bytes | None = None

@@ -1,60 +1,61 @@
-"""The layout of a blob in a network whose tensors are not all encoded alike: format version 2.
-
-A blob is a header and a MessagePack `Sections`. Dense values are stored in the blocks of the flat vector that
-are not all zero.
-"""
+"""The layout of an update in a network whose tensors are not all encoded alike: a header and `Sections`."""
 
 import math
 from collections.abc import Mapping
-from typing import Annotated, Final, NamedTuple
+from typing import Annotated, Final, NamedTuple, TypeVar
 
 import msgspec
 import numpy as np
-from numpy.typing import ArrayLike, NDArray
 
-from peermoe.blobs import factors
-from peermoe.blobs.codec import (
-    BLOCK_LENGTH,
-    ENCODINGS,
-    HEADER,
-    LOW_RANK,
-    MAGIC,
-    MAX_MAGNITUDE,
-    MAX_SUM_MAGNITUDE,
-    Buffer,
-    Encoding,
-    get_encoding,
-)
-from peermoe.blobs.factors import BASE_RANK, QuantisedFactors
-from peermoe.model.protocol import Vector
+from peermoe.blobs.blocks import Blocks, view_bytes
+from peermoe.blobs.codec import HEADER, LOW_RANK, MAGIC, MAX_MAGNITUDE, Buffer, get_encoding
+from peermoe.blobs.directions import MAX_SHORT_LENGTH, MatrixSum
+from peermoe.blobs.factors import QuantisedFactors, accumulate_factors, count_bytes_per_rank
+from peermoe.blobs.tail import TailMatrix
+from peermoe.model.protocol import Shapes, Vector
 
-_FORMAT_VERSION: Final = 2
-FLOAT32: Final = ENCODINGS["float32"]
+T = TypeVar("T")
+
+# Version 2 lacks the last three fields. Its steps apply to a weights file, not to a package.
+PLAIN_FORMAT_VERSION, FORMAT_VERSION = 2, 3
+BASE_RANK, MAX_RANK = 16, 256
+# In `rank_weights`, it stands for a trainer's matrix that has no low-rank approximation.
+DENSE_RANK: Final = 0
 # A smaller tensor saves too few bytes to be worth an approximation.
-_MIN_MATRIX_LENGTH: Final = 1 << 16
+_MIN_MATRIX_LENGTH, _MIN_NARROW_MATRIX_LENGTH = 1 << 16, 1 << 15
 # Factors replace dense values only if they are this many times smaller.
 _MIN_GAIN: Final = 2
-MAX_RANK: Final = 256
-
-BlockMask = NDArray[np.bool_]
 
 
-class _EncodedFactors(msgspec.Struct, frozen=True, array_like=True):
+class EncodedFactors(msgspec.Struct, frozen=True, array_like=True):
     scales: memoryview
     short_codes: memoryview
-    packed_long_codes: memoryview
+    long_codes: memoryview
 
 
 class Sections(msgspec.Struct, frozen=True, array_like=True):
-    # Little-endian uint32 block indices at which runs of stored blocks start and stop, and those blocks.
+    # `Blocks` of the flat vector: small tensors, and all of an API contribution.
     block_edges: memoryview
     blocks: memoryview
     # The exact tensors, concatenated.
     exact: memoryview
-    factors: dict[str, _EncodedFactors] = {}
-    # In a partial sum or a remainder: the sum of factors, and the total coefficient of each of their ranks.
+    factors: dict[str, EncodedFactors] = {}
+    # In a remainder of version 2, in place of `matrix_blocks`: an `Encoding` blob of each matrix.
     matrices: dict[str, memoryview] = {}
-    rank_weights: dict[str, dict[Annotated[int, msgspec.Meta(ge=1, le=MAX_RANK)], float]] = {}
+    # In a partial sum: the total coefficient of the contributions of each rank.
+    rank_weights: dict[str, dict[Annotated[int, msgspec.Meta(ge=DENSE_RANK, le=MAX_RANK)], float]] = {}
+    # The part of a matrix that comes from trainers and is not in `factors`.
+    matrix_blocks: dict[str, Blocks] = {}
+    # In a step: whether a deferred remainder will account for the error of a snapshot.
+    allows_snapshot: bool = False
+    tails: dict[str, TailMatrix] = {}
+
+    @property
+    def dense(self) -> Blocks:
+        return Blocks(self.block_edges, self.blocks)
+
+    def list_matrix_names(self) -> list[str]:
+        return sorted({*self.factors, *self.matrices, *self.matrix_blocks, *self.tails})
 
 
 _SECTIONS_DECODER: Final = msgspec.msgpack.Decoder(Sections)
@@ -66,97 +67,111 @@ class Matrix(NamedTuple):
     shape: tuple[int, int]
     max_rank: int
 
+    @property
+    def element_count(self) -> int:
+        return math.prod(self.shape)
+
+    @property
+    def is_transposed(self) -> bool:
+        return self.shape[0] > self.shape[1]
+
     def orient_values(self, values: Vector) -> Vector:
         """Return a view of `values` with the shorter side first."""
         matrix = values.reshape(self.shape)
-        return matrix if self.shape[0] <= self.shape[1] else matrix.T
+        return matrix.T if self.is_transposed else matrix
+
+    def create_sum(self, *terms: QuantisedFactors) -> MatrixSum:
+        return MatrixSum((min(self.shape), max(self.shape)), terms)
+
+    def get_dense_values(self, total: MatrixSum) -> Vector:
+        """Return a flat view of `total.dense`, which is allocated if necessary."""
+        if total.dense is None:
+            total.dense = self.orient_values(np.zeros(self.element_count, np.float32))
+        return (total.dense.T if self.is_transposed else total.dense).reshape(-1)
+
+    def multiply_terms(self, total: MatrixSum) -> Vector:
+        """Move the terms of `total` into its dense values, and return those."""
+        values = self.get_dense_values(total)
+        accumulate_factors(self.orient_values(values), total.terms)
+        total.terms, total.term_rank = [], 0
+        return values
+
+    def view_factors(self, encoded: EncodedFactors, is_packed: bool = True) -> QuantisedFactors:
+        rank, (short_length, long_length) = len(encoded.scales) // 4, sorted(self.shape)
+        row_size = (long_length + 1) // 2 if is_packed else long_length
+        sizes = (len(encoded.scales), len(encoded.short_codes), len(encoded.long_codes))
+        scales = np.frombuffer(encoded.scales, "<f4", rank)
+        is_in_range = rank and (np.abs(scales) <= MAX_MAGNITUDE / 1024).all()
+        if not is_in_range or sizes != (4 * rank, rank * short_length, rank * row_size):
+            raise ValueError(
+                f"the blob's factors of a matrix of shape {self.shape} have a wrong size or scale"
+            )
+        return QuantisedFactors(
+            scales,
+            np.frombuffer(encoded.short_codes, np.int8).reshape(rank, -1),
+            np.frombuffer(encoded.long_codes, np.uint8 if is_packed else np.int8).reshape(rank, -1),
+        )
 
 
 class SectionFormat:
-    """Raises ValueError for a malformed blob."""
-
     def __init__(self, element_count: int, matrices: Mapping[str, Matrix]) -> None:
-        self.block_count = -(-element_count // BLOCK_LENGTH)
         self._element_count = element_count
         self._matrices = matrices
-        self._header = HEADER.pack(MAGIC, _FORMAT_VERSION, 0, element_count)
 
-    def decode_blocks(
-        self, encoding: Encoding, sections: Sections, indices: NDArray[np.intp], coefficient: float = 1.0
-    ) -> Vector:
-        values = np.zeros(BLOCK_LENGTH * len(indices), np.float32)
-        encoding.accumulate_blob(sections.blocks, values, coefficient)
-        return values.reshape(-1, BLOCK_LENGTH)
+    def pack_sections(self, sections: Sections, version: int) -> memoryview:
+        fields = msgspec.structs.astuple(sections)
+        header = HEADER.pack(MAGIC, version, 0, self._element_count)
+        return encode_message(header, fields[:-3] if version == PLAIN_FORMAT_VERSION else fields)
 
-    def pack_sections(
-        self,
-        encoding: Encoding,
-        vector: Vector,
-        is_block_used: BlockMask,
-        exact: Vector,
-        encoded: Mapping[str, QuantisedFactors],
-        matrices: Mapping[str, Vector] | None = None,
-        rank_weights: dict[str, dict[int, float]] | None = None,
-    ) -> memoryview:
-        blocks = _gather_blocks(vector, np.flatnonzero(is_block_used))
-        is_nonzero, is_stored = blocks.any(axis=1), is_block_used.copy()
-        is_stored[is_block_used] = is_nonzero
-        edges = np.flatnonzero(np.diff(is_stored, prepend=False, append=False)).astype("<u4")
-        sections = Sections(
-            _view_bytes(edges),
-            encoding.encode_vector(blocks[is_nonzero].reshape(-1), MAX_SUM_MAGNITUDE),
-            FLOAT32.encode_vector(exact, MAX_SUM_MAGNITUDE),
-            {name: _encode_factors(encoded[name]) for name in sorted(encoded)},
-            {
-                name: encoding.encode_vector(matrix, MAX_SUM_MAGNITUDE)
-                for name, matrix in sorted((matrices or {}).items())
-            },
-            rank_weights or {},
+    def read_version(self, blob: Buffer) -> int:
+        for version in (FORMAT_VERSION, PLAIN_FORMAT_VERSION):
+            if blob[: HEADER.size] == HEADER.pack(MAGIC, version, 0, self._element_count):
+                return version
+        raise ValueError(
+            f"the blob of {len(blob)} bytes is not {self._element_count} elements "
+            f"in format version {PLAIN_FORMAT_VERSION} or {FORMAT_VERSION}"
         )
-        blob = bytearray(self._header)
-        msgspec.msgpack.Encoder().encode_into(sections, blob, -1)
-        return memoryview(blob).toreadonly()
 
     def unpack_sections(self, blob: Buffer) -> Sections:
-        if blob[: HEADER.size] != self._header:
-            raise ValueError(
-                f"the blob of {len(blob)} bytes is not {self._element_count} elements "
-                f"in format version {_FORMAT_VERSION}"
-            )
-        try:
-            return _SECTIONS_DECODER.decode(memoryview(blob)[HEADER.size :])
-        except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
-            raise ValueError(f"the blob is malformed: {error}") from error
-
-    def list_blocks(self, sections: Sections) -> NDArray[np.intp]:
-        edges = np.frombuffer(sections.block_edges, "<u4", len(sections.block_edges) // 8 * 2).astype(np.intp)
-        if (np.diff(edges) <= 0).any() or edges.max(initial=0) > self.block_count:
-            raise ValueError(f"the blob's block indices do not rise within 0 to {self.block_count}")
-        lengths = edges[1::2] - edges[::2]
-        indices: NDArray[np.intp] = np.repeat(edges[1::2] - np.cumsum(lengths), lengths)
-        return indices + np.arange(len(indices))
-
-    def view_factors(self, sections: Sections) -> dict[str, QuantisedFactors]:
-        views = {}
-        for name, encoded in sections.factors.items():
-            matrix, rank = self._matrices.get(name), len(encoded.scales) // 4
-            if matrix is None or not 1 <= rank <= matrix.max_rank:
-                raise ValueError(f"the blob has factors of rank {rank} for tensor {name[:100]!r}")
-            short_length, long_length = sorted(matrix.shape)
-            expected_sizes = (4 * rank, rank * short_length, rank * ((long_length + 1) // 2))
-            sizes = (len(encoded.scales), len(encoded.short_codes), len(encoded.packed_long_codes))
-            scales = np.frombuffer(encoded.scales, "<f4", rank)
-            if sizes != expected_sizes or not (np.abs(scales) <= MAX_MAGNITUDE / 1024).all():
-                raise ValueError(f"the blob's factors of tensor {name!r} have a wrong size or scale")
-            views[name] = QuantisedFactors(
-                scales,
-                np.frombuffer(encoded.short_codes, np.int8).reshape(rank, -1),
-                np.frombuffer(encoded.packed_long_codes, np.uint8).reshape(rank, -1),
-            )
-        return views
+        """Raises ValueError for a malformed blob."""
+        self.read_version(blob)
+        sections = decode_message(_SECTIONS_DECODER, memoryview(blob)[HEADER.size :])
+        for name in (*sections.list_matrix_names(), *sections.rank_weights):
+            if name not in self._matrices:
+                raise ValueError(f"the blob names {name[:100]!r}, which is not a low-rank tensor")
+        return sections
 
 
-def choose_matrix(shape: tuple[int, ...]) -> Matrix | None:
+def encode_message(header: bytes, message: object) -> memoryview:
+    blob = bytearray(header)
+    msgspec.msgpack.Encoder().encode_into(message, blob, -1)
+    return memoryview(blob).toreadonly()
+
+
+def decode_message(decoder: msgspec.msgpack.Decoder[T], data: memoryview) -> T:
+    try:
+        return decoder.decode(data)
+    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
+        raise ValueError(f"the blob is malformed: {error}") from error
+
+
+def encode_factors(quantised: QuantisedFactors) -> EncodedFactors:
+    scales, short_codes, long_codes = quantised
+    return EncodedFactors(view_bytes(scales), view_bytes(short_codes), view_bytes(long_codes))
+
+
+def choose_matrices(shapes: Shapes, has_declared_rank: bool) -> dict[str, Matrix]:
+    """Return the tensors that can travel as factors, in name order."""
+    matrices = {name: matrix for name, shape in shapes.items() if (matrix := _choose_matrix(shape))}
+    if matrices and has_declared_rank:
+        # Beside factors of a few directions, a layer with few rows would be most of an update.
+        for name, shape in shapes.items():
+            if len(shape) == 2 and math.prod(shape) >= _MIN_NARROW_MATRIX_LENGTH and min(shape) <= BASE_RANK:
+                matrices[name] = Matrix((shape[0], shape[1]), min(shape))
+    return dict(sorted(matrices.items()))
+
+
+def _choose_matrix(shape: tuple[int, ...]) -> Matrix | None:
     """A tensor of more than two dimensions is split at the first axis that suits factors."""
     length = math.prod(shape)
     if length < _MIN_MATRIX_LENGTH:
@@ -164,45 +179,7 @@ def choose_matrix(shape: tuple[int, ...]) -> Matrix | None:
     max_bytes = get_encoding(LOW_RANK).get_size(length) // _MIN_GAIN
     for axis in range(1, len(shape)):
         matrix_shape = math.prod(shape[:axis]), math.prod(shape[axis:])
-        max_rank = min(max_bytes // factors.count_bytes_per_rank(matrix_shape), MAX_RANK)
-        if max_rank >= BASE_RANK and min(matrix_shape) <= factors.MAX_SHORT_LENGTH:
+        max_rank = min(max_bytes // count_bytes_per_rank(matrix_shape), MAX_RANK)
+        if max_rank >= BASE_RANK and min(matrix_shape) <= MAX_SHORT_LENGTH:
             return Matrix(matrix_shape, max_rank)
     return None
-
-
-def _gather_blocks(vector: Vector, indices: NDArray[np.intp]) -> Vector:
-    """Return one row for each block, with the vector's last block padded."""
-    whole_count = vector.size // BLOCK_LENGTH
-    blocks = np.zeros((len(indices), BLOCK_LENGTH), np.float32)
-    count = int(np.searchsorted(indices, whole_count))
-    blocks[:count] = vector[: whole_count * BLOCK_LENGTH].reshape(-1, BLOCK_LENGTH)[indices[:count]]
-    blocks[count:, : vector.size % BLOCK_LENGTH] = vector[whole_count * BLOCK_LENGTH :]
-    return blocks
-
-
-def add_blocks(vector: Vector, indices: NDArray[np.intp], blocks: Vector) -> None:
-    whole_count = vector.size // BLOCK_LENGTH
-    count = int(np.searchsorted(indices, whole_count))
-    rows = slice(None) if count == whole_count else indices[:count]
-    vector[: whole_count * BLOCK_LENGTH].reshape(-1, BLOCK_LENGTH)[rows] += blocks[:count]
-    if count < len(indices):
-        vector[whole_count * BLOCK_LENGTH :] += blocks[count, : vector.size % BLOCK_LENGTH]
-
-
-def has_values(indices: NDArray[np.intp], blocks: Vector, elements: slice) -> bool:
-    """Whether a block has a value other than zero among `elements`."""
-    first, stop = np.searchsorted(
-        indices, (elements.start // BLOCK_LENGTH, -(-elements.stop // BLOCK_LENGTH))
-    )
-    rows, offsets = np.nonzero(blocks[first:stop])
-    positions = indices[first:stop][rows] * BLOCK_LENGTH + offsets
-    return bool(((positions >= elements.start) & (positions < elements.stop)).any())
-
-
-def _encode_factors(quantised: QuantisedFactors) -> _EncodedFactors:
-    scales, short_codes, packed_long_codes = quantised
-    return _EncodedFactors(_view_bytes(scales), _view_bytes(short_codes), _view_bytes(packed_long_codes))
-
-
-def _view_bytes(array: ArrayLike) -> memoryview:
-    return np.ascontiguousarray(array).reshape(-1).view(np.uint8).data

@@ -4,10 +4,12 @@ import asyncio
 import contextlib
 import errno
 import logging
+import math
 import os
 import shutil
 import sqlite3
 from collections.abc import Callable, Iterable, Sequence
+from functools import partial
 from pathlib import Path
 from typing import Annotated, NamedTuple
 
@@ -19,17 +21,20 @@ from peermoe.environment import HOST_ENVIRONMENT, Environment
 from peermoe.errors import InputError, RefusalError
 from peermoe.runtime.tasks import Signal, TaskOwner
 from peermoe.runtime.timeouts import Timer
-from peermoe.storage.cache import map_file
+from peermoe.storage.database import DATABASE_ERRORS, check_integrity, is_corruption, rename_corrupt_database
 from peermoe.storage.files import sync_directory
 
 logger = logging.getLogger(__name__)
 
 Digest = Annotated[str, msgspec.Meta(min_length=64, max_length=64)]
 
-_SCHEMA = """
+_SCHEMA = (
+    """
 CREATE TABLE pins (pin BLOB PRIMARY KEY, metadata BLOB) WITHOUT ROWID;
 CREATE TABLE blobs (digest TEXT PRIMARY KEY, size INTEGER, content BLOB)
-"""
+""",
+    "ALTER TABLE pins ADD COLUMN checksum BLOB",
+)
 # Smaller blobs live in the database, so that a group of them costs one fsync.
 _MAX_INLINE_BYTES = 48 << 10
 # Left free so that releases and the witness's log can still be written.
@@ -64,6 +69,29 @@ def compute_digest(data: bytes | memoryview) -> str:
     return blake3(data).hexdigest()
 
 
+def _compute_pin_checksum(key: bytes, metadata: bytes) -> bytes:
+    return blake3(key + metadata).digest(16)
+
+
+def _decode_pin(key: object, metadata: object, checksum: object) -> Pin | None:
+    """Return None if the row is damaged. A row of format version 1 has no checksum until it is loaded."""
+    if (
+        isinstance(key, bytes)
+        and isinstance(metadata, bytes)
+        and checksum in (None, _compute_pin_checksum(key, metadata))
+    ):
+        with contextlib.suppress(msgspec.DecodeError, UnicodeDecodeError):
+            return msgspec.msgpack.decode(key, type=Pin)
+    return None
+
+
+def _check_database(database: sqlite3.Connection) -> None:
+    check_integrity(database)
+    # These fail on a damaged column name, and on text that is no longer UTF-8.
+    database.execute("SELECT pin, metadata, checksum FROM pins").fetchall()
+    database.execute("SELECT digest, size, length(content) FROM blobs").fetchall()
+
+
 class BlobStore:
     """`pins` and `sizes` list only what has been fsynced. Concurrent writes share one commit."""
 
@@ -77,7 +105,13 @@ class BlobStore:
         self.pins: dict[Pin, bytes] = {}
         self.sizes: dict[str, int] = {}
         self.on_lost: Callable[[list[Pin]], None] = lambda _: None
+        # Deletes cached files from the same disk, on the writer's thread. Returns False if there are none.
+        self.free_cache_space: Callable[[], bool] = lambda: False
         self._directory = directory / "blobs"
+        self._database_file = directory / "blobs.sqlite"
+        self._open_database = partial(
+            environment.open_database, self._database_file, _SCHEMA, is_durable=True, check=_check_database
+        )
         self._limit_bytes = limit_bytes
         self._writer = environment.create_worker("blob-writer")
         self._reader = environment.create_worker("blob-reader", 2)
@@ -88,7 +122,7 @@ class BlobStore:
         self._stalled: asyncio.Future[None] = asyncio.get_running_loop().create_future()
         try:
             self._directory.mkdir(exist_ok=True)
-            self._database = environment.open_database(directory / "blobs.sqlite", _SCHEMA, is_durable=True)
+            self._database = self._open_database()
             self._load_verified_blobs()
         except (OSError, sqlite3.OperationalError) as error:
             raise InputError(f"cannot load the blobs in {directory}: {error}") from error
@@ -114,19 +148,16 @@ class BlobStore:
                 self._releases.add(pin)
         self._queued.notify_waiters()
 
-    async def read_blob(self, digest: str) -> bytes | memoryview | None:
-        """Return the verified blob, or None. A corrupt one is dropped and reported through `on_lost`.
-
-        A large blob is mapped, so it takes only reclaimable memory.
-        """
+    async def read_blob(self, digest: str) -> bytes | None:
+        """Return the verified blob, or None. A corrupt one is dropped and reported through `on_lost`."""
         size = self.sizes.get(digest)
         if size is None:
             return None
         worker = self._writer if size <= _MAX_INLINE_BYTES else self._reader
         try:
             data = await worker.run_function(self._read_verified, digest, size)
-        except (OSError, sqlite3.OperationalError) as error:
-            logger.warning("cannot read blob %s: %s", digest, error)
+        except (OSError, MemoryError, sqlite3.OperationalError) as error:
+            logger.warning("cannot read blob %s: %r", digest, error)
             return None
         if data is None and (lost := [pin for pin in self.pins if pin.digest == digest]):
             logger.error("blob %s is corrupt or missing", digest)
@@ -134,12 +165,11 @@ class BlobStore:
             self.on_lost(lost)
         return data
 
-    def _read_verified(self, digest: str, size: int) -> bytes | memoryview | None:
+    def _read_verified(self, digest: str, size: int) -> bytes | None:
         """Return None if the blob is damaged or missing. Raises if the read fails for another reason."""
-        data: bytes | memoryview
         try:
             if size > _MAX_INLINE_BYTES:
-                data = map_file(self._directory / digest)
+                data = (self._directory / digest).read_bytes()
             else:
                 query = "SELECT content FROM blobs WHERE digest = ?"
                 (data,) = self._database.execute(query, (digest,)).fetchone() or (b"",)
@@ -147,27 +177,29 @@ class BlobStore:
             if error.errno not in _DAMAGE_ERRNOS:
                 raise
             return None
-        except sqlite3.DatabaseError as error:
-            if isinstance(error, sqlite3.OperationalError) and error.sqlite_errorname != "SQLITE_IOERR_READ":
+        except DATABASE_ERRORS as error:
+            if size > _MAX_INLINE_BYTES or not is_corruption(error, self._database_file):
                 raise
             return None
-        return data if isinstance(data, bytes | memoryview) and compute_digest(data) == digest else None
+        return data if isinstance(data, bytes) and compute_digest(data) == digest else None
 
     def _load_verified_blobs(self) -> None:
-        stored = dict(self._database.execute("SELECT digest, size FROM blobs"))
-        self.sizes = {digest: size for digest, size in stored.items() if self._read_verified(digest, size)}
+        stored = dict(self._database.execute("SELECT digest, CAST(ifnull(size, 0) AS INTEGER) FROM blobs"))
+        sizes = {
+            digest: len(data)
+            for digest, size in stored.items()
+            if (data := self._read_verified(digest, size))
+        }
+        rows = self._database.execute("SELECT pin, metadata, checksum FROM pins").fetchall()
         with self._database:
-            for key, metadata in self._database.execute("SELECT pin, metadata FROM pins").fetchall():
-                try:
-                    pin = msgspec.msgpack.decode(key, type=Pin)
-                except (msgspec.DecodeError, UnicodeDecodeError):
-                    pin = None
-                if pin and pin.digest in self.sizes:
-                    self.pins[pin] = metadata
+            for key, metadata, checksum in rows:
+                if (pin := _decode_pin(key, metadata, checksum)) and pin.digest in sizes:
+                    self.pins[pin], self.sizes[pin.digest] = metadata, sizes[pin.digest]
                 else:
-                    logger.error("the blob of %s is corrupt or missing", pin)
-                    self._database.execute("DELETE FROM pins WHERE pin = ?", (key,))
-            self.sizes = {pin.digest: self.sizes[pin.digest] for pin in self.pins}
+                    logger.error("the pin %r or its blob is corrupt or missing", pin or key)
+            if len(self.pins) < len(rows) or any(checksum is None for *_, checksum in rows):
+                self._database.execute("DELETE FROM pins")
+                self._write_pins(self.pins.items())
             self._delete_rows(stored.keys() - self.sizes.keys())
         self._delete_files(os.listdir(self._directory) - self.sizes.keys())
 
@@ -218,13 +250,14 @@ class BlobStore:
                 self._delete_rows(freed)
                 if refusal := self._check_space(used_bytes, sum(map(len, new_blobs.values()))):
                     return refusal
-                # Truncating a released file would crash the readers of its mapping.
+                # A concurrent reader would take a truncated file for a corrupt one.
                 self._delete_files(freed & new_blobs.keys())
                 self._write_blobs(new_blobs)
-                rows = [(msgspec.msgpack.encode(entry.pin), entry.metadata) for entry in entries]
-                self._database.executemany("INSERT OR REPLACE INTO pins VALUES (?, ?)", rows)
-        except (OSError, sqlite3.Error) as error:
+                self._write_pins((entry.pin, entry.metadata) for entry in entries)
+        except (OSError, *DATABASE_ERRORS) as error:
             self._delete_files(new_blobs)
+            if not isinstance(error, OSError) and is_corruption(error, self._database_file):
+                self._rebuild_database(error)
             return RefusalError("disk_full", f"cannot write to {self._directory.parent}: {error}")
         finally:
             # Files are deleted after the commit, so that a crash leaves no pin without its file. They are
@@ -232,10 +265,30 @@ class BlobStore:
             self._delete_files(freed - new_blobs.keys())
         return None
 
+    def _rebuild_database(self, cause: Exception) -> None:
+        """Write the pins in memory to a new database. The scrub reports the inline blobs that are lost."""
+        try:
+            rows = [
+                (digest, size, self._read_verified(digest, size) if size <= _MAX_INLINE_BYTES else None)
+                for digest, size in self.sizes.copy().items()
+            ]
+            self._database.close()
+            rename_corrupt_database(self._database_file, cause)
+            self._database = self._open_database()
+            with self._database:
+                self._database.executemany("INSERT INTO blobs VALUES (?, ?, ?)", rows)
+                self._write_pins(self.pins.copy().items())
+        except (OSError, InputError, sqlite3.Error) as error:
+            logger.error("cannot rebuild %s: %s", self._database_file, error)
+            # A write to a closed connection counts as corruption, and so repeats the rebuild.
+            self._database.close()
+
     def _check_space(self, used_bytes: int, new_bytes: int) -> RefusalError | None:
-        available = shutil.disk_usage(self._directory).free - _RESERVED_BYTES
-        if self._limit_bytes is not None:
-            available = min(available, int(self._limit_bytes) - used_bytes)
+        allowed_bytes = math.inf if self._limit_bytes is None else int(self._limit_bytes) - used_bytes
+        while (free_bytes := shutil.disk_usage(self._directory).free - _RESERVED_BYTES) < new_bytes:
+            if new_bytes > allowed_bytes or not self.free_cache_space():
+                break
+        available = min(free_bytes, allowed_bytes)
         if new_bytes > max(available, 0):
             return RefusalError(
                 "disk_full", f"{new_bytes} bytes do not fit in the {available} bytes available"
@@ -254,6 +307,13 @@ class BlobStore:
             sync_directory(self._directory)
         rows = [(digest, len(data), None if digest in files else data) for digest, data in blobs.items()]
         self._database.executemany("INSERT OR REPLACE INTO blobs VALUES (?, ?, ?)", rows)
+
+    def _write_pins(self, pins: Iterable[tuple[Pin, bytes]]) -> None:
+        rows = [(msgspec.msgpack.encode(pin), metadata) for pin, metadata in pins]
+        self._database.executemany(
+            "INSERT OR REPLACE INTO pins VALUES (?, ?, ?)",
+            [(*row, _compute_pin_checksum(*row)) for row in rows],
+        )
 
     def _delete_rows(self, digests: Iterable[str]) -> None:
         self._database.executemany("DELETE FROM blobs WHERE digest = ?", [(digest,) for digest in digests])

@@ -1,4 +1,4 @@
-"""Places blobs on holders: one upload, which the first holder streams on to the second."""
+"""Places blobs on holders: one upload, which the first holder streams on to the others."""
 
 import contextlib
 import logging
@@ -7,6 +7,7 @@ from collections.abc import Mapping, Sequence
 from peermoe.blobs.access import compute_access_key
 from peermoe.blobs.exchange import BlobExchange, Offer
 from peermoe.blobs.messages import OfferedBlob, Priority, Store, Stored
+from peermoe.blobs.plan import MAX_SMALL_CONTRIBUTION_BYTES
 from peermoe.blobs.store import Pin
 from peermoe.errors import RefusalError
 from peermoe.transport.connection import Connection
@@ -20,20 +21,22 @@ async def place_blobs(
 ) -> list[str]:
     """Return the names of the peers that now hold all of `offers`: `holder_count`, unless too many failed.
 
-    A stalled candidate is hedged with the next, which resumes from whatever the first streamed to it.
+    The candidate after a stalled one resumes from whatever that one streamed to it.
     """
     holders: list[str] = []
+    has_third_copy = all(
+        pin.clinic and offer.transfer.size <= MAX_SMALL_CONTRIBUTION_BYTES for pin, offer in offers.items()
+    )
     for index, peer in enumerate(candidates):
         if len(holders) >= holder_count:
             break
         if peer.name in holders:
             continue
         remaining = [other for other in candidates[index + 1 :] if other.name not in holders]
+        forward_count = 1 + has_third_copy if holder_count - len(holders) > 1 else 0
         try:
             connection = await exchange.endpoint.connect_peer(peer)
-            stored = await request_store(
-                exchange, connection, offers, remaining, holder_count - len(holders) - 1
-            )
+            stored = await request_store(exchange, connection, offers, remaining, forward_count)
         except (ConnectionError, RefusalError) as error:
             logger.info("%s did not store a blob: %s", peer.name, error)
         else:
@@ -56,7 +59,7 @@ async def request_store(
             transfer, offer.requested_holder, push_id = offer.transfer, connection, 0
             if pin.clinic and not transfer.access_key:
                 transfer.access_key = compute_access_key(transfer.data)
-            # A hedge, or the target of a repair, may have part or all of the blob, so it pulls what it lacks.
+            # The target of a retry or a repair may have part or all of the blob, so it pulls what it lacks.
             if not (offer.served_bytes or transfer.error) and offer.priority < Priority.REPAIR:
                 pushes.append((offer, push_id := connection.allocate_push_id()))
             blobs.append(OfferedBlob(pin, transfer.size, push_id, transfer.access_key))

@@ -22,23 +22,36 @@ _RETRY_INTERVAL_S: Final = 0.25
 _MAX_LISTED_COUNT: Final = 20
 
 
-def _read_coordinator(coordinator: node_api.NodeApi, path: str) -> bytes:
-    deadline = time.monotonic() + _CATCH_UP_TIMEOUT_S
-    while True:
+class _LedgerReader:
+    """Without a majority of the witnesses, the coordinator's own copy can still be audited."""
+
+    def __init__(self, coordinator: node_api.NodeApi) -> None:
+        self.is_confirmed = True
+        self._coordinator = coordinator
+
+    def read_sequence(self) -> int:
+        body = self._read_path("/v1/status")
+        return int(msgspec.json.decode(body)["sequence"]) if body else 0
+
+    def read_batches(self, after_index: int) -> list[Batch]:
+        body = self._read_path(f"/v1/ledger/batches?after={after_index}")
         try:
-            return coordinator.send_request("GET", path)
-        except RefusalError as error:
-            if error.code != "catching_up" or time.monotonic() > deadline:
-                raise InputError(f"cannot read the ledger: {error} ({error.code})") from error
-        time.sleep(_RETRY_INTERVAL_S)
+            return msgspec.msgpack.decode(body, type=list[Batch]) if body else []
+        except msgspec.DecodeError as error:
+            raise InputError(f"cannot decode the batches after index {after_index}: {error}") from error
 
-
-def _read_batches(coordinator: node_api.NodeApi, after_index: int) -> list[Batch]:
-    body = _read_coordinator(coordinator, f"/v1/ledger/batches?after={after_index}")
-    try:
-        return msgspec.msgpack.decode(body, type=list[Batch])
-    except msgspec.DecodeError as error:
-        raise InputError(f"cannot decode the batches after index {after_index}: {error}") from error
+    def _read_path(self, path: str) -> bytes | None:
+        deadline = time.monotonic() + _CATCH_UP_TIMEOUT_S
+        while True:
+            try:
+                return self._coordinator.send_request("GET", path)
+            except RefusalError as error:
+                if error.code == "ledger_unavailable":
+                    self.is_confirmed = False
+                    return None
+                if error.code != "catching_up" or time.monotonic() > deadline:
+                    raise InputError(f"cannot read the ledger: {error} ({error.code})") from error
+            time.sleep(_RETRY_INTERVAL_S)
 
 
 def _list_blobs(clinics: dict[str, node_api.NodeApi], name: str) -> set[str] | None:
@@ -60,6 +73,8 @@ def _format_report(report: AuditReport, has_holders: bool) -> list[str]:
         if has_holders
         else "holdings: not checked, because a clinic's API answers only on its own machine",
     ]
+    if not report.is_confirmed:
+        lines.append("unconfirmed: no majority of the witnesses answers, so later records may exist")
     unreachable = [
         f"unreachable: {name} ({count:,} holdings not checked)"
         for name, count in sorted(report.unreachable_holders.items())
@@ -94,13 +109,15 @@ def audit_ledger(
         }
         list_blobs = partial(_list_blobs, clinics)
     assert config is not None
+    reader = _LedgerReader(coordinator)
     report = audit_network(
         load_genesis(node_api.load_node_config(config).genesis_file),
-        msgspec.json.decode(_read_coordinator(coordinator, "/v1/status"))["sequence"],
-        partial(_read_batches, coordinator),
+        reader.read_sequence(),
+        reader.read_batches,
         list_blobs,
         repair_timeout,
     )
+    report.is_confirmed = reader.is_confirmed
     typer.echo(msgspec.json.encode(report) if as_json else "\n".join(_format_report(report, bool(cluster))))
     if report.violations:
         raise typer.Exit(1)

@@ -60,7 +60,7 @@ def start_cluster(
         raise InputError(f"--state {state} is inside --data {data}, where it would be taken for a clinic")
     cluster_options = ClusterOptions(
         state_directory=state.resolve(),
-        clinics=list_clinics(data, require_links=conditions.shape_links or conditions.emulate_links),
+        clinics=list_clinics(data, require_links=conditions.emulate_links),
         model_overrides=options.parse_model_overrides(
             model, model_options, labels, expert_size, encoding, seed, vocabulary
         ),

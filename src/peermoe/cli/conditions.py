@@ -9,7 +9,6 @@ from peermoe.testing.cluster.schedule import load_faults
 
 @dataclasses.dataclass(frozen=True)
 class Conditions:
-    shape_links: options.ShapeLinksOption = False
     emulate_links: options.EmulateLinksOption = False
     link_scale: options.LinkScaleOption = 1
     server_mbps: options.ServerRateOption = 2000
@@ -21,7 +20,6 @@ class Conditions:
     def configure_cluster(self, cluster_options: ClusterOptions) -> ClusterOptions:
         return dataclasses.replace(
             cluster_options,
-            shape_links=self.shape_links,
             emulate_links=self.emulate_links,
             link_scale=self.link_scale,
             server_mbps=self.server_mbps,

@@ -8,10 +8,10 @@ from typing import Annotated
 import typer
 
 from peermoe.cli import options
-from peermoe.data.exports import check_exports, list_exports
+from peermoe.data.exports import check_export_file, check_exports, list_exports
 from peermoe.data.generate import SCENARIOS, generate_clinics, write_data_directory
 from peermoe.data.links import LINK_PROFILES, read_links
-from peermoe.data.notes import DEFAULT_LABELS, Notes, read_notes
+from peermoe.data.notes import DEFAULT_LABELS, Notes
 
 app = typer.Typer(help="Generate synthetic notes, and check exports.", no_args_is_help=True)
 
@@ -52,7 +52,7 @@ def check_data(
     note_format = options.create_note_format(text_column, label_column, file_encoding)
     label_set = DEFAULT_LABELS if labels is None else options.parse_labels(labels)
     if not path.is_dir():
-        notes = read_notes(path, label_set, note_format)
+        notes = check_export_file(path, label_set, note_format)
         typer.echo("\n".join([_describe_notes(notes, label_set), *notes.problems]))
         return
     # A clinic's own directory may have subdirectories too, but a data directory has no exports of its own.

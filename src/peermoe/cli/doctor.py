@@ -4,6 +4,8 @@ import asyncio
 import os
 import shutil
 import socket
+import ssl
+import tempfile
 import time
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, closing
@@ -12,18 +14,27 @@ from pathlib import Path
 from typing import Annotated, Final
 
 import typer
-from cryptography.exceptions import InvalidSignature
+from cryptography import x509
 from rich.filesize import decimal as format_bytes
 
 from peermoe.cli.node_api import create_api, load_node_config
-from peermoe.config import ClinicConfig, CoordinatorConfig, Credentials, NodeConfig, split_address
+from peermoe.config import (
+    ApiTlsConfig,
+    ClinicConfig,
+    CoordinatorConfig,
+    Credentials,
+    NodeConfig,
+    split_address,
+)
 from peermoe.data.exports import check_exports
 from peermoe.data.schema import bind_columns
 from peermoe.enrolment import authority, client
 from peermoe.enrolment.invitation import format_time
 from peermoe.enrolment.messages import ProbeReply, ProbeRequest
 from peermoe.errors import InputError, RefusalError
+from peermoe.http_api.tls import create_tls_context, load_certificate_chain
 from peermoe.ledger.records import load_genesis
+from peermoe.model.columns import get_text
 from peermoe.model.layout import ModelLayout
 from peermoe.model.registry import describe_spec_mismatch, load_clinic_model
 from peermoe.text import TextFilter, Vocabulary
@@ -39,11 +50,7 @@ Check = Callable[[], str]
 def _check_credentials(credentials: Credentials) -> str:
     client.create_node_context(credentials)
     path = credentials.certificate_file
-    certificate = authority.load_certificate(path)
-    try:
-        certificate.verify_directly_issued_by(authority.load_certificate(credentials.ca_file))
-    except (ValueError, InvalidSignature) as error:
-        raise InputError(f"{path} was not issued by {credentials.ca_file}; join again") from error
+    certificate = authority.verify_certificate(path, credentials.ca_file)
     now, expires_at = time.time(), certificate.not_valid_after_utc.timestamp()
     if now < certificate.not_valid_before_utc.timestamp():
         raise InputError(f"{path} is not valid yet at {format_time(now)}; correct this machine's clock")
@@ -58,8 +65,39 @@ def _check_credentials(credentials: Credentials) -> str:
             f"{path} expires at {format_time(expires_at)} and its renewal is overdue; the node must run "
             "and reach the coordinator's enrolment port"
         )
-    if credentials.key_file.stat().st_mode & 0o007:
-        raise InputError(f"every user can read {credentials.key_file}; run chmod 600 on it")
+    _check_key_permissions(credentials.key_file)
+    return f"valid until {format_time(expires_at)}"
+
+
+def _check_key_permissions(key_file: Path) -> None:
+    if key_file.stat().st_mode & 0o007:
+        raise InputError(f"every user can read {key_file}; run chmod 600 on it")
+
+
+def _fetch_served_certificate(listen_address: str) -> x509.Certificate:
+    host, port = split_address(listen_address)
+    address = "127.0.0.1" if host in ("0.0.0.0", "::") else host, port
+    try:
+        return x509.load_pem_x509_certificate(
+            ssl.get_server_certificate(address, timeout=_TIMEOUT_S).encode()
+        )
+    except OSError as error:
+        raise InputError(
+            f"the running node serves no HTTPS on {listen_address}: {error}; restart it"
+        ) from error
+
+
+def _check_https(config: ClinicConfig | CoordinatorConfig, tls: ApiTlsConfig) -> str:
+    create_tls_context(tls)
+    path, chain, now = tls.certificate_file, load_certificate_chain(tls), time.time()
+    expires_at = min(certificate.not_valid_after_utc for certificate in chain).timestamp()
+    if now < max(certificate.not_valid_before_utc for certificate in chain).timestamp():
+        raise InputError(f"{path} is not valid yet at {format_time(now)}; check this machine's clock")
+    if now > expires_at:
+        raise InputError(f"{path} expired at {format_time(expires_at)}; renew it, and restart the node")
+    if _is_running(config) and _fetch_served_certificate(tls.listen_address) != chain[0]:
+        raise InputError(f"the running node serves another certificate than {path}; restart it")
+    _check_key_permissions(tls.key_file)
     return f"valid until {format_time(expires_at)}"
 
 
@@ -69,6 +107,12 @@ def _check_state_directory(config: NodeConfig) -> str:
     )
     if not existing.is_dir() or not os.access(existing, os.W_OK):
         raise InputError(f"{existing} is not a directory that this user can write")
+    try:
+        with tempfile.TemporaryFile(buffering=0, dir=existing) as file:
+            file.write(b"peermoe")
+            os.fsync(file.fileno())
+    except OSError as error:
+        raise InputError(f"cannot write to {existing}: {error.strerror}") from error
     free_bytes = shutil.disk_usage(existing).free
     model_bytes = ModelLayout(load_genesis(config.genesis_file).model).model_bytes
     if free_bytes < model_bytes:
@@ -88,7 +132,9 @@ def _check_exports(config: ClinicConfig, data_directory: Path) -> str:
     snapshot = check_exports(data_directory, spec.labels, bind_columns(config.notes, spec.columns or ()))
     summary = f"{len(snapshot.train.texts)} training notes, {snapshot.train.skipped_row_count} rows skipped"
     spec = load_clinic_model(spec, config).spec
-    kept_share = TextFilter(spec.vocabulary or Vocabulary()).measure_kept_share(snapshot.train.texts)
+    kept_share = TextFilter(spec.vocabulary or Vocabulary()).measure_kept_share(
+        list(map(get_text, snapshot.train.texts))
+    )
     summary += f"; the vocabulary keeps {kept_share:.0%} of their words"
     return ". ".join([summary, *snapshot.errors, *snapshot.notices])
 
@@ -110,13 +156,37 @@ def _open_listener(address: str) -> socket.socket:
         ) from error
 
 
+def _check_status(config: ClinicConfig | CoordinatorConfig) -> str:
+    try:
+        status = create_api(config).request_json("GET", "/v1/status")
+    except RefusalError as error:
+        if error.code != "standby":
+            raise
+        return f"running; {error}"
+    # On a coordinator, a version mismatch is a fault of the nodes that it names.
+    if fault := status.get("version_mismatch" if isinstance(config, ClinicConfig) else "disk_fault"):
+        raise InputError(fault)
+    return f"running, round {status['round']}"
+
+
+def _check_columns(config: ClinicConfig) -> str:
+    if not _is_running(config):
+        return "not tested, because only a running clinic knows the network's scales"
+    if names := create_api(config).request_json("GET", "/v1/status").get("incompatible_columns"):
+        raise InputError(
+            f"the values of {', '.join(map(repr, names))} are incompatible with the network's scale, and are "
+            "not used; convert them, or write their unit in each cell"
+        )
+    return "none is refused as incompatible"
+
+
 def _check_node(config: ClinicConfig | CoordinatorConfig) -> str:
-    api = create_api(config)
     if _is_running(config):
-        return f"running, round {api.request_json('GET', '/v1/status').get('round')}"
+        return _check_status(config)
     enrolment = config.enrolment if isinstance(config, CoordinatorConfig) else None
     addresses = (
         f"127.0.0.1:{config.api.port}",
+        config.api.tls.listen_address if config.api.tls else None,
         config.listen_address,
         enrolment.listen_address if enrolment else None,
     )
@@ -184,6 +254,8 @@ def _check_peer_port(config: ClinicConfig, listen_address: str) -> str:
 
 def _list_checks(config: ClinicConfig | CoordinatorConfig) -> Iterator[tuple[str, Check]]:
     yield "certificate", partial(_check_credentials, config.credentials)
+    if config.api.tls:
+        yield "HTTPS certificate", partial(_check_https, config, config.api.tls)
     yield "disk", partial(_check_state_directory, config)
     yield "node", partial(_check_node, config)
     if isinstance(config, CoordinatorConfig):
@@ -193,6 +265,7 @@ def _list_checks(config: ClinicConfig | CoordinatorConfig) -> Iterator[tuple[str
     yield "model", partial(_check_model, config)
     if config.data_directory:
         yield "exports", partial(_check_exports, config, config.data_directory)
+        yield "columns", partial(_check_columns, config)
     yield "coordinator port", partial(_check_coordinator_port, config)
     if config.enrolment_addresses:
         yield "enrolment", partial(_check_membership, config)

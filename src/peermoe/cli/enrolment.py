@@ -5,6 +5,7 @@ import io
 import ipaddress
 import re
 import sys
+import time
 from collections.abc import Collection, Sequence
 from pathlib import Path
 from typing import Annotated
@@ -13,8 +14,8 @@ import typer
 
 from peermoe.cli import options
 from peermoe.cli.node_api import load_coordinator_config
-from peermoe.config import LinkConfig, RoundConfig, format_address, split_address
-from peermoe.coordinator.budget import check_budget
+from peermoe.clinic.reconnect_record import ReconnectRecord, ReconnectRecordFile
+from peermoe.config import ClinicConfig, LinkConfig, RoundConfig, format_address, load_config, split_address
 from peermoe.data.table import iterate_rows
 from peermoe.enrolment.authority import check_clinic_name, load_authority
 from peermoe.enrolment.cutoffs import CutoffStore
@@ -26,6 +27,7 @@ from peermoe.errors import InputError
 from peermoe.ledger.records import NetworkCreated, load_genesis
 from peermoe.matching import create_matcher
 from peermoe.model.registry import resolve_factory
+from peermoe.protocol.byte_limits import check_model_size, check_reserve_sum
 from peermoe.storage.files import replace_file
 from peermoe.text_files import read_text
 
@@ -140,7 +142,8 @@ def create_network(
     def check_genesis(genesis: NetworkCreated) -> None:
         if matching is not None:
             create_matcher(matching, genesis.model)
-        check_budget(genesis, rounds.minimum_clinics, rounds)
+        check_model_size(genesis, rounds.minimum_clinics, rounds)
+        check_reserve_sum(genesis, rounds, standby_count=len(host) - 1)
 
     network_options = NetworkOptions(
         name=name,
@@ -339,4 +342,7 @@ def join_as_clinic(
     if result.was_enrolled:
         typer.echo(f"The settings in {result.config_file} were kept. Restart the node.")
     else:
+        # Without this record, the first start would wait as after the loss of a disk.
+        state_directory = load_config(result.config_file, ClinicConfig).state_directory
+        ReconnectRecordFile(state_directory).write_record(ReconnectRecord(connected_at=time.time()))
         typer.echo(f"Start the node: peermoe clinic run --config {result.config_file}")

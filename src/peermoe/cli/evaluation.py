@@ -8,42 +8,40 @@ import msgspec
 import typer
 
 from peermoe.cli import options
-from peermoe.cli.node_api import load_node_config
+from peermoe.cli.approval import evaluate_fleet
+from peermoe.cli.node_api import find_clinic_config, find_coordinator
 from peermoe.cli.option_groups import expand_option_groups
 from peermoe.cli.predictor import (
     ModelSource,
     TextColumnOption,
     open_predictor,
 )
-from peermoe.config import ClinicConfig, NoteFormat
+from peermoe.config import NoteFormat
 from peermoe.data.exports import check_exports
-from peermoe.data.notes import DEFAULT_LABELS, Notes, read_notes
+from peermoe.data.notes import Notes, read_notes
 from peermoe.errors import InputError
+from peermoe.model.acuity import find_urgent_indices
 from peermoe.model.evaluation import Evaluation, evaluate_predictions
 from peermoe.model.prediction import parse_rows
-from peermoe.testing.cluster.manifest import load_manifest
 
 # A wider confusion matrix does not fit a terminal, so only its largest entries are printed.
 _MAX_MATRIX_LABEL_COUNT = 12
 
 
 def _read_test_notes(source: ModelSource, labels: Sequence[str], note_format: NoteFormat) -> Notes:
-    config = source.config
-    if source.cluster:
-        nodes = load_manifest(source.cluster).clinics
-        config = next(Path(node.config_file) for node in nodes if node.name == source.clinic)
-    node_config = load_node_config(config) if config else None
-    if not isinstance(node_config, ClinicConfig) or node_config.data_directory is None:
+    node_config = (
+        None if source.model_file else find_clinic_config(source.config, source.cluster, source.clinic)
+    )
+    if node_config is None or node_config.data_directory is None:
         raise InputError("give the labelled notes in --input FILE")
     if (notes := check_exports(node_config.data_directory, labels, note_format).test) is None:
         raise InputError(f"{node_config.data_directory} has no test.csv; give labelled notes in --input FILE")
     return notes
 
 
-def _find_urgent_indices(text: str | None, labels: Sequence[str]) -> list[int]:
+def _parse_urgent_indices(text: str | None, labels: Sequence[str]) -> list[int]:
     if text is None:
-        is_acuity = len(labels) > 2 and tuple(labels) == DEFAULT_LABELS[: len(labels)]
-        return [0, 1] if is_acuity else []
+        return find_urgent_indices(labels)
     urgent_labels = options.parse_labels(text)
     if not set(urgent_labels) <= set(labels):
         raise InputError(f"--urgent-labels is {text!r}; expected some of: {', '.join(labels)}")
@@ -97,15 +95,35 @@ def evaluate_model(
     urgent_labels: Annotated[
         str | None, typer.Option(help="Comma-separated, for under-triage.", show_default="1,2 of acuity")
     ] = None,
+    release: Annotated[str | None, typer.Option(help="With --fleet, the release to score.")] = None,
+    is_fleet: Annotated[
+        bool, typer.Option("--fleet", help="On the coordinator: score --release on every clinic's test.csv.")
+    ] = False,
+    timeout_s: Annotated[
+        float, typer.Option("--timeout", min=1, max=3600, help="With --fleet, seconds to wait for a clinic.")
+    ] = 600,
     as_json: Annotated[bool, typer.Option("--json", help="Print one JSON object.")] = False,
 ) -> None:
     """Print accuracy, under-triage, calibration, abstentions and the confusion matrix."""
+    if is_fleet or release is not None:
+        is_local = source != ModelSource(config=source.config, cluster=source.cluster)
+        if not (is_fleet and release) or any(
+            (is_local, input_file, text_column, label_column, file_encoding)
+        ):
+            raise InputError(
+                "--release NAME and --fleet go together, with the coordinator's --config or --cluster; "
+                "each clinic reads its own test.csv"
+            )
+        api = find_coordinator(source.config, source.cluster)
+        urgent = options.parse_labels(urgent_labels) if urgent_labels else None
+        evaluate_fleet(api, release, urgent, timeout_s, as_json)
+        return
     predictor = open_predictor(source)
     labels, note_format = (
         predictor.labels,
         predictor.create_note_format(text_column, label_column, file_encoding),
     )
-    urgent_indices = _find_urgent_indices(urgent_labels, labels)
+    urgent_indices = _parse_urgent_indices(urgent_labels, labels)
     if input_file:
         notes = read_notes(input_file, labels, note_format)
     else:

@@ -1,8 +1,9 @@
 """Finds a running node from --config or --cluster, and calls its loopback API."""
 
+import asyncio
 import http.client
 import tomllib
-from contextlib import closing, suppress
+from contextlib import aclosing, closing
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Annotated, Any
@@ -12,16 +13,15 @@ import msgspec
 import typer
 
 from peermoe.config import ClinicConfig, CoordinatorConfig, load_config
+from peermoe.durations import POLL_S
 from peermoe.errors import InputError, RefusalError
 from peermoe.storage.files import read_file
-from peermoe.testing.cluster.manifest import load_manifest
+from peermoe.testing.cluster.manifest import Manifest, Node, load_manifest
 from peermoe.text_files import read_text
 
 ConfigOption = Annotated[Path | None, typer.Option(help="The configuration of a node on this machine.")]
 ClusterOption = Annotated[Path | None, typer.Option(help="Or the cluster.json of a local cluster.")]
 ClinicOption = Annotated[str | None, typer.Option(help="With --cluster, the clinic's name.")]
-
-_STANDBY_TIMEOUT_S = 5.0
 
 
 @dataclass(frozen=True)
@@ -72,20 +72,29 @@ def load_coordinator_config(path: Path) -> CoordinatorConfig:
     return config
 
 
+def read_api_token(path: Path) -> str:
+    token = read_file(path).decode(errors="replace").strip()
+    if not (token.isascii() and token.isprintable()):
+        raise InputError(f"the API token file {path} is damaged: expected one line of printable ASCII")
+    return token
+
+
 def create_api(config: ClinicConfig | CoordinatorConfig) -> NodeApi:
-    token = read_file(config.api.token_file).decode(errors="replace").strip()
+    token = read_api_token(config.api.token_file)
     return NodeApi(f"http://127.0.0.1:{config.api.port}", token, isinstance(config, CoordinatorConfig))
 
 
-def _find_active(servers: list[NodeApi]) -> NodeApi:
-    """A replaced coordinator that is cut off still answers, with a lower epoch. If none is active, the first
-    one's answer to the actual request says why."""
-    epochs = [0] * len(servers)
-    for index, server in enumerate(servers) if len(servers) > 1 else ():
-        with suppress(RefusalError):
-            status = server.request_json("GET", "/v1/status?confirm=false", timeout_s=_STANDBY_TIMEOUT_S)
-            epochs[index] = status["epoch"]
-    return servers[epochs.index(max(epochs))]
+async def _find_active(manifest: Manifest) -> Node:
+    """If none is active, the answer of one that runs to the actual request says why."""
+    # Importing aiohttp would double the start-up time of every other command.
+    from peermoe.testing.cluster.api import NodeClient
+
+    async with aclosing(NodeClient(manifest.token)) as client:
+        if found := await client.find_active(manifest.servers, awaits_takeover=True):
+            return found[0]
+    async with aclosing(NodeClient(manifest.token, POLL_S)) as client:
+        are_listening = await asyncio.gather(*map(client.is_listening, manifest.servers))
+    return manifest.servers[are_listening.index(max(are_listening))]
 
 
 def find_node(config: Path | None, cluster: Path | None, clinic: str | None = None) -> NodeApi:
@@ -98,7 +107,8 @@ def find_node(config: Path | None, cluster: Path | None, clinic: str | None = No
         )
     manifest = load_manifest(cluster)
     if clinic is None:
-        return _find_active([NodeApi(node.api_url, manifest.token, True) for node in manifest.servers])
+        node = asyncio.run(_find_active(manifest)) if len(manifest.servers) > 1 else manifest.servers[0]
+        return NodeApi(node.api_url, manifest.token, is_coordinator=True)
     for node in manifest.clinics:
         if node.name == clinic:
             return NodeApi(node.api_url, manifest.token, is_coordinator=False)
@@ -115,3 +125,12 @@ def find_clinic(config: Path | None, cluster: Path | None, clinic: str | None) -
     if (api := find_node(config, cluster, clinic)).is_coordinator:
         raise InputError("this command runs on a clinic; give its --config, or --cluster with --clinic NAME")
     return api
+
+
+def find_clinic_config(config: Path | None, cluster: Path | None, clinic: str | None) -> ClinicConfig:
+    if cluster and not config:
+        nodes = load_manifest(cluster).clinics
+        config = next((Path(node.config_file) for node in nodes if node.name == clinic), None)
+    if config and isinstance(node_config := load_node_config(config), ClinicConfig):
+        return node_config
+    raise InputError("give a clinic's --config, or --cluster with the name of one of its clinics in --clinic")

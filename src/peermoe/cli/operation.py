@@ -1,19 +1,23 @@
 """`peermoe status` and `leave`: operate a running network."""
 
 import time
+from collections import Counter
 from typing import Annotated, Any, Final
 
 import msgspec
 import typer
 from rich.filesize import decimal as format_bytes
 
+from peermoe.cli.approval import format_served_releases
 from peermoe.cli.node_api import (
     ClinicOption,
     ClusterOption,
     ConfigOption,
+    NodeApi,
     find_clinic,
     find_node,
 )
+from peermoe.errors import RefusalError
 from peermoe.protocol.reports import ClinicView, FleetView, Status
 
 _MAX_LISTED_COUNT: Final = 20
@@ -28,19 +32,29 @@ def _make_printable(text: str) -> str:
 
 def _describe_clinic(clinic: ClinicView) -> str:
     absence = "" if clinic.absent_s is None else f" for {clinic.absent_s:.0f} s"
-    problem = f"; round {clinic.last_problem_round}: {clinic.last_problem}" if clinic.last_problem else ""
-    return _make_printable(f"  {clinic.name}: {clinic.state}{absence}{problem}")
+    facts = [
+        f"{clinic.state}{absence}",
+        clinic.version_mismatch,
+        clinic.export_problem and f"export problem: {clinic.export_problem}",
+        ", ".join(f"column {name!r} is incompatible" for name in clinic.incompatible_columns),
+        clinic.last_problem and f"round {clinic.last_problem_round}: {clinic.last_problem}",
+    ]
+    return _make_printable(f"  {clinic.name}: {'; '.join(filter(None, facts))}")
 
 
 def format_fleet(status: Status, fleet: FleetView, *, list_all: bool) -> str:
     age = (
         "" if status.round_opened_at is None else f", opened {time.time() - status.round_opened_at:.0f} s ago"
     )
+    catching_up = ", ".join(status.catching_up_witnesses)
     lines = [
+        *([f"ALARM: {fleet.alarm}"] if fleet.alarm else []),
+        *(f"WARNING: {warning}" for warning in fleet.warnings),
         f"Round {status.round}: {status.phase}{age}" + (f" ({status.detail})" if status.detail else ""),
         f"Ledger: epoch {status.epoch}, {status.sequence:,} records, "
         f"{len(status.connected_witnesses)} of {status.witness_count} witnesses connected "
-        f"({', '.join(status.connected_witnesses)})",
+        f"({', '.join(status.connected_witnesses)})"
+        + (f"; still copying the ledger: {catching_up}" if catching_up else ""),
         f"Clinics: {status.live_clinic_count} of {status.clinic_count} live, "
         f"{status.live_inbound_count} inbound",
         f"Contributions: {status.saved_contribution_count} of {status.expected_contribution_count} saved in "
@@ -49,13 +63,23 @@ def format_fleet(status: Status, fleet: FleetView, *, list_all: bool) -> str:
         f"Server bytes since the start: {format_bytes(status.server_bytes)}; the allowance is "
         f"{format_bytes(status.allowance_bytes)} a round",
     ]
+    if not status.is_confirmed:
+        lines.append("The witnesses have not confirmed this status, so it may be stale.")
     if fleet.lineages:
         oldest_round = max(lineage.oldest_retained_round for lineage in fleet.lineages)
         lines.append(f"Lineages: {len(fleet.lineages)}; rollback reaches back to round {oldest_round}")
+    if versions := Counter(filter(None, (clinic.software_version for clinic in fleet.clinics))):
+        counts = ", ".join(f"{version} on {count}" for version, count in sorted(versions.items()))
+        lines.append(_make_printable(f"Clinics' software: {counts}"))
+    lines += format_served_releases(fleet.clinics, list_all)
     if fleet.problem_counts:
         counts = ", ".join(f"{code} {count}" for code, count in sorted(fleet.problem_counts.items()))
-        lines.append(_make_printable(f"Refusals and failures: {counts}"))
-    listed = [clinic for clinic in fleet.clinics if list_all or clinic.state != "live" or clinic.last_problem]
+        lines.append(_make_printable(f"Refusals and failures since the start: {counts}"))
+    listed = [
+        clinic
+        for clinic in fleet.clinics
+        if list_all or clinic.drop_past_problem(status.round).needs_attention
+    ]
     shown = listed if list_all else listed[:_MAX_LISTED_COUNT]
     if listed:
         lines += [
@@ -82,9 +106,19 @@ def show_status(
 ) -> None:
     """Show the round, the ledger and each absent clinic; or one clinic's own state."""
     api = find_node(config, cluster, clinic)
-    answers = {"status": api.request_json("GET", "/v1/status")}
+    try:
+        _print_status(api, "", list_all, as_json)
+    except RefusalError as error:
+        if error.code == "ledger_unavailable" and not as_json:
+            # The absent clinics and witnesses explain the outage.
+            _print_status(api, "?confirm=false", list_all, as_json)
+        raise
+
+
+def _print_status(api: NodeApi, query: str, list_all: bool, as_json: bool) -> None:
+    answers = {"status": api.request_json("GET", f"/v1/status{query}")}
     if api.is_coordinator:
-        answers["fleet"] = api.request_json("GET", "/v1/fleet")
+        answers["fleet"] = api.request_json("GET", f"/v1/fleet{query}")
     if as_json:
         typer.echo(msgspec.json.format(msgspec.json.encode(answers)))
     elif api.is_coordinator:

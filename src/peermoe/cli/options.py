@@ -100,12 +100,13 @@ RoundDeadlineOption = Annotated[
     ),
 ]
 MatchingOption = Annotated[str | None, typer.Option(help="The strategy that forms cohorts.")]
-ShapeLinksOption = Annotated[
-    bool, typer.Option("--shape-links", help="Each node paces itself to its link rates.")
-]
 EmulateLinksOption = Annotated[
     bool,
-    typer.Option("--emulate-links", help="Enforce the link rates outside the nodes, with kernel queues."),
+    typer.Option(
+        "--emulate-links",
+        "--shape-links",
+        help="Enforce the link rates outside the nodes, with kernel queues.",
+    ),
 ]
 LinkScaleOption = Annotated[float, typer.Option(callback=require_positive, help="Multiplies every rate.")]
 ServerRateOption = Annotated[
@@ -115,8 +116,8 @@ LatencyOption = Annotated[
     str | None,
     typer.Option(
         metavar="MIN:MAX",
-        help="Round-trip times between nodes.",
-        show_default="20:80 on emulated links, else 0:0",
+        help="Round-trip times between nodes, with --emulate-links.",
+        show_default="20:80",
     ),
 ]
 PausedFractionOption = Annotated[
@@ -150,6 +151,8 @@ def parse_latency_range(text: str | None, emulate_links: bool = False) -> tuple[
         minimum = maximum = math.nan
     if not 0 <= minimum <= maximum < math.inf:
         raise InputError(f"--latency-ms is {text!r}; expected MIN:MAX in milliseconds, such as 20:80")
+    if maximum and not emulate_links:
+        raise InputError(f"--latency-ms {text} needs --emulate-links")
     return minimum, maximum
 
 

@@ -15,7 +15,9 @@ from peermoe.cli.node_api import (
     ClusterOption,
     ConfigOption,
     find_clinic,
+    find_clinic_config,
 )
+from peermoe.cli.offline_export import export_offline
 from peermoe.cli.option_groups import expand_option_groups
 from peermoe.cli.predictor import (
     ModelSource,
@@ -23,10 +25,13 @@ from peermoe.cli.predictor import (
     open_predictor,
 )
 from peermoe.config import NoteFormat
+from peermoe.data.auxiliary_rows import apply_units_row, is_totals_row
 from peermoe.data.notes import join_cells
-from peermoe.data.table import iterate_rows
+from peermoe.data.table import parse_valid_table
 from peermoe.data.workbook import read_table_text
 from peermoe.errors import InputError
+from peermoe.model.columns import Note
+from peermoe.protocol.answers import Channel
 from peermoe.storage.files import replace_file
 from peermoe.testing.cluster.manifest import load_manifest
 from peermoe.text_files import decode_text
@@ -36,14 +41,20 @@ _EXPORT_TIMEOUT_S: Final = 3600.0
 
 def _read_rows(
     texts: Sequence[str], input_file: Path | None, note_format: NoteFormat
-) -> list[tuple[int, str]]:
+) -> list[tuple[int, Note]]:
     """Return each note with its row number, or its position among the arguments. Blank lines are skipped."""
     if input_file and texts:
         raise InputError("give notes either as arguments or in --input, not both")
     columns = note_format.text_columns
     if input_file:
-        rows = iterate_rows(input_file, read_table_text(input_file, note_format.encoding, columns), columns)
-        return [(number, join_cells(note_format, values)) for number, values in rows]
+        rows = parse_valid_table(
+            input_file, read_table_text(input_file, note_format.encoding, columns), columns
+        )
+        return [
+            (row.number, join_cells(note_format, row.values))
+            for row in apply_units_row(rows, text_index=0)
+            if not is_totals_row(row, row.values[0])
+        ]
     if texts:
         return list(enumerate(texts, 1))
     lines = io.StringIO(decode_text(sys.stdin.buffer.read(), note_format.encoding, "stdin"), newline=None)
@@ -83,11 +94,23 @@ def export_model(
     personal: Annotated[
         bool, typer.Option("--personal", help="This clinic's own model, which is as sensitive as its notes.")
     ] = False,
+    is_offline: Annotated[
+        bool,
+        typer.Option("--offline", help="Read the personal model from a stopped or cut-off clinic's disk."),
+    ] = False,
+    channel: Annotated[
+        Channel | None, typer.Option(help="With --offline.", show_default="approved, if the clinic has it")
+    ] = None,
     config: ConfigOption = None,
     cluster: ClusterOption = None,
     clinic: ClinicOption = None,
 ) -> None:
     """Write the shared model, or a clinic's personal one. It works without the network."""
+    if is_offline:
+        export_offline(find_clinic_config(config, cluster, clinic), channel, output)
+        return
+    if channel:
+        raise InputError("--channel needs --offline, which also works while the clinic runs")
     if cluster and not clinic and not personal:
         clinic = load_manifest(cluster).clinics[0].name
     scope = "personal" if personal else "shared"
@@ -96,7 +119,5 @@ def export_model(
     )
     replace_file(output, content, 0o600 if personal else 0o644)
     if reason := headers.get("X-Own-Cohorts"):
-        typer.echo(
-            f"The experts are those of this clinic's cohorts, not of the largest ({reason}).", err=True
-        )
+        typer.echo(f"The file has this clinic's cohorts at their last known versions ({reason}).", err=True)
     typer.echo(f"Wrote the {scope} model to {output} ({len(content):,} bytes)")

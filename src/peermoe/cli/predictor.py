@@ -12,10 +12,14 @@ from peermoe.cli.options import EncoderOption
 from peermoe.config import NoteFormat
 from peermoe.data.schema import bind_columns
 from peermoe.errors import InputError
+from peermoe.model.columns import Note, Record, get_text
 from peermoe.model.export import load_offline_model
 from peermoe.model.registry import resolve_factory
+from peermoe.protocol.answers import Channel
 
 _BATCH_LENGTH: Final = 512
+# The key of the free text in a request. It must differ from the name of every structured column.
+_TEXT_KEY: Final = "peermoe_free_text"
 
 Row = dict[str, Any]
 
@@ -36,6 +40,9 @@ class ModelSource:
     config: ConfigOption = None
     cluster: ClusterOption = None
     clinic: ClinicOption = None
+    channel: Annotated[
+        Channel | None, typer.Option(help="A running clinic's model.", show_default="approved, if it has one")
+    ] = None
 
 
 @dataclass(frozen=True)
@@ -45,7 +52,7 @@ class Predictor:
     columns: Sequence[str]
     # How the clinic reads its own exports.
     note_format: NoteFormat
-    predict_batch: Callable[[Sequence[str]], list[Row]]
+    predict_batch: Callable[[Sequence[Note]], list[Row]]
 
     def create_note_format(
         self, text_columns: Sequence[str] | None, label_column: str | None, encoding: str | None
@@ -59,9 +66,21 @@ class Predictor:
         )
         return bind_columns(note_format, self.columns)
 
-    def iterate_batches(self, texts: Sequence[str]) -> Iterator[list[Row]]:
+    def iterate_batches(self, texts: Sequence[Note]) -> Iterator[list[Row]]:
         for start in range(0, len(texts), _BATCH_LENGTH):
             yield self.predict_batch(texts[start : start + _BATCH_LENGTH])
+
+
+def _create_request_body(notes: Sequence[Note]) -> dict[str, object]:
+    first_record = next((note for note in notes if isinstance(note, Record)), None)
+    if first_record is None:
+        return {"texts": notes}
+    columns = [_TEXT_KEY, *(cell.column for cell in first_record.cells)]
+    records = [dict.fromkeys(columns) | {_TEXT_KEY: get_text(note)} for note in notes]
+    for record, note in zip(records, notes, strict=True):
+        if isinstance(note, Record):
+            record |= {cell.column: cell.text for cell in note.cells}
+    return {"records": records, "text_columns": columns}
 
 
 def open_predictor(source: ModelSource) -> Predictor:
@@ -69,6 +88,8 @@ def open_predictor(source: ModelSource) -> Predictor:
         raise InputError(
             "give either --model-file, or a running clinic with --config or --cluster and --clinic"
         )
+    if source.model_file and source.channel:
+        raise InputError("--channel selects a running clinic's model, and --model-file has only one")
     if source.model_file:
         model = load_offline_model(
             source.model_file, source.factory and resolve_factory(source.factory, Path.cwd()), source.encoder
@@ -86,5 +107,7 @@ def open_predictor(source: ModelSource) -> Predictor:
         schema["labels"],
         schema["columns"],
         NoteFormat(tuple(schema["text_columns"]), schema["label_column"], schema["encoding"]),
-        lambda texts: api.request_json("POST", "/v1/predict", {"texts": texts})["predictions"],
+        lambda texts: api.request_json(
+            "POST", "/v1/predict", _create_request_body(texts) | {"channel": source.channel}
+        )["predictions"],
     )

@@ -54,7 +54,9 @@ def manage_releases(
         releases = msgspec.convert(answer["releases"], list[ReleaseView])
         width = max((len(release.name) for release in releases), default=0)
         lines = [
-            f"{item.name:{width}}  round {item.round}, {format_time(item.created_at)}" for item in releases
+            f"{item.name:{width}}  round {item.round}, {format_time(item.created_at)}"
+            + (", promoted" if item.is_promoted else "")
+            for item in releases
         ]
         text = "\n".join(lines) or "There is no release or checkpoint yet."
         typer.echo(msgspec.json.format(msgspec.json.encode(answer)) if as_json else text)

@@ -68,7 +68,7 @@ def revoke_nodes(
         bool, typer.Option("--keep-contributions", help="Still merge their saved contributions.")
     ] = False,
 ) -> None:
-    """Refuse these nodes' keys and unused invitations for good, and rebuild their replicas."""
+    """Refuse these nodes' keys and unused invitations permanently, and rebuild their replicas."""
     api = find_coordinator(config, cluster)
     try:
         sequence = api.request_json("GET", "/v1/status")["sequence"]

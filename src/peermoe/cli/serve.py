@@ -55,7 +55,12 @@ def serve_model(
     elif listen or tls_certificate or tls_key:
         raise InputError("--listen, --tls-certificate and --tls-key must be given together")
     factory = resolve_factory(factory, Path.cwd()) if factory else clinic.model_factory if clinic else None
-    server = OfflineServer(model_file, factory, encoder or (clinic.encoder_directory if clinic else None))
+    server = OfflineServer(
+        model_file,
+        factory,
+        encoder or (clinic.encoder_directory if clinic else None),
+        clinic.notes if clinic else None,
+    )
     if not api.token_file.exists():
         write_api_token(api.token_file)
     run_and_exit(lambda: server.serve_until_stopped(api))

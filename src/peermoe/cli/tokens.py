@@ -7,7 +7,7 @@ import typer
 
 from peermoe.cli.node_api import ConfigOption, load_node_config
 from peermoe.errors import InputError
-from peermoe.transport.api_tokens import Scope, TokenStore
+from peermoe.http_api.tokens import Scope, TokenStore
 
 app = typer.Typer(help="Manage a node's scoped API tokens. Changes apply at once.", no_args_is_help=True)
 

@@ -11,19 +11,21 @@ from aiohttp import web
 from peermoe.blobs.store import compute_digest
 from peermoe.clinic.export import export_model
 from peermoe.clinic.node import ClinicNode
+from peermoe.clinic.prediction_process import PredictionProcess, is_small_builtin_model
 from peermoe.errors import RefusalError
+from peermoe.http_api.content import create_json_response, decode_query, read_body
+from peermoe.http_api.operations import BINARY, Operation
+from peermoe.http_api.server import ApiServer
+from peermoe.http_api.tokens import Scope
 from peermoe.ledger.records import format_contribution_id, format_expert
 from peermoe.model.protocol import SHARED
-from peermoe.model.registry import BUILTIN_MODEL
-from peermoe.protocol.answers import SavedContribution, ServedExpert, ServedExperts
+from peermoe.protocol.answers import Channel, SavedContribution, ServedExpert, ServedExperts
 from peermoe.protocol.control import Declaration, ExampleCount, Leave
-from peermoe.serving.api import PredictionApi, VersionNumber, parse_expert, send_parts
+from peermoe.runtime.child import Child
+from peermoe.serving.api import PredictionApi, VersionNumber, parse_expert, send_parts, stream_parts
 from peermoe.serving.prediction import Predictor
+from peermoe.serving.release_model import ApprovedModel
 from peermoe.serving.versions import ServedVersion, VersionId
-from peermoe.transport.api_content import create_json_response, decode_query, read_body
-from peermoe.transport.api_operations import BINARY, Operation
-from peermoe.transport.api_server import ApiServer
-from peermoe.transport.api_tokens import Scope
 
 _LEAVE_TIMEOUT_S = 600.0
 
@@ -52,17 +54,21 @@ def _describe_version(expert: int, served: VersionId | ServedVersion) -> dict[st
 
 
 class ClinicApi:
-    def __init__(self, node: ClinicNode) -> None:
+    def __init__(self, node: ClinicNode, child: Child | None = None) -> None:
+        """`child` becomes the prediction process."""
         self._node = node
         self._context = node.context
         spec, model = node.context.genesis.model, node.model
         self._predictor = Predictor(
             model.load_version, node.training.trainer, spec.labels, node.context.environment
         )
-        self._predictor.is_inline = spec.name == BUILTIN_MODEL and model.has_small_experts
-        prediction = PredictionApi(spec, self._predictor, model.wait_until_readable, node.config.notes)
+        self._predictor.is_inline = is_small_builtin_model(node.config, spec)
+        prediction = PredictionApi(
+            spec, self._predictor, model.wait_until_readable, self._select_model, node.config.notes
+        )
         self.server = ApiServer(node.config, node.endpoint, self._get_metrics)
-        self.server.check_ready = model.check_caught_up
+        self._process = child and PredictionProcess(node, self.server, child)
+        self.server.check_ready = lambda: None if node.approved.check_ready() else model.check_caught_up()
         self.server.application.add_routes(
             [
                 web.get("/v1/status", self._get_status),
@@ -77,7 +83,13 @@ class ClinicApi:
             ]
         )
 
+    async def _select_model(self, channel: Channel | None) -> ApprovedModel | None:
+        if self._process:
+            self._process.request_start()
+        return await self._node.approved.select_model(channel)
+
     async def _get_metrics(self) -> dict[str, float]:
+        note_count, self.server.child_api_bytes = self._process.read_counts() if self._process else (0, 0)
         node, context = self._node, self._context
         return {
             "round": node.rounds.round_number,
@@ -92,7 +104,8 @@ class ClinicApi:
             "connection_count": len(node.endpoint.connections),
             "peak_upload_slots": context.exchange.peak_slot_count,
             "peer_bytes_total": node.endpoint.count_peer_bytes(),
-            "predicted_notes_total": self._predictor.note_count,
+            "predicted_notes_total": self._predictor.note_count + note_count,
+            "prediction_process_notes_total": note_count,
         }
 
     def _parse_expert(self, request: web.Request) -> int:
@@ -107,14 +120,30 @@ class ClinicApi:
         link = self._context.link
         if link.is_revoked and link.joined_sequence is None:
             raise RefusalError("revoked", f"the key of {self._context.name} is revoked, so it cannot join")
-        self._node.model.check_joined()
+        mismatch = ". ".join(link.dialer.version_mismatches.values())
+        try:
+            self._node.model.check_joined()
+        except RefusalError as error:
+            cause = mismatch or self._node.ingestion.progress.description or link.describe_wait()
+            raise RefusalError(error.code, f"{error} ({cause})") from None
         # A small model catches up within this wait, so that a clinic that answers here also predicts.
         with contextlib.suppress(RefusalError):
             await self._node.model.wait_until_readable({})
-        detail = "" if link.is_welcomed else link.describe_wait()
-        return create_json_response(
-            {"name": self._context.name, "detail": detail, **await self._get_metrics()}
-        )
+        health = self._node.training.reporter.health
+        approved = self._node.approved.served
+        status = {
+            "name": self._context.name,
+            "detail": "" if link.is_welcomed else mismatch or link.describe_wait(),
+            "served_release": approved.promotion.release if approved else None,
+            "served_version": approved.promotion.version if approved else None,
+            "software_version": health.software_version,
+            "version_mismatch": mismatch,
+            "note_count": health.note_count or 0,
+            "note_progress": self._node.ingestion.progress.description,
+            "export_problem": health.export_problem or "",
+            "incompatible_columns": health.incompatible_columns,
+        }
+        return create_json_response({**status, **await self._get_metrics()})
 
     @Operation(
         "Every served version",
@@ -140,12 +169,13 @@ class ClinicApi:
     @Operation("A version's weights, as safetensors", (Scope.CONTRIBUTE,), BINARY, query=_ReadQuery)
     async def _get_weights(self, request: web.Request) -> web.StreamResponse:
         _, served = await self._load_requested(request)
+        weights = await self._context.worker.run_function(served.load_weights)
         headers = {"X-Version": str(served.version), "X-Digest": served.digest}
-        return await send_parts(request, [served.weights], "application/octet-stream", headers)
+        return await send_parts(request, [weights], "application/octet-stream", headers)
 
     @Operation("The digests of the blobs held", (Scope.MONITOR,), is_polled=True)
     async def _list_blobs(self, _: web.Request) -> web.Response:
-        return create_json_response({"blobs": sorted({pin.digest for pin in self._context.store.pins})})
+        return create_json_response({"blobs": sorted(self._node.holder.list_digests())})
 
     @Operation(
         "Save a safetensors delta",
@@ -193,8 +223,13 @@ class ClinicApi:
     @Operation("Export the model", answer=BINARY, query=_ExportQuery)
     async def _export_model(self, request: web.Request) -> web.StreamResponse:
         export = await export_model(self._node, decode_query(request, _ExportQuery).scope == "personal")
-        headers = {"X-Own-Cohorts": export.own_cohorts} if export.own_cohorts else None
-        return await send_parts(request, export.parts, "application/octet-stream", headers)
+        headers = None if export.is_confirmed else {"X-Own-Cohorts": "coordinator_unreachable"}
+        size, parts = export.content
+
+        async def read_part() -> bytes | memoryview | None:
+            return await self._context.worker.run_function(lambda: next(parts, None))
+
+        return await stream_parts(request, size, read_part, "application/octet-stream", headers)
 
     @Operation("Hand over the replicas and leave the network")
     async def _leave_network(self, _: web.Request) -> web.Response:

@@ -9,6 +9,7 @@ import msgspec
 from peermoe.blobs.download import Transfer
 from peermoe.blobs.messages import Priority
 from peermoe.blobs.offer import Offer
+from peermoe.blobs.plan import MAX_SMALL_CONTRIBUTION_BYTES
 from peermoe.blobs.store import Entry
 from peermoe.blobs.upload import place_blobs
 from peermoe.clinic.context import ClinicContext
@@ -60,7 +61,9 @@ class Author:
             raise RefusalError(
                 "peers_unreachable", f"{_MAX_SUBMISSION_COUNT} contributions are already waiting to be saved"
             )
-        self._add_submission(submission := Submission(declaration, pin, priority, round_number), data)
+        is_small = len(data) <= MAX_SMALL_CONTRIBUTION_BYTES
+        submission = Submission(declaration, pin, priority, round_number, is_small=is_small)
+        self._add_submission(submission, data)
         return submission
 
     async def request_save(self, declaration: Declaration, data: memoryview) -> tuple[Receipt, bool]:
@@ -81,7 +84,11 @@ class Author:
             return outcome, not submission.is_new or submission in waiting or outcome.original_id is not None
         if outcome:
             raise RefusalError(outcome.code, str(outcome))
-        is_placing = submission.is_new and submission.stage != Stage.ASKING and self._context.link.is_welcomed
+        is_placing = (
+            submission.is_new
+            and submission.stage != Stage.REQUESTING_HOLDERS
+            and self._context.link.is_welcomed
+        )
         if submission.failed_attempt_count or is_placing:
             raise RefusalError(
                 "peers_unreachable", "fewer than two peers have stored the contribution; retry later"
@@ -100,7 +107,8 @@ class Author:
                     context.tasks.start_task(self._fsync_copy(submission, self._blobs[submission].offer))
                 case core.Upload(submission):
                     blob = self._blobs[submission]
-                    blob.upload = context.tasks.start_task(self._upload_blob(submission, blob.offer))
+                    uploading = self._upload_blob(submission, blob.offer, blob.upload)
+                    blob.upload = context.tasks.start_task(uploading)
                 case core.Reprioritise(submission):
                     self._blobs[submission].offer.priority = submission.priority
                 case core.Finish(submission):
@@ -136,7 +144,12 @@ class Author:
             reach_crash_point("author.after_fsync")
             self.handle_event(core.Fsynced(submission, None))
 
-    async def _upload_blob(self, submission: Submission, offer: Offer) -> None:
+    async def _upload_blob(
+        self, submission: Submission, offer: Offer, previous: asyncio.Task[None] | None
+    ) -> None:
+        # The previous upload aborts the flows on its connection as it ends, which this one may use too.
+        if previous and previous.cancel():
+            await asyncio.wait([previous])
         offer.priority = submission.priority
         holders = await place_blobs(self._context.exchange, {submission.pin: offer}, submission.candidates, 2)
         if len(holders) >= 2:

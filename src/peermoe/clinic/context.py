@@ -3,6 +3,7 @@
 from dataclasses import dataclass
 
 from peermoe.blobs.exchange import BlobExchange
+from peermoe.blobs.package import PackageCodec
 from peermoe.blobs.store import BlobStore
 from peermoe.blobs.update_codec import UpdateCodec
 from peermoe.clinic.coordinator_link import CoordinatorLink
@@ -18,6 +19,7 @@ class ClinicContext:
     genesis: NetworkCreated
     layout: ModelLayout
     codec: UpdateCodec
+    packages: PackageCodec
     tasks: TaskOwner
     # For passes over blobs: hashing, summing, applying steps.
     worker: Worker

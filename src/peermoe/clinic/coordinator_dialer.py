@@ -6,10 +6,22 @@ import math
 import random
 import re
 from collections.abc import Awaitable, Callable
+from functools import partial
 
-from peermoe.clinic.dial_debt import DialDebt
+from peermoe.clinic.reconnect_record import ReconnectRecord, ReconnectRecordFile
 from peermoe.config import Credentials
+from peermoe.durations import OPERATION_TIMEOUT_S
+from peermoe.environment import HOST_ENVIRONMENT, Environment
 from peermoe.errors import RefusalError
+from peermoe.protocol.byte_limits import ACTIVE_PROBE_RATIO, PROBE_BYTES, STANDBY_PROBE_RATIO
+from peermoe.protocol.reconnects import (
+    HANDSHAKE_BYTES,
+    INTERRUPTED_BYTES,
+    MAX_ORDINARY_WAIT_S,
+    REFUSED_BYTES,
+    SYN_BYTES,
+    ReconnectRateLimiter,
+)
 from peermoe.runtime.tasks import Signal
 from peermoe.transport import tls
 from peermoe.transport.connection import Connection
@@ -23,33 +35,99 @@ _MIN_REDIAL_S = 6 * TICK_S
 _MAX_REJECTION_DELAY_S = 300.0
 # The delay is this share of the outage so far, so the number of attempts grows with its logarithm.
 _OUTAGE_SHARE = 0.1
-# Of the coordinator's probe interval: when the clinic probes, and when it does so behind a NAT or proxy that
-# has dropped an idle connection. A shorter interval would not fit in the coordinator's allowance.
-_PROBE_RATIO, _KEEPALIVE_RATIO = 1.25, 1 / 3
+# Probes in each `probe_interval_s`, behind a NAT or proxy that has dropped an idle connection.
+_KEEPALIVE_COUNT = 3
 # OpenSSL's reasons. Under TLS 1.3 the coordinator's alert arrives as the loss of an open connection.
 _REJECTED_CERTIFICATE_PATTERN = re.compile("CERTIFICATE_VERIFY_FAILED|_ALERT_")
-# IP-level bytes of SYN and RST; of an attempt that ends within the handshake; and of a whole handshake.
-_REFUSED_BYTES, _INTERRUPTED_BYTES, HANDSHAKE_BYTES = 120, 800, 5000
+# Linux repeats a SYN after 1 s at the earliest, so a timeout of n times this value sends at most n.
+_SYN_TIMEOUT_S = 0.95
+_RECORD_INTERVAL_S = 5.0
 
 
-def format_account(address: str, witness: Credentials | None) -> str:
-    """A witness has a debt of its own, so that neither of its host's connections can delay the other."""
+def format_limiter_key(address: str, witness: Credentials | None) -> str:
+    """A witness has a limit of its own, so that neither of its host's connections can delay the other."""
     return f"witness {address}" if witness else address
 
 
 class CoordinatorDialer:
-    def __init__(self, endpoint: Endpoint, debt: DialDebt) -> None:
-        self.debt = debt
+    def __init__(
+        self,
+        endpoint: Endpoint,
+        limiter: ReconnectRateLimiter,
+        record: ReconnectRecord | None = None,
+        environment: Environment = HOST_ENVIRONMENT,
+    ) -> None:
+        self.limiter = limiter
         # The coordinator probes an idle clinic this often, so only a longer silence is suspicious.
         self.probe_interval_s = 4.0
+        # The same, except that it is an estimate until the first Welcome.
+        self.idle_probe_s = 0.0
+        # At the start of this process.
+        self.certificate_age_s = 0.0
+        # False while the request limit has no tokens for keepalives.
+        self.allows_keepalives = True
+        # In a large fleet, an earlier reconnection would only add to the coordinator's backlog.
+        self.min_timeout_s = 0.0
         self.last_error = "not connected yet"
         self.is_revoked = False
+        # address -> the refusal, until a coordinator there has this node's protocol version
+        self.version_mismatches: dict[str, str] = {}
         # Connections that fell silent although the coordinator accepted a new one at once.
         self.idle_drop_count = 0
         self.changed = Signal()
         self._endpoint = endpoint
         self._loop = asyncio.get_running_loop()
-        self._outage_started_at = self._loop.time()
+        self._started_at = self._outage_started_at = self._loop.time()
+        self._paced_until: dict[bool, float] = {}
+        self._has_connected = self._was_covered = False
+        self._open_count = 0
+        # The witness's come first, because a recovery needs only those.
+        self._link_keys: list[str] = []
+        self._environment = environment
+        self._record = record = record or ReconnectRecord()
+        if record.period_s:
+            limiter.set_period(record.period_s, record.scale)
+        if record.has_lost_counts:
+            # `_pace_attempt` bounds this clinic, so one early restart need not cost it a whole period.
+            limiter.burst_bytes = max(limiter.burst_bytes, HANDSHAKE_BYTES)
+        limiter.restore_used_bursts(record.used_bursts, environment.get_wall_time() - record.stored_at)
+
+    async def maintain_record(self, file: ReconnectRecordFile) -> None:
+        """Write `file` after each change of the counts, and periodically while a connection is open."""
+        record, worker = self._record, self._environment.create_worker("reconnects")
+        stored_times: dict[str, float] = {}
+        while True:
+            has_changed = await self.changed.wait_until(
+                lambda: self.limiter.refill_times != stored_times, _RECORD_INTERVAL_S
+            )
+            if has_changed or self._open_count:
+                stored_times.clear()
+                stored_times.update(self.limiter.refill_times)
+                record.stored_at = self._environment.get_wall_time()
+                record.connected_at = record.stored_at if self._open_count else record.connected_at
+                record.used_bursts = self.limiter.get_used_bursts()
+                await worker.run_function(file.write_record, record)
+
+    @property
+    def clinic_count(self) -> int:
+        return self._record.clinic_count
+
+    def count_keepalive_bytes(self) -> int:
+        """Return the cost of the keepalives in one `probe_interval_s`."""
+        return self._open_count * _KEEPALIVE_COUNT * PROBE_BYTES
+
+    def reset_limits(self, period_s: float, scale: float = 1.0, clinic_count: int = 1) -> None:
+        """The coordinator's token bucket has covered all reconnections so far."""
+        self.limiter.reset_keys(list(self.limiter.refill_times), period_s, scale)
+        self._record.has_lost_counts, self._record.period_s, self._record.scale = False, period_s, scale
+        self._record.clinic_count, self._was_covered = clinic_count, True
+
+    def set_active_address(self, address: str) -> None:
+        self._record.active_address = address
+
+    def count_unmetered_bytes(self) -> int:
+        """Return the limiter's bytes, without the handshakes of the connections that are open."""
+        return max(self.limiter.count_bytes() - self._open_count * HANDSHAKE_BYTES, 0)
 
     def start_outage(self) -> None:
         """The active coordinator is gone, so every address is worth frequent attempts again."""
@@ -64,55 +142,92 @@ class CoordinatorDialer:
     ) -> None:
         """Dial `address` for as long as the process runs. `serve` returns once its connection has closed."""
         closed_at, rejection_count, logged_message = self._loop.time(), 0, ""
-        account, has_expired = format_account(address, credentials), False
+        keys, has_expired, syn_count = [format_limiter_key(address, credentials)], False, 1
+        has_handshake = True
+        self._link_keys = sorted(self._link_keys + keys, key=lambda key: not key.startswith("witness "))
+        if self._record.active_address not in (None, address):
+            # Waits are consecutive. A standby that the witnesses reach first would take over.
+            await asyncio.sleep(0)
         while True:
-            if (delay_s := self.debt.compute_delay(account)) > self.probe_interval_s:
+            is_paced = await self._pace_attempt(syn_count, has_handshake, bool(credentials))
+            if (delay_s := self.limiter.compute_delay(keys)) > self.probe_interval_s:
                 self.last_error = (
                     f"{address}: repeated reconnections have used up the coordinator's byte allowance; "
                     f"the next attempt follows in {delay_s:.0f} s"
                 )
                 logger.warning("no coordinator at %s", self.last_error)
-            while (delay_s := self.debt.compute_delay(account)) > 0:
+            while (delay_s := self.limiter.compute_delay(keys)) > 0:
                 await self.changed.wait_for_change(max(delay_s, _MIN_REDIAL_S))
+            connect_timeout_s = syn_count * _SYN_TIMEOUT_S if is_paced else OPERATION_TIMEOUT_S
             dialled_at = self._loop.time()
-            result = await self.dial_coordinator(address, credentials)
+            result = await self.dial_coordinator(address, credentials, connect_timeout_s)
+            if isinstance(result, TimeoutError):
+                syn_count = min(2 * syn_count, round(OPERATION_TIMEOUT_S))
             # A slow failure may mean that the coordinator is overloaded.
             min_delay_s = max((self._loop.time() - dialled_at) / 5, _MIN_REDIAL_S)
             if isinstance(result, Exception):
                 error, has_expired = result, False
             else:
                 self.idle_drop_count += has_expired and min_delay_s == _MIN_REDIAL_S
+                self._open_count += 1
                 await serve(result)
+                self._open_count -= 1
                 has_expired = result.lease.has_expired
                 error, closed_at = result.close_reason, self._loop.time()
             self.last_error = f"{address}: {str(error) or type(error).__name__}"
             self.is_revoked |= not credentials and isinstance(error, RefusalError) and error.code == "revoked"
             self.changed.notify_waiters()
             is_rejection = isinstance(error, RefusalError) or _REJECTED_CERTIFICATE_PATTERN.search(str(error))
+            is_postponed = isinstance(error, RefusalError) and error.code == "allowance_used"
             if self.last_error != logged_message:
                 logged_message = self.last_error
                 logger.log(
-                    logging.ERROR if is_rejection else logging.INFO, "no coordinator at %s", logged_message
+                    logging.ERROR if is_rejection and not is_postponed else logging.INFO,
+                    "no coordinator at %s",
+                    logged_message,
                 )
             rejection_count = rejection_count + 1 if is_rejection else 0
-            await self._wait_to_redial(closed_at, min_delay_s, rejection_count)
+            max_delay_s = self._compute_early_duration(*keys) + TICK_S if is_postponed else math.inf
+            await self._wait_to_redial(closed_at, min_delay_s, rejection_count, max_delay_s)
+            # A refusal or a timeout leaves the last wait for a handshake unused.
+            has_handshake = not isinstance(result, ConnectionRefusedError | TimeoutError)
 
-    async def dial_coordinator(self, address: str, credentials: Credentials | None) -> Connection | Exception:
+    async def dial_coordinator(
+        self, address: str, credentials: Credentials | None, connect_timeout_s: float = OPERATION_TIMEOUT_S
+    ) -> Connection | Exception:
         """Return the reason if `address` is not an accepting coordinator."""
+        is_early = self._compute_early_duration(format_limiter_key(address, credentials)) > 0
+        dial_node = partial(
+            self._endpoint.dial_node,
+            address,
+            credentials,
+            handshake_timeout_s=max(OPERATION_TIMEOUT_S, self.min_timeout_s),
+            connect_timeout_s=connect_timeout_s,
+        )
         try:
-            connection = await self._endpoint.dial_node(address, credentials)
+            connection = await (dial_node(is_early=True) if is_early else dial_node())
         except (OSError, OverflowError, UnicodeError, RefusalError) as error:
-            # A rejection needs an operator, who must not find the node in debt after the repair.
+            if tls.is_postponement(error):
+                return RefusalError(
+                    "allowance_used",
+                    "the coordinator has an empty disk, and accepts this restarted node once it has "
+                    "recovered the ledger, or the node has waited for the cost of its handshakes",
+                )
+            if isinstance(error, RefusalError) and error.code == "protocol_version_mismatch":
+                self.version_mismatches[address] = f"{address}: {error}; upgrade the older node"
+            # A rejection needs an operator, who must not find the node rate-limited after the repair.
             if not isinstance(error, RefusalError) and not _REJECTED_CERTIFICATE_PATTERN.search(str(error)):
                 is_refused = isinstance(error, ConnectionRefusedError)
-                self.debt.add_debt(
-                    format_account(address, credentials),
-                    _REFUSED_BYTES if is_refused else _INTERRUPTED_BYTES,
-                    is_stored=False,
+                self.limiter.add_bytes(
+                    format_limiter_key(address, credentials),
+                    REFUSED_BYTES if is_refused else INTERRUPTED_BYTES,
                 )
             return error
-        self.debt.add_debt(format_account(address, credentials), HANDSHAKE_BYTES)
+        self.limiter.add_bytes(format_limiter_key(address, credentials), HANDSHAKE_BYTES)
         if connection.identity.role == tls.COORDINATOR_ROLE:
+            self._has_connected = True
+            self.version_mismatches.pop(address, None)
+            self.changed.notify_waiters()
             return connection
         connection.abort()
         return RefusalError("forbidden", "the node there is not a coordinator")
@@ -123,21 +238,70 @@ class CoordinatorDialer:
         timeout_s: float,
         get_max_interval: Callable[[], float] = lambda: math.inf,
         on_change: Callable[[bool], None] | None = None,
+        is_active: Callable[[], bool] = lambda: True,
     ) -> None:
         """`get_max_interval` bounds the probe interval, and is read again after each `changed`."""
         connection.closed.add_done_callback(lambda _: self.changed.notify_waiters())
         while not connection.closed.done():
-            ratio = _KEEPALIVE_RATIO if self.idle_drop_count else _PROBE_RATIO
-            connection.watch_liveness(
-                min(ratio * self.probe_interval_s, get_max_interval()), timeout_s, on_change
-            )
-            await self.changed.wait_for_change()
+            idle_s = self._compute_probe_interval(is_active())
+            probe_after_s = min(idle_s, get_max_interval())
+            connection.watch_liveness(probe_after_s, max(timeout_s, self.min_timeout_s), on_change)
+            await self.changed.wait_for_change(idle_s)
 
-    async def _wait_to_redial(self, closed_at: float, min_delay_s: float, rejection_count: int) -> None:
+    def _compute_probe_interval(self, is_active: bool) -> float:
+        """After the start of a process or an outage, the interval grows to the one that is reserved."""
+        if self.idle_drop_count and self.allows_keepalives:
+            return self.probe_interval_s / _KEEPALIVE_COUNT
+        reserved_s = (ACTIVE_PROBE_RATIO if is_active else STANDBY_PROBE_RATIO) * self.idle_probe_s
+        elapsed_s = self._loop.time() - self._outage_started_at
+        return max(min(_OUTAGE_SHARE * elapsed_s, reserved_s), ACTIVE_PROBE_RATIO * self.probe_interval_s)
+
+    def _compute_early_duration(self, key: str) -> float:
+        """Return for how long a handshake of `key` still relies on counts that may come from a snapshot."""
+        if self._was_covered or self._record.has_lost_counts or key not in self._link_keys:
+            return 0.0
+        cost_s = (1 + self._link_keys.index(key)) * HANDSHAKE_BYTES / SYN_BYTES * self.limiter.syn_interval_s
+        paid_at = self._started_at + min(cost_s, _OUTAGE_SHARE * self.certificate_age_s)
+        return max(paid_at - self._loop.time(), 0.0)
+
+    async def _pace_attempt(self, syn_count: int, has_handshake: bool, is_witness: bool) -> bool:
+        """Wait for an attempt's bytes in advance, because a restart of both ends may lose their counts.
+
+        Return False if the attempt is exempt.
+        """
+        record, now = self._record, self._loop.time()
+
+        def is_exempt() -> bool:
+            return self._was_covered or (
+                self._has_connected and not (has_handshake or record.has_lost_counts)
+            )
+
+        if is_exempt():
+            return False
+        handshake_s = has_handshake * HANDSHAKE_BYTES / SYN_BYTES * self.limiter.syn_interval_s
+        if not record.has_lost_counts:
+            handshake_s = min(handshake_s, MAX_ORDINARY_WAIT_S)
+        outage_s = abs(self._environment.get_wall_time() - record.connected_at)
+        # The additional packet is a RST.
+        wait_s = min(
+            handshake_s + (syn_count + 1) * self.limiter.syn_interval_s, syn_count * _OUTAGE_SHARE * outage_s
+        )
+        # Waits are consecutive, except that a witness's overlap its clinic's in an ordinary start.
+        key = is_witness and not record.has_lost_counts
+        self._paced_until[key] = max(self._paced_until.get(key, now), now) + wait_s
+        if (delay_s := self._paced_until[key] - now) > self.probe_interval_s:
+            self.last_error = f"the coordinator's byte allowance delays a connection by {delay_s:.0f} s"
+            logger.warning("%s", self.last_error)
+        return not await self.changed.wait_until(is_exempt, delay_s)
+
+    async def _wait_to_redial(
+        self, closed_at: float, min_delay_s: float, rejection_count: int, max_rejection_delay_s: float
+    ) -> None:
         failed_at, jitter = self._loop.time(), random.uniform(0.5, 1.5)
         if rejection_count:
             # Each attempt costs a handshake, and most rejections last until an operator acts.
-            await asyncio.sleep(jitter * min(2.0 ** min(rejection_count - 1, 10), _MAX_REJECTION_DELAY_S))
+            delay_s = jitter * min(2.0 ** min(rejection_count - 1, 10), _MAX_REJECTION_DELAY_S)
+            await asyncio.sleep(min(delay_s, max_rejection_delay_s))
             return
         while True:
             outage_s = failed_at - max(closed_at, self._outage_started_at)

@@ -11,13 +11,21 @@ from functools import partial
 from typing import TypeVar
 
 import msgspec
-import zstandard
 
-from peermoe.clinic.coordinator_dialer import HANDSHAKE_BYTES, SILENCE_TIMEOUT_S, CoordinatorDialer
+from peermoe.clinic.coordinator_dialer import SILENCE_TIMEOUT_S, CoordinatorDialer
+from peermoe.clinic.report_delay import ReportDelay
 from peermoe.clinic.request_limit import RequestLimit
 from peermoe.errors import RefusalError
 from peermoe.protocol import link
-from peermoe.protocol.control import ClinicMessage, CoordinatorMessage, Hello, Problem, Welcome
+from peermoe.protocol.control import (
+    ClinicMessage,
+    CoordinatorMessage,
+    Declare,
+    Hello,
+    Problem,
+    Refusal,
+    Welcome,
+)
 from peermoe.runtime.crash_points import CrashPoint, armed_points, reach_crash_point
 from peermoe.transport.connection import Connection
 from peermoe.transport.liveness import TICK_S
@@ -27,27 +35,31 @@ logger = logging.getLogger(__name__)
 T = TypeVar("T")
 
 _MESSAGES_DECODER = msgspec.msgpack.Decoder(list[CoordinatorMessage])
+_MAX_FRAME_BYTES = 128 << 20
 _LINK_DECODER = msgspec.msgpack.Decoder(link.CoordinatorLinkMessage)
 # Reports that arise within this time share one frame.
 _BATCH_DELAY_S = TICK_S / 10
 
 
 class CoordinatorLink:
-    def __init__(self, dialer: CoordinatorDialer, addresses: Sequence[str]) -> None:
+    def __init__(
+        self, dialer: CoordinatorDialer, addresses: Sequence[str], witness_name: str | None = None
+    ) -> None:
         self.dialer = dialer
         self.connection: Connection | None = None
         self.joined_sequence: int | None = None
         self.is_welcomed = False
+        self._report_delay = ReportDelay(_BATCH_DELAY_S)
         self.changed = dialer.changed
         self._addresses = addresses
+        self._witness_names = [witness_name] if witness_name else []
         self._loop = asyncio.get_running_loop()
         self._create_hello: Callable[[], Hello]
         self._connected_addresses: dict[Connection, str] = {}
         self._active_epochs: dict[Connection, int] = {}
         self._limit = RequestLimit()
-        # The session's sent bytes that are already in the debt; None once the coordinator has settled it.
-        self._charged_bytes: int | None = None
-        self._received_bytes = 0
+        # Whether the coordinator's token bucket has covered this session.
+        self._is_covered = False
         self._queue: list[ClinicMessage] = []
         self._flush_due_at = math.inf
 
@@ -55,9 +67,14 @@ class CoordinatorLink:
     def is_revoked(self) -> bool:
         return self.dialer.is_revoked
 
+    @property
+    def report_delay_s(self) -> float:
+        return self._report_delay.get_delay_s()
+
     async def maintain_session(self, create_hello: Callable[[], Hello]) -> None:
         self._create_hello = create_hello
         async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._charge_keepalives())
             for address in dict.fromkeys(self._addresses):
                 tasks.create_task(
                     self.dialer.maintain_connection(address, partial(self._serve_connection, address))
@@ -65,39 +82,47 @@ class CoordinatorLink:
 
     def receive_frame(self, connection: Connection, body: bytes) -> list[CoordinatorMessage]:
         """Handle a coordinator's notification, and return its messages if it belongs to the session."""
-        if not link.is_link_message(body):
+        message = _LINK_DECODER.decode(body) if link.is_link_message(body) else None
+        if message is None or isinstance(message, link.CompressedFrame):
             if connection is not self.connection:
                 return []
-            self._received_bytes += len(body)
-            return _MESSAGES_DECODER.decode(body)
-        message = _LINK_DECODER.decode(body)
+            self._charge_frame(connection, body)
+            frame = link.decompress_frame(message.frame, _MAX_FRAME_BYTES) if message else body
+            messages = _MESSAGES_DECODER.decode(frame)
+            for item in messages:
+                if isinstance(item, Refusal):
+                    self._limit.record_refusal(item)
+            return messages
         if isinstance(message, link.Active) and connection in self._connected_addresses:
             self._active_epochs[connection] = message.epoch
             self._choose_session()
-        elif isinstance(message, link.Credit) and connection is self.connection:
-            for waiting in self._limit.add_credit(message.byte_count):
-                self.send_message(waiting, 0.0)
-            self._request_credit()
-        elif isinstance(message, link.Settlement) and connection is self.connection:
-            self.dialer.debt.apply_settlement(message)
-            if message.is_settled:
-                self._charged_bytes = None
+        elif isinstance(message, link.Tokens) and connection is self.connection:
+            for waiting in self._limit.add_tokens(message.byte_count):
+                self._queue_message(waiting, 0.0)
+            self._request_tokens()
+        elif isinstance(message, link.ResetReconnectLimit) and connection is self.connection:
+            self.dialer.reset_limits(message.period_s, message.scale, message.clinic_count)
+            self.dialer.set_active_address(self._connected_addresses[connection])
+            self._is_covered = True
+            forwarded = msgspec.structs.replace(message, names=message.names + self._witness_names)
+            for standby in self._connected_addresses:
+                if standby is not connection:
+                    standby.send_notification(forwarded)
             self.changed.notify_waiters()
         return []
 
     def handle_welcome(self, welcome: Welcome) -> None:
         assert self.connection
         self.joined_sequence, self.is_welcomed = welcome.joined_sequence, True
-        self.dialer.probe_interval_s = welcome.probe_interval_s
+        self._report_delay = ReportDelay(max(welcome.report_delay_s, _BATCH_DELAY_S))
+        self.dialer.probe_interval_s = self.dialer.idle_probe_s = welcome.probe_interval_s
+        self.dialer.min_timeout_s = welcome.max_answer_delay_s
         self.changed.notify_waiters()
-        unmetered_bytes = max(self.dialer.debt.count_debt_bytes() - HANDSHAKE_BYTES, 0)
-        self.connection.send_notification(link.RequestSettlement(unmetered_bytes))
-        self._charge_session()
         # The first drop turns keepalives on. Each connection that was open by then may add another.
         if self.dialer.idle_drop_count > 2 * len(self._addresses):
             message = "a NAT, firewall or proxy drops idle connections despite keepalives; raise its timeout"
             self.report_problem("idle_connection_dropped", message)
-        self._request_credit()
+        self._request_tokens()
         self._flush_messages()
 
     def describe_wait(self) -> str:
@@ -113,14 +138,17 @@ class CoordinatorLink:
 
     def send_message(self, message: ClinicMessage, delay_s: float = _BATCH_DELAY_S) -> None:
         """Send within `delay_s`, if the request limit admits it. Senders repeat their messages on Welcome."""
-        if self.connection is None:
-            return
+        if self.connection:
+            self._queue_message(message, delay_s)
+            self._request_tokens()
+
+    def _queue_message(self, message: ClinicMessage, delay_s: float) -> None:
         if self._limit.admit_message(message):
+            self._report_delay.count_message(message)
             self._queue.append(message)
             if self._loop.time() + delay_s < self._flush_due_at:
                 self._flush_due_at = self._loop.time() + delay_s
                 self._loop.call_later(delay_s, self._flush_messages)
-        self._request_credit()
 
     async def call_coordinator(self, request: msgspec.Struct, response_type: type[T], byte_count: int) -> T:
         """`byte_count` estimates the call's cost. Raises OSError or RefusalError."""
@@ -128,7 +156,7 @@ class CoordinatorLink:
         if self.connection is None:
             raise ConnectionError(self.describe_wait())
         self._limit.spend_bytes(byte_count)
-        self._request_credit()
+        self._request_tokens()
         return await self.connection.call_peer(request, response_type, is_watched=False)
 
     def report_problem(self, code: str, message: str) -> None:
@@ -142,7 +170,9 @@ class CoordinatorLink:
     async def _serve_connection(self, address: str, connection: Connection) -> None:
         self._connected_addresses[connection] = address
         connection.send_notification(link.Connected())
-        await self.dialer.wait_for_disconnect(connection, SILENCE_TIMEOUT_S)
+        await self.dialer.wait_for_disconnect(
+            connection, SILENCE_TIMEOUT_S, is_active=lambda: connection is self.connection
+        )
         self._active_epochs.pop(connection, None)
         if connection is self.connection:
             self.dialer.start_outage()
@@ -154,30 +184,41 @@ class CoordinatorLink:
         if chosen is self.connection:
             return
         if previous := self.connection:
-            self._charge_session()
             self._active_epochs.pop(previous, None)
             previous.abort()
         self.connection, self.is_welcomed, self._queue = chosen, False, []
         self._limit.start_session()
         self.changed.notify_waiters()
         if chosen:
-            self._charged_bytes, self._received_bytes = chosen.sent_bytes, 0
-            # Most of a Hello is hexadecimal digests.
-            frame = zstandard.compress(msgspec.msgpack.encode([self._create_hello()]), 1)
-            chosen.send_notification(link.Compressed(frame))
+            self._is_covered = False
+            frame = link.compress_frame([self._create_hello()])
+            chosen.send_notification(link.OpenSession(frame, self.dialer.count_unmetered_bytes()))
+            self._charge_frame(chosen, frame)
 
-    def _charge_session(self) -> None:
-        if self.connection and self._charged_bytes is not None:
-            byte_count = self.connection.sent_bytes - self._charged_bytes + self._received_bytes
-            self.dialer.debt.add_debt(self._connected_addresses[self.connection], byte_count)
-            self._charged_bytes, self._received_bytes = self.connection.sent_bytes, 0
+    async def _charge_keepalives(self) -> None:
+        dialer = self.dialer
+        await self.changed.wait_until(lambda: dialer.idle_drop_count)
+        while True:
+            dialer.allows_keepalives = self._limit.has_tokens
+            self._limit.spend_bytes(dialer.allows_keepalives * dialer.count_keepalive_bytes())
+            self._request_tokens()
+            await asyncio.sleep(dialer.probe_interval_s)
 
-    def _request_credit(self) -> None:
-        if self.connection and self.is_welcomed and self._limit.should_request_credit():
-            self.connection.send_notification(link.RequestCredit())
+    def _charge_frame(self, connection: Connection, frame: bytes) -> None:
+        """Transfers of the shared parts are not charged, because the ledger records them in advance."""
+        if not self._is_covered:
+            self.dialer.limiter.add_bytes(self._connected_addresses[connection], len(frame))
+            self.changed.notify_waiters()
+
+    def _request_tokens(self) -> None:
+        if self.connection and self.is_welcomed and self._limit.should_request_tokens():
+            self.connection.send_notification(link.RequestTokens(self._limit.count_waiting_bytes()))
 
     def _flush_messages(self) -> None:
         self._flush_due_at = math.inf
         if self.connection and self.is_welcomed and self._queue:
             messages, self._queue = self._queue, []
-            self.connection.send_notification(messages)
+            is_backlog = sum(isinstance(item, Declare) and item.needs_holders for item in messages) > 1
+            self.connection.send_notification(
+                link.CompressedFrame(link.compress_frame(messages)) if is_backlog else messages
+            )

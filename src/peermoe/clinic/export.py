@@ -3,50 +3,54 @@
 import logging
 from typing import NamedTuple
 
-from peermoe.blobs.codec import Buffer
 from peermoe.clinic.node import ClinicNode
 from peermoe.clinic.request_limit import HEAD_BYTES, MESSAGE_BYTES
 from peermoe.durations import STALL_S
 from peermoe.errors import RefusalError
-from peermoe.model.export import list_model_file_parts
-from peermoe.model.protocol import SHARED, Tensors
-from peermoe.protocol.control import Head, ListSharedHeads, SharedHeads
+from peermoe.model.tensor_file import FileContent
+from peermoe.protocol.control import ListSharedHeads, SharedHeads
 from peermoe.runtime.timeouts import limit_running_time
+from peermoe.serving.versions import ServedVersion, stream_dense_model
 
 logger = logging.getLogger(__name__)
 
 
 class Export(NamedTuple):
-    parts: list[Buffer]
-    # Why a shared model has experts of this clinic's cohorts in place of the largest ones; or empty.
-    own_cohorts: str
+    content: FileContent
+    # Whether the coordinator has confirmed that no newer version was committed before the request.
+    is_confirmed: bool
 
 
 async def export_model(node: ClinicNode, is_personal: bool) -> Export:
-    """The shared model takes each expert from its largest cohort, as far as the network answers."""
-    await node.model.wait_for_versions(dict.fromkeys(node.model.experts, 0), is_urgent=False)
-    tensors: dict[int, Tensors] = {}
-    versions: dict[int, int] = {}
-    own_cohorts = ""
-    try:
-        for head in () if is_personal else await _list_largest_heads(node):
-            if head.lineage != node.model.heads[head.expert].lineage:
-                tensors[head.expert], versions[head.expert] = (
-                    await node.model.fetch_tensors(head),
-                    head.version,
-                )
-    except (OSError, RefusalError) as error:
-        logger.warning("the export uses this clinic's cohorts: %s", error)
-        own_cohorts = error.code if isinstance(error, RefusalError) else "coordinator_unreachable"
-    for expert in sorted(set(node.model.experts) - tensors.keys()):
-        served = await node.model.read_version(expert)
-        tensors[expert], versions[expert] = served.tensors, served.version
+    """The shared model takes each expert from its largest cohort.
+
+    Raises RefusalError if no peer delivers a version that is known to be committed.
+    """
+    model = node.model
+    served: dict[int, ServedVersion] = {}
+    await model.wait_for_versions(dict.fromkeys(model.experts, 0), is_urgent=False)
+    if answer := await _fetch_heads(node):
+        await model.wait_for_versions(answer.own_versions)
+        for head in () if is_personal else answer.heads:
+            if head.lineage != model.heads[head.expert].lineage:
+                served[head.expert] = await model.prefetch_head(head, is_urgent=True)
+    else:
+        await model.wait_until_current(model.experts)
+    for expert in sorted(set(model.experts) - served.keys()):
+        served[expert] = await model.read_version(expert)
     personal = await node.training.export_personal() if is_personal else None
-    shared = tensors.pop(SHARED)
-    return Export(list_model_file_parts(node.spec, shared, tensors, personal, versions), own_cohorts)
+    weights = {expert: (item.version, item.load_weights) for expert, item in served.items()}
+    content = await node.context.worker.run_function(
+        stream_dense_model, node.spec, node.context.layout, weights, personal
+    )
+    return Export(content, answer is not None)
 
 
-async def _list_largest_heads(node: ClinicNode) -> list[Head]:
+async def _fetch_heads(node: ClinicNode) -> SharedHeads | None:
     byte_count = MESSAGE_BYTES + HEAD_BYTES * len(node.model.experts)
-    async with limit_running_time(STALL_S):
-        return (await node.context.link.call_coordinator(ListSharedHeads(), SharedHeads, byte_count)).heads
+    try:
+        async with limit_running_time(STALL_S):
+            return await node.context.link.call_coordinator(ListSharedHeads(), SharedHeads, byte_count)
+    except (OSError, RefusalError) as error:
+        logger.warning("the export has this clinic's last known versions: %s", error)
+        return None

@@ -1,12 +1,13 @@
 """Keeps the coordinator informed of this clinic's software and the state of its exports."""
 
+from collections.abc import Sequence
 from importlib.metadata import version
 
 import msgspec
 
 from peermoe.clinic.coordinator_link import CoordinatorLink
 from peermoe.data.exports import ExportSnapshot
-from peermoe.protocol.control import Health
+from peermoe.protocol.control import MAX_REPORTED_COLUMN_COUNT, Health
 
 _SOFTWARE_VERSION = version("peermoe")
 
@@ -25,5 +26,16 @@ class HealthReporter:
             note_count=len(snapshot.train.texts),
             exported_at=None if snapshot.modified_at is None else max(int(snapshot.modified_at), 0),
             export_problem=snapshot.problem if is_training else None,
+            is_training=is_training,
         )
         self.send_health()
+
+    @property
+    def health(self) -> Health:
+        return self._health
+
+    def set_incompatible_columns(self, names: Sequence[str]) -> None:
+        columns = tuple(names[:MAX_REPORTED_COLUMN_COUNT])
+        if columns != self._health.incompatible_columns:
+            self._health = msgspec.structs.replace(self._health, incompatible_columns=columns)
+            self.send_health()

@@ -1,4 +1,4 @@
-"""Holds blobs for other nodes: verify, fsync, report, and stream on to the next holder."""
+"""Holds blobs for other nodes: verify, fsync, report, and stream on to the other holders."""
 
 import asyncio
 import logging
@@ -11,6 +11,7 @@ from peermoe.blobs.access import PUBLIC, compute_access_key
 from peermoe.blobs.download import Transfer
 from peermoe.blobs.exchange import Offer
 from peermoe.blobs.messages import OfferedBlob, Priority, Store, Stored
+from peermoe.blobs.package import read_weights_digest
 from peermoe.blobs.store import Entry, Pin
 from peermoe.blobs.upload import place_blobs
 from peermoe.clinic.context import ClinicContext
@@ -18,6 +19,7 @@ from peermoe.durations import POLL_S, STALL_S
 from peermoe.errors import RefusalError
 from peermoe.protocol.control import Held, Lost, Replicate
 from peermoe.runtime.crash_points import reach_crash_point
+from peermoe.runtime.tasks import discard_futures, wait_for_first_result
 from peermoe.transport.connection import Connection
 
 logger = logging.getLogger(__name__)
@@ -52,12 +54,26 @@ class Holder:
             for pin, metadata in self._context.store.pins.items()
         ]
 
+    def list_digests(self) -> set[str]:
+        """Return the digests of the held blobs, and of the weights that the packages among them encode."""
+        pins = self._context.store.pins
+        labels = (
+            msgspec.msgpack.decode(metadata) for pin, metadata in pins.items() if metadata and not pin.clinic
+        )
+        return {pin.digest for pin in pins} | {label for label in labels if isinstance(label, str)}
+
     async def hold_blobs(self, entries: list[Entry]) -> None:
         try:
-            await self._context.store.put_blobs(entries)
+            await self._context.store.put_blobs(list(map(_label_package, entries)))
         except RefusalError as error:
             self._context.link.report_problem(error.code, str(error))
             raise
+
+    def report_blobs(self, reports: list[Held]) -> None:
+        """A pin may have been discarded since its fsync."""
+        for report in reports:
+            if report.pin in self._context.store.pins:
+                self._context.link.send_message(report, self._context.link.report_delay_s)
 
     def serve_store(self, connection: Connection, request: Store) -> Coroutine[Any, Any, Stored]:
         if not request.blobs:
@@ -84,11 +100,20 @@ class Holder:
             self._replicating.remove(message.pins[0])
 
     async def _store_and_forward(self, offers: dict[Pin, Offer], request: Store) -> Stored | RefusalError:
-        context, forwarding = self._context, None
+        context, count = self._context, request.forward_count
+        # Each copy has a candidate of its own, and all share the substitutes.
+        forwards = [
+            context.tasks.start_task(
+                place_blobs(
+                    context.exchange,
+                    {pin: Offer(offer.transfer, offer.priority) for pin, offer in offers.items()},
+                    [peer, *request.candidates[count:]],
+                    1,
+                )
+            )
+            for peer in request.candidates[:count]
+        ]
         try:
-            if request.forward_count:
-                placing = place_blobs(context.exchange, offers, request.candidates, request.forward_count)
-                forwarding = asyncio.ensure_future(placing)
             reports, entries = [], []
             for pin, offer in offers.items():
                 data = await offer.transfer.wait_for_data()
@@ -103,17 +128,14 @@ class Holder:
                 entries.append(Entry(pin, data, msgspec.msgpack.encode(reports[-1].norm)))
             reach_crash_point("holder.before_fsync")
             await self.hold_blobs(entries)
-            self._remember_access_keys(reports)
+            self._record_access_keys(reports)
             reach_crash_point("holder.after_fsync")
-            for report in reports:
-                context.link.send_message(report)
+            self.report_blobs(reports)
             context.link.reach_point_after_send("holder.after_report")
-            return Stored([context.name, *(await forwarding if forwarding else ())])
+            return Stored([context.name, *(await wait_for_first_result(forwards) or ())])
         except RefusalError as error:
+            discard_futures(forwards)
             return error
-        finally:
-            if forwarding:
-                forwarding.cancel()
 
     def _is_restricted(self, digest: str) -> bool:
         """Whether the store has `digest`, and no version pins it, so that a read needs the access key.
@@ -126,7 +148,7 @@ class Holder:
             pin.digest == digest and not pin.clinic for pin in store.pins
         )
 
-    def _remember_access_keys(self, reports: list[Held]) -> None:
+    def _record_access_keys(self, reports: list[Held]) -> None:
         pins = self._context.store.pins
         if len(self._access_keys) > 2 * len(pins):
             self._access_keys = {pin: key for pin, key in self._access_keys.items() if pin in pins}
@@ -153,6 +175,12 @@ class Holder:
         except ValueError as error:
             context.link.report_problem("invalid_delta", str(error))
             raise RefusalError("invalid_delta", str(error)) from error
+
+
+def _label_package(entry: Entry) -> Entry:
+    """A package's metadata is the digest of its weights."""
+    digest = None if entry.pin.clinic else read_weights_digest(entry.data)
+    return entry._replace(metadata=msgspec.msgpack.encode(digest)) if digest else entry
 
 
 async def _await_stored(task: asyncio.Task[Stored | RefusalError]) -> Stored:

@@ -1,22 +1,40 @@
 """Entry point of a clinic process."""
 
+import gc
+import sys
 from pathlib import Path
+
+import msgspec
 
 from peermoe.clinic.api import ClinicApi
 from peermoe.clinic.node import ClinicNode
+from peermoe.clinic.prediction_process import fork_prediction_process, is_small_builtin_model
 from peermoe.config import ClinicConfig, load_config
+from peermoe.enrolment.authority import get_issue_time, load_certificate, verify_certificate
 from peermoe.ledger.records import load_genesis
 from peermoe.runtime.process import run_node
 from peermoe.runtime.tasks import TaskOwner
 
 
-def run_clinic(config_path: Path) -> None:
+def run_clinic(config_path: Path, api_port: int | None = None) -> None:
     """Run until SIGTERM or SIGINT. Raises InputError."""
     config = load_config(config_path, ClinicConfig)
+    if api_port:
+        api = msgspec.structs.replace(config.api, port=api_port, tls=None)
+        config = msgspec.structs.replace(config, api=api)
+    for credentials in filter(None, (config.credentials, config.witness)):
+        verify_certificate(credentials.certificate_file, credentials.ca_file)
+    enrolled_at = get_issue_time(load_certificate(config.credentials.certificate_file))
+    genesis = load_genesis(config.genesis_file)
+    child, storage = fork_prediction_process(config, genesis)
 
     async def start_node(tasks: TaskOwner) -> None:
-        await ClinicApi(ClinicNode(config, load_genesis(config.genesis_file), tasks)).server.start_serving(
-            tasks, has_own_thread=True
-        )
+        if child and is_small_builtin_model(config, genesis.model):
+            # No prediction waits for this GIL, and a waiting thread wakes once in every switch interval.
+            sys.setswitchinterval(0.002)
+            # Reference cycles can hold only small blobs.
+            gc.set_threshold(10_000)
+        node = ClinicNode(config, genesis, tasks, enrolled_at=enrolled_at, storage=storage)
+        await ClinicApi(node, child).server.start_serving(tasks, has_own_thread=True)
 
     run_node(config, start_node)

@@ -1,154 +1,154 @@
-"""Executes merge plans. Several peers do so independently, and a result commits only if two agree."""
+"""Executes plans. Three peers do so independently, and a result commits only if two agree."""
 
 import asyncio
-from dataclasses import dataclass
+import logging
+from collections.abc import Callable
+from typing import TypeVar
 
-from peermoe.blobs.download import Transfer, list_sources
+from peermoe.blobs.codec import Buffer
+from peermoe.blobs.download import Transfer, create_transfer, list_sources
+from peermoe.blobs.merge import compute_deferred_remainder, compute_version
 from peermoe.blobs.messages import Priority, Sources
-from peermoe.blobs.plan import MAX_ROOT_DELAY_S, MergePlan, compute_plan_hash
+from peermoe.blobs.plan import MergePlan, Plan, RemainderPlan, compute_plan_hash
 from peermoe.blobs.reducer import UNAVAILABLE_CODE, Reducer, check_coverage
-from peermoe.blobs.step import apply_steps, encode_step
-from peermoe.blobs.store import Entry, Pin, compute_digest
+from peermoe.blobs.store import Entry
+from peermoe.blobs.update_codec import UpdateSum
 from peermoe.clinic.context import ClinicContext
 from peermoe.clinic.holder import Holder
-from peermoe.clinic.training import Training
 from peermoe.errors import RefusalError
-from peermoe.protocol.control import Held, Merge, Merged, MergeFailed, MergeResult, Prepare
+from peermoe.protocol.control import Held, Merged, MergeFailed, MergeResult, PlanResult, RemainderResult
 from peermoe.runtime.crash_points import reach_crash_point
-from peermoe.runtime.tasks import Signal
 
-# A merge needs about five times the expert's size. With two at once, one computes while the other waits.
-_MAX_CONCURRENT_EXPERT_BYTES, _MIN_SLOT_COUNT = 40 << 20, 2
-# Up to this size, a merge takes too little CPU time and memory to wait for either.
-_MAX_QUICK_EXPERT_BYTES = 256 << 10
+logger = logging.getLogger(__name__)
 
+P = TypeVar("P", MergePlan, RemainderPlan)
 
-@dataclass(eq=False)
-class _Job:
-    plan: MergePlan
-    plan_hash: bytes
-    is_spare: bool
-    is_superseded: bool = False
-
-    @property
-    def is_urgent(self) -> bool:
-        """A merge with partial sums starts at once: their transfer is the longest stage, and needs no CPU."""
-        return bool(self.plan.root.children or self.plan.root.prepared.children) and not self.is_spare
+# A merge needs about 40 times a contribution's size. With two at once, one computes while the other waits.
+_MAX_CONCURRENT_CONTRIBUTION_BYTES, _MIN_SLOT_COUNT = 1 << 20, 2
 
 
 class MergeRoot:
-    """A merge yields the CPU to the trainer, because an update still has to be uploaded and merged."""
-
-    def __init__(self, context: ClinicContext, reducer: Reducer, holder: Holder, training: Training) -> None:
+    def __init__(self, context: ClinicContext, reducer: Reducer, holder: Holder) -> None:
         self._context = context
         self._reducer = reducer
         self._holder = holder
-        self._training = training
-        self._slot_count = max(
-            _MIN_SLOT_COUNT, _MAX_CONCURRENT_EXPERT_BYTES // context.layout.expert.file_size
+        self._merge_slots = asyncio.Semaphore(
+            max(_MIN_SLOT_COUNT, _MAX_CONCURRENT_CONTRIBUTION_BYTES // context.codec.typical_size)
         )
-        # In order of arrival.
-        self._waiting: list[_Job] = []
-        self._running: list[_Job] = []
-        self._changed = Signal()
+        # A deferred remainder needs several dense copies of the expert, and no round waits for it.
+        self._remainder_slots = asyncio.Semaphore(1)
+        self._plan_hashes: set[bytes] = set()
+        # lineage -> the hash of its newest merge plan
+        self._newest_hashes: dict[int, bytes] = {}
 
-    async def prepare_sum(self, message: Prepare) -> None:
-        self._reducer.prefetch_sums(message.round, message.children)
-        if message.terms:
-            await self._reducer.running_sums.add_batch(
-                message.round,
-                message.first_digest,
-                message.index,
-                message.terms,
-                self._training.wait_for_updates,
-            )
-
-    async def run_merge(self, message: Merge) -> None:
-        """A repeated plan only changes whether the merge is a spare one."""
-        job = _Job(message.plan, compute_plan_hash(message.plan), message.is_spare)
-        for other in (*self._running, *self._waiting):
-            if other.plan_hash == job.plan_hash and not other.is_superseded:
-                other.is_spare = job.is_spare
-                self._changed.notify_waiters()
-                return
-            other.is_superseded |= other.plan.lineage == job.plan.lineage
-        self._waiting.append(job)
-        self._changed.notify_waiters()
-        try:
-            if self._context.layout.expert.file_size > _MAX_QUICK_EXPERT_BYTES:
-                if not job.is_urgent:
-                    await self._training.wait_for_updates(MAX_ROOT_DELAY_S)
-                await self._changed.wait_until(lambda: job.is_superseded or self._can_start_job(job))
-        finally:
-            self._waiting.remove(job)
-            self._changed.notify_waiters()
-        if job.is_superseded:
-            self._context.link.send_message(MergeFailed(job.plan_hash, "a later plan has arrived", None))
+    async def run_plan(self, plan: Plan) -> None:
+        link, plan_hash = self._context.link, compute_plan_hash(plan)
+        if isinstance(plan, MergePlan):
+            self._newest_hashes[plan.lineage] = plan_hash
+        if plan_hash in self._plan_hashes:
             return
-        self._running.append(job)
+        self._plan_hashes.add(plan_hash)
         try:
-            await self._execute_job(job)
-        finally:
-            self._running.remove(job)
-            self._changed.notify_waiters()
-
-    def _can_start_job(self, job: _Job) -> bool:
-        """Spare merges run one at a time, when no other does, and never take another's slot."""
-        if min(self._waiting, key=lambda other: (other.is_spare, not other.is_urgent)) is not job:
-            return False
-        running_count = sum(job.is_spare or not other.is_spare for other in self._running)
-        return running_count < (1 if job.is_spare else self._slot_count + job.is_urgent)
-
-    async def _execute_job(self, job: _Job) -> None:
-        context, plan, plan_hash = self._context, job.plan, job.plan_hash
-        try:
-            results = await self._compute_version(
-                plan, Priority.SPARE_MERGE if job.is_spare else Priority.MERGE
-            )
-            entries = [
-                Entry(Pin(plan.expert, plan.parent_version, result.digest, lineage=plan.lineage), result.data)
-                for result in results
-            ]
-            reach_crash_point("root.before_fsync")
-            await self._holder.hold_blobs(entries)
+            if isinstance(plan, MergePlan):
+                async with self._merge_slots:
+                    if self._newest_hashes[plan.lineage] != plan_hash:
+                        raise RefusalError("superseded", "a later plan has arrived")
+                    result = await self._execute_plan(plan, Priority.MERGE, self._compute_version)
+            else:
+                async with self._remainder_slots:
+                    result = await self._execute_plan(plan, Priority.REMAINDER, self._compute_remainder)
         except RefusalError as error:
             unavailable = str(error)[:500] if error.code == UNAVAILABLE_CODE else None
-            context.link.send_message(MergeFailed(plan_hash, f"{error.code}: {error}"[:500], unavailable))
-            return
-        reach_crash_point("root.after_fsync")
-        weights, step, *remainders = results
-        context.exchange.cache_transfer(weights)
-        context.exchange.cache_transfer(step)
-        for entry in entries:
-            context.link.send_message(Held(entry.pin))
-        remainder_digest, remainder_size = (
-            (remainders[0].digest, remainders[0].size) if remainders else (None, 0)
-        )
-        result = MergeResult(weights.digest, step.digest, remainder_digest, step.size, remainder_size)
-        context.link.send_message(Merged(plan_hash, result), 0.0)
-        context.link.reach_point_after_send("root.after_report")
+            link.send_message(MergeFailed(plan_hash, f"{error.code}: {error}"[:500], unavailable))
+        else:
+            link.send_message(Merged(plan_hash, result), 0.0)
+            link.reach_point_after_send("root.after_report")
+        finally:
+            self._plan_hashes.remove(plan_hash)
 
-    async def _compute_version(self, plan: MergePlan, priority: int) -> list[Transfer]:
-        """Return the new weights, the step, and under a lossy encoding its remainder."""
-        context, codec = self._context, self._context.codec
-        sources = list_sources(Sources(holders=plan.parent_holders), context.name)
-        sizes = {plan.parent_digest: codec.layout.file_size}
-        if plan.remainder_digest:
-            sizes[plan.remainder_digest] = plan.remainder_size
+    async def _execute_plan(
+        self,
+        plan: P,
+        priority: int,
+        compute_result: Callable[[P, UpdateSum, list[memoryview]], tuple[PlanResult, list[Transfer]]],
+    ) -> PlanResult:
+        context, get_time = self._context, asyncio.get_running_loop().time
+        started_at = get_time()
         transfers = [
-            context.exchange.start_transfer(digest, size, sources, priority) for digest, size in sizes.items()
+            context.exchange.start_transfer(
+                source.digest,
+                source.size,
+                list_sources(Sources(holders=source.holders), context.name),
+                priority,
+            )
+            for source in plan.list_sources()
         ]
         total, contribution_ids = await self._reducer.sum_node(plan.root, priority)
         check_coverage(plan.root, contribution_ids)
-        parent, *remainders = await asyncio.gather(*(transfer.wait_for_data() for transfer in transfers))
-
-        def build_blobs() -> list[Transfer]:
-            step, remainder = encode_step(codec, total, next(iter(remainders), None), plan.parent_version)
-            total.matrices.clear()
-            blobs = [apply_steps(codec, parent, [step]), step, remainder]
-            return [Transfer(compute_digest(blob), len(blob), Priority.MERGE, blob) for blob in blobs if blob]
-
+        inputs = await asyncio.gather(*(transfer.wait_for_data() for transfer in transfers))
+        gathered_at = get_time()
         try:
-            return await context.worker.run_sized(2 * codec.layout.file_size, build_blobs)
+            result, blobs = await self._reducer.get_worker(priority).run_sized(
+                2 * context.layout.expert.file_size, compute_result, plan, total, inputs
+            )
         except ValueError as error:
             raise RefusalError("invalid_sum", str(error)) from error
+        computed_at = get_time()
+        entries = [Entry(plan.create_pin(blob.digest), blob.data) for blob in blobs]
+        reach_crash_point("root.before_fsync")
+        await self._holder.hold_blobs(entries)
+        reach_crash_point("root.after_fsync")
+        for blob in blobs[:2] if isinstance(plan, MergePlan) else ():
+            context.exchange.cache_transfer(blob)
+        self._holder.report_blobs([Held(entry.pin) for entry in entries])
+        logger.info(
+            "%s of %d contributions to expert %d: %.3f s for the inputs, %.3f s to compute, %.3f s to store",
+            *(type(plan).__name__, len(contribution_ids), plan.expert),
+            *(gathered_at - started_at, computed_at - gathered_at, get_time() - computed_at),
+        )
+        return result
+
+    def _compute_version(
+        self, plan: MergePlan, total: UpdateSum, inputs: list[memoryview]
+    ) -> tuple[MergeResult, list[Transfer]]:
+        """The blobs are the package, the step, and under a lossy encoding its remainder."""
+        parent, *added = inputs
+        version = compute_version(
+            self._context.packages,
+            plan.expert,
+            plan.parent_version,
+            parent,
+            total,
+            added,
+            plan.defers_remainder,
+        )
+        has_package = version.package is not version.weights
+        package = _create_transfer(version.package, None if has_package else version.digest)
+        step = _create_transfer(version.step)
+        remainder = _create_transfer(version.remainder) if version.remainder else None
+        result = MergeResult(
+            version.digest,
+            step.digest,
+            remainder.digest if remainder else None,
+            step.size,
+            remainder.size if remainder else 0,
+            package.digest if has_package else None,
+            package.size if has_package else 0,
+        )
+        return result, [package, step, *filter(None, [remainder])]
+
+    def _compute_remainder(
+        self, plan: RemainderPlan, total: UpdateSum, inputs: list[memoryview]
+    ) -> tuple[RemainderResult, list[Transfer]]:
+        parent, *added, package, remainder = inputs
+        lead, tail = map(
+            _create_transfer,
+            compute_deferred_remainder(
+                self._context.packages, plan.expert, parent, total, added, package, remainder
+            ),
+        )
+        return RemainderResult(lead.digest, lead.size, tail.digest, tail.size), [lead, tail]
+
+
+def _create_transfer(blob: Buffer, digest: str | None = None) -> Transfer:
+    return create_transfer(blob, Priority.MERGE, digest)

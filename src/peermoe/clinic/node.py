@@ -1,27 +1,31 @@
 """Assembles a clinic, and routes each incoming message to the part that handles it."""
 
-from collections.abc import Coroutine
-from functools import partial
+import contextlib
+import logging
+from collections.abc import Coroutine, Iterable
 from typing import Any
 
 import msgspec
 
 from peermoe.blobs.exchange import BlobExchange
-from peermoe.blobs.messages import Fetch, Reduce, Store
+from peermoe.blobs.messages import Fetch, Priority, Reduce, Store
 from peermoe.blobs.reducer import Reducer
-from peermoe.blobs.step import apply_steps
-from peermoe.blobs.store import BlobStore, compute_digest
-from peermoe.blobs.update_codec import UpdateCodec
+from peermoe.blobs.store import BlobStore
+from peermoe.clinic.approval import ApprovedChannel
 from peermoe.clinic.author import Author
 from peermoe.clinic.context import ClinicContext
 from peermoe.clinic.coordinator_dialer import CoordinatorDialer
 from peermoe.clinic.coordinator_link import CoordinatorLink
-from peermoe.clinic.dial_debt import DialDebt
 from peermoe.clinic.health import HealthReporter
 from peermoe.clinic.holder import Holder
+from peermoe.clinic.ingestion import NoteIngestion
 from peermoe.clinic.merge_root import MergeRoot
+from peermoe.clinic.model_storage import ModelStorage
+from peermoe.clinic.precomputation import RoundPrecomputation
+from peermoe.clinic.reconnect_record import ReconnectRecordFile
+from peermoe.clinic.release_loader import ReleaseLoader
 from peermoe.clinic.renewal import renew_certificates
-from peermoe.clinic.rounds import RoundRunner
+from peermoe.clinic.rounds import RoundDriver
 from peermoe.clinic.training import Training
 from peermoe.clinic.witness_link import WitnessLink
 from peermoe.config import BYTES_PER_MEGABIT, ClinicConfig
@@ -31,25 +35,25 @@ from peermoe.environment import HOST_ENVIRONMENT, Environment
 from peermoe.errors import InputError, RefusalError
 from peermoe.ledger.records import NetworkCreated
 from peermoe.ledger.witness import WitnessRequest
-from peermoe.model.export import ModelFile
-from peermoe.model.layout import ModelLayout
-from peermoe.model.protocol import SHARED, Tensors
-from peermoe.model.registry import load_clinic_model
+from peermoe.model.protocol import SHARED
 from peermoe.protocol import control
-from peermoe.protocol.link import compute_max_debt_bytes
+from peermoe.protocol.byte_limits import estimate_byte_limits
+from peermoe.protocol.reconnects import ReconnectRateLimiter, compute_clinic_allowance
 from peermoe.runtime.tasks import TaskOwner
 from peermoe.serving.local_model import LocalModel
-from peermoe.serving.weights import WeightStore
 from peermoe.transport import tls
 from peermoe.transport.connection import Connection, Response
-from peermoe.transport.endpoint import Endpoint
+from peermoe.transport.endpoint import Endpoint, Peer
+
+logger = logging.getLogger(__name__)
 
 _PEER_REQUEST_DECODER = msgspec.msgpack.Decoder(Fetch | Store | Reduce)
 _COORDINATOR_REQUEST_DECODER = msgspec.msgpack.Decoder(
-    Fetch | Store | control.ConfirmSession | control.SumMasks | WitnessRequest
+    Fetch | Store | control.ConfirmSession | control.SumMasks | control.EvaluateRelease | WitnessRequest
 )
 
-_WORKER_NICENESS = 2
+# Saves wait for the checks of uploads. Merges yield to a round's training, and deferred remainders to all.
+_WORKER_NICENESS, _MERGE_NICENESS, _REMAINDER_NICENESS = 2, 8, 16
 _CACHED_EXPERT_COUNT = 3
 _MIN_CACHE_BYTES = 8 << 20
 
@@ -61,7 +65,10 @@ class ClinicNode:
         genesis: NetworkCreated,
         tasks: TaskOwner,
         environment: Environment = HOST_ENVIRONMENT,
+        enrolled_at: float = 0.0,
+        storage: ModelStorage | None = None,
     ) -> None:
+        """`enrolled_at` is the Unix time at which the clinic's certificate was issued."""
         self.config = config
         self.endpoint = Endpoint(
             genesis.network,
@@ -73,12 +80,13 @@ class ClinicNode:
         )
         if self.endpoint.identity.role != tls.CLINIC_ROLE:
             raise InputError(f"{config.credentials.certificate_file} is not a clinic's certificate")
-        name, layout = self.endpoint.identity.name, ModelLayout(genesis.model)
-        self._definition = load_clinic_model(genesis.model, config)
-        self.spec = self._definition.spec
+        self._storage = storage = storage or ModelStorage(config, genesis)
+        name, layout, codec = self.endpoint.identity.name, storage.layout, storage.packages.codec
+        self.spec, packages = storage.definition.spec, storage.packages
         self._initial_experts = {digest: expert for expert, digest in genesis.initial_digests.items()}
-        codec = UpdateCodec(genesis.model, genesis.encoding)
         worker = environment.create_worker("blobs", 2, _WORKER_NICENESS)
+        record_file = ReconnectRecordFile(config.state_directory, environment)
+        record = record_file.load_record(enrolled_at)
         store = BlobStore(
             config.state_directory, config.disk_limit_mb and config.disk_limit_mb * 1e6, tasks, environment
         )
@@ -87,32 +95,42 @@ class ClinicNode:
             tasks,
             worker,
             self._read_local_blob,
-            max_blob_bytes=max(layout.max_file_size + 4096, codec.max_size),
+            max_blob_bytes=max(layout.max_file_size + 4096, codec.max_size, packages.max_size),
             cache_bytes=max(_CACHED_EXPERT_COUNT * layout.expert.file_size, _MIN_CACHE_BYTES)
             if config.listen_address
             else 0,
             slot_count=config.upload_slots,
         )
-        debt = DialDebt(config.state_directory, tasks, environment, compute_max_debt_bytes(genesis))
-        dialer = CoordinatorDialer(self.endpoint, debt)
-        link = CoordinatorLink(dialer, config.coordinator_addresses)
+        # Earlier releases stored their reconnection counts there.
+        for path in config.state_directory.glob("dials.sqlite*"):
+            path.unlink()
+        limiter = ReconnectRateLimiter(
+            compute_clinic_allowance(genesis), config.round_interval_s, environment.get_precise_time
+        )
+        standby_count = len(set(config.coordinator_addresses)) - 1
+        limits = estimate_byte_limits(genesis, config.round_interval_s, standby_count)
+        limiter.set_period(limiter.period_s, limits.backoff_scale)
+        witness_name = environment.network.load_identity(config.witness).name if config.witness else None
+        dialer = CoordinatorDialer(self.endpoint, limiter, record, environment)
+        dialer.idle_probe_s = limits.idle_probe_s
+        dialer.certificate_age_s = abs(environment.get_wall_time() - enrolled_at)
+        tasks.start_service(dialer.maintain_record(record_file))
+        link = CoordinatorLink(dialer, config.coordinator_addresses, witness_name)
         self.context = context = ClinicContext(
-            name, genesis, layout, codec, tasks, worker, store, exchange, link, environment
+            name, genesis, layout, codec, packages, tasks, worker, store, exchange, link, environment
         )
-        weights = WeightStore(
-            genesis,
-            environment.open_cache(config.state_directory / "checkpoints"),
-            config.expert_memory_mb * 1e6,
-            bool(config.listen_address),
-            self._create_initial_weights,
-            partial(apply_steps, codec),
-        )
+        self.weights = weights = storage.open_weights(environment.open_cache)
+        store.free_cache_space = weights.free_disk_space
         self.model = LocalModel(
             weights, exchange, link, tasks, environment, config.link.downlink_mbps * BYTES_PER_MEGABIT
         )
         self.holder = Holder(context)
         self.author = Author(context, self.holder)
-        self.reducer = Reducer(exchange, codec, tasks, worker)
+        merges = environment.create_worker("merges", 2, _MERGE_NICENESS)
+        remainders = environment.create_worker("remainders", 1, _REMAINDER_NICENESS)
+        self.reducer = Reducer(
+            exchange, codec, tasks, lambda priority: merges if priority == Priority.MERGE else remainders
+        )
         exports = (
             None
             if config.data_directory is None
@@ -122,13 +140,14 @@ class ClinicNode:
                 bind_columns(config.notes, genesis.model.columns or ()),
             )
         )
-        witness_name = environment.network.load_identity(config.witness).name if config.witness else None
         self._health = HealthReporter(context.link, witness_name)
-        self.training = Training(
-            context, self.model, self._definition.create_trainer(name), exports, config.train, self._health
-        )
-        self._merge_root = MergeRoot(context, self.reducer, self.holder, self.training)
-        self.rounds = RoundRunner(context, self.model, self.training, self.author)
+        trainer = storage.definition.create_trainer(name)
+        self.ingestion = NoteIngestion(context, trainer, exports, config.train, self._health)
+        self.training = Training(context, self.model, trainer, self.ingestion, config.train, self._health)
+        self._releases = ReleaseLoader(context, config, storage.definition, self.training)
+        self.approved = ApprovedChannel(context, self._releases, self.training)
+        self._merge_root = MergeRoot(context, self.reducer, self.holder)
+        self.rounds = RoundDriver(context, self.model, self.training, self.author)
         self.witness = config.witness and WitnessLink(
             config.state_directory,
             config.witness,
@@ -145,8 +164,6 @@ class ClinicNode:
         if config.listen_address:
             self.endpoint.start_listening(config.listen_address)
         tasks.start_service(self._join_network())
-        if exports:
-            tasks.start_service(self.rounds.watch_exports())
         if config.enrolment_addresses:
             tasks.start_service(renew_certificates(config, self.endpoint.reload_credentials))
 
@@ -155,18 +172,32 @@ class ClinicNode:
         match message:
             case control.Heads():
                 self.model.handle_heads(message.heads)
-            case control.Assignment() | control.Receipt() | control.Holders() | control.Refusal():
+            case control.Connect():
+                self._open_connections(message.peers)
+            case control.Assignment():
+                self._open_connections(peer for peers in message.holders.values() for peer in peers[:2])
+                self.author.handle_event(message)
+            case control.Receipt() | control.Holders() | control.Refusal():
                 self.author.handle_event(message)
             case control.Release():
                 context.store.release_pins(message.pins)
+            case control.Discard():
+                context.store.release_pins(message.pins)
+                context.link.send_message(control.Discarded(message.pins))
             case control.RoundOpen() | control.RoundClosing():
                 self.rounds.handle_message(message)
-            case control.Prepare():
-                context.tasks.start_task(self._merge_root.prepare_sum(message))
+            case control.Prefetch():
+                self.rounds.prefetch_heads(message.heads)
+            case control.StartSum():
+                self.reducer.start_sum(message.node)
             case control.Merge():
-                context.tasks.start_task(self._merge_root.run_merge(message))
+                context.tasks.start_task(self._merge_root.run_plan(message.plan))
             case control.Relays():
+                self._open_connections(filter(None, [*message.path[:1], message.backup]))
                 self.model.set_relays(message)
+                self._releases.relay_path = message.path
+            case control.Approval():
+                self.approved.handle_approval(message)
             case control.Replicate():
                 context.tasks.start_task(self.holder.replicate_blobs(message))
             case control.KeysRevoked():
@@ -175,6 +206,7 @@ class ClinicNode:
                 self.endpoint.revoke_keys(set(message.revoked_keys))
                 context.link.handle_welcome(message)
                 self._health.send_health()
+                self.approved.handle_approval(message.approval)
                 self.model.handle_welcome(message.min_versions)
                 self.rounds.handle_welcome(message)
                 self.author.handle_event(message)
@@ -188,12 +220,36 @@ class ClinicNode:
             or any(pin.expert == SHARED and pin.digest == digest for pin in self.context.store.pins)
         )
 
+    def _open_connections(self, peers: Iterable[Peer]) -> None:
+        async def connect_peer(peer: Peer) -> None:
+            with contextlib.suppress(ConnectionError):
+                await self.endpoint.connect_peer(peer)
+
+        for peer in dict.fromkeys(peers):
+            self.context.tasks.start_task(connect_peer(peer))
+
+    async def _start_ingestion(self) -> None:
+        def get_round_number() -> int:
+            return self.rounds.round_number
+
+        await self.ingestion.load_initial_notes()
+        await self.training.adopt_notes(self.ingestion.loaded)
+        self.ingestion.progress.is_throttled = lambda: (
+            not self.rounds.is_idle() or self.training.watchdog.is_busy
+        )
+        precomputation = RoundPrecomputation(
+            self.context, self.model, self.training, self.rounds.is_idle, get_round_number
+        )
+        self.context.tasks.start_service(self.ingestion.follow_exports(get_round_number))
+        self.context.tasks.start_service(precomputation.run_between_rounds())
+
     async def _join_network(self) -> None:
         config, context = self.config, self.context
         has_initial_weights = context.genesis.model.seeded or bool(
             await self._read_local_blob(context.genesis.initial_digests[SHARED])
         )
-        await self.training.reload_notes()
+        if config.data_directory:
+            await self._start_ingestion()
         await self.holder.load_access_keys()
         await self.author.resume_submissions()
         for submission in self.author.core.submissions:
@@ -215,20 +271,10 @@ class ClinicNode:
 
     async def _read_local_blob(self, digest: str) -> bytes | memoryview | None:
         data = await self.context.store.read_blob(digest) or await self.model.read_blob(digest)
+        data = data or await self._releases.read_blob(digest)
         if data is None and (expert := self._initial_experts.get(digest)) is not None:
-            return await self.context.worker.run_function(self._create_initial_weights, expert)
+            return await self.context.worker.run_function(self._storage.create_initial_weights, expert)
         return data
-
-    def _create_initial_weights(self, expert: int) -> memoryview | None:
-        path = self.config.initial_model_file
-        # The operator may delete the file once peers hold its weights.
-        if path and path.exists():
-            tensors: Tensors | None = ModelFile(path).read_network_weights(self.spec, expert)
-        else:
-            tensors = self._definition.create_initial_weights(expert)
-        weights = self.context.layout.get_layout(expert).build_file(tensors) if tensors is not None else None
-        is_expected = weights and compute_digest(weights) == self.context.genesis.initial_digests[expert]
-        return weights if is_expected else None
 
 
 class _PeerHandler:
@@ -264,6 +310,8 @@ class _CoordinatorHandler:
         node, request = self._node, _COORDINATOR_REQUEST_DECODER.decode(body)
         if isinstance(request, control.SumMasks):
             return node.rounds.shared_updates.serve_mask_sum(request)
+        if isinstance(request, control.EvaluateRelease):
+            return node.approved.evaluate_release(request)
         if isinstance(request, control.ConfirmSession):
             return None
         if isinstance(request, Fetch):

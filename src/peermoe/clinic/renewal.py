@@ -6,6 +6,8 @@ import random
 import time
 from collections.abc import Callable
 
+from cryptography import x509
+
 from peermoe.config import ClinicConfig, Credentials
 from peermoe.durations import MAX_SLEEP_S, POLL_S
 from peermoe.enrolment.authority import compute_renewal_time, load_certificate
@@ -21,6 +23,11 @@ def _renew_certificate(config: ClinicConfig, credentials: Credentials) -> None:
     """The key stays the same, so the ledger needs no record and a revocation covers every certificate."""
     client = EnrolmentClient(config.enrolment_addresses, create_node_context(credentials), config.source_host)
     issued = client.send_request("/v1/renewals", {}, IssuedCertificate)
+    expires_at = x509.load_pem_x509_certificate(issued.certificate).not_valid_after_utc
+    if expires_at.timestamp() <= time.time():
+        raise InputError(
+            f"the new certificate expired at {expires_at}; check this clock and the coordinator's"
+        )
     replace_file(credentials.certificate_file, issued.certificate, 0o644)
 
 

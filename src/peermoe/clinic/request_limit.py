@@ -1,7 +1,7 @@
-"""The one limit on what a clinic's clients and retries can cost the coordinator. No I/O.
+"""A clinic's end of the coordinator's token bucket. No I/O.
 
-A round's own messages are reserved in the budget and always pass. Every other message spends credit, which
-the coordinator grants while its meter leaves room.
+A round's own messages always pass. Every other message spends tokens, which the clinic draws in advance:
+bytes that the coordinator refuses have already crossed the wire.
 """
 
 from collections.abc import Hashable
@@ -12,16 +12,25 @@ from peermoe.protocol import control
 MESSAGE_BYTES = 400
 HEAD_BYTES = 400
 _DECLARATION_BYTES = 2000
-_MAX_REMEMBERED_COUNT = 4096
+# In a backlog, which shares its frames and its commit, on a base that has already been refused.
+_REFUSED_DECLARATION_BYTES = 1000
+_MAX_TRACKED_COUNT = 4096
 
 
 class RequestLimit:
     def __init__(self) -> None:
         self._balance = 0
         self._grant_bytes = 0
-        self._is_asking = self._is_denied = False
+        self._is_requesting = self._is_denied = False
         self._waiting: dict[Hashable, control.ClinicMessage] = {}
+        # Fixed when a message starts to wait, so that the backlog spends all of the grant that it requested.
+        self._backlog_costs: dict[Hashable, int] = {}
+        self._refused_bases: set[tuple[int, int, str]] = set()
         self._sent: set[control.Held | control.Withdraw] = set()
+
+    @property
+    def has_tokens(self) -> bool:
+        return self._balance > 0
 
     @property
     def is_exhausted(self) -> bool:
@@ -29,18 +38,24 @@ class RequestLimit:
 
     def start_session(self) -> None:
         """Senders repeat their unanswered messages in a new session."""
-        self._is_asking = self._is_denied = False
+        self._is_requesting = self._is_denied = False
         self._waiting.clear()
+        self._backlog_costs.clear()
         self._sent.clear()
 
     def spend_bytes(self, byte_count: int) -> None:
         self._balance -= byte_count
 
+    def record_refusal(self, refusal: control.Refusal) -> None:
+        # A refusal with a `sequence` concerns one delta, not its base.
+        if self._waiting and refusal.code != "catching_up" and not refusal.sequence:
+            self._refused_bases.add(_get_base(refusal.declaration))
+
     def admit_message(self, message: control.ClinicMessage) -> bool:
-        """Return whether to send `message` now. Otherwise `add_credit` may return it later."""
+        """Return whether to send `message` now. Otherwise `add_tokens` may return it later."""
         key, byte_count = _get_key(message), self._estimate_bytes(message)
         if key not in self._waiting and (byte_count == 0 or self._balance > 0):
-            self._balance -= byte_count
+            self._balance -= self._backlog_costs.pop(key, byte_count)
             return True
         # A late repeat of Held could overtake the report of the blob's loss, and a query would be outdated.
         is_dropped = isinstance(message, control.Held) or (
@@ -48,21 +63,32 @@ class RequestLimit:
         )
         if not is_dropped:
             self._waiting[key] = message
+        if isinstance(message, control.Declare) and _get_base(message.declaration) in self._refused_bases:
+            self._backlog_costs[key] = min(byte_count, _REFUSED_DECLARATION_BYTES)
         return False
 
-    def should_request_credit(self) -> bool:
-        """True once for each request. It comes early, so that a steady client never waits for credit."""
-        if self._is_asking or self._balance > self._grant_bytes // 2:
+    def should_request_tokens(self) -> bool:
+        """True once for each request. It comes early, so that a steady client never waits for tokens."""
+        if self._is_requesting or self._balance > self._grant_bytes // 2:
             return False
-        self._is_asking = True
+        self._is_requesting = True
         return True
 
-    def add_credit(self, byte_count: int) -> list[control.ClinicMessage]:
+    def count_waiting_bytes(self) -> int:
+        return sum(
+            self._backlog_costs.get(key, self._estimate_bytes(message))
+            for key, message in self._waiting.items()
+            if isinstance(message, control.Declare)
+        )
+
+    def add_tokens(self, byte_count: int) -> list[control.ClinicMessage]:
         """Return the messages that waited, to be admitted again."""
-        self._is_asking = self._is_denied = byte_count == 0
+        self._is_requesting = self._is_denied = byte_count == 0
         self._balance += byte_count
         self._grant_bytes = byte_count or self._grant_bytes
         waiting, self._waiting = self._waiting, {}
+        if not waiting or len(self._refused_bases) > _MAX_TRACKED_COUNT:
+            self._refused_bases.clear()
         return list(waiting.values())
 
     def _estimate_bytes(self, message: control.ClinicMessage) -> int:
@@ -76,10 +102,14 @@ class RequestLimit:
             case control.Held() | control.Withdraw():
                 if message in self._sent:
                     return MESSAGE_BYTES
-                if len(self._sent) == _MAX_REMEMBERED_COUNT:
+                if len(self._sent) == _MAX_TRACKED_COUNT:
                     self._sent.clear()
                 self._sent.add(message)
         return 0
+
+
+def _get_base(declaration: control.Declaration) -> tuple[int, int, str]:
+    return declaration.expert, declaration.base_version, declaration.base_digest
 
 
 def _get_key(message: control.ClinicMessage) -> Hashable:

@@ -1,62 +1,43 @@
-"""A clinic's part in a round: declare, train, upload, and report after the merges."""
+"""Carries out the effects of the round core."""
 
 import asyncio
 import contextlib
-from collections.abc import Coroutine, Iterator
-from typing import Any, NamedTuple
+from collections.abc import Coroutine, Iterable, Iterator
+from typing import Any
 
 from peermoe.blobs.messages import Priority
 from peermoe.clinic.author import Author
 from peermoe.clinic.context import ClinicContext
+from peermoe.clinic.core import round as core
 from peermoe.clinic.core.author import RoundStarted, Stage, TrainingEnded
 from peermoe.clinic.shared_updates import SharedUpdates
-from peermoe.clinic.training import Selection, Training, Update
-from peermoe.data.exports import SETTLE_SECONDS
+from peermoe.clinic.training import Training, Update
 from peermoe.errors import RefusalError
-from peermoe.matching.protocol import MatchReport
-from peermoe.model.protocol import SHARED
 from peermoe.protocol.control import (
     Finished,
+    Head,
     Intent,
+    Prefetched,
     RoundClosing,
     RoundOpen,
     Welcome,
     Withdraw,
 )
 from peermoe.serving.local_model import LocalModel
-from peermoe.serving.versions import ServedVersion
 
 
-class _RoundWork(NamedTuple):
-    round_number: int
-    selection: Selection
-    shared: ServedVersion | None
-    training: asyncio.Task[None]
-
-
-class RoundRunner:
-    def __init__(
-        self,
-        context: ClinicContext,
-        model: LocalModel,
-        training: Training,
-        author: Author,
-    ) -> None:
-        self.round_number = 0
-        # Experts contributed to through the API, whose merges the clinic receives like its trainer's.
-        self.followed: set[int] = set()
+class RoundDriver:
+    def __init__(self, context: ClinicContext, model: LocalModel, training: Training, author: Author) -> None:
         self.shared_updates = SharedUpdates(context)
+        self._core = core.RoundCore()
         self._context = context
         self._model = model
         self._training = training
         self._author = author
-        self._task: asyncio.Task[None] | None = None
-        self._is_closed = False
-        self._work: _RoundWork | None = None
-        self._reported_usage: dict[int, int] | None = None
+        self._tasks: dict[core.Job, asyncio.Task[None]] = {}
+        self._prefetched_lineages: set[int] = set()
         self._reported_upload_bytes = 0
-        self._skipped_closing: RoundClosing | None = None
-        self._late_report: tuple[float | None, MatchReport] = None, MatchReport()
+        training.watchdog.on_change = self._handle_event
         model.is_uploading = lambda: (
             bool(author.core.untrained_experts)
             or any(
@@ -66,36 +47,60 @@ class RoundRunner:
         )
         model.on_failure = lambda expert: context.link.send_message(Withdraw(self.round_number, expert, True))
 
+    @property
+    def round_number(self) -> int:
+        return self._core.round_number
+
+    def is_idle(self) -> bool:
+        """Return whether the clinic is between rounds. Any thread may call this."""
+        return self._core.is_idle
+
     def handle_welcome(self, welcome: Welcome) -> None:
-        self._reported_usage = None
+        self._handle_event(welcome)
         for expert in welcome.followed:
             self.follow_expert(expert)
 
     def handle_message(self, message: RoundOpen | RoundClosing) -> None:
-        if message.round >= self.round_number:
-            self.round_number, self._is_closed = message.round, isinstance(message, RoundClosing)
-            self.shared_updates.end_offers()
-            self._replace_task(
-                self._run_round(message) if isinstance(message, RoundOpen) else self._close_round(message)
-            )
-
-    async def watch_exports(self) -> None:
-        """Between rounds, so that a broken or repaired export shows on the dashboard without one."""
-        while True:
-            await asyncio.sleep(SETTLE_SECONDS)
-            if self._task is None or (self._is_closed and self._task.done()):
-                await self._training.watchdog.wait_until_idle()
-                with self._report_failure():
-                    await self._training.reload_notes()
+        if message.round < self.round_number:
+            return
+        self.shared_updates.end_offers()
+        if isinstance(message, RoundOpen):
+            self._training.watchdog.start_round(message.round, message.deadline_s)
+        else:
+            self._model.report_when_current(message.round)
+        self._handle_event(message)
 
     def follow_expert(self, expert: int) -> None:
-        self.followed.add(expert)
+        self._core.followed.add(expert)
         self._model.add_priority(expert)
 
-    def _replace_task(self, coroutine: Coroutine[Any, Any, None]) -> None:
-        if self._task:
-            self._task.cancel()
-        self._task = self._context.tasks.start_task(coroutine)
+    def prefetch_heads(self, heads: Iterable[Head]) -> None:
+        """Download the destinations of moves. The coordinator repeats a request that gets no answer."""
+
+        async def prefetch_head(head: Head) -> None:
+            with contextlib.suppress(RefusalError):
+                await self._model.prefetch_head(head)
+                self._context.link.send_message(Prefetched(head.expert, head.lineage, head.digest))
+            self._prefetched_lineages.remove(head.lineage)
+
+        for head in heads:
+            if head.lineage not in self._prefetched_lineages:
+                self._prefetched_lineages.add(head.lineage)
+                self._context.tasks.start_task(prefetch_head(head))
+
+    def _handle_event(self, event: core.Event) -> None:
+        for effect in self._core.step(event):
+            match effect:
+                case Intent() | Withdraw():
+                    self._context.link.send_message(effect, 0.0)
+                case core.SendReport():
+                    self._send_finished(effect.round_number, effect.report)
+                case core.CancelJob():
+                    self._tasks.pop(effect.job).cancel()
+                case _:
+                    if isinstance(effect, core.TrainExperts):
+                        self._start_uploads(effect)
+                    self._tasks[effect] = self._context.tasks.start_task(self._run_job(effect))
 
     @contextlib.contextmanager
     def _report_failure(self) -> Iterator[None]:
@@ -104,124 +109,80 @@ class RoundRunner:
         except RefusalError as error:
             self._context.link.report_problem(error.code, str(error))
 
-    async def _run_round(self, opening: RoundOpen) -> None:
-        work = self._work
-        if work and work.round_number == opening.round:
-            # A new session repeats the opening, while the training goes on.
-            self._send_intent(opening.round, work.selection)
-        else:
-            if work and not self._training.watchdog.is_busy:
-                # After a pause, the previous round's task may still wait for its base versions. This round's
-                # training replaces it.
-                work.training.cancel()
-            self._work = work = await self._start_work(opening)
-        await asyncio.wait([work.training])
-        if opening.unmasking_keys:
-            await self._offer_shared_update(opening, work.shared)
+    async def _run_job(self, job: core.Job) -> None:
+        result = None
+        with self._report_failure():
+            result = await self._create_coroutine(job)
+        self._tasks.pop(job, None)
+        self._handle_event(core.JobFinished(job, result))
 
-    async def _start_work(self, opening: RoundOpen) -> _RoundWork:
-        """Training does not wait for the assignment of holders, which arrives before the first update."""
-        model, watchdog = self._model, self._training.watchdog
-        selection, shared = Selection({}, {}, set()), None
-        watchdog.start_round(opening.round, opening.deadline_s)
-        if not watchdog.is_hung:
-            await watchdog.wait_until_idle()
-            if skipped := self._skipped_closing:
-                self._skipped_closing = None
-                await watchdog.run_job(self._compute_late_report(skipped))
-            if opening.is_training:
-                with self._report_failure():
-                    await model.wait_until_current(())
-                    shared = await model.read_version(SHARED)
-                    selection = await self._training.select_experts(opening.round, shared.tensors)
-        experts = [expert for expert in opening.upload_order if expert in selection.example_counts]
-        model.set_priorities([*experts, *sorted(self.followed.difference(experts))], selection.next_experts)
+    def _create_coroutine(self, job: core.Job) -> Coroutine[Any, Any, core.JobResult]:
+        training = self._training
+        match job:
+            case core.SelectExperts():
+                return training.select_experts(job.opening.round)
+            case core.TrainExperts():
+                return self._train_experts(job)
+            case core.OfferSharedUpdate():
+                return self._offer_shared_update(job)
+            case core.ComputeReport():
+                report = training.finish_round(job.closing)
+                return training.watchdog.run_job(report) if job.is_late else report
+            case core.FetchCandidates():
+                return self._fetch_candidates(job)
+            case core.ScoreCandidates():
+                return training.score_versions(job.expert, job.versions)
+
+    def _start_uploads(self, job: core.TrainExperts) -> None:
+        model, followed = self._model, sorted(self._core.followed.difference(job.experts))
+        model.set_priorities([*job.experts, *followed], job.selection.next_experts)
         uploads = {
-            expert: (model.heads[expert].version, min(Priority.UPLOAD + rank, Priority.SHARED_UPDATE - 1))
-            for rank, expert in enumerate(experts)
+            expert: (model.heads[expert].version, _get_priority(job, expert)) for expert in job.experts
         }
-        self._send_intent(opening.round, selection)
-        self._author.handle_event(RoundStarted(opening.round, uploads))
-        training = self._context.tasks.start_task(self._train_experts(opening.round, shared, uploads))
-        return _RoundWork(opening.round, selection, shared, training)
+        self._author.handle_event(RoundStarted(job.round_number, uploads))
 
-    def _send_intent(self, round_number: int, selection: Selection) -> None:
-        is_usage_new = bool(selection.usage) and selection.usage != self._reported_usage
-        self._reported_usage = selection.usage
-        intent = Intent(
-            round_number,
-            selection.example_counts,
-            sorted(self.followed),
-            selection.usage if is_usage_new else None,
-        )
-        self._context.link.send_message(intent, 0.0)
-
-    async def _train_experts(
-        self, round_number: int, shared: ServedVersion | None, uploads: dict[int, tuple[int, int]]
-    ) -> None:
+    async def _train_experts(self, job: core.TrainExperts) -> None:
         def submit_updates(updates: list[Update]) -> None:
             for declaration, data in updates:
                 with self._report_failure():
-                    _, priority = uploads[declaration.expert]
-                    self._author.submit_contribution(declaration, data, priority, round_number)
+                    priority = _get_priority(job, declaration.expert)
+                    self._author.submit_contribution(declaration, data, priority, job.round_number)
 
-        experts = [expert for expert in uploads if expert in self._author.core.untrained_experts]
-        if shared and experts:
+        experts = [expert for expert in job.experts if expert in self._author.core.untrained_experts]
+        if (shared := job.selection.shared) and experts:
             with self._report_failure():
                 await self._training.wait_for_inputs(experts, self._author.core.is_base_used)
                 await self._training.watchdog.run_job(
-                    self._training.train_experts(round_number, shared.tensors, experts, submit_updates)
+                    self._training.train_experts(job.round_number, shared.tensors, experts, submit_updates)
                 )
-        self._author.handle_event(TrainingEnded(round_number))
+        self._author.handle_event(TrainingEnded(job.round_number))
 
-    async def _offer_shared_update(self, opening: RoundOpen, shared: ServedVersion | None) -> None:
-        with self._report_failure():
-            if shared and (update := await self._training.train_shared(opening.round, shared.tensors)):
-                await self.shared_updates.offer_update(
-                    opening.round, opening.unmasking_keys, shared.version, shared.tensors, update
-                )
-                return
-        self._context.link.send_message(Withdraw(opening.round, SHARED))
+    async def _offer_shared_update(self, job: core.OfferSharedUpdate) -> bool:
+        opening, shared = job.opening, job.shared
+        if update := await self._training.train_shared(opening.round, shared.tensors):
+            await self.shared_updates.offer_update(
+                opening.round, opening.unmasking_keys, shared.version, shared.tensors, update
+            )
+        return update is not None
 
-    async def _close_round(self, closing: RoundClosing) -> None:
-        self._model.report_when_current(closing.round)
-        has_joined_round = self._work is not None and self._work.round_number == closing.round
-        if not (has_joined_round or closing.refreshes_all or self._training.watchdog.is_overdue):
-            # The clinic was away, so nobody waits for its report, and the next round opens at once.
-            self._send_finished(closing.round, None, MatchReport())
-            return
-        if not await self._training.watchdog.wait_unless_overdue():
-            # A clinic that is always late still personalises and reports, one round behind.
-            self._skipped_closing = closing
-            self._send_finished(closing.round, *self._late_report)
-            self._late_report = None, MatchReport()
-            return
-        self._skipped_closing, self._late_report = None, (None, MatchReport())
-        self._send_finished(closing.round, *await self._compute_report(closing))
+    async def _fetch_candidates(self, job: core.FetchCandidates) -> core.JobResult:
+        return await asyncio.gather(*map(self._model.prefetch_head, job.heads))
 
-    async def _compute_report(self, closing: RoundClosing) -> tuple[float | None, MatchReport]:
-        with self._report_failure():
-            return await self._training.finish_round(closing)
-        return None, MatchReport()
-
-    async def _compute_late_report(self, closing: RoundClosing) -> None:
-        self._late_report = await self._compute_report(closing)
-
-    def _send_finished(self, round_number: int, accuracy: float | None, report: MatchReport) -> None:
-        exchange = self._context.exchange
+    def _send_finished(self, round_number: int, report: core.Report) -> None:
+        exchange, model = self._context.exchange, self._model
         upload_bytes = exchange.endpoint.count_peer_bytes()
         finished = Finished(
             round_number,
-            accuracy,
+            report.accuracy,
             upload_bytes - self._reported_upload_bytes,
-            self._model.refresh_bytes,
-            round_number - (self._model.reporter.current_round or round_number),
+            model.refresh_bytes,
+            round_number - (model.current_round or round_number),
             exchange.peak_slot_count,
-            report,
+            report.match_report,
         )
-        self._reported_upload_bytes, self._model.refresh_bytes, exchange.peak_slot_count = (
-            upload_bytes,
-            0,
-            0,
-        )
+        self._reported_upload_bytes, model.refresh_bytes, exchange.peak_slot_count = upload_bytes, 0, 0
         self._context.link.send_message(finished, 0.0)
+
+
+def _get_priority(job: core.TrainExperts, expert: int) -> int:
+    return min(Priority.UPLOAD + job.experts.index(expert), Priority.SHARED_UPDATE - 1)

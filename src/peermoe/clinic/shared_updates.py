@@ -3,11 +3,10 @@
 import contextlib
 from collections.abc import Sequence
 
-from peermoe.blobs.download import Transfer
+from peermoe.blobs.download import Transfer, create_transfer
 from peermoe.blobs.exchange import Offer
 from peermoe.blobs.merge_rule import MAX_EXAMPLE_COUNT
 from peermoe.blobs.messages import Priority
-from peermoe.blobs.store import compute_digest
 from peermoe.clinic.context import ClinicContext
 from peermoe.errors import RefusalError
 from peermoe.model.aggregation import UpdateHeader, quantise_update
@@ -58,7 +57,7 @@ class SharedUpdates:
             header, values = quantise_update(Layout(self._aggregator.get_update_shapes(base)), update)
             get_random_bytes = self._context.environment.get_random_bytes
             masked, envelopes = mask_values(values, round_number, unmasking_keys, get_random_bytes)
-            return header, _create_transfer(masked.tobytes(), Priority.SHARED_UPDATE), envelopes
+            return header, create_transfer(masked.tobytes(), Priority.SHARED_UPDATE), envelopes
 
         try:
             (summary, exponents), transfer, envelopes = await self._worker.run_function(mask_update)
@@ -80,7 +79,7 @@ class SharedUpdates:
     async def serve_mask_sum(self, request: SumMasks) -> MaskSum:
         def sum_masks() -> Transfer:
             total = self._unmasker.sum_masks(request.terms, request.seed_indices)
-            return _create_transfer(total.tobytes(), Priority.MERGE)
+            return create_transfer(total.tobytes(), Priority.MERGE)
 
         self._offer_transfer(transfer := await self._worker.run_function(sum_masks))
         return MaskSum(transfer.digest)
@@ -88,7 +87,3 @@ class SharedUpdates:
     def _offer_transfer(self, transfer: Transfer) -> None:
         self._offers.enter_context(self._context.exchange.offer_blob(Offer(transfer, transfer.priority)))
         self.offered_digests.add(transfer.digest)
-
-
-def _create_transfer(data: bytes, priority: int) -> Transfer:
-    return Transfer(compute_digest(data), len(data), priority, data)

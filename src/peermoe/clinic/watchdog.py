@@ -4,9 +4,10 @@ import asyncio
 from collections.abc import Callable, Coroutine
 from typing import Any, TypeVar
 
+from peermoe.clinic.core.round import TrainerState
 from peermoe.errors import RefusalError
 from peermoe.ledger.records import MAX_STALENESS
-from peermoe.runtime.tasks import Signal, TaskOwner
+from peermoe.runtime.tasks import TaskOwner
 from peermoe.runtime.timeouts import Timer
 
 T = TypeVar("T")
@@ -17,13 +18,13 @@ class TrainerWatchdog:
 
     def __init__(self, tasks: TaskOwner, report_problem: Callable[[str, str], None]) -> None:
         self.is_overdue = False
+        self.on_change: Callable[[TrainerState], None] = lambda _: None
         self._tasks = tasks
         self._report_problem = report_problem
         self._round_number = self._started_round = 0
         self._deadline_s: float | None = None
         self._job_count = 0
         self._timer: Timer | None = None
-        self._changed = Signal()
 
     @property
     def is_busy(self) -> bool:
@@ -45,19 +46,12 @@ class TrainerWatchdog:
         """Run `coroutine` to its end, even if the caller is cancelled: a thread cannot be interrupted."""
         if not self._job_count:
             self._start_timer()
+            self.on_change(TrainerState.BUSY)
         self._job_count += 1
         result = await asyncio.shield(self._tasks.start_task(self._complete_job(coroutine)))
         if isinstance(result, RefusalError):
             raise result
         return result
-
-    async def wait_until_idle(self) -> None:
-        await self._changed.wait_until(lambda: not self._job_count)
-
-    async def wait_unless_overdue(self) -> bool:
-        """Return True once the trainer is idle, or False once it is overdue."""
-        await self._changed.wait_until(lambda: not self._job_count or self.is_overdue)
-        return not self.is_overdue
 
     async def _complete_job(self, coroutine: Coroutine[Any, Any, T]) -> T | RefusalError:
         try:
@@ -70,7 +64,7 @@ class TrainerWatchdog:
                 if self._timer:
                     self._timer.cancel()
                 self._timer, self.is_overdue = None, False
-                self._changed.notify_waiters()
+                self.on_change(TrainerState.IDLE)
 
     def _start_timer(self) -> None:
         self._started_round = self._round_number
@@ -79,7 +73,7 @@ class TrainerWatchdog:
 
     def _report_overdue(self) -> None:
         self.is_overdue = True
-        self._changed.notify_waiters()
+        self.on_change(TrainerState.HUNG if self.is_hung else TrainerState.OVERDUE)
         consequence = (
             "rounds no longer wait for it; restart the clinic, or raise the round deadline"
             if self.is_hung

@@ -4,7 +4,7 @@ import math
 from functools import partial
 from pathlib import Path
 
-from peermoe.clinic.coordinator_dialer import SILENCE_TIMEOUT_S, CoordinatorDialer, format_account
+from peermoe.clinic.coordinator_dialer import SILENCE_TIMEOUT_S, CoordinatorDialer, format_limiter_key
 from peermoe.clinic.witness_store import WitnessStore
 from peermoe.config import Credentials
 from peermoe.environment import Environment
@@ -12,6 +12,7 @@ from peermoe.errors import RefusalError
 from peermoe.ledger.lease import LeaseView
 from peermoe.ledger.witness import (
     Append,
+    ProbeHolder,
     Promise,
     ReadBatches,
     ReleaseLease,
@@ -25,6 +26,12 @@ from peermoe.transport.connection import Connection
 
 # These apply while a coordinator recovers the ledger, until it states its own.
 _INITIAL_TERMS = RenewLease(probe_after_s=1.0, grace_s=3.0)
+# The limiter's key for the reads of all coordinators' recoveries.
+_RECOVERY_KEY = "recoveries"
+# A round's batches, which an intact copy may lack.
+_SHORT_READ_BYTES_PER_CLINIC = 3000
+# A recovery that is over its limit gets this many refusals in a period.
+_REFUSAL_COUNT = 20
 
 
 class WitnessLink:
@@ -44,10 +51,12 @@ class WitnessLink:
         self._addresses: dict[Connection, str] = {}
         self._sent_views: dict[Connection, LeaseView] = {}
         self._terms: dict[Connection, RenewLease] = {}
-        # The holder is remembered after a lapse, and has the lease again if it answers.
+        # The holder is retained after the expiry, and has the lease again if it answers.
         self._holder: Connection | None = None
         self._grace_timer: Timer | None = None
-        self._is_lapsed = False
+        self._is_lease_expired = False
+        # The connections whose recovery is counted under `_RECOVERY_KEY`.
+        self._charged_connections: set[Connection] = set()
         for address in self._ranked_addresses:
             serve = partial(self._serve_coordinator, address)
             tasks.start_service(dialer.maintain_connection(address, serve, credentials))
@@ -62,23 +71,55 @@ class WitnessLink:
         if isinstance(request, ReleaseLease):
             self._release_lease(connection)
             return None
+        if isinstance(request, ProbeHolder):
+            self._probe_holder()
+            return None
+        if isinstance(request, Promise):
+            await self._admit_recovery(connection, request)
         reply = await self._store.handle_request(request)
         is_leading = isinstance(request, Promise | Append) and request.epoch > 0 and reply.is_accepted
         if is_leading and connection is not self._holder and connection in self._addresses:
             self._set_holder(connection)
-        if reply.batches and isinstance(request, ReadBatches) and not request.is_backward:
-            # A recovery's reads precede the first commit, which records the allowance's use.
-            self._dialer.debt.add_debt(
-                format_account(address, self._credentials), sum(len(batch.payload) for batch in reply.batches)
+        is_recovery_read = isinstance(request, ReadBatches) and not request.is_backward
+        if reply.batches and is_recovery_read and connection not in self._charged_connections:
+            # A recovery's reads precede the first commit, which records the token bucket's level.
+            self._dialer.limiter.add_bytes(
+                format_limiter_key(address, self._credentials),
+                sum(len(batch.payload) for batch in reply.batches),
             )
         return reply
+
+    async def _admit_recovery(self, connection: Connection, promise: Promise) -> None:
+        """Every witness of the quorum counts a long read, whichever one serves it. Raises RefusalError."""
+        dialer, limiter = self._dialer, self._dialer.limiter
+        delay_s = limiter.compute_delay([_RECOVERY_KEY])
+        if promise.stored_index is None or connection in self._charged_connections:
+            return
+        # Only the candidate that has won a quorum's promises sends poll 1.
+        if not (delay_s or promise.poll):
+            return
+        clinic_bytes = await self._store.count_tail_bytes(promise.stored_index) // dialer.clinic_count
+        if clinic_bytes <= _SHORT_READ_BYTES_PER_CLINIC:
+            return
+        await dialer.changed.wait_until(
+            lambda: not limiter.compute_delay([_RECOVERY_KEY]) or connection not in self._addresses,
+            min(delay_s, limiter.period_s / _REFUSAL_COUNT),
+        )
+        if delay_s := limiter.compute_delay([_RECOVERY_KEY]):
+            raise RefusalError(
+                "allowance_used",
+                f"repeated recoveries have used up the byte allowance; the next may start in {delay_s:.0f} s",
+            )
+        if promise.poll and connection in self._addresses:
+            self._charged_connections.add(connection)
+            limiter.add_bytes(_RECOVERY_KEY, clinic_bytes)
+            dialer.changed.notify_waiters()
 
     async def _serve_coordinator(self, address: str, connection: Connection) -> None:
         self._addresses[connection] = address
         self._send_views()
-        if self._holder:
-            # An idle holder is probed rarely, and the newcomer may have been started because it hangs.
-            self._holder.probe_peer()
+        # An idle holder is probed rarely, and a new coordinator may have been started because it hangs.
+        self._probe_holder()
         # The timeout is longer than a clinic's, because the new handshake with a coordinator that is only
         # overloaded would queue behind those of all clinics.
         await self._dialer.wait_for_disconnect(
@@ -86,9 +127,15 @@ class WitnessLink:
             3 * SILENCE_TIMEOUT_S,
             partial(self._get_probe_interval, connection),
             partial(self._handle_liveness, connection),
+            is_active=lambda: connection is self._holder,
         )
         del self._addresses[connection], self._sent_views[connection]
+        self._charged_connections.discard(connection)
         self._release_lease(connection)
+
+    def _probe_holder(self) -> None:
+        if self._holder:
+            self._holder.probe_peer()
 
     def _get_probe_interval(self, connection: Connection) -> float:
         """Only the lease holder is probed at its stated rate, and only in a network with standbys."""
@@ -99,10 +146,10 @@ class WitnessLink:
         if connection is self._holder and is_live:
             self._set_holder(connection)
         elif connection is self._holder:
-            self._grace_timer = Timer(self._terms.get(connection, _INITIAL_TERMS).grace_s, self._lapse_lease)
+            self._grace_timer = Timer(self._terms.get(connection, _INITIAL_TERMS).grace_s, self._expire_lease)
 
-    def _lapse_lease(self) -> None:
-        self._is_lapsed = True
+    def _expire_lease(self) -> None:
+        self._is_lease_expired = True
         self._send_views()
 
     def _release_lease(self, connection: Connection) -> None:
@@ -115,13 +162,13 @@ class WitnessLink:
     def _set_holder(self, connection: Connection | None) -> None:
         if self._grace_timer:
             self._grace_timer.cancel()
-        self._holder, self._grace_timer, self._is_lapsed = connection, None, False
+        self._holder, self._grace_timer, self._is_lease_expired = connection, None, False
         if connection and connection.is_stalled:
             self._handle_liveness(connection, False)
         self._send_views()
 
     def _send_views(self) -> None:
-        holder = None if self._is_lapsed else self._holder
+        holder = None if self._is_lease_expired else self._holder
         candidates = {address for other, address in self._addresses.items() if not other.is_stalled}
         for connection, address in self._addresses.items():
             view = LeaseView(

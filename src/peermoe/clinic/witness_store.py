@@ -1,26 +1,24 @@
 """A witness's database on its worker thread. Old history is compacted and verified in the background."""
 
+import asyncio
 import contextlib
-import logging
 import sqlite3
 from collections.abc import Callable
 from pathlib import Path
 from typing import TypeVar
 
 from peermoe.environment import Environment
-from peermoe.errors import RefusalError
-from peermoe.ledger.log import LOG_SCHEMA, SEGMENT_BYTES, check_log_tail
+from peermoe.errors import InputError, RefusalError
+from peermoe.ledger.batch import Batch
+from peermoe.ledger.log import LOG_SCHEMA, SCRUB_PERIOD_S, SEGMENT_BYTES, check_log_tail
 from peermoe.ledger.segment import encode_segment
 from peermoe.ledger.witness import DATABASE_NAME, Witness, WitnessReply, WitnessRequest
 from peermoe.runtime.tasks import Signal, TaskOwner
-
-logger = logging.getLogger(__name__)
+from peermoe.storage.database import DATABASE_ERRORS, is_corruption, rename_corrupt_database
 
 T = TypeVar("T")
 
 _COMPACTION_NICENESS = 10
-# Segments verified after each snapshot; at 1,200 clinics, a year of history in about three weeks.
-_SCRUB_COUNT = 8
 
 
 class WitnessStore:
@@ -30,16 +28,16 @@ class WitnessStore:
         self._path = directory / DATABASE_NAME
         self._environment = environment
         self._segment_bytes = segment_bytes
-        self._database = environment.open_database(
-            self._path, LOG_SCHEMA, is_durable=True, check=check_log_tail
-        )
-        self._witness = Witness(self._database)
+        # None while a corrupt database cannot be replaced.
+        self._witness: Witness | None = self._open_witness()
         self._worker = environment.create_worker("witness")
         self._compactor = environment.create_worker("segments", 1, _COMPACTION_NICENESS)
         # (first index, snapshot index) of the log, which bound what can be compacted
         self._history_bounds = (1, 1)
         self._changed = Signal()
-        tasks.start_service(self._maintain_history())
+        self._scrubbed_segment_index = self._scrubbed_row_index = 0
+        tasks.start_service(self._compact_history())
+        tasks.start_service(self._scrub_periodically())
 
     async def handle_request(self, request: WitnessRequest) -> WitnessReply:
         reply = await self._run_operation(lambda witness: witness.handle_request(request))
@@ -47,52 +45,61 @@ class WitnessStore:
         self._changed.notify_waiters()
         return reply
 
+    async def count_tail_bytes(self, after_index: int) -> int:
+        return await self._run_operation(
+            lambda witness: witness.log.run_transaction(lambda: witness.log.count_tail_bytes(after_index))
+        )
+
+    def _open_witness(self) -> Witness:
+        self._database = self._environment.open_database(
+            self._path, LOG_SCHEMA, is_durable=True, check=check_log_tail
+        )
+        return Witness(self._database)
+
     async def _run_operation(self, operation: Callable[[Witness], T]) -> T:
         def run_or_reset() -> T:
+            self._witness = self._witness or self._open_witness()
             try:
                 return operation(self._witness)
-            except sqlite3.OperationalError as error:
-                raise RefusalError("disk_full", f"the witness cannot write its log: {error}") from error
-            except sqlite3.DatabaseError as error:
-                self._reset_database(error)
+            except DATABASE_ERRORS as error:
+                if not is_corruption(error, self._path):
+                    raise
+                self._witness = None
+                self._database.close()
+                rename_corrupt_database(self._path, error)
                 raise RefusalError("catching_up", f"the witness's log was corrupt: {error}") from error
 
-        return await self._worker.run_function(run_or_reset)
+        try:
+            return await self._worker.run_function(run_or_reset)
+        except (sqlite3.OperationalError, InputError, MemoryError, OSError) as error:
+            raise RefusalError("disk_full", f"the witness cannot write its log: {error!r}") from error
 
-    def _reset_database(self, error: sqlite3.DatabaseError) -> None:
-        """Only the tail is checked at start, so damage in older pages is found here."""
-        errors = [error]
+    async def _scrub_periodically(self) -> None:
+        while True:
+            await asyncio.sleep(SCRUB_PERIOD_S)
+            with contextlib.suppress(RefusalError):
+                await self._run_operation(self._scrub_history)
 
-        def fail_once(_: sqlite3.Connection) -> None:
-            if errors:
-                raise errors.pop()
+    def _scrub_history(self, witness: Witness) -> None:
+        log = witness.log
+        self._scrubbed_row_index = log.run_transaction(lambda: log.scrub_rows(self._scrubbed_row_index))
+        self._scrubbed_segment_index = witness.scrub_segment(self._scrubbed_segment_index)
 
-        self._database.close()
-        self._database = self._environment.open_database(
-            self._path, LOG_SCHEMA, is_durable=True, check=fail_once
-        )
-        self._witness = Witness(self._database)
-
-    async def _maintain_history(self) -> None:
-        bounds, scrubbed_index = self._history_bounds, 0
+    async def _compact_history(self) -> None:
+        bounds = self._history_bounds
         while await self._changed.wait_until(lambda: self._history_bounds != bounds):  # noqa: B023
             bounds = self._history_bounds
             # After a failure of the disk, the next snapshot brings another attempt.
             with contextlib.suppress(RefusalError):
                 while await self._compact_segment():
                     pass
-                for _ in range(_SCRUB_COUNT):
-                    scrubbed_index = await self._run_operation(
-                        lambda witness: witness.scrub_segment(scrubbed_index)  # noqa: B023
-                    )
-                    if not scrubbed_index:
-                        break
 
     async def _compact_segment(self) -> bool:
-        source = self._witness
-        batches = await self._run_operation(
-            lambda witness: witness.log.list_compactable_batches(self._segment_bytes)
-        )
+        def list_batches(witness: Witness) -> tuple[Witness, list[Batch]]:
+            log = witness.log
+            return witness, log.run_transaction(lambda: log.list_compactable_batches(self._segment_bytes))
+
+        source, batches = await self._run_operation(list_batches)
         if not batches:
             return False
         segment = await self._compactor.run_function(encode_segment, batches)

@@ -5,19 +5,22 @@ from typing import Annotated
 
 import msgspec
 from aiohttp import web
+from aiohttp.typedefs import Handler
 
 from peermoe.coordinator.core import events
+from peermoe.coordinator.dashboard.links import create_link
+from peermoe.coordinator.dashboard.recorder import HistoryRecorder
 from peermoe.coordinator.dashboard.routes import Dashboard
 from peermoe.coordinator.monitor import Monitor
 from peermoe.coordinator.release_api import ReleaseApi
-from peermoe.coordinator.service import CoordinatorService
+from peermoe.coordinator.service import UNCONFIRMED_EPOCH, CoordinatorService
 from peermoe.errors import RefusalError
-from peermoe.ledger.records import format_record
+from peermoe.http_api.content import create_json_response, decode_body, decode_query
+from peermoe.http_api.operations import Operation
+from peermoe.http_api.server import STATUS_BY_CODE, ApiServer
+from peermoe.http_api.tokens import Scope
+from peermoe.ledger.records import encode_record_json
 from peermoe.protocol.reports import FleetView, RoundResult, Status
-from peermoe.transport.api_content import create_json_response, decode_body, decode_query
-from peermoe.transport.api_operations import Operation
-from peermoe.transport.api_server import ApiServer
-from peermoe.transport.api_tokens import Scope
 
 _PAGE_BYTES = 256 << 10
 
@@ -31,8 +34,12 @@ class _RoundQuery(_Page):
 
 
 class _StatusQuery(msgspec.Struct):
-    # Without it, `under_replicated_count` relies on the leases, and the read sends nothing to any clinic.
+    # Without it, the read sends nothing to any clinic or witness, and its answer may be stale.
     confirm: bool = True
+    # Without it, frequent polls share one reading of `server_bytes`.
+    exact_bytes: bool = False
+    # With it, a standby has the witnesses probe the active coordinator.
+    check_leader: bool = False
 
 
 class _Revocation(msgspec.Struct):
@@ -44,7 +51,11 @@ class CoordinatorApi:
     def __init__(self, service: CoordinatorService) -> None:
         self._service = service
         self._monitor = Monitor(service)
-        self.dashboard = Dashboard(self._monitor, service.config.state_directory)
+        mirror = service.ledger.mirror
+        self.recorder = HistoryRecorder(self._monitor, service.config.state_directory)
+        mirror.history, mirror.own_link = self.recorder.history, create_link(service.config.api)
+        service.archive.on_records = self.recorder.queue_records
+        self.dashboard = Dashboard(self._monitor, self.recorder, mirror)
         self.server = ApiServer(service.config, service.endpoint, self._get_metrics)
         self.server.application.add_routes(
             [
@@ -58,17 +69,32 @@ class CoordinatorApi:
                 *self.dashboard.list_routes(),
             ]
         )
-        self.server.check_ready = service.get_core
+        self.server.check_ready = self._monitor.check_ready
+        self.server.application.middlewares.append(self._confirm_refusals)
+
+    @web.middleware
+    async def _confirm_refusals(self, request: web.Request, handler: Handler) -> web.StreamResponse:
+        """A 404 or 409 states what the ledger has now, so the records behind it must be committed."""
+        try:
+            return await handler(request)
+        except RefusalError as error:
+            if STATUS_BY_CODE.get(error.code) in (404, 409):
+                await self._service.wait_for_commit()
+            elif error.code == "standby" and request.method != "GET":
+                self._service.leader_watch.request_check()
+            raise
 
     async def _confirm_status(self) -> Status:
         subjects = await self._service.list_under_replicated()
         status = self._monitor.build_status()
         status.under_replicated_count = status.under_replicated_count or len(subjects)
+        status.is_confirmed = UNCONFIRMED_EPOCH not in subjects
         return status
 
     async def _get_metrics(self) -> dict[str, float]:
         metrics: dict[str, float] = {"server_bytes_total": self._service.meter.count_bytes(), "ready": 0}
         metrics["standby"] = self._service.ledger.find_leader() is not None
+        metrics["disk_fault"] = bool(self._service.archive.disk_fault)
         with contextlib.suppress(RefusalError):
             status = await self._confirm_status()
             fields = msgspec.structs.asdict(status)
@@ -76,6 +102,7 @@ class CoordinatorApi:
             del metrics["server_bytes"]
             metrics["round_deadline_seconds"] = metrics.pop("round_deadline_s")
             metrics |= {"ready": 1, "connected_witness_count": len(status.connected_witnesses)}
+            metrics["catching_up_witness_count"] = len(status.catching_up_witnesses)
             metrics["problems_total"] = self._service.get_core().view.problem_count
         if self._service.results:
             result = self._service.results[-1]
@@ -88,19 +115,19 @@ class CoordinatorApi:
         "The round and the ledger's position", (Scope.MONITOR,), Status, query=_StatusQuery, is_polled=True
     )
     async def _get_status(self, request: web.Request) -> web.Response:
-        is_confirmed = decode_query(request, _StatusQuery).confirm
-        return create_json_response(
-            await self._confirm_status() if is_confirmed else self._monitor.build_status()
-        )
+        query = decode_query(request, _StatusQuery)
+        if query.check_leader:
+            self._service.leader_watch.request_check()
+        status = await self._confirm_status() if query.confirm else self._monitor.build_status()
+        if query.exact_bytes:
+            status.server_bytes = self._service.meter.count_bytes()
+        return create_json_response(status)
 
     @Operation("The next page of ledger records", (Scope.MONITOR,), query=_Page, is_polled=True)
     async def _get_records(self, request: web.Request) -> web.Response:
         after = decode_query(request, _Page).after
-        self._service.get_core()
-        records = await self._service.archive.read_records(after, _PAGE_BYTES)
-        if not records:
-            await self._service.ledger.confirm_lease()
-        return create_json_response({"records": [format_record(*pair) for pair in records]})
+        records = await self._service.read_records(after, _PAGE_BYTES)
+        return create_json_response({"records": [msgspec.Raw(encode_record_json(*pair)) for pair in records]})
 
     @Operation(
         "The next page of the hash chain",
@@ -115,7 +142,7 @@ class CoordinatorApi:
         self._service.get_core()
         batches = await self._service.archive.read_batches(after + 1, 4 * _PAGE_BYTES)
         if not batches:
-            await self._service.ledger.confirm_lease()
+            await self._service.wait_for_commit()
         return web.Response(body=msgspec.msgpack.encode(batches), content_type="application/msgpack")
 
     @Operation("Timings of recent rounds", (Scope.MONITOR,), query=_RoundQuery, is_polled=True)
@@ -129,11 +156,15 @@ class CoordinatorApi:
             await service.has_new_result.wait_until(list_results, query.wait_s)
         return create_json_response({"rounds": list_results()})
 
-    @Operation("Clinics, lineages and repairs", (Scope.MONITOR,), FleetView, is_polled=True)
-    async def _get_fleet(self, _: web.Request) -> web.Response:
-        subjects = await self._service.list_under_replicated()
+    @Operation(
+        "Clinics, lineages and repairs", (Scope.MONITOR,), FleetView, query=_StatusQuery, is_polled=True
+    )
+    async def _get_fleet(self, request: web.Request) -> web.Response:
+        is_confirmed = decode_query(request, _StatusQuery).confirm
+        subjects = await self._service.list_under_replicated() if is_confirmed else []
         fleet = await self._monitor.build_fleet()
         fleet.under_replicated = fleet.under_replicated or subjects
+        self.dashboard.add_alarms(self._monitor.build_status(), fleet)
         return create_json_response(fleet)
 
     @Operation("Revoke a clinic or a witness", body=_Revocation)

@@ -1,28 +1,35 @@
-"""The coordinator's copy of the committed ledger. It serves reads, and may be lost at any time."""
+"""The coordinator's copy of the committed ledger. It serves reads, and may be lost or damaged at any time."""
 
 import asyncio
+import contextlib
 import functools
 import logging
 import sqlite3
+from collections import deque
 from collections.abc import Callable, Sequence
 from itertools import chain
 from pathlib import Path
-from typing import TypeGuard
+from typing import TypeGuard, TypeVar
 
 from peermoe.coordinator import save_index
 from peermoe.environment import HOST_ENVIRONMENT, Environment
 from peermoe.errors import InputError, RefusalError
-from peermoe.ledger.batch import Batch, is_chained, replay_batches
-from peermoe.ledger.log import LOG_SCHEMA, BatchLog, check_log_tail
+from peermoe.ledger.batch import Batch, replay_batches
+from peermoe.ledger.log import LOG_SCHEMA, SCRUB_PERIOD_S, BatchLog, check_log_tail
 from peermoe.ledger.records import ContributionSaved, Record
+from peermoe.ledger.recovery import PAGE_BYTES
 from peermoe.runtime.tasks import TaskOwner
+from peermoe.storage.database import DATABASE_ERRORS, is_corruption, rename_corrupt_database
 
 logger = logging.getLogger(__name__)
+
+T = TypeVar("T")
 
 _SCHEMA = (
     f"{LOG_SCHEMA[0]}; {save_index.VERSION_1_SCHEMA}; CREATE TABLE network (genesis_hash BLOB)",
     f"{LOG_SCHEMA[1]}; DROP TABLE network",
     f"{LOG_SCHEMA[2]}; {save_index.SAVES_SCHEMA}",
+    f"{LOG_SCHEMA[3]}; {save_index.VERSION_4_MIGRATION}",
 )
 WRITE_PERIOD_S = 0.5
 _CACHED_BATCH_COUNT = 32
@@ -35,149 +42,282 @@ class Archive:
     def __init__(
         self, directory: Path, genesis: Batch, tasks: TaskOwner, environment: Environment = HOST_ENVIRONMENT
     ) -> None:
-        self._path = path = directory / "ledger.sqlite"
-        self._database = environment.open_database(path, _SCHEMA, is_durable=False, check=check_log_tail)
-        # The event loop's own connection, for lookups that must answer within a state machine step.
-        self._lookup_database = environment.open_database(path, _SCHEMA, is_durable=False)
+        self._path = directory / "ledger.sqlite"
+        self._environment = environment
         self._genesis = genesis
-        self._log = BatchLog(self._database)
+        self._open_database()
+        snapshot_index = self._log.get_position().snapshot_index
+        # The history before this batch is still to be copied from the witnesses.
+        self.first_index = self._log.get_first_index()
+        # The batches from the last snapshot on, with which a corrupt database is started again.
+        self._tail = (
+            self._log.read_batches(snapshot_index, _UNLIMITED_BYTES)
+            if snapshot_index >= self.first_index
+            else []
+        )
         # The records are compared, because their encoding differs between releases and compressor builds.
-        if replay_batches(self._read_tail()[:1]).genesis != replay_batches([genesis]).genesis:
-            raise InputError(f"{path} belongs to another network than the configured genesis file")
+        if self._tail and replay_batches(self._tail[:1]).genesis != replay_batches([genesis]).genesis:
+            raise InputError(f"{self._path} belongs to another network than the configured genesis file")
         self._worker = environment.create_worker("archive")
         # Called with each batch as soon as this node knows that it is committed.
         self.on_batch: Callable[[Batch], None] = lambda _: None
+        self.on_records: Callable[[NumberedRecords], None] = lambda _: None
+        # Why the last write failed; empty once one succeeds.
+        self.disk_fault = ""
         self._unwritten: list[tuple[Batch, NumberedRecords, bool]] = []
+        # By batch index and lookup key. After an outage, the whole fleet repeats its declarations at once.
+        self._unwritten_saves: dict[int, dict[str, tuple[int, ContributionSaved]]] = {}
+        # The entries of the last write, until the next attempt.
+        self._last_written: list[tuple[Batch, NumberedRecords, bool]] = []
+        # Set from the detection of damage until the database is replaced.
+        self._corruption: Exception | None = None
+        # A lookup on the event loop cannot write, so the worker repeats it to repair the damage.
+        self._failed_lookup_key: str | None = None
         # Retries come in bursts, and mostly concern the same few batches.
-        self._decode_batch = functools.lru_cache(_CACHED_BATCH_COUNT)(self._decode_stored_batch)
+        self._recent_records: deque[dict[int, Record]] = deque(maxlen=_CACHED_BATCH_COUNT)
         self._write_lock = asyncio.Lock()
-        self._written_sequence = 0
-        # The history before this batch is still to be copied from the witnesses.
-        self.first_index = self._log.get_first_index()
         tasks.start_service(self._write_periodically())
+        tasks.start_service(self._scrub_periodically())
 
     async def read_tail(self) -> list[Batch]:
-        """Return the stored batches from the last snapshot on, or just the genesis batch."""
-        await self._write_batches()
-        return await self._worker.run_function(self._read_tail)
+        """Return the batches from the last snapshot on, or just the genesis batch."""
+        with contextlib.suppress(RefusalError):
+            await self._write_batches()
+        return list(self._tail) or [self._genesis]
 
     async def read_first_index(self) -> int:
-        if self._has_unwritten_snapshot():
+        if self._has_unrecorded_gap():
             await self._write_batches()
         return self.first_index
 
+    @property
+    def is_empty(self) -> bool:
+        return not (self._tail or self._unwritten)
+
+    @property
+    def has_history(self) -> bool:
+        return not self._has_unrecorded_gap() and self.first_index == 1
+
     def add_batch(self, batch: Batch, records: NumberedRecords, *, starts_at_snapshot: bool = False) -> None:
         self.on_batch(batch)
+        self.on_records(records)
         self._unwritten.append((batch, records, starts_at_snapshot))
+        if starts_at_snapshot:
+            self._tail.clear()
+        self._tail.append(batch)
+        del self._tail[: max(batch.snapshot_index - self._tail[0].index, 0)]
 
     async def prepend_history(self, batches: Sequence[Batch]) -> None:
         """After a failed write `first_index` is unchanged, so the caller fetches the batches again."""
         try:
-            await self._worker.run_function(self._prepend_history, batches)
-        except sqlite3.OperationalError as error:
-            logger.error("cannot write the ledger's local copy: %s", error)
+            await self._run_transaction(
+                lambda: _index_batches(self._database, self._log.prepend_history(batches))
+            )
+        except RefusalError as error:
+            logger.error("%s", error)
 
     async def read_batches(self, index: int, max_bytes: int, *, is_backward: bool = False) -> list[Batch]:
+        if self._tail and index > self._tail[-1].index and not is_backward:
+            return []
         await self._write_batches()
-        if index < self.first_index:
-            raise _create_incomplete_error()
-        batches = await self._worker.run_function(
-            self._log.read_batches, index, max_bytes, is_backward=is_backward
-        )
-        return [batch for batch in batches if batch.index >= self.first_index]
+        return await self._run_transaction(lambda: self._read_batches(index, max_bytes, is_backward))
 
     async def read_records(self, after_sequence: int, max_bytes: int) -> list[tuple[int, Record]]:
+        if self._tail and after_sequence >= self._tail[-1].last_sequence:
+            return []
+        if records := self._list_recent_records(after_sequence, max_bytes):
+            return records
         await self._write_batches()
-        return await self._worker.run_function(self._read_records, after_sequence, max_bytes)
+        return await self._run_transaction(lambda: self._read_records(after_sequence, max_bytes))
 
-    def lookup_identity(
-        self, contribution_id: str, max_sequence: int
-    ) -> tuple[int, ContributionSaved] | None:
+    def lookup_identity(self, key: str, max_sequence: int) -> tuple[int, ContributionSaved] | None:
         # Read before the query, so that a concurrent write cannot make an absence look certain.
-        has_history = not self._has_unwritten_snapshot() and self.first_index == 1
-        last_sequence = self._unwritten[-1][0].last_sequence if self._unwritten else self._written_sequence
-        log, expert = BatchLog(self._lookup_database), int(contribution_id.rsplit(":", 2)[1])
-
-        def is_match(record: Record | None) -> TypeGuard[ContributionSaved]:
-            return (
-                isinstance(record, ContributionSaved)
-                and record.expert == expert
-                and contribution_id in record.list_lookup_keys()
-            )
-
-        for sequence, record in chain.from_iterable(records for _, records, _ in self._unwritten):
-            if is_match(record):
-                return sequence, record
-        for sequence in save_index.list_candidate_sequences(self._lookup_database, contribution_id):
-            if is_match(stored := self._decode_batch(log.find_batch_after(sequence - 1) or 1).get(sequence)):
-                return sequence, stored
-        if not has_history or last_sequence < max_sequence:
+        has_history = self.has_history
+        for batch, records, _ in self._unwritten:
+            if batch.index not in self._unwritten_saves:
+                self._unwritten_saves[batch.index] = _map_saves(records)
+            if saved := self._unwritten_saves[batch.index].get(key):
+                return saved
+        try:
+            if not self._corruption and (
+                saved := _find_save(self._lookup_database, key, self._recent_records)
+            ):
+                return saved
+        except DATABASE_ERRORS as error:
+            self._failed_lookup_key = key
+            raise _create_incomplete_error() from error
+        if (
+            self._corruption
+            or not has_history
+            or not self._tail
+            or self._tail[-1].last_sequence < max_sequence
+        ):
             raise _create_incomplete_error()
         return None
 
-    def _has_unwritten_snapshot(self) -> bool:
-        """Until it is written, `first_index` does not show the gap behind it."""
-        return any(starts_at_snapshot for _, _, starts_at_snapshot in self._unwritten)
+    def _list_recent_records(self, after_sequence: int, max_bytes: int) -> list[tuple[int, Record]]:
+        """A reader that follows the ledger's end then causes no write, read or decoding."""
+        page: list[tuple[int, Record]] = []
+        for batch, records, _ in chain(self._last_written, self._unwritten):
+            if records and batch.last_sequence > after_sequence:
+                offset = after_sequence + len(page) + 1 - records[0][0]
+                if offset < 0 or max_bytes <= 0:
+                    break
+                page += records[offset:]
+                max_bytes -= len(batch.payload)
+        return page
 
-    def _decode_stored_batch(self, index: int) -> dict[int, Record]:
-        (batch,) = BatchLog(self._lookup_database).read_batches(index, 0)
-        return dict(batch.decode_records())
+    def _has_unrecorded_gap(self) -> bool:
+        """`first_index` shows the gap behind a snapshot only once that is written."""
+        return bool(self._corruption) or any(is_first for _, _, is_first in self._unwritten)
 
-    def _read_tail(self) -> list[Batch]:
-        position = self._log.get_position()
-        tail = self._log.read_batches(position.snapshot_index, _UNLIMITED_BYTES)
-        is_valid = tail and tail[0].index == position.snapshot_index and is_chained(tail)
-        return tail if is_valid and tail[-1].compute_hash() == position.last_hash else [self._genesis]
+    def _open_database(self) -> None:
+        open_database = functools.partial(
+            self._environment.open_database, self._path, _SCHEMA, is_durable=False
+        )
+        self._database = open_database(check=_check_content)
+        # The event loop's own connection, for lookups that must answer within a state machine step.
+        self._lookup_database = open_database()
+        self._log = BatchLog(self._database)
+
+    def _replace_database(self, error: Exception) -> None:
+        self._lookup_database.close()
+        self._database.close()
+        try:
+            rename_corrupt_database(self._path, error)
+            self._open_database()
+        except (InputError, OSError) as failure:
+            raise _create_write_error(failure) from failure
+
+    async def _run_transaction(self, operation: Callable[[], T]) -> T:
+        def run_operation() -> T:
+            if self._corruption:
+                raise _create_incomplete_error()
+            try:
+                try:
+                    return self._log.run_transaction(operation)
+                finally:
+                    self.first_index = self._log.get_first_index()
+            except DATABASE_ERRORS as error:
+                if not is_corruption(error, self._path):
+                    raise _create_write_error(error) from error
+                self._corruption = error
+                raise _create_incomplete_error() from error
+
+        return await self._worker.run_function(run_operation)
+
+    def _read_batches(self, index: int, max_bytes: int, is_backward: bool) -> list[Batch]:
+        batches = self._log.read_batches(index, max_bytes, is_backward=is_backward)
+        if index < (first_index := self._log.get_first_index()) or not batches:
+            raise _create_incomplete_error()
+        return [batch for batch in batches if batch.index >= first_index]
 
     def _read_records(self, after_sequence: int, max_bytes: int) -> list[tuple[int, Record]]:
-        index = self._log.find_batch_after(after_sequence)
-        if index is None:
-            return []
-        # The first stored batch may be a snapshot, or follow a gap.
-        batches = self._log.read_batches(index, max_bytes) if index >= self.first_index else []
-        records = [pair for batch in batches for pair in batch.decode_records() if pair[0] > after_sequence]
-        if not records or records[0][0] != after_sequence + 1:
+        if not (first := self._log.find_batch_after(after_sequence)):
             raise _create_incomplete_error()
-        return records
+        batches = self._log.read_batches(first.index, max_bytes)
+        return [pair for batch in batches for pair in batch.decode_records() if pair[0] > after_sequence]
 
     async def _write_periodically(self) -> None:
         while True:
             await asyncio.sleep(WRITE_PERIOD_S)
             try:
                 await self._write_batches()
+                self.disk_fault = ""
             except RefusalError as error:
+                self.disk_fault = str(error) if error.code == "disk_full" else self.disk_fault
                 logger.error("%s", error)
-            except sqlite3.DatabaseError as error:
-                # Only the tail is checked at start, so a restart alone would fail in the same way.
-                raise InputError(
-                    f"{self._path} is corrupt ({error}); delete it and restart, which rebuilds it from the "
-                    "witnesses"
-                ) from error
+
+    async def _scrub_periodically(self) -> None:
+        index = 0
+        while True:
+            await asyncio.sleep(SCRUB_PERIOD_S)
+            with contextlib.suppress(RefusalError):
+                index = await self._run_transaction(lambda: self._log.scrub_rows(index))  # noqa: B023
 
     async def _write_batches(self) -> None:
         async with self._write_lock:
+            await self._repair_database()
             if entries := list(self._unwritten):
-                try:
-                    await self._worker.run_function(self._store_batches, entries)
-                except sqlite3.OperationalError as error:
-                    raise RefusalError(
-                        "disk_full", f"cannot write the ledger's local copy: {error}"
-                    ) from error
+                await self._run_transaction(lambda: self._store_batches(entries))
                 del self._unwritten[: len(entries)]
+                self._unwritten_saves.clear()
+            self._last_written = entries
+
+    async def _repair_database(self) -> None:
+        """Turn detected damage into missing history."""
+        if key := self._failed_lookup_key:
+            self._failed_lookup_key = None
+            with contextlib.suppress(RefusalError):
+                await self._run_transaction(lambda: self._repeat_lookup(key))
+        if self._corruption:
+            await self._worker.run_function(self._replace_database, self._corruption)
+            self._unwritten = [
+                (batch, batch.decode_records(), batch is self._tail[0]) for batch in self._tail
+            ]
+            self._corruption = None
+
+    def _repeat_lookup(self, key: str) -> None:
+        # This connection's page cache would hide damage to the file.
+        self._database.execute("PRAGMA shrink_memory")
+        _find_save(self._database, key, deque())
 
     def _store_batches(self, entries: list[tuple[Batch, NumberedRecords, bool]]) -> None:
-        with self._database:
-            for batch, _, starts_at_snapshot in entries:
-                self._log.extend_chain([batch], starts_at_snapshot=starts_at_snapshot)
-            save_index.index_saves(self._database, chain.from_iterable(records for _, records, _ in entries))
-        self.first_index = self._log.get_first_index()
-        self._written_sequence = entries[-1][0].last_sequence
+        for batch, _, starts_at_snapshot in entries:
+            if not self._log.extend_chain([batch], starts_at_snapshot=starts_at_snapshot):
+                raise sqlite3.DatabaseError(f"committed batch {batch.index} does not extend the stored chain")
+        save_index.index_saves(self._database, chain.from_iterable(records for _, records, _ in entries))
 
-    def _prepend_history(self, batches: Sequence[Batch]) -> None:
-        with self._database:
-            accepted = self._log.prepend_history(batches)
-            save_index.index_saves(self._database, chain.from_iterable(map(Batch.decode_records, accepted)))
-        self.first_index = self._log.get_first_index()
+
+def _index_batches(database: sqlite3.Connection, batches: Sequence[Batch]) -> None:
+    save_index.index_saves(database, chain.from_iterable(map(Batch.decode_records, batches)))
+
+
+def _check_content(database: sqlite3.Connection) -> None:
+    """Verify the tail, and complete the migration to format 4."""
+    check_log_tail(database)
+    log = BatchLog(database)
+
+    def index_history() -> None:
+        index = 1
+        while batches := log.read_batches(index, PAGE_BYTES):
+            _index_batches(database, batches)
+            index = batches[-1].index + 1
+        database.execute("DROP TABLE unindexed_history")
+
+    if database.execute("PRAGMA table_info(unindexed_history)").fetchall():
+        log.run_transaction(index_history)
+
+
+def _map_saves(records: NumberedRecords) -> dict[str, tuple[int, ContributionSaved]]:
+    return {
+        key: (sequence, record)
+        for sequence, record in records
+        if isinstance(record, ContributionSaved)
+        for key in record.list_lookup_keys()
+    }
+
+
+def _is_save_of(record: Record, key: str) -> TypeGuard[ContributionSaved]:
+    return isinstance(record, ContributionSaved) and key in record.list_lookup_keys()
+
+
+def _find_save(
+    database: sqlite3.Connection, key: str, recent_records: deque[dict[int, Record]]
+) -> tuple[int, ContributionSaved] | None:
+    for sequence in save_index.list_candidate_sequences(database, key):
+        records = next((records for records in recent_records if sequence in records), None)
+        if records is None:
+            if not (batch := BatchLog(database).find_batch_after(sequence - 1)):
+                raise _create_incomplete_error()
+            recent_records.append(records := dict(batch.decode_records()))
+        if _is_save_of(record := records[sequence], key):
+            return sequence, record
+    return None
+
+
+def _create_write_error(error: Exception) -> RefusalError:
+    return RefusalError("disk_full", f"cannot write the ledger's local copy: {error}")
 
 
 def _create_incomplete_error() -> RefusalError:

@@ -1,30 +1,38 @@
-"""The connection handler for the clinic role: it announces epochs, grants credit and passes sessions on."""
+"""The connection handler for the clinic role: it announces epochs, grants tokens and passes sessions on."""
 
 from collections.abc import Callable, Coroutine
 from typing import Any
 
 import msgspec
-import zstandard
 
 from peermoe.coordinator.sessions import Sessions
+from peermoe.coordinator.traffic_control import TrafficControl
 from peermoe.errors import RefusalError
 from peermoe.protocol import link
+from peermoe.protocol.byte_limits import ByteLimits
 from peermoe.transport.connection import Connection, Response
 
 _LINK_DECODER = msgspec.msgpack.Decoder(link.ClinicLinkMessage)
+# Of `request_bytes`. A backlog gets larger grants, so that its messages share frames and commits.
+_MIN_GRANT_RATIO, _MAX_GRANT_RATIO = 8, 32
 
 
 class ClinicLinks:
     max_frame_bytes = 8 << 20
 
-    def __init__(self, describe_wait: Callable[[], str]) -> None:
+    def __init__(self, describe_wait: Callable[[], str], traffic: TrafficControl) -> None:
+        self._traffic = traffic
         self._describe_wait = describe_wait
         self._connections: dict[Connection, None] = {}
         self._sessions: Sessions | None = None
         self._epoch = 0
-        self._denied: dict[Connection, None] = {}
-        # connection -> its unmetered bytes, and whether it has been told that they do not fit
-        self._unsettled: dict[Connection, tuple[int, bool]] = {}
+        # connection -> `waiting_bytes` of its request
+        self._denied: dict[Connection, int] = {}
+
+    @property
+    def has_backlog(self) -> bool:
+        """Whether declarations wait for tokens at some clinic."""
+        return any(self._denied.values())
 
     def start_epoch(self, epoch: int, sessions: Sessions) -> None:
         self._epoch, self._sessions = epoch, sessions
@@ -43,58 +51,56 @@ class ClinicLinks:
         match _LINK_DECODER.decode(body) if link.is_link_message(body) else None:
             case None:
                 self._get_sessions().handle_notification(connection, body)
-            case link.Compressed(frame):
-                self._get_sessions().handle_notification(connection, self._decompress_frame(frame))
+            case link.OpenSession(frame, unmetered_bytes):
+                self._get_sessions().handle_notification(
+                    connection, link.decompress_frame(frame, self.max_frame_bytes)
+                )
+                self._traffic.add_reconnect_bytes(connection.identity.name, len(frame), unmetered_bytes)
+            case link.CompressedFrame(frame):
+                self._get_sessions().handle_notification(
+                    connection, link.decompress_frame(frame, self.max_frame_bytes)
+                )
             case link.Connected() if connection not in self._connections:
                 self._connections[connection] = None
                 connection.closed.add_done_callback(lambda _: self._forget_connection(connection))
                 if self._sessions:
                     connection.send_notification(link.Active(self._epoch))
-            case link.RequestCredit() if connection in self._connections:
-                if not self._grant_credit(connection):
-                    self._denied[connection] = None
-                    connection.send_notification(link.Credit(0))
-            case link.RequestSettlement(unmetered_bytes) if connection in self._connections:
-                self._unsettled[connection] = (unmetered_bytes, False)
+            case link.RequestTokens(waiting_bytes) if connection in self._connections:
+                if not self._grant_tokens(connection, waiting_bytes):
+                    self._denied[connection] = waiting_bytes
+                    connection.send_notification(link.Tokens(0))
+            case link.ResetReconnectLimit(names, period_s, scale) if not self._sessions:
+                self._traffic.admission.limiter.reset_keys(names, period_s, scale)
 
-    def retry_denied_credit(self) -> None:
-        self._denied = {connection: None for connection in self._denied if not self._grant_credit(connection)}
+    def retry_denied_tokens(self) -> None:
+        self._denied = dict(request for request in self._denied.items() if not self._grant_tokens(*request))
 
-    def take_settlements(self) -> list[tuple[Connection, link.Settlement]]:
-        """Return the answers to send once the allowance's current use is in the ledger."""
-        allowance = self._get_sessions().allowance
-        budget, answers = allowance.get_budget(), []
-        for connection, (unmetered_bytes, is_notified) in list(self._unsettled.items()):
-            if is_settled := allowance.settle_reconnection(unmetered_bytes):
-                del self._unsettled[connection]
-            else:
-                self._unsettled[connection] = (0, True)
-            if is_settled or not is_notified:
-                answers.append((connection, link.Settlement(is_settled, budget.period_s)))
-        return answers
+    def reset_reconnect_limits(self, names: list[str], limits: ByteLimits) -> None:
+        """Reset them here, and at the clinics that have a session."""
+        terms = limits.period_s, limits.backoff_scale
+        self._traffic.admission.limiter.reset_keys(names, *terms)
+        for name in names:
+            if connection := self._get_sessions().connections.get(name):
+                connection.send_notification(link.ResetReconnectLimit([name], *terms, limits.clinic_count))
 
     def _get_sessions(self) -> Sessions:
         if self._sessions is None:
             raise RefusalError("catching_up", self._describe_wait())
         return self._sessions
 
-    def _grant_credit(self, connection: Connection) -> bool:
-        sessions = self._get_sessions()
-        byte_count = sessions.allowance.grant_credit(
-            connection.identity.name, sessions.shared.count_expected_bytes()
-        )
-        if byte_count:
-            connection.send_notification(link.Credit(byte_count))
-        return byte_count > 0
-
-    def _decompress_frame(self, frame: bytes) -> bytes:
-        try:
-            # The reader stops at the limit, and a truncated frame fails to decode.
-            return zstandard.ZstdDecompressor().stream_reader(frame).read(self.max_frame_bytes)
-        except zstandard.ZstdError as error:
-            raise msgspec.DecodeError(str(error)) from error
+    def _grant_tokens(self, connection: Connection, waiting_bytes: int) -> bool:
+        sessions, name = self._get_sessions(), connection.identity.name
+        byte_count = sessions.bucket.get_limits().request_bytes
+        available_bytes = sessions.bucket.count_source_bytes(name, sessions.shared.count_expected_bytes())
+        # After the first tokens, a backlog waits for a grant that is worth its frames and its commit.
+        min_bytes = min(waiting_bytes, _MIN_GRANT_RATIO * byte_count, sessions.bucket.get_spent_bytes(name))
+        if max(byte_count, min_bytes) > available_bytes:
+            return False
+        byte_count = max(byte_count, min(waiting_bytes, available_bytes, _MAX_GRANT_RATIO * byte_count))
+        sessions.bucket.grant_tokens(byte_count, name, has_backlog=waiting_bytes > 0)
+        connection.send_notification(link.Tokens(byte_count))
+        return True
 
     def _forget_connection(self, connection: Connection) -> None:
         del self._connections[connection]
         self._denied.pop(connection, None)
-        self._unsettled.pop(connection, None)

@@ -6,7 +6,7 @@ import logging
 import socket
 import ssl
 import time
-from collections.abc import Collection
+from collections.abc import Collection, Mapping
 from typing import Final
 
 from aiohttp import web
@@ -21,13 +21,13 @@ from peermoe.durations import HTTP_TIMEOUT_S, MAX_SLEEP_S, OPERATION_TIMEOUT_S
 from peermoe.enrolment import authority, messages
 from peermoe.enrolment.registrar import Registrar
 from peermoe.errors import InputError, RefusalError
+from peermoe.http_api.content import create_json_response, decode_body
+from peermoe.http_api.server import create_runner
 from peermoe.ledger.records import Record
 from peermoe.ledger.state import LedgerState
 from peermoe.runtime.tasks import TaskOwner
 from peermoe.runtime.timeouts import limit_running_time
 from peermoe.transport import tls
-from peermoe.transport.api_content import create_json_response, decode_body
-from peermoe.transport.api_server import create_runner
 from peermoe.transport.connection import PROTOCOL_VERSION
 from peermoe.transport.dial import connect_socket, create_listener
 from peermoe.transport.liveness import TICK_S
@@ -67,6 +67,9 @@ class _ServiceLedger:
         except RefusalError:
             return None
 
+    def get_invitation_cutoffs(self) -> Mapping[str, int]:
+        return self._service.ledger.get_invitation_cutoffs()
+
     def list_connected_witnesses(self) -> Collection[str]:
         return self._service.ledger.connections
 
@@ -83,6 +86,7 @@ class EnrolmentListener:
         self._config = config.enrolment
         self._credentials = config.credentials
         self._genesis = service.genesis
+        self._round_interval_s = config.rounds.interval_s
         self._ledger = service.ledger
         self._meter = service.meter
         self._reload_credentials = service.endpoint.reload_credentials
@@ -108,7 +112,7 @@ class EnrolmentListener:
         listener.setblocking(False)
         tasks.start_service(self._accept_connections(listener, runner, tasks))
         tasks.start_service(self._keep_own_certificate_renewed())
-        tasks.start_service(self._registrar.settle_claims())
+        tasks.start_service(self._registrar.resolve_claims())
         tasks.start_service(self._registrar.synchronise_cutoffs())
 
     @web.middleware
@@ -127,7 +131,14 @@ class EnrolmentListener:
     def _renew_own_certificate(self) -> float:
         """Return the Unix time of the next renewal."""
         certificate = authority.load_certificate(self._credentials.certificate_file)
-        if time.time() >= authority.compute_renewal_time(certificate):
+        now = time.time()
+        # Release 0.1.0 left such a certificate after a start with the clock ahead.
+        is_postdated = (
+            self._authority.certificate.not_valid_before_utc.timestamp()
+            <= now
+            < certificate.not_valid_before_utc.timestamp()
+        )
+        if is_postdated or now >= authority.compute_renewal_time(certificate):
             key = authority.load_key(self._credentials.key_file).public_key()
             lifetime_days = self._config.certificate_lifetime_days
             certificate = self._authority.issue_certificate(
@@ -211,6 +222,7 @@ class EnrolmentListener:
             genesis=self._genesis,
             coordinator_addresses=self._config.coordinator_addresses,
             enrolment_addresses=self._config.enrolment_addresses,
+            round_interval_s=self._round_interval_s,
             time=time.time(),
             observed_host=_get_remote_host(request),
         )

@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 from collections.abc import Mapping
 
-from peermoe.coordinator.allowance import Allowance
+from peermoe.coordinator.byte_bucket import ByteBucket
 from peermoe.coordinator.core.views import CoreView
 from peermoe.errors import RefusalError
 from peermoe.protocol.control import ConfirmSession
@@ -13,21 +13,22 @@ from peermoe.transport.liveness import FailureDetector
 
 # One request and its response, with TLS and TCP/IP headers.
 _CONFIRMATION_BYTES = 360
-# Confirmations use at most this share of the budget's spare bytes, so that polling the status leaves enough
+# Confirmations use at most this share of the spare bytes, so that polling the status leaves enough
 # for shared updates.
 _MAX_SPARE_SHARE = 0.1
+_SOURCE = "holder confirmations"
 
 
 class HolderConfirmation:
     def __init__(
         self,
         view: CoreView,
-        allowance: Allowance,
+        bucket: ByteBucket,
         sessions: Mapping[str, Connection],
         detector: FailureDetector,
     ) -> None:
         self._view = view
-        self._allowance = allowance
+        self._bucket = bucket
         self._sessions = sessions
         self._detector = detector
         # When the token bucket of confirmation bytes will be full again.
@@ -59,11 +60,12 @@ class HolderConfirmation:
 
     async def _reserve_bytes(self, byte_count: int, max_wait_s: float) -> bool:
         now, period_s = asyncio.get_running_loop().time(), self._view.period_s
-        quota_bytes = _MAX_SPARE_SHARE * max(self._view.get_budget().spare_bytes, 1)
+        quota_bytes = _MAX_SPARE_SHARE * max(self._bucket.get_limits().spare_bytes, 1)
         refilled_at = max(self._refilled_at, now) + period_s * byte_count / quota_bytes
         wait_s = refilled_at - now - period_s
-        if byte_count and (wait_s > max_wait_s or byte_count > self._allowance.count_optional_bytes()):
+        if byte_count and (wait_s > max_wait_s or byte_count > self._bucket.count_source_bytes(_SOURCE)):
             return False
         self._refilled_at = refilled_at
+        self._bucket.spend_bytes(byte_count, _SOURCE)
         await asyncio.sleep(wait_s)
         return True

@@ -6,25 +6,40 @@ import logging
 import random
 import secrets
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from functools import partial
-from typing import Any
 
 import msgspec
 
 from peermoe.coordinator.archive import Archive, NumberedRecords
+from peermoe.coordinator.dashboard.mirror import HistoryMirror
 from peermoe.coordinator.replica import Replica
 from peermoe.durations import STALL_S
 from peermoe.errors import FencedError, RefusalError
-from peermoe.ledger.batch import BATCH_OVERHEAD_BYTES, Batch, compress_content, encode_payload
+from peermoe.ledger.batch import (
+    BATCH_OVERHEAD_BYTES,
+    Batch,
+    compress_content,
+    count_batch_bytes,
+    encode_payload,
+)
 from peermoe.ledger.lease import LeaseView, LeaseVotes
 from peermoe.ledger.records import EpochStarted, NetworkCreated, Record, RoundOpened
 from peermoe.ledger.recovery import Recovery, count_majority
 from peermoe.ledger.replication import Replication
 from peermoe.ledger.state import LedgerState
-from peermoe.ledger.witness import ReadBatches, ReleaseLease, RenewLease, WitnessReply
-from peermoe.runtime.tasks import Signal, TaskOwner
-from peermoe.transport.connection import Connection
+from peermoe.ledger.witness import (
+    Append,
+    ProbeHolder,
+    ReadBatches,
+    ReleaseLease,
+    RenewLease,
+    WitnessReply,
+    WitnessRequest,
+)
+from peermoe.protocol.byte_limits import SNAPSHOT_RATIO, count_ledger_bytes, estimate_snapshot_bytes
+from peermoe.runtime.tasks import Signal, TaskOwner, discard_futures
+from peermoe.transport.connection import PROTOCOL_VERSION, Connection
 from peermoe.transport.endpoint import Endpoint
 
 logger = logging.getLogger(__name__)
@@ -33,11 +48,12 @@ logger = logging.getLogger(__name__)
 # majority from witnesses that lost their promises at different times.
 ACKNOWLEDGEMENT_LIFETIME_S = 10.0
 
-# A snapshot is taken once the batches since the last one are this many times its size.
-_SNAPSHOT_RATIO = 4
 MIN_TAIL_BYTES = 64 << 10
 # A candidate waits this long for each connected coordinator that precedes it in the witnesses' configuration.
 _CANDIDATE_DELAY_S = 1.0
+# A failing witness is retried after this share of the time for which it has failed.
+_RETRY_SHARE, _MAX_RETRY_DELAY_S = 0.1, 300.0
+_MAX_LISTED_COUNT = 10
 
 
 class LedgerDriver:
@@ -54,8 +70,13 @@ class LedgerDriver:
         get_time: Callable[[], float] = time.monotonic,
         min_tail_bytes: int = MIN_TAIL_BYTES,
     ) -> None:
-        # Stored with each batch. After `start_epoch` it is the value that the previous epoch stored last.
+        # Stored with each batch. After `start_epoch` it is the previous epoch's value plus `recovery_bytes`.
         self.used_allowance_bytes = 0
+        # What this epoch's recovery read.
+        self.recovery_bytes = 0
+        # Returns the part of a request that the token bucket admits now.
+        self.limit_append: Callable[[str, Append], Append | None] = lambda _, request: request
+        self.mirror = HistoryMirror()
         self._get_time = get_time
         self._min_tail_bytes = min_tail_bytes
         # Batches of the log that are not yet known to be committed, with the arguments for the archive.
@@ -63,6 +84,7 @@ class LedgerDriver:
         self._votes = LeaseVotes(len(genesis.witnesses))
         self._terms: RenewLease | None = None
         self.has_followed = False
+        self._replica: Replica | None = None
         self.connections: dict[str, Connection] = {}
         self._witnesses = list(genesis.witnesses)
         self._archive = archive
@@ -71,14 +93,15 @@ class LedgerDriver:
         self._machine: Recovery | Replication | None = None
         self.changed = Signal()
         self._sent_times: dict[str, float] = {}
-        self.first_indices: dict[str, int] = {}
+        # The start of the call that each witness has yet to answer.
+        self._call_times: dict[Connection, float] = {}
         self._tail_bytes = self._snapshot_bytes = 0
         self._recovery_keys: set[str] = set()
         self._non_voters: set[str] = set()
 
     @property
     def is_superseded_by_minority(self) -> bool:
-        """A failed rival left some witness with a higher promise, so only a new epoch can use it again."""
+        """A failed candidate left a witness with a higher promise, so only a new epoch can use it again."""
         return isinstance(self._machine, Replication) and self._machine.superseded_count > 0
 
     @property
@@ -89,11 +112,42 @@ class LedgerDriver:
         """Return the active coordinator's address if this one is its standby."""
         return None if self._machine else self._votes.find_leader()
 
+    def get_followed_round(self) -> RoundOpened | None:
+        """Return the last round that a standby knows of."""
+        return self._replica.state.round if self._replica and self.find_leader() else None
+
+    def get_invitation_cutoffs(self) -> Mapping[str, int]:
+        """Return those in this coordinator's copy of the ledger, which is stale unless it has an epoch."""
+        if self._replica is None:
+            raise RefusalError("catching_up", "this coordinator is still reading its copy of the ledger")
+        return self._replica.state.invitation_cutoffs_ms
+
+    def probe_leader(self) -> None:
+        for connection in self.connections.values() if self.find_leader() else ():
+            self._send_lease_request(connection, ProbeHolder())
+
+    def list_stalled_witnesses(self) -> set[str]:
+        oldest = self._get_time() - STALL_S
+        return {link.identity.name for link, sent_at in self._call_times.items() if sent_at < oldest}
+
+    def describe_version_mismatch(self) -> str:
+        if not (versions := sorted(self._endpoint.map_version_mismatches().items())):
+            return ""
+        nodes = [f"{name} has {version}" for name, version in versions[:_MAX_LISTED_COUNT]]
+        if unlisted := versions[_MAX_LISTED_COUNT:]:
+            nodes.append(f"{len(unlisted)} more differ")
+        remedy = f"expected {PROTOCOL_VERSION}; upgrade the older nodes"
+        return f"protocol_version mismatch: {', '.join(nodes)}, {remedy}"
+
     def describe_wait(self) -> str:
+        causes = self._describe_election(), self.describe_version_mismatch(), self._archive.disk_fault
+        return "; ".join(filter(None, causes))
+
+    def _describe_election(self) -> str:
         if address := self.find_leader():
             return f"this coordinator is a standby; the active one is at {address}"
         needed = count_majority(len(self._witnesses)) + (not isinstance(self._machine, Replication))
-        connected = ", ".join(sorted(self.connections)) or "none"
+        connected = ", ".join(sorted(self.connections.keys() - self.list_stalled_witnesses())) or "none"
         wait = f"waiting for {needed} of {len(self._witnesses)} witnesses to answer (connected: {connected})"
         if empty := ", ".join(sorted(self._non_voters & self.connections.keys())):
             return f"{wait}; those with an empty disk ({empty}) count only if every witness answers"
@@ -123,12 +177,12 @@ class LedgerDriver:
         connection.closed.add_done_callback(lambda _: self._forget_witness(name, connection, task))
 
     async def start_epoch(self) -> LedgerState:
-        """Be a standby until the lease is vacant. Then win an epoch, adopt the log, and return its state once
+        """Wait until the lease expires. Then acquire an epoch, adopt the log, and return its state once
         the epoch's first record is committed."""
         while True:
             self._set_machine(None)
-            replica = Replica(self._archive, await self._archive.read_tail())
-            recovery = await self._win_epoch(replica)
+            self._replica = replica = Replica(self._archive, await self._archive.read_tail())
+            recovery = await self._acquire_epoch(replica)
             assert recovery.adopted
             unarchived, state = replica.adopt_log(recovery.adopted), replica.state
             self._endpoint.revoke_keys(state.revoked_keys)
@@ -136,11 +190,10 @@ class LedgerDriver:
             if not self._recovery_keys.isdisjoint(state.revoked_keys):
                 continue
             self._set_machine(Replication(self._witnesses, recovery.epoch, recovery.nonce, recovery.adopted))
-            self.used_allowance_bytes = recovery.adopted[-1].used_allowance_bytes
+            self.recovery_bytes = recovery.read_bytes
+            self.used_allowance_bytes = recovery.adopted[-1].used_allowance_bytes + recovery.read_bytes
             self._unarchived, self._snapshot_bytes = unarchived, len(recovery.adopted[0].payload)
-            self._tail_bytes = sum(
-                len(batch.payload) + BATCH_OVERHEAD_BYTES for batch in recovery.adopted[1:]
-            )
+            self._tail_bytes = count_batch_bytes(recovery.adopted[1:])
             record = EpochStarted(epoch=recovery.epoch)
             state.apply_record(record)
             with contextlib.suppress(FencedError):
@@ -156,22 +209,14 @@ class LedgerDriver:
             for connection in self.connections.values():
                 self._send_lease_request(connection, terms)
 
-    async def confirm_lease(self) -> None:
-        """Raise RefusalError if a standby may have taken over unnoticed. It sends nothing."""
+    def get_replication(self) -> Replication:
+        if not isinstance(self._machine, Replication):
+            raise RefusalError("ledger_unavailable", self.describe_wait())
+        return self._machine
 
-        def is_exclusive() -> bool:
-            now = asyncio.get_running_loop().time()
-            return self._votes.is_exclusive(
-                {name: now - other.lease.last_received_at for name, other in self.connections.items()}
-            )
-
-        # The wait covers probes that are only delayed by load.
-        if not await self.changed.wait_until(is_exclusive, STALL_S):
-            raise RefusalError("ledger_unavailable", f"a standby may have taken over; {self.describe_wait()}")
-
-    def list_committed(self, after_index: int, after_hash: bytes) -> tuple[list[Batch], bool]:
-        assert isinstance(self._machine, Replication)
-        return self._machine.list_committed(after_index, after_hash)
+    def list_catching_up(self) -> list[str]:
+        """Return the connected witnesses that lack committed batches, or do not vote yet."""
+        return sorted(name for name in self.connections if not self.get_replication().is_caught_up(name))
 
     async def commit_records(self, records: list[Record], state: LedgerState) -> None:
         """Return once a majority has fsynced `records`, which must be the last ones applied to `state`.
@@ -182,10 +227,9 @@ class LedgerDriver:
         assert isinstance(replication, Replication)
         numbered = list(enumerate(records, state.sequence - len(records) + 1))
         batch = self._append_batch(replication, encode_payload(records), state.sequence)
-        self._tail_bytes += len(batch.payload) + BATCH_OVERHEAD_BYTES
-        is_tail_long = self._tail_bytes > max(self._min_tail_bytes, _SNAPSHOT_RATIO * self._snapshot_bytes)
         # The ledger is idle while the clinics train, so a snapshot follows the opening of a round.
-        is_due = is_tail_long and any(isinstance(record, RoundOpened) for record in records)
+        is_due = self._is_tail_long() and any(isinstance(record, RoundOpened) for record in records)
+        self._tail_bytes += len(batch.payload) + BATCH_OVERHEAD_BYTES
         snapshot_content = msgspec.msgpack.encode(state) if is_due else None
         await self.changed.wait_until(lambda: replication.committed_index >= batch.index or self._is_fenced())
         if replication.committed_index < batch.index:
@@ -202,17 +246,33 @@ class LedgerDriver:
             ]
             self._tail_bytes, self._snapshot_bytes = 0, len(payload)
 
+    def count_reserve_bytes(self, state: LedgerState) -> int:
+        # Rollbacks repeat digests, which holders report once and a snapshot compresses.
+        version_count = sum(
+            len({version.digest for version in versions.values()})
+            for versions in state.versions.values()
+            if len(versions) > 1
+        )
+        snapshot_bytes = max(self._snapshot_bytes, estimate_snapshot_bytes(version_count))
+        copy_count = self._is_tail_long() * (len(self._witnesses) + self.standby_count)
+        return count_ledger_bytes(
+            snapshot_bytes, self._tail_bytes, version_count, self.standby_count, copy_count
+        )
+
+    def _is_tail_long(self) -> bool:
+        return self._tail_bytes > max(self._min_tail_bytes, SNAPSHOT_RATIO * self._snapshot_bytes)
+
     def _is_fenced(self) -> bool:
         return isinstance(self._machine, Replication) and (self._machine.is_fenced or self._votes.is_lost)
 
-    async def _win_epoch(self, replica: Replica) -> Recovery:
+    async def _acquire_epoch(self, replica: Replica) -> Recovery:
         """Return a completed recovery.
 
         Its first request, a `Promise` of epoch 0, changes no witness. So a candidate fences the active
-        coordinator only if a quorum answers it while a majority of the witnesses reports the lease as vacant.
+        coordinator only if a quorum answers it while a majority of the witnesses reports no lease holder.
         """
         while True:
-            await self._wait_for_vacancy(replica)
+            await self._wait_for_lease_expiry(replica)
             self._recovery_keys = set()
             self._set_machine(recovery := Recovery(self._witnesses, replica.tail, secrets.token_hex(16)))
             is_decided = partial(self._is_decided, recovery, len(self.connections))
@@ -230,16 +290,16 @@ class LedgerDriver:
                 await asyncio.sleep(random.uniform(0, _CANDIDATE_DELAY_S))
 
     def _is_decided(self, recovery: Recovery | None, witness_count: int) -> bool:
-        if not self._votes.is_vacant or (recovery and recovery.adopted):
+        if not self._votes.is_leaderless or (recovery and recovery.adopted):
             return True
         # A further witness may complete the quorum of a preferred candidate too, so that one starts first.
         has_promises = recovery and recovery.epoch
         return not has_promises and self._votes.rank > 0 and len(self.connections) > witness_count
 
-    async def _wait_for_vacancy(self, replica: Replica) -> None:
+    async def _wait_for_lease_expiry(self, replica: Replica) -> None:
         votes = self._votes
         while True:
-            if votes.is_vacant:
+            if votes.is_leaderless:
                 is_interrupted = partial(self._is_decided, None, len(self.connections))
                 if not votes.rank or not await self.changed.wait_until(
                     is_interrupted, votes.rank * _CANDIDATE_DELAY_S
@@ -250,8 +310,10 @@ class LedgerDriver:
             if address := votes.find_leader():
                 logger.info("this coordinator is a standby of the one at %s", address)
                 self.has_followed = True
-            following = address and self._tasks.start_task(replica.follow_leader(address, self._endpoint))
-            await self.changed.wait_until(lambda: votes.is_vacant or votes.find_leader() != address)
+            following = address and self._tasks.start_task(
+                replica.follow_leader(address, self._endpoint, self.mirror)
+            )
+            await self.changed.wait_until(lambda: votes.is_leaderless or votes.find_leader() != address)
             if following:
                 following.cancel()
 
@@ -261,14 +323,12 @@ class LedgerDriver:
             for connection in self.connections.values():
                 self._send_lease_request(connection, ReleaseLease())
 
-    def _send_lease_request(self, connection: Connection, request: RenewLease | ReleaseLease) -> None:
-        def handle_reply(call: asyncio.Future[Any]) -> None:
-            if not call.cancelled() and not call.exception() and isinstance(request, RenewLease):
-                self._votes.terms[connection.identity.name] = request
-                self.changed.notify_waiters()
-
+    def _send_lease_request(
+        self, connection: Connection, request: RenewLease | ReleaseLease | ProbeHolder
+    ) -> None:
         if not connection.closed.done():
-            connection.start_call(request, is_watched=False).add_done_callback(handle_reply)
+            call = connection.start_call(request, is_watched=False)
+            call.add_done_callback(lambda _: discard_futures([call]))
 
     def _append_batch(
         self, replication: Replication, payload: bytes, last_sequence: int, is_snapshot: bool = False
@@ -300,33 +360,51 @@ class LedgerDriver:
         self.changed.notify_waiters()
         return sent_at >= oldest
 
+    async def _call_witness(self, connection: Connection, request: WitnessRequest) -> WitnessReply:
+        self._call_times[connection] = self._get_time()
+        try:
+            # Only `ReadBatches` can be sent to another witness, so only it fails on a stall. Any other
+            # request waits until a paused witness resumes.
+            return await connection.call_peer(
+                request, WitnessReply, is_watched=isinstance(request, ReadBatches)
+            )
+        finally:
+            self._call_times.pop(connection, None)
+
     async def _serve_witness(self, name: str, connection: Connection) -> None:
+        failing_since: float | None = None
         while self.connections.get(name) is connection:
             machine = self._machine
             request = machine.get_request(name) if machine else None
             if machine is None or request is None:
                 await self.changed.wait_for_change()
                 continue
+            if isinstance(request, Append):
+                # One batch tests whether a witness can write again.
+                batches = request.batches[:1] if failing_since else request.batches
+                if not (
+                    request := self.limit_append(name, msgspec.structs.replace(request, batches=batches))
+                ):
+                    await asyncio.sleep(_CANDIDATE_DELAY_S)
+                    continue
             sent_at = self._get_time()
             try:
-                # Only `ReadBatches` can be sent to another witness, so only it fails on a stall. Any other
-                # request waits until a paused witness resumes.
-                reply = await connection.call_peer(
-                    request, WitnessReply, is_watched=isinstance(request, ReadBatches)
-                )
+                reply = await self._call_witness(connection, request)
             except (ConnectionError, RefusalError) as error:
                 logger.warning("witness %s failed: %s", name, error)
                 machine.handle_failure(name)
                 self.changed.notify_waiters()
-                await asyncio.sleep(_CANDIDATE_DELAY_S)
+                failing_since = failing_since or sent_at
+                delay_s = min(_RETRY_SHARE * (sent_at - failing_since), _MAX_RETRY_DELAY_S)
+                await asyncio.sleep(max(delay_s, _CANDIDATE_DELAY_S))
                 continue
+            failing_since = None if isinstance(request, Append) else failing_since
             if self.connections.get(name) is not connection:
                 return
             if isinstance(machine, Recovery):
                 self._recovery_keys.add(connection.identity.key)
             elif not self._expire_acknowledgements(machine, name, sent_at):
                 continue
-            self.first_indices[name] = reply.position.first_index
             (self._non_voters.discard if reply.is_voter else self._non_voters.add)(name)
             machine.handle_reply(name, request, reply)
             self.changed.notify_waiters()

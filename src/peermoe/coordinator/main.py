@@ -5,11 +5,12 @@ from pathlib import Path
 
 from peermoe.config import CoordinatorConfig, load_config
 from peermoe.coordinator.api import CoordinatorApi
-from peermoe.coordinator.budget import check_budget
 from peermoe.coordinator.enrolment import EnrolmentListener
 from peermoe.coordinator.service import CoordinatorService
+from peermoe.enrolment.authority import verify_certificate
 from peermoe.ledger.records import load_genesis
 from peermoe.matching import DEFAULT_STRATEGY, create_matcher
+from peermoe.protocol.byte_limits import check_model_size
 from peermoe.runtime.process import run_node
 from peermoe.runtime.tasks import TaskOwner
 
@@ -17,18 +18,19 @@ from peermoe.runtime.tasks import TaskOwner
 def run_coordinator(config_path: Path) -> None:
     """Run until SIGTERM or SIGINT. Raises InputError."""
     config = load_config(config_path, CoordinatorConfig)
+    verify_certificate(config.credentials.certificate_file, config.credentials.ca_file)
     # A round allocates many small objects without cycles; the default threshold would rescan them often.
     gc.set_threshold(20_000)
 
     async def start_node(tasks: TaskOwner) -> None:
         genesis = load_genesis(config.genesis_file)
-        check_budget(genesis, config.rounds.minimum_clinics, config.rounds)
+        check_model_size(genesis, config.rounds.minimum_clinics, config.rounds)
         matcher = create_matcher(config.rounds.matching or DEFAULT_STRATEGY, genesis.model)
         service = CoordinatorService(config, genesis, matcher, tasks)
+        api = CoordinatorApi(service)
         if config.enrolment:
             await EnrolmentListener(service).start_serving(tasks)
-        api = CoordinatorApi(service)
         await api.server.start_serving(tasks)
-        tasks.start_service(api.dashboard.record_history())
+        tasks.start_service(api.recorder.record_history())
 
     run_node(config, start_node)

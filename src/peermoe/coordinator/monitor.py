@@ -1,33 +1,38 @@
 """Describes the running coordinator for its API and its dashboard."""
 
 import asyncio
-import time
-from collections.abc import Collection, Iterable
+import contextlib
+from collections.abc import Iterable
 
+from peermoe.coordinator.archive import NumberedRecords
 from peermoe.coordinator.service import CoordinatorService
 from peermoe.durations import STALL_S
 from peermoe.errors import RefusalError
 from peermoe.protocol.control import Health
 from peermoe.protocol.reports import ClinicView, CohortView, FleetView, RoundResult, Status
+from peermoe.transport.frames import PROTOCOL_VERSION
 
-_MAX_POLL_CPU_SHARE = 0.02
+_BYTES_MAX_AGE_S_PER_CONNECTION = 0.001
+_PAGE_BYTES = 256 << 10
 
 
 class Monitor:
     def __init__(self, service: CoordinatorService) -> None:
         self._service = service
-        self._counts, self._counts_valid_until = (0, 0), 0.0
+        self._server_bytes, self._server_bytes_valid_until = 0, 0.0
 
-    def _read_costly_counts(self) -> tuple[int, int]:
-        """Return the server bytes and the unconfirmed under-replicated count.
+    def _read_server_bytes(self) -> int:
+        """A reading takes a system call per connection, so frequent polls share one."""
+        if (now := asyncio.get_running_loop().time()) >= self._server_bytes_valid_until:
+            max_age_s = _BYTES_MAX_AGE_S_PER_CONNECTION * len(self._service.endpoint.connections)
+            self._server_bytes, self._server_bytes_valid_until = (
+                self._service.meter.count_bytes(),
+                now + max_age_s,
+            )
+        return self._server_bytes
 
-        Their cost grows with the fleet, so frequent polls share a reading rather than slow the round.
-        """
-        if (started_at := time.monotonic()) >= self._counts_valid_until:
-            service, started_cpu_s = self._service, time.thread_time()
-            self._counts = service.meter.count_bytes(), len(service.get_core().view.list_under_replicated())
-            self._counts_valid_until = started_at + (time.thread_time() - started_cpu_s) / _MAX_POLL_CPU_SHARE
-        return self._counts
+    def is_round_unserved(self) -> bool:
+        return self._service.progress.phase in ("saving", "merging", "serving")
 
     def list_results(self) -> Iterable[RoundResult]:
         return self._service.results
@@ -35,8 +40,36 @@ class Monitor:
     def list_health(self) -> dict[str, Health | None]:
         return self._service.get_core().view.list_health()
 
-    def list_absent_witnesses(self) -> Collection[str]:
-        return self._service.genesis.witnesses.keys() - self._service.ledger.connections.keys()
+    def count_lineage_users(self) -> dict[int, int]:
+        return self._service.get_core().view.count_lineage_users()
+
+    async def read_records(self, after_sequence: int) -> NumberedRecords:
+        return await self._service.archive.read_records(after_sequence, _PAGE_BYTES)
+
+    def poll_witnesses(self) -> None:
+        self._service.poll_witnesses()
+
+    def notify_standbys(self) -> None:
+        self._service.ledger.changed.notify_waiters()
+
+    def has_taken_over(self) -> bool:
+        return self._service.ledger.has_followed
+
+    def list_absent_witnesses(self) -> set[str]:
+        """A frozen witness stays connected, but leaves a call unanswered or is as silent as its clinic."""
+        ledger, now = self._service.ledger, asyncio.get_running_loop().time()
+        absent = self._service.genesis.witnesses.keys() - ledger.connections.keys()
+        with contextlib.suppress(RefusalError):
+            for name, absent_since in self._service.get_core().view.map_absent_witness_hosts().items():
+                connection = ledger.connections.get(name)
+                if connection and connection.lease.last_received_at < absent_since < now - STALL_S:
+                    absent.add(name)
+        return absent | ledger.list_stalled_witnesses()
+
+    def check_ready(self) -> None:
+        self._service.get_core()
+        if 2 * len(self.list_absent_witnesses()) >= len(self._service.genesis.witnesses):
+            raise RefusalError("ledger_unavailable", self._service.ledger.describe_wait())
 
     def is_committing(self) -> bool:
         now = asyncio.get_running_loop().time()
@@ -44,41 +77,57 @@ class Monitor:
         return now - (self._service.commit_started_at or now) <= STALL_S
 
     def build_clinic(self, name: str) -> tuple[ClinicView, list[CohortView]]:
-        return self._service.get_core().view.describe_member(name)
+        clinic, cohorts = self._service.get_core().view.describe_member(name)
+        self._add_version_mismatches([clinic])
+        return clinic, cohorts
+
+    def _add_version_mismatches(self, clinics: Iterable[ClinicView]) -> None:
+        versions = self._service.endpoint.map_version_mismatches()
+        for clinic in clinics if versions else ():
+            if clinic.name in versions:
+                clinic.version_mismatch = (
+                    f"protocol version {versions[clinic.name]}, expected {PROTOCOL_VERSION}"
+                )
 
     def build_status(self) -> Status:
         service = self._service
         view = service.get_core().view
-        state, current, budget = view.state, view.get_round(), view.get_budget()
+        state, current, limits = view.state, view.get_round(), view.get_byte_limits()
         live_count, live_inbound_count = view.count_live_clinics()
         expected_count, saved_count = view.count_contributions()
-        server_bytes, under_replicated_count = self._read_costly_counts()
+        absent = self.list_absent_witnesses()
+        catching_up = [name for name in service.ledger.list_catching_up() if name not in absent]
         return Status(
             **service.progress._asdict(),
             epoch=state.epoch,
-            server_bytes=server_bytes,
+            server_bytes=self._read_server_bytes(),
             detail=view.wait_reason if self.is_committing() else service.ledger.describe_wait(),
             round_opened_at=current.opened_at_unix if current else None,
             round_deadline_s=view.deadline_s,
             clinic_count=len(state.keys.get("clinic", ())),
             live_clinic_count=live_count,
             live_inbound_count=live_inbound_count,
-            connected_witnesses=sorted(service.ledger.connections),
+            connected_witnesses=sorted(service.ledger.connections.keys() - catching_up - absent),
+            catching_up_witnesses=catching_up,
             witness_count=len(state.genesis.witnesses),
             expected_contribution_count=expected_count,
             saved_contribution_count=saved_count,
             unmerged_contribution_count=sum(len(chain.pending) for chain in state.lineages.values()),
-            under_replicated_count=under_replicated_count,
-            full_model_exchange_bytes=budget.full_exchange_bytes,
-            allowance_bytes=budget.allowance_bytes,
+            under_replicated_count=view.count_under_replicated() + len(service.list_ledger_gaps()),
+            full_model_exchange_bytes=limits.full_exchange_bytes,
+            allowance_bytes=limits.allowance_bytes,
             is_paused=state.is_paused,
+            disk_fault=service.archive.disk_fault,
+            version_mismatch=service.ledger.describe_version_mismatch(),
         )
 
     async def build_fleet(self, timeout_s: float = STALL_S) -> FleetView:
         fleet = self._service.get_core().view.describe_fleet()
+        self._add_version_mismatches(fleet.clinics)
+        fleet.under_replicated[:0] = self._service.list_ledger_gaps()
         try:
             async with asyncio.timeout(timeout_s):
-                await self._service.wait_for_commit()
+                await self._service.wait_for_flush()
         except (TimeoutError, RefusalError):
             # The clinics' states still help to diagnose the outage; uncommitted heads must not be shown.
             fleet.lineages = []

@@ -1,20 +1,24 @@
-"""The coordinator's HTTP routes for pausing, releases and rollbacks."""
+"""The coordinator's HTTP routes for pausing, opening rounds, releases, promotions and rollbacks."""
 
 import asyncio
+from typing import Annotated
 
 import msgspec
 from aiohttp import web
 
 from peermoe.coordinator.core import events
+from peermoe.coordinator.fleet_evaluation import evaluate_fleet
 from peermoe.coordinator.service import CoordinatorService
-from peermoe.durations import POLL_S
+from peermoe.durations import MAX_SLEEP_S, POLL_S
 from peermoe.errors import RefusalError
+from peermoe.http_api.content import create_json_response, decode_body, decode_query
+from peermoe.http_api.operations import Operation
+from peermoe.http_api.tokens import Scope
 from peermoe.ledger.records import VersionRolledBack, format_record
-from peermoe.ledger.releases import Release
-from peermoe.protocol.reports import ReleaseView
-from peermoe.transport.api_content import create_json_response, decode_body
-from peermoe.transport.api_operations import Operation
-from peermoe.transport.api_tokens import Scope
+from peermoe.ledger.state import LedgerState
+from peermoe.model.acuity import find_urgent_indices
+from peermoe.protocol.control import EvaluateRelease
+from peermoe.protocol.reports import FleetEvaluation, ReleaseView
 
 _HOLDER_ATTEMPTS = 60
 _MAX_ATTEMPTS = 600
@@ -24,14 +28,37 @@ class _NewRelease(msgspec.Struct):
     name: str
 
 
+class _RoundQuery(msgspec.Struct):
+    # By default the next round. With a number, a repeat opens no further round.
+    round: Annotated[int, msgspec.Meta(ge=1)] | None = None
+
+
 class _Rollback(msgspec.Struct):
     round: int | None = None
     release: str | None = None
 
 
-def _describe_release(name: str, release: Release) -> ReleaseView:
+class _Promotion(msgspec.Struct, forbid_unknown_fields=True):
+    """A misspelt or empty `clinics` must not promote the release everywhere."""
+
+    release: str
+    clinics: Annotated[list[str], msgspec.Meta(min_length=1)] | None = None
+
+
+class _Evaluation(msgspec.Struct):
+    # By default acuity 1 and 2.
+    urgent_labels: list[str] | None = None
+    timeout_s: Annotated[float, msgspec.Meta(gt=0, le=MAX_SLEEP_S)] = 600
+
+
+def _describe_release(state: LedgerState, name: str) -> ReleaseView:
+    release = state.releases.by_name[name]
     return ReleaseView(
-        name=name, round=release.round, created_at=release.created_at, is_daily=release.is_daily
+        name=name,
+        round=release.round,
+        created_at=release.created_at,
+        is_daily=release.is_daily,
+        is_promoted=state.is_promoted(name),
     )
 
 
@@ -43,9 +70,12 @@ class ReleaseApi:
         return [
             web.post("/v1/pause", self._set_paused),
             web.post("/v1/resume", self._set_paused),
+            web.post("/v1/rounds", self._open_round),
             web.get("/v1/releases", self._list_releases),
             web.post("/v1/releases", self._create_release),
             web.delete("/v1/releases/{name}", self._delete_release),
+            web.post("/v1/releases/{name}/evaluations", self._evaluate_release),
+            web.post("/v1/promotions", self._promote_release),
             web.post("/v1/rollbacks", self._roll_back_model),
         ]
 
@@ -65,24 +95,53 @@ class ReleaseApi:
         }
         return await self._answer_after_commit(answer)
 
+    @Operation("Open the next round, whatever the interval", query=_RoundQuery)
+    async def _open_round(self, request: web.Request) -> web.Response:
+        core = self._service.get_core()
+        number = decode_query(request, _RoundQuery).round or core.view.state.round_number + 1
+        core.send_event(events.RoundRequested(number))
+        return await self._answer_after_commit(
+            {"round": number, "has_opened": core.view.state.round_number >= number}
+        )
+
     @Operation("Named releases and daily checkpoints", (Scope.MONITOR,))
     async def _list_releases(self, _: web.Request) -> web.Response:
-        items = self._service.get_core().view.state.releases.by_name.items()
-        return await self._answer_after_commit({"releases": [_describe_release(*item) for item in items]})
+        state = self._service.get_core().view.state
+        releases = [_describe_release(state, name) for name in state.releases.by_name]
+        return await self._answer_after_commit({"releases": releases})
 
     @Operation("Keep the current model under a name", answer=ReleaseView, body=_NewRelease)
     async def _create_release(self, request: web.Request) -> web.Response:
         name = (await decode_body(request, _NewRelease)).name
         core = self._service.get_core()
         core.send_event(events.ReleaseRequested(name))
-        return await self._answer_after_commit(
-            _describe_release(name, core.view.state.releases.by_name[name])
-        )
+        return await self._answer_after_commit(_describe_release(core.view.state, name))
 
     @Operation("Stop keeping a release")
     async def _delete_release(self, request: web.Request) -> web.Response:
         self._service.get_core().send_event(events.ReleaseDeletionRequested(request.match_info["name"]))
         return await self._answer_after_commit({})
+
+    @Operation("Score a release on every clinic's test notes", answer=FleetEvaluation, body=_Evaluation)
+    async def _evaluate_release(self, request: web.Request) -> web.Response:
+        body, name = await decode_body(request, _Evaluation), request.match_info["name"]
+        view = self._service.get_core().view
+        view.check_release(name)
+        labels = view.state.genesis.model.labels
+        if not set(body.urgent_labels or ()) <= set(labels):
+            raise RefusalError("bad_request", f"the urgent labels must be some of: {', '.join(labels)}")
+        urgent_indices = list(map(labels.index, body.urgent_labels or ())) or find_urgent_indices(labels)
+        evaluation = await evaluate_fleet(
+            view, self._service.get_connections(), EvaluateRelease(name, urgent_indices), body.timeout_s
+        )
+        return create_json_response(evaluation)
+
+    @Operation("Approve a release for some or all clinics", body=_Promotion)
+    async def _promote_release(self, request: web.Request) -> web.Response:
+        body = await decode_body(request, _Promotion)
+        core = self._service.get_core()
+        core.send_event(events.PromotionRequested(body.release, body.clinics or ()))
+        return await self._answer_after_commit({"release": body.release, "version": core.view.state.sequence})
 
     @Operation("Republish the model of a round or a release", body=_Rollback)
     async def _roll_back_model(self, request: web.Request) -> web.Response:

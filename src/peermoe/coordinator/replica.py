@@ -6,6 +6,7 @@ import logging
 import msgspec
 
 from peermoe.coordinator.archive import WRITE_PERIOD_S, Archive, NumberedRecords
+from peermoe.coordinator.dashboard.mirror import HistoryMirror, MirrorReply, MirrorRequest
 from peermoe.errors import RefusalError
 from peermoe.ledger.batch import Batch, is_chained, replay_batches
 from peermoe.transport import tls
@@ -23,6 +24,7 @@ class Follow(msgspec.Struct, frozen=True, array_like=True):
     first_index: int
     last_index: int
     last_hash: bytes
+    mirror: MirrorRequest
 
 
 class Followed(msgspec.Struct, frozen=True, array_like=True):
@@ -30,6 +32,7 @@ class Followed(msgspec.Struct, frozen=True, array_like=True):
     starts_at_snapshot: bool
     # Batches before the standby's `first_index`.
     history: list[Batch]
+    mirror: MirrorReply | None
 
 
 class Replica:
@@ -39,7 +42,7 @@ class Replica:
         self.state = replay_batches(tail)
         self._archive = archive
 
-    async def follow_leader(self, address: str, endpoint: Endpoint) -> None:
+    async def follow_leader(self, address: str, endpoint: Endpoint, mirror: HistoryMirror) -> None:
         """Runs until cancelled. A takeover works without it, but then reads the tail from a witness."""
         failure_count = 0
         while True:
@@ -47,7 +50,7 @@ class Replica:
             try:
                 connection = await endpoint.dial_node(address)
                 try:
-                    await self._receive_batches(connection, endpoint)
+                    await self._receive_batches(connection, endpoint, mirror)
                 finally:
                     connection.abort()
             except (OSError, ValueError, RefusalError) as error:
@@ -84,12 +87,17 @@ class Replica:
         self.tail = self.tail[max(self.tail[-1].snapshot_index - self.tail[0].index, 0) :]
         return entries
 
-    async def _receive_batches(self, connection: Connection, endpoint: Endpoint) -> None:
+    async def _receive_batches(
+        self, connection: Connection, endpoint: Endpoint, mirror: HistoryMirror
+    ) -> None:
         if connection.identity.role != tls.COORDINATOR_ROLE:
             raise RefusalError("forbidden", "the node there is not a coordinator")
         while True:
             request = Follow(
-                await self._archive.read_first_index(), self._get_stored_index(), self.tail[-1].compute_hash()
+                await self._archive.read_first_index(),
+                self._get_stored_index(),
+                self.tail[-1].compute_hash(),
+                mirror.create_request(connection),
             )
             reply = await connection.call_peer(request, Followed, is_watched=False)
             if not is_chained(reply.batches if reply.starts_at_snapshot else self.tail[-1:] + reply.batches):
@@ -98,6 +106,8 @@ class Replica:
                 self._archive.add_batch(batch, records, starts_at_snapshot=is_first)
             if not self.state.revoked_keys <= endpoint.revoked_keys:
                 endpoint.revoke_keys(self.state.revoked_keys)
+            if reply.mirror:
+                mirror.apply_reply(connection, reply.mirror)
             if reply.history:
                 await self._archive.prepend_history(reply.history)
             # Batches that commit during this delay are read from a witness at a takeover.

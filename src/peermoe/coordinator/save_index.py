@@ -6,9 +6,11 @@ import zlib
 from collections import defaultdict
 from collections.abc import Iterable
 
+from blake3 import blake3
+
 from peermoe.ledger.records import ContributionSaved, Record
 
-# Format 1 has a row for each contribution. It is still read, and no longer written.
+# Format 1 has a row for each contribution.
 VERSION_1_SCHEMA = """
 CREATE TABLE identities (
     expert INTEGER, base_version INTEGER, clinic TEXT, sequence INTEGER,
@@ -20,8 +22,23 @@ SAVES_SCHEMA = """
 CREATE TABLE saves (expert INTEGER, base_version INTEGER, entries BLOB);
 CREATE INDEX saves_by_base ON saves (expert, base_version)
 """
+# A missing entry means "never saved", so a second table has the sum of the hashes of each base's rows.
+# Earlier entries cannot be verified: `unindexed_history` exists until the archive has written them again.
+VERSION_4_MIGRATION = """
+DROP TABLE identities;
+DELETE FROM saves;
+CREATE TABLE save_checksums (
+    expert INTEGER, base_version INTEGER, checksum INTEGER, PRIMARY KEY (expert, base_version)
+) WITHOUT ROWID;
+CREATE TABLE unindexed_history (unused INTEGER)
+"""
+_CHECKSUM_MODULUS = 1 << 62
 # The CRC-32 of a lookup key, and the record's sequence.
 _ENTRY = struct.Struct("<IQ")
+
+
+def _hash_entries(entries: bytes | bytearray) -> int:
+    return int.from_bytes(blake3(entries).digest(8)) % _CHECKSUM_MODULUS
 
 
 def index_saves(database: sqlite3.Connection, records: Iterable[tuple[int, Record]]) -> None:
@@ -33,16 +50,22 @@ def index_saves(database: sqlite3.Connection, records: Iterable[tuple[int, Recor
     database.executemany(
         "INSERT INTO saves VALUES (?, ?, ?)", [(*base, row) for base, row in entries.items()]
     )
+    database.executemany(
+        "INSERT INTO save_checksums VALUES (?, ?, ?) ON CONFLICT (expert, base_version) "
+        f"DO UPDATE SET checksum = (checksum + excluded.checksum) % {_CHECKSUM_MODULUS}",
+        [(*base, _hash_entries(row)) for base, row in entries.items()],
+    )
 
 
 def list_candidate_sequences(database: sqlite3.Connection, key: str) -> list[int]:
-    """The caller checks each candidate's record, because two keys can have the same checksum."""
-    clinic, *base = key.rsplit(":", 2)
-    checksum, condition = zlib.crc32(key.encode()), "WHERE expert = ? AND base_version = ?"
-    rows = database.execute(f"SELECT entries FROM saves {condition}", base).fetchall()
-    old_rows = database.execute(
-        f"SELECT sequence FROM identities {condition} AND clinic = ?", (*base, clinic)
-    )
-    return [sequence for (sequence,) in old_rows] + [
-        sequence for (row,) in rows for found, sequence in _ENTRY.iter_unpack(row) if found == checksum
-    ]
+    """The caller checks each candidate's record, because two keys can have the same CRC-32."""
+    _, *base = key.rsplit(":", 2)
+    key_crc, condition = zlib.crc32(key.encode()), "WHERE expert = ?1 AND base_version = ?2"
+    # One statement reads both tables as of the same transaction.
+    query = f"""SELECT IFNULL((SELECT checksum FROM save_checksums {condition}), 0)
+        UNION ALL SELECT entries FROM saves {condition}"""
+    checksum, *rows = (value for (value,) in database.execute(query, base))
+    has_blobs = all(isinstance(row, bytes) for row in rows)
+    if not has_blobs or sum(map(_hash_entries, rows)) % _CHECKSUM_MODULUS != checksum:
+        raise sqlite3.DatabaseError(f"the saves on the base of {key} do not have their stored checksum")
+    return [sequence for row in rows for crc, sequence in _ENTRY.iter_unpack(row) if crc == key_crc]

@@ -5,22 +5,29 @@ import contextlib
 import logging
 import time
 from collections import deque
-from functools import partial
+from collections.abc import AsyncIterator
 
 from peermoe.config import CoordinatorConfig, split_address
-from peermoe.coordinator.allowance import Allowance
 from peermoe.coordinator.archive import Archive
-from peermoe.coordinator.budget import Budget
+from peermoe.coordinator.byte_bucket import ByteBucket
 from peermoe.coordinator.clinic_links import ClinicLinks
 from peermoe.coordinator.core import events
 from peermoe.coordinator.core.machine import CoordinatorMachine
 from peermoe.coordinator.core.views import CoreView, Progress
 from peermoe.coordinator.core_driver import CoreDriver
 from peermoe.coordinator.history_copier import HistoryCopier
+from peermoe.coordinator.leader_watch import LeaderWatch
 from peermoe.coordinator.ledger_driver import MIN_TAIL_BYTES, LedgerDriver
+from peermoe.coordinator.read_confirmation import (
+    LEDGER_SOURCE,
+    STATUS_SOURCE,
+    NoTokensError,
+    ReadConfirmation,
+)
 from peermoe.coordinator.sessions import Sessions
 from peermoe.coordinator.shared_reducer import AggregatorFactory
 from peermoe.coordinator.standby_feed import StandbyFeed
+from peermoe.coordinator.traffic_control import EpochLimits, TrafficControl
 from peermoe.durations import OPERATION_TIMEOUT_S
 from peermoe.environment import HOST_ENVIRONMENT, Environment
 from peermoe.errors import FencedError, InputError, RefusalError
@@ -37,8 +44,8 @@ from peermoe.ledger.records import (
 from peermoe.matching.protocol import Matcher
 from peermoe.model import registry
 from peermoe.model.layout import ModelLayout
-from peermoe.protocol.control import Merge
-from peermoe.protocol.link import Settlement
+from peermoe.protocol.control import CoordinatorMessage, Welcome
+from peermoe.protocol.link import compress_frame
 from peermoe.protocol.reports import RoundResult
 from peermoe.runtime.crash_points import CrashPoint, armed_points, reach_crash_point
 from peermoe.runtime.tasks import Signal, TaskOwner
@@ -46,7 +53,6 @@ from peermoe.transport import tls
 from peermoe.transport.connection import Connection
 from peermoe.transport.endpoint import Endpoint
 from peermoe.transport.liveness import TICK_S
-from peermoe.transport.meter import ByteMeter
 
 logger = logging.getLogger(__name__)
 
@@ -54,11 +60,11 @@ logger = logging.getLogger(__name__)
 _FLUSH_PAUSE_S_PER_CLINIC = 0.00002
 # In a long round the pause also grows to this share of the elapsed time.
 _FLUSH_PAUSE_SHARE = 0.004
-_MIN_FLUSH_PAUSE_S = 0.003
+_MIN_FLUSH_PAUSE_S, _MAX_FLUSH_PAUSE_S = 0.003, 2 * TICK_S
 _RESULT_COUNT = 64
-# The allowance's use is committed, even without records, once it has risen by this much.
+# The token bucket's level is committed, even without records, once it has changed by this much.
 _USE_COMMIT_SHARE, _MIN_USE_COMMIT_BYTES = 0.02, 32 << 10
-_METER_PERIOD_S_PER_CLINIC = 0.001
+UNCONFIRMED_EPOCH = "unconfirmed: the byte allowance has no room to ask the witnesses; ask again later"
 
 
 class CoordinatorService:
@@ -85,7 +91,6 @@ class CoordinatorService:
         )
         if self.endpoint.identity.role != tls.COORDINATOR_ROLE:
             raise InputError(f"{config.credentials.certificate_file} is not a coordinator's certificate")
-        self.meter = ByteMeter()
         self.archive = Archive(config.state_directory, create_genesis_batch(self.genesis), tasks, environment)
         self.ledger = LedgerDriver(
             self.genesis, self.archive, self.endpoint, tasks, environment.get_precise_time, min_tail_bytes
@@ -94,25 +99,30 @@ class CoordinatorService:
         # As of the last commit.
         self.progress = Progress()
         self.commit_started_at: float | None = None
-        self._tasks = tasks
         self._loop = asyncio.get_running_loop()
         self._worker = environment.create_worker("coordinator", 2)
         self._epoch: tuple[CoreDriver, Sessions] | None = None
-        self._clinic_links = ClinicLinks(self.ledger.describe_wait)
-        self._settlements: list[tuple[Connection, Settlement]] = []
+        self._traffic = TrafficControl(config, genesis, self.endpoint, environment, self.archive)
+        self.meter, self.ledger.limit_append = self._traffic.meter, self._traffic.limit_append
+        self._clinic_links = ClinicLinks(self.ledger.describe_wait, self._traffic)
         self._shared_bytes = ModelLayout(genesis.model).shared.file_size
         self._reported_bytes, self._reported_cpu_s = 0, 0.0
         self._taken_count = self._committed_count = 0
         self._committed = Signal()
+        self._has_new_reservation = False
         self.has_new_result = Signal()
-        self._copier = HistoryCopier(self.ledger, self.archive, self._get_history_quota)
+        self._copier = HistoryCopier(self.ledger, self.archive, self._get_bucket, self._reserve_bytes)
+        confirmation = ReadConfirmation(self.ledger, self._get_bucket)
+        self.confirm_reads, self.poll_witnesses = confirmation.confirm_reads, confirmation.poll_witnesses
         self.endpoint.handlers = {
             tls.CLINIC_ROLE: self._clinic_links,
             tls.WITNESS_ROLE: self.ledger,
             tls.COORDINATOR_ROLE: StandbyFeed(self.ledger, self._copier),
         }
-        self.endpoint.start_listening(config.listen_address, self.meter)
+        tasks.start_service(self._traffic.apply_limits(self._handle_meter_reading))
         tasks.start_service(self._run_epochs())
+        self.leader_watch = LeaderWatch(self.ledger, config.rounds.interval_s, environment.get_wall_time)
+        tasks.start_service(self.leader_watch.watch_rounds())
 
     def get_core(self) -> CoreDriver:
         """Its state runs ahead of the ledger: call `wait_for_commit` before showing anything read from it."""
@@ -122,7 +132,32 @@ class CoordinatorService:
             )
         return self._epoch[0]
 
+    def get_connections(self) -> dict[str, Connection]:
+        return dict(self._epoch[1].connections) if self._epoch else {}
+
+    async def read_records(self, after_sequence: int, max_bytes: int) -> list[tuple[int, Record]]:
+        """Empty only at the ledger's confirmed end."""
+        self.get_core()
+        if records := await self.archive.read_records(after_sequence, max_bytes):
+            return records
+        async with self.confirm_reads(LEDGER_SOURCE):
+            return []
+
+    def list_ledger_gaps(self) -> list[str]:
+        names = self.ledger.list_catching_up() + ([] if self.archive.has_history else ["the coordinator"])
+        return [f"the ledger's history on {name}" for name in names]
+
     async def list_under_replicated(self) -> list[str]:
+        """Raises RefusalError if this coordinator may have been replaced."""
+        try:
+            async with self.confirm_reads(STATUS_SOURCE):
+                subjects = await self._list_under_replicated_blobs()
+        except NoTokensError:
+            subjects.append(UNCONFIRMED_EPOCH)
+        # The confirmation has updated the witnesses' positions.
+        return self.list_ledger_gaps() + subjects
+
+    async def _list_under_replicated_blobs(self) -> list[str]:
         """Empty only if two holders of everything are confirmed now, and the ledger has committed that."""
         sequence = self.get_core().view.state.sequence
         assert self._epoch
@@ -134,6 +169,11 @@ class CoordinatorService:
 
     async def wait_for_commit(self) -> None:
         """Wait until everything applied so far is committed. A RefusalError leaves the outcome unknown."""
+        async with self.confirm_reads():
+            await self.wait_for_flush()
+
+    async def wait_for_flush(self) -> None:
+        """A flush without records commits nothing, and so does not prove that the epoch is current."""
         epoch, count = self._epoch, self._taken_count + 1
         is_committed = await self._committed.wait_until(
             lambda: self._committed_count >= count, OPERATION_TIMEOUT_S
@@ -150,56 +190,68 @@ class CoordinatorService:
             machine = CoordinatorMachine(state, self.config.rounds, self._matcher, now, wall_clock_offset)
             core, view = CoreDriver(machine, self.archive.lookup_identity), machine.view
             epoch_tasks = TaskOwner()
-            # The ledger has the bytes used in this period. A new process adds all that its meter shows, which
-            # is its handshakes; a former standby or leader adds only what follows.
-            start_bytes = self.meter.count_bytes() if self.ledger.has_followed or self._taken_count else 0
+            # The ledger has the bytes used in this period. A new process adds the rest of its meter. A former
+            # standby or leader adds its uncovered handshakes, and its predecessor's uncommitted bytes.
+            start_bytes = self.ledger.recovery_bytes
+            if self.ledger.has_followed or self._taken_count:
+                unrecorded_bytes = self._traffic.admission.limiter.count_bytes() + _MIN_USE_COMMIT_BYTES
+                start_bytes = max(self.meter.count_bytes() - unrecorded_bytes, start_bytes)
             self._reported_bytes = start_bytes - self.ledger.used_allowance_bytes
             self._reported_cpu_s = time.process_time()
-            allowance = Allowance(
-                partial(self._get_budget, view), start_bytes, now, self.ledger.used_allowance_bytes
+            limits = EpochLimits(core, self.ledger)
+            self._traffic.bucket = bucket = ByteBucket(
+                limits.get_limits, start_bytes, now, self.ledger.used_allowance_bytes
             )
+            bucket.record_reading(self.meter.count_bytes(), now)
             sessions = Sessions(
-                core, allowance, self.endpoint, epoch_tasks, self._worker, self._create_aggregator
+                core,
+                bucket,
+                self.endpoint,
+                epoch_tasks,
+                self._worker,
+                self._create_aggregator,
+                self.wait_for_commit,
             )
             self._epoch = core, sessions
             self.progress = view.get_progress()
             self._clinic_links.start_epoch(state.epoch, sessions)
-            epoch_tasks.start_service(self._flush_outputs(core, sessions, epoch_tasks))
-            epoch_tasks.start_service(self._meter_allowance(core, sessions))
+            epoch_tasks.start_service(self._flush_outputs(core, sessions, limits, epoch_tasks))
             epoch_tasks.start_service(self._copier.copy_history())
-            epoch_tasks.start_service(self._renew_lease(view))
+            epoch_tasks.start_service(self._renew_lease(view, bucket))
             epoch_tasks.start_service(self._stop_when_fenced(epoch_tasks))
             try:
                 with contextlib.suppress(FencedError):
                     await epoch_tasks.stopped
             finally:
-                self._epoch = self.commit_started_at = None
+                self._epoch = self.commit_started_at = self._traffic.bucket = None
                 await epoch_tasks.cancel_tasks()
                 self._clinic_links.end_epoch()
             logger.warning("epoch %d has ended, because a witness has promised a higher one", state.epoch)
-
-    def _get_budget(self, view: CoreView) -> Budget:
-        return view.get_budget().reserve_for_standbys(self.ledger.standby_count)
 
     async def _stop_when_fenced(self, epoch_tasks: TaskOwner) -> None:
         await self.ledger.wait_until_fenced()
         epoch_tasks.stop_node()
 
-    async def _renew_lease(self, view: CoreView) -> None:
+    async def _renew_lease(self, view: CoreView, bucket: ByteBucket) -> None:
         state = view.state
         terms = LeaseTerms(len(state.joined_sequences))
         round_number, opened_at = state.round_number, self._loop.time()
+        if state.round and bucket.count_optional_bytes() <= 0:
+            # The frequent probes at the start of an epoch are optional traffic.
+            opened_at -= max(self._environment.get_wall_time() - state.round.opened_at, 0)
         while True:
             if state.round_number != round_number:
                 round_number, opened_at = state.round_number, self._loop.time()
-            now, probe_count = self._loop.time(), view.get_budget().lease_probe_count
+            now, probe_count = self._loop.time(), view.get_byte_limits().lease_probe_count
             self.ledger.renew_lease(
                 terms.create_renewal(len(state.joined_sequences), now - opened_at, probe_count)
             )
             await asyncio.sleep(STALL_SAMPLE_S)
             terms.add_stall(self._loop.time() - now - STALL_SAMPLE_S)
 
-    async def _flush_outputs(self, core: CoreDriver, sessions: Sessions, epoch_tasks: TaskOwner) -> None:
+    async def _flush_outputs(
+        self, core: CoreDriver, sessions: Sessions, limits: EpochLimits, epoch_tasks: TaskOwner
+    ) -> None:
         superseded_at, view = None, core.view
         while await core.has_input.wait():
             core.has_input.clear()
@@ -211,30 +263,36 @@ class CoordinatorService:
                     epoch_tasks.start_service(self._decide_cohorts(core, effect))
             self._taken_count += 1
             deliveries, progress = sessions.address_messages(output.messages), view.get_progress()
-            settlements, self._settlements = self._settlements, []
-            used_bytes = 0 if result else self._count_allowance_use(view, sessions.allowance)
-            step_bytes = max(_USE_COMMIT_SHARE * view.get_budget().allowance_bytes, _MIN_USE_COMMIT_BYTES)
+            self._charge_welcomes(deliveries)
+            has_plan = sessions.deliver_plans(deliveries)
+            if RoundOpened in map(type, output.records):
+                sessions.bucket.open_round()
+            if result:
+                sessions.bucket.record_reading(self.meter.count_bytes(), started_at)
+                sessions.bucket.close_round(started_at)
+            covered_names = self._traffic.list_covered_nodes()
+            used_bytes = self._count_used_bytes(view, sessions)
             if (
                 output.needs_commit
-                or settlements
-                or abs(used_bytes - self.ledger.used_allowance_bytes) > step_bytes
+                or covered_names
+                or self._has_new_reservation
+                or abs(used_bytes - self.ledger.used_allowance_bytes) > _compute_commit_step(sessions.bucket)
             ):
-                self.ledger.used_allowance_bytes = used_bytes
+                self.ledger.used_allowance_bytes, self._has_new_reservation = used_bytes, False
                 await self._commit_records(view, output.records)
                 # A majority still answers, so the higher epoch is not that of a coordinator taking over.
                 superseded_at = (
                     (superseded_at or started_at) if self.ledger.is_superseded_by_minority else None
                 )
-            for connection, settlement in settlements:
-                connection.send_notification(settlement)
+            limits.update_limits()
+            self._clinic_links.reset_reconnect_limits(covered_names, limits.get_limits())
             for connection, messages in deliveries:
                 sessions.deliver_messages(connection, messages)
-            if armed_points and any(isinstance(m, Merge) for _, messages in deliveries for m in messages):
+            if armed_points and has_plan:
                 await asyncio.sleep(0.01)
                 reach_crash_point("coordinator.after_plan")
             if result:
                 self._publish_result(result)
-                sessions.allowance.start_period(self._reported_bytes, self._loop.time())
             self.progress, self._committed_count = progress, self._taken_count
             self._committed.notify_waiters()
             sessions.flushed.notify_waiters()
@@ -244,7 +302,8 @@ class CoordinatorService:
                 and started_at - superseded_at > 1.5 * OPERATION_TIMEOUT_S
             ):
                 epoch_tasks.stop_node()
-            await asyncio.sleep(max(0.001, started_at + _compute_flush_pause(view) - self._loop.time()))
+            pause_s = _compute_flush_pause(view, self._clinic_links.has_backlog)
+            await asyncio.sleep(max(0.001, started_at + pause_s - self._loop.time()))
 
     async def _commit_records(self, view: CoreView, records: list[Record]) -> None:
         _reach_record_points(records, "coordinator.before_save_commit", "coordinator.before_version_commit")
@@ -282,44 +341,58 @@ class CoordinatorService:
             result.server_bytes,
         )
 
-    async def _meter_allowance(self, core: CoreDriver, sessions: Sessions) -> None:
-        allowance, view = sessions.allowance, core.view
-        while True:
-            # Reading the meter takes a system call per connection.
-            await asyncio.sleep(max(2 * TICK_S, _METER_PERIOD_S_PER_CLINIC * len(sessions.connections)))
-            now, total_bytes = self._loop.time(), self.meter.count_bytes()
-            allowance.record_reading(total_bytes)
-            if now - allowance.period_started_at > view.get_budget().period_s:
-                # No round closes during a ledger outage or after the last round.
-                allowance.start_period(total_bytes, now)
-            self._clinic_links.retry_denied_credit()
-            if settlements := self._clinic_links.take_settlements():
-                self._settlements += settlements
-                core.has_input.set()
+    def _handle_meter_reading(self) -> None:
+        self._clinic_links.retry_denied_tokens()
+        bucket = self._get_bucket()
+        uncommitted_bytes = bucket.used_bytes - self.ledger.used_allowance_bytes
+        if self._traffic.list_covered_nodes() or uncommitted_bytes > _compute_commit_step(bucket):
+            self.get_core().has_input.set()
 
-    def _count_allowance_use(self, view: CoreView, allowance: Allowance) -> int:
+    @contextlib.asynccontextmanager
+    async def _reserve_bytes(self, byte_count: int) -> AsyncIterator[None]:
+        """Commit a level that includes a large transfer before it starts, so that a crash cannot omit it."""
+        bucket = self._get_bucket()
+        bucket.reserved_bytes += byte_count
+        try:
+            if byte_count >= _MIN_USE_COMMIT_BYTES:
+                self._has_new_reservation = True
+                self.get_core().has_input.set()
+                await self.wait_for_flush()
+            yield
+        finally:
+            bucket.reserved_bytes -= byte_count
+
+    def _charge_welcomes(self, deliveries: list[tuple[Connection, list[CoordinatorMessage]]]) -> None:
+        for connection, messages in deliveries:
+            if type(messages[0]) is Welcome:
+                byte_count = len(compress_frame(messages))
+                self._traffic.add_reconnect_bytes(connection.identity.name, byte_count)
+
+    def _count_used_bytes(self, view: CoreView, sessions: Sessions) -> int:
         """Includes the transfers of the shared parts that may come before the next commit."""
-        transfer_count = 1 + 2 * len(view.shared_sample)
-        planned_bytes = min(transfer_count * self._shared_bytes, max(allowance.count_optional_bytes(), 0))
-        return allowance.used_bytes + int(planned_bytes)
+        bucket = sessions.bucket
+        transfer_count = sessions.shared.has_allowance_for_load() + 2 * len(view.shared_sample)
+        planned_bytes = min(transfer_count * self._shared_bytes, max(bucket.count_optional_bytes(), 0))
+        return bucket.used_bytes + bucket.reserved_bytes + int(planned_bytes)
 
-    def _get_history_quota(self) -> tuple[object, int]:
-        view = self.get_core().view
-        # Outside a round nothing is charged to a round's allowance, so the quota renews with time too.
-        period = (
-            view.state.round_number,
-            self._loop.time() // view.period_s,
-        )
+    def _get_bucket(self) -> ByteBucket:
+        self.get_core()
         assert self._epoch
-        has_allowance = self._epoch[1].allowance.count_optional_bytes() > 0
-        return period, view.get_budget().backfill_bytes if has_allowance else 0
+        return self._epoch[1].bucket
 
 
-def _compute_flush_pause(view: CoreView) -> float:
+def _compute_commit_step(bucket: ByteBucket) -> float:
+    return max(_USE_COMMIT_SHARE * bucket.get_limits().allowance_bytes, _MIN_USE_COMMIT_BYTES)
+
+
+def _compute_flush_pause(view: CoreView, has_backlog: bool) -> float:
     current = view.get_round()
+    if has_backlog:
+        # Each commit costs a call to every witness, and the backlog waits for those bytes.
+        return _MAX_FLUSH_PAUSE_S
     fleet_pause_s = view.member_count * _FLUSH_PAUSE_S_PER_CLINIC
     round_pause_s = min(_FLUSH_PAUSE_SHARE * current.elapsed_s, 4 * fleet_pause_s) if current else 0.0
-    return min(max(fleet_pause_s, round_pause_s, _MIN_FLUSH_PAUSE_S), 2 * TICK_S)
+    return min(max(fleet_pause_s, round_pause_s, _MIN_FLUSH_PAUSE_S), _MAX_FLUSH_PAUSE_S)
 
 
 def _reach_record_points(records: list[Record], save_point: CrashPoint, version_point: CrashPoint) -> None:

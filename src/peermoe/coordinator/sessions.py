@@ -2,51 +2,62 @@
 
 import asyncio
 import itertools
-from collections.abc import Coroutine, Mapping
-from functools import partial
+from collections.abc import Awaitable, Callable, Coroutine, Mapping
+from functools import lru_cache, partial
 from typing import Any
 
 import msgspec
 
 from peermoe.blobs.exchange import BlobExchange
 from peermoe.blobs.messages import Fetch
-from peermoe.coordinator.allowance import Allowance
-from peermoe.coordinator.budget import get_max_shared_update_bytes
+from peermoe.coordinator.byte_bucket import ByteBucket
 from peermoe.coordinator.core import events
 from peermoe.coordinator.core_driver import CoreDriver
 from peermoe.coordinator.holder_confirmation import HolderConfirmation
 from peermoe.coordinator.shared_reducer import AggregatorFactory, SharedReducer
 from peermoe.errors import RefusalError
 from peermoe.model.layout import ModelLayout
-from peermoe.protocol import control
+from peermoe.protocol import control, link
+from peermoe.protocol.byte_limits import get_max_shared_update_bytes
 from peermoe.runtime.tasks import Signal, TaskOwner, Worker
 from peermoe.transport.connection import Connection, Response
 from peermoe.transport.endpoint import Endpoint
 from peermoe.transport.liveness import TICK_S
 
 _MESSAGES_DECODER = msgspec.msgpack.Decoder(list[control.ClinicMessage])
-_REQUEST_DECODER = msgspec.msgpack.Decoder(Fetch | control.ListSharedHeads)
+_REQUEST_DECODER = msgspec.msgpack.Decoder(Fetch | control.ListSharedHeads | control.DescribeRelease)
 # A session that has been silent this long is closed, which frees the messages queued for it.
 _SESSION_TIMEOUT_S = 120.0
 _FULL_SCAN_TICKS = 10
-_UPLOADING_PROBE_RATIO = 6
+# Keeps the adjustment of probe intervals to about 2% of the core at any fleet size.
+_SCANNED_CLINICS_PER_TICK = 2000
+# More probes would lengthen the round by the coordinator's CPU time for them.
+_MAX_PROBES_PER_S = 1500
+# Of the urgent probe interval.
+_UPLOADING_PROBE_RATIO, _RELAY_PROBE_RATIO, _STRAGGLER_PROBE_RATIO = 6, 0.5, 0.25
+_PLAN_TYPES = frozenset({control.Merge, control.StartSum})
+
+Delivery = tuple[Connection, list[control.CoordinatorMessage]]
 
 
 class Sessions:
     def __init__(
         self,
         core: CoreDriver,
-        allowance: Allowance,
+        bucket: ByteBucket,
         endpoint: Endpoint,
         tasks: TaskOwner,
         worker: Worker,
         create_aggregator: AggregatorFactory,
+        wait_for_commit: Callable[[], Awaitable[None]],
     ) -> None:
         self.connections: dict[str, Connection] = {}
         # Notified after each commit.
         self.flushed = Signal()
-        self.allowance = allowance
+        self.bucket = bucket
         self._core = core
+        self._detector = endpoint.detector
+        self._wait_for_commit = wait_for_commit
         self._deferred_messages: dict[Connection, tuple[float, list[control.CoordinatorMessage]]] = {}
         self._loop = asyncio.get_running_loop()
         # This exchange has no local blobs, and only the shared reducer starts transfers on it or offers any.
@@ -60,9 +71,9 @@ class Sessions:
             slot_count=0,
         )
         self.shared = SharedReducer(
-            core, allowance, self.connections, self._exchange, worker, self.flushed, create_aggregator
+            core, bucket, self.connections, self._exchange, worker, self.flushed, create_aggregator
         )
-        self.confirmation = HolderConfirmation(core.view, allowance, self.connections, endpoint.detector)
+        self.confirmation = HolderConfirmation(core.view, bucket, self.connections, endpoint.detector)
         tasks.start_service(self.shared.run_rounds())
         tasks.start_service(self._adjust_probe_intervals())
 
@@ -72,7 +83,10 @@ class Sessions:
             raise RefusalError("catching_up", "the clinic has no session")
         if isinstance(request, Fetch):
             return self._exchange.serve_fetch(connection, msgspec.structs.replace(request, upstream=None))
-        return self._list_committed_heads()
+        view, clinic = self._core.view, connection.identity.name
+        if isinstance(request, control.DescribeRelease):
+            return self._answer_after_commit(view.describe_release(request.release, clinic))
+        return self._answer_after_commit(view.list_shared_heads(clinic))
 
     def handle_notification(self, connection: Connection, body: bytes) -> None:
         name, messages = connection.identity.name, _MESSAGES_DECODER.decode(body)
@@ -83,29 +97,52 @@ class Sessions:
             raise RefusalError("bad_request", "the first message must be Hello")
         self._core.send_event(events.MessagesReceived(name, messages))
 
-    def address_messages(
-        self, messages: Mapping[str, list[control.CoordinatorMessage]]
-    ) -> list[tuple[Connection, list[control.CoordinatorMessage]]]:
+    def address_messages(self, messages: Mapping[str, list[control.CoordinatorMessage]]) -> list[Delivery]:
         """Bind messages to the current sessions, so that none reaches a later process of the same clinic."""
         return [
             (self.connections[name], batch) for name, batch in messages.items() if name in self.connections
         ]
 
+    def deliver_plans(self, deliveries: list[Delivery]) -> bool:
+        """Send the plans before the commit, and remove them from `deliveries`. Return whether any exists.
+
+        No client sees a plan, and its result is recorded behind the records from which it was made.
+        """
+        has_plan = False
+        # By the identity of the message, which all of a plan's receivers share.
+        frames: dict[int, tuple[object, link.CompressedFrame]] = {}
+        for connection, messages in deliveries:
+            if _PLAN_TYPES.isdisjoint(map(type, messages)):
+                continue
+            has_plan = True
+            if type(messages[0]) is control.Welcome:
+                continue
+            for plan in (message for message in messages if type(message) in _PLAN_TYPES):
+                if id(plan) not in frames:
+                    frames[id(plan)] = plan, link.CompressedFrame(link.compress_frame([plan]))
+                connection.send_notification(frames[id(plan)][1])
+            messages[:] = [message for message in messages if type(message) not in _PLAN_TYPES]
+        return has_plan
+
     def deliver_messages(self, connection: Connection, messages: list[control.CoordinatorMessage]) -> None:
         """A frame costs far more than a message, so those that nobody waits for join the next frame."""
+        if not messages:
+            return
         if all(map(_is_deferrable, messages)):
             due_at = self._loop.time() + control.MAX_RECEIPT_DELAY_S
             self._deferred_messages.setdefault(connection, (due_at, []))[1].extend(messages)
         else:
             _, earlier = self._deferred_messages.pop(connection, (0.0, []))
-            connection.send_notification(earlier + messages)
+            frame = earlier + list(map(_share_encoded_heads, messages))
+            # A round's frames stay uncompressed, because they are on its critical path.
+            is_large = type(messages[0]) is control.Welcome or control.Refusal in map(type, messages[1:])
+            connection.send_notification(
+                link.CompressedFrame(link.compress_frame(frame)) if is_large else frame
+            )
 
-    async def _list_committed_heads(self) -> control.SharedHeads:
-        heads = self._core.view.list_shared_heads()
-        # The first flush may have begun before the heads were read.
-        for _ in range(2):
-            await self.flushed.wait_for_change()
-        return heads
+    async def _answer_after_commit(self, answer: msgspec.Struct) -> msgspec.Struct:
+        await self._wait_for_commit()
+        return answer
 
     def _open_session(self, connection: Connection, hello: control.Hello) -> None:
         name = connection.identity.name
@@ -113,7 +150,7 @@ class Sessions:
         previous, self.connections[name] = self.connections.get(name), connection
         if previous and previous is not connection:
             previous.abort()
-        probe_after_s = self._core.view.get_budget().urgent_probe_s
+        probe_after_s = self._get_urgent_interval_s(len(self.connections))
         connection.watch_liveness(
             probe_after_s, _SESSION_TIMEOUT_S, partial(self._handle_liveness, connection)
         )
@@ -128,24 +165,36 @@ class Sessions:
         if self.connections.get(connection.identity.name) is connection:
             self._core.send_event(events.LivenessChanged(connection.identity.name, is_live))
 
+    def _get_urgent_interval_s(self, probe_count: float) -> float:
+        return max(self._core.view.get_byte_limits().urgent_probe_s, probe_count / _MAX_PROBES_PER_S)
+
     async def _adjust_probe_intervals(self) -> None:
         """Probe a silent clinic the sooner, the more the round depends on it."""
         view = self._core.view
-        urgent: set[str] = set()
+        ratios: dict[str, float] = {}
         for tick in itertools.count():
-            await asyncio.sleep(2 * TICK_S)
-            self._core.send_event(events.Tick())
-            now, budget, current = self._loop.time(), view.get_budget(), view.get_round()
-            if current and current.elapsed_s > budget.urgent_period_s:
+            for _ in range(1 + len(self.connections) // _SCANNED_CLINICS_PER_TICK):
+                await asyncio.sleep(2 * TICK_S)
+                self._core.send_event(events.Tick())
+            now, limits, current = self._loop.time(), view.get_byte_limits(), view.get_round()
+            if current and (current.is_extended or current.elapsed_s > limits.urgent_period_s):
                 current = None
-            previous, urgent = urgent, view.list_urgent_clinics() if current else set()
-            changed = self.connections.keys() & (urgent ^ previous)
+            previous, ratios = ratios, dict.fromkeys(view.list_urgent_clinics() if current else (), 1.0)
+            if current and self._detector.suspects_outage:
+                # Any clinic may have to replace a lost one, and would then cost a second timeout.
+                ratios = dict.fromkeys(self.connections, 1.0)
+            # Unlike a holder or a root, a relay has no peer that already does its work.
+            ratios |= dict.fromkeys(ratios.keys() & view.list_needed_relays(), _RELAY_PROBE_RATIO)
+            ratios |= dict.fromkeys(view.list_stragglers() if current else (), _STRAGGLER_PROBE_RATIO)
+            changed = self.connections.keys() & dict(ratios.items() ^ previous.items())
+            other_count = (len(self.connections) - len(ratios)) / _UPLOADING_PROBE_RATIO
+            urgent_s = self._get_urgent_interval_s(sum(1 / ratio for ratio in ratios.values()) + other_count)
             for name in sorted(changed) if tick % _FULL_SCAN_TICKS else self.connections:
-                probe_after_s = budget.idle_probe_s
-                if name in urgent:
-                    probe_after_s = budget.urgent_probe_s
+                probe_after_s = limits.idle_probe_s
+                if name in ratios:
+                    probe_after_s = ratios[name] * urgent_s
                 elif current and view.has_unsaved_work(name):
-                    probe_after_s = min(probe_after_s, _UPLOADING_PROBE_RATIO * budget.urgent_probe_s)
+                    probe_after_s = min(probe_after_s, _UPLOADING_PROBE_RATIO * urgent_s)
                 self.connections[name].set_probe_interval(probe_after_s)
             self._send_overdue_messages(now)
 
@@ -158,9 +207,21 @@ class Sessions:
             connection.send_notification(messages)
 
 
+@lru_cache(maxsize=1024)
+def _encode_head(head: control.Head) -> Any:
+    return msgspec.Raw(msgspec.msgpack.encode(head))
+
+
+def _share_encoded_heads(message: control.CoordinatorMessage) -> control.CoordinatorMessage:
+    """Every clinic receives the same heads, so each is encoded only once."""
+    if type(message) is control.Heads:
+        return control.Heads(list(map(_encode_head, message.heads)))
+    return message
+
+
 def _is_deferrable(message: control.CoordinatorMessage) -> bool:
-    is_trainer_receipt = isinstance(message, control.Receipt) and not message.is_awaited
-    return is_trainer_receipt or isinstance(message, control.Release)
+    is_trainer_receipt = type(message) is control.Receipt and not message.is_awaited
+    return is_trainer_receipt or type(message) is control.Release
 
 
 async def _read_nothing(_: str) -> None:

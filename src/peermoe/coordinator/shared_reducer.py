@@ -8,12 +8,12 @@ from typing import NamedTuple
 
 import numpy as np
 
-from peermoe.blobs.download import Source, Transfer
+from peermoe.blobs.download import Source, Transfer, create_transfer
 from peermoe.blobs.exchange import BlobExchange, Offer
 from peermoe.blobs.messages import Priority, Sources
-from peermoe.blobs.store import Pin, compute_digest
+from peermoe.blobs.store import Pin
 from peermoe.blobs.upload import request_store
-from peermoe.coordinator.allowance import Allowance
+from peermoe.coordinator.byte_bucket import ByteBucket
 from peermoe.coordinator.core import events
 from peermoe.coordinator.core_driver import CoreDriver
 from peermoe.coordinator.unmasking import fetch_mask_sum
@@ -47,7 +47,7 @@ class SharedReducer:
     def __init__(
         self,
         core: CoreDriver,
-        allowance: Allowance,
+        bucket: ByteBucket,
         sessions: Mapping[str, Connection],
         exchange: BlobExchange,
         worker: Worker,
@@ -57,7 +57,7 @@ class SharedReducer:
         self._core = core
         self._view = view = core.view
         self._create_aggregator = create_aggregator
-        self._allowance = allowance
+        self._bucket = bucket
         self._sessions = sessions
         self._exchange = exchange
         self._worker = worker
@@ -80,7 +80,8 @@ class SharedReducer:
 
     def _collect_update(self, effect: events.CollectSharedUpdate) -> None:
         clinic, offer = effect.clinic, effect.offer
-        if clinic in self._updates:
+        # An offer in a frame that was then refused is delivered after its session has closed.
+        if clinic in self._updates or clinic not in self._sessions:
             return
         self._updates[clinic] = None
         if offer is None or offer.base_version != self._base_version:
@@ -96,7 +97,7 @@ class SharedReducer:
             return
         size, accepted = 4 * layout.element_count, list(filter(None, self._updates.values()))
         # Later readings of the meter include the accepted updates, which must not count twice.
-        available_bytes = self._allowance.count_optional_bytes() + sum(
+        available_bytes = self._bucket.count_optional_bytes() + sum(
             item.transfer.received for item in accepted
         )
         self._available_bytes = min(available_bytes, self._available_bytes) if accepted else available_bytes
@@ -146,7 +147,7 @@ class SharedReducer:
             head = self._view.state.get_head(SHARED)
             if head.number != self._base_version:
                 requested_size = 0
-            if head.number != self._base_version and self._has_allowance_for_load(head.digest):
+            if head.number != self._base_version and self.has_allowance_for_load(head.digest):
                 self._set_sample_size(None)
                 if weights := await self._load_head():
                     tensors = self._layout.view_tensors(weights.data)
@@ -157,14 +158,14 @@ class SharedReducer:
             await self._changed.wait_for_change()
         return current.number
 
-    def _has_allowance_for_load(self, digest: str) -> bool:
-        """Whether the allowance covers the download of the shared head and the fewest updates of one sum."""
+    def has_allowance_for_load(self, digest: str | None = None) -> bool:
+        """Whether the shared head takes at most half of the optional bytes. A sum may be a round later."""
         is_loaded = self._weights is not None and self._weights.digest == digest
-        min_bytes = (1 + aggregation.MIN_TERM_COUNT) * self._layout.file_size
-        return is_loaded or self._allowance.count_optional_bytes() >= min_bytes
+        min_bytes = 2 * self._layout.file_size
+        return is_loaded or self._bucket.count_optional_bytes() >= min_bytes
 
     def _limit_sample_size(self, size: int) -> int:
-        available_bytes = _MAX_SAMPLE_SHARE * self._view.get_budget().optional_bytes
+        available_bytes = _MAX_SAMPLE_SHARE * self._bucket.get_limits().optional_bytes
         max_size = int(available_bytes / (4 * self._update_layout.element_count)) - _MASK_SUM_COUNT
         return max(min(size, max_size), aggregation.MIN_TERM_COUNT)
 
@@ -173,7 +174,7 @@ class SharedReducer:
         for _ in range(_LOAD_ATTEMPTS):
             if self._weights and self._weights.digest == head.digest:
                 break
-            # Any clinic that serves the head will do, should its holders be away.
+            # If the head's holders are absent, any clinic that serves it is a source.
             names = self._view.list_shared_sources()
             sources = [
                 Source(self._sessions[name], Sources()) for name in names[:4] if name in self._sessions
@@ -189,20 +190,27 @@ class SharedReducer:
                 await asyncio.sleep(0.5)
         return self._weights if self._weights and self._weights.digest == head.digest else None
 
-    def _is_collected(self) -> bool:
+    async def _collect_updates(self) -> None:
+        view, timer = self._view, self._view.create_straggler_timer()
+
         def is_pending(clinic: str) -> bool:
             if clinic not in self._updates:
                 return True
             update = self._updates[clinic]
             return update is not None and not (update.transfer.is_verified or update.transfer.error)
 
-        view, current = self._view, self._view.get_round()
-        is_waiting = any(view.is_awaited(clinic) and is_pending(clinic) for clinic in view.shared_sample)
-        return not (is_waiting and current) or asyncio.get_running_loop().time() >= current.seal_deadline
+        def is_collected() -> bool:
+            now, current = asyncio.get_running_loop().time(), view.get_round()
+            pending = list(filter(is_pending, view.shared_sample))
+            awaited_count = sum(map(view.is_awaited, pending))
+            has_expired = timer.has_expired(now, len(view.shared_sample) - len(pending), awaited_count)
+            return not (awaited_count and current) or has_expired or now >= current.seal_deadline
+
+        await self._changed.wait_until(is_collected)
 
     async def _merge_updates(self, round_number: int) -> None:
         view, parent, parent_version = self._view, self._weights, self._base_version
-        await self._changed.wait_until(self._is_collected)
+        await self._collect_updates()
         updates = [item for _, item in sorted(self._updates.items()) if item and item.transfer.is_verified]
         current, unmaskers = view.get_round(), view.list_unmaskers()
         if not (parent and updates and current) or view.state.get_head(SHARED).number != parent_version:
@@ -226,6 +234,13 @@ class SharedReducer:
         ):
             self._weights, self._aggregator = result, aggregator
             self._aggregator_version = view.state.get_head(SHARED).number
+            logger.info(
+                "round %d: %d shared updates were collected after %.2f s, and merged after %.2f s",
+                round_number,
+                len(updates),
+                current.elapsed_s,
+                (view.get_round() or current).elapsed_s,
+            )
 
     def _copy_aggregator(self, parent_version: int) -> SharedAggregator:
         """A step that is rolled back, or that never commits, must leave no state behind."""
@@ -259,7 +274,7 @@ class SharedReducer:
                 SumTerms(round_number, [update.envelopes[index] for update in updates], sizes, multipliers)
                 for index in range(len(unmaskers))
             ],
-            lambda byte_count: byte_count <= self._allowance.count_optional_bytes(),
+            lambda byte_count: byte_count <= self._bucket.count_optional_bytes(),
         )
 
         def compute_weights() -> Transfer:
@@ -271,7 +286,7 @@ class SharedReducer:
             # A constant attention mask may be infinite from the start.
             if not (np.isfinite(vector) | (vector == self._layout.view_vector(parent.data))).all():
                 raise RefusalError("invalid_shared_sum", "the aggregated shared parts are not finite")
-            return Transfer(compute_digest(file), len(file), Priority.MERGE, file)
+            return create_transfer(file, Priority.MERGE)
 
         return await self._worker.run_function(compute_weights)
 

@@ -25,15 +25,19 @@ class StandbyFeed:
         request = msgspec.msgpack.decode(body, type=Follow)
         while True:
             # This raises a RefusalError while this coordinator is not the active one.
-            has_quota = self._copier.count_page_bytes() > 0
+            has_quota = self._copier.can_send_snapshot()
             history: list[Batch] = await self._copier.read_page(request.first_index - 1)
-            batches, starts_at_snapshot = self._ledger.list_committed(request.last_index, request.last_hash)
+            replication = self._ledger.get_replication()
+            batches, starts_at_snapshot = replication.list_committed(request.last_index, request.last_hash)
             if starts_at_snapshot and has_quota:
-                self._copier.charge_batches(batches)
+                await self._copier.charge_batches(batches)
             elif starts_at_snapshot:
                 batches, starts_at_snapshot = [], False
-            if batches or history:
-                return Followed(batches, starts_at_snapshot, history)
+            mirror = self._ledger.mirror.create_reply(
+                connection, request.mirror, self._copier.try_spend_bytes
+            )
+            if batches or history or mirror:
+                return Followed(batches, starts_at_snapshot, history, mirror)
             await self._ledger.changed.wait_for_change(_KEEPALIVE_S)
 
     def handle_notification(self, connection: Connection, body: bytes) -> None:

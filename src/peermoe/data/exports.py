@@ -6,21 +6,28 @@ import time
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field, replace
 from pathlib import Path
-from typing import Literal
+from typing import Literal, TypeVar
+
+import numpy as np
 
 from peermoe.config import NoteFormat
+from peermoe.data.chronology import AmbiguousOrderError, resolve_field_order, sort_rows
 from peermoe.data.duplicates import find_duplicates
-from peermoe.data.notes import Notes, parse_notes, read_export_text, read_notes
+from peermoe.data.note_store import LazySequence
+from peermoe.data.notes import NoteReader, Notes
 from peermoe.data.table import MissingHeaderError
 from peermoe.data.workbook import WORKBOOK_SUFFIXES
 from peermoe.errors import InputError
+from peermoe.progress import ProgressCallback, ignore_progress
+
+T = TypeVar("T")
 
 # How long a file must be unchanged before it is read.
-SETTLE_SECONDS = 2.0
+DEBOUNCE_SECONDS = 2.0
 # The same for a file without a final line break, whose writer may have stalled in the middle of a row.
-UNTERMINATED_SETTLE_SECONDS = 30.0
+UNTERMINATED_DEBOUNCE_SECONDS = 30.0
 # A failed file is read again even if it is unchanged, because an I/O error may be transient.
-RETRY_SECONDS = 2 * UNTERMINATED_SETTLE_SECONDS
+RETRY_SECONDS = 2 * UNTERMINATED_DEBOUNCE_SECONDS
 
 _EXPORT_SUFFIXES = (".csv", ".tsv", ".tab", ".txt", *WORKBOOK_SUFFIXES)
 # Formats that may hold notes and cannot be read. Such a file is reported, so that it is not missed.
@@ -49,6 +56,7 @@ class ExportSnapshot:
 
 @dataclass
 class _ExportFile:
+    reader: NoteReader
     fingerprint: tuple[int, ...] = ()
     changed_at: float = 0.0
     size: int = 0
@@ -85,20 +93,38 @@ def _describe_unsupported_file(path: Path) -> str | None:
     return f"{path} is not read, because {path.suffix} is not supported; save it as .csv or .xlsx, or move it"
 
 
-def _concatenate_notes(files: dict[Path, Notes], notices: list[str]) -> Notes:
-    rows = {path: list(zip(notes.texts, notes.label_indices, strict=True)) for path, notes in files.items()}
-    duplicates = find_duplicates(rows)
-    kept_rows = [
-        row for path in rows for index, row in enumerate(rows[path]) if index not in duplicates[path]
-    ]
+def _concatenate_notes(files: dict[Path, Notes], errors: list[str], notices: list[str]) -> Notes:
+    """Return the notes oldest first. Files without dates precede the others, in the order of their names."""
+    try:
+        days = resolve_field_order({path: notes.timestamps for path, notes in files.items()})
+    except AmbiguousOrderError as error:
+        days = {}
+        errors.append(str(error))
+    orders = {}
+    for path, notes in files.items():
+        orders[path] = sort_rows(days[path]) if path in days else np.arange(len(notes.texts))
+        if days and path not in days and notes.texts:
+            notices.append(f"{path} has no visit dates, so its notes count as older than the dated ones")
+    duplicates = find_duplicates({path: notes.keys[orders[path]] for path, notes in files.items()})
     notices += [
-        f"{path}: {len(indices)} of {len(rows[path])} notes repeat another file, and are counted once"
-        for path, indices in duplicates.items()
-        if indices
+        f"{path}: {mask.sum()} of {len(mask)} notes repeat another file, and are counted once"
+        for path, mask in duplicates.items()
+        if mask.any()
     ]
+    kept = {path: order[~duplicates[path]].astype(np.int32) for path, order in orders.items()}
+    rows = np.concatenate([np.zeros(0, np.int32), *kept.values()])
+    file_indices = np.repeat(np.arange(len(kept), dtype=np.int32), list(map(len, kept.values())))
+    if days:
+        kept_days = [days[path][part] if path in days else np.zeros(len(part)) for path, part in kept.items()]
+        order = np.argsort(np.concatenate(kept_days), kind="stable")
+        rows, file_indices = rows[order], file_indices[order]
+
+    def merge_sequences(parts: list[Sequence[T]]) -> Sequence[T]:
+        return LazySequence(len(rows), lambda index: parts[file_indices.item(index)][rows.item(index)])
+
     return Notes(
-        [text for text, _ in kept_rows],
-        [label_index for _, label_index in kept_rows],
+        merge_sequences([notes.texts for notes in files.values()]),
+        merge_sequences([notes.label_indices for notes in files.values()]),
         sum(notes.skipped_row_count for notes in files.values()),
     )
 
@@ -107,10 +133,11 @@ def _build_snapshot(files: dict[Path, Notes], errors: list[str]) -> ExportSnapsh
     train = {path: notes for path, notes in files.items() if not _is_test_file(path)}
     test = {path: notes for path, notes in files.items() if _is_test_file(path)}
     notices: list[str] = []
+    errors = errors + [problem for notes in files.values() for problem in notes.problems]
     return ExportSnapshot(
-        _concatenate_notes(train, notices),
-        _concatenate_notes(test, notices) if test else None,
-        errors + [problem for notes in files.values() for problem in notes.problems],
+        _concatenate_notes(train, errors, notices),
+        _concatenate_notes(test, [], notices) if test else None,
+        errors,
         notices,
     )
 
@@ -131,11 +158,11 @@ class ExportDirectory:
         self._directory_error: str | None = None
         self._is_first_poll = True
 
-    def poll_notes(self) -> ExportSnapshot | None:
+    def poll_notes(self, on_progress: ProgressCallback = ignore_progress) -> ExportSnapshot | None:
         """Return all notes if anything changed since the last call. An idle call only lists the files."""
         previous_error, self._directory_error = self._directory_error, None
         try:
-            has_changed = self._update_files()
+            has_changed = self._update_files(on_progress)
         except InputError as error:
             has_changed, self._directory_error = False, str(error)
         has_changed |= self._is_first_poll or self._directory_error != previous_error
@@ -162,10 +189,13 @@ class ExportDirectory:
             else None
         )
 
-    def _update_files(self) -> bool:
+    def _update_files(self, on_progress: ProgressCallback) -> bool:
         statuses = list_exports(self._directory)
         has_changed = bool(self._files.keys() - statuses.keys())
-        self._files = {path: self._files.get(path) or _ExportFile() for path in statuses}
+        self._files = {
+            path: self._files.get(path) or _ExportFile(NoteReader(path, self._labels, self._note_format))
+            for path in statuses
+        }
         now = self._clock()
         for path, file in self._files.items():
             status = statuses[path]
@@ -174,27 +204,26 @@ class ExportDirectory:
                 # A file server's clock may be ahead of this machine's.
                 file.fingerprint, file.changed_at = fingerprint, min(status.st_mtime, now)
                 file.size = status.st_size
-                file.read_at = now if self._is_first_poll else file.changed_at + SETTLE_SECONDS
+                file.read_at = now if self._is_first_poll else file.changed_at + DEBOUNCE_SECONDS
             if file.read_at is not None and now >= file.read_at:
-                has_changed |= self._read_file(path, file, now)
+                has_changed |= self._read_file(path, file, now, on_progress)
         return has_changed
 
-    def _read_file(self, path: Path, file: _ExportFile, now: float) -> bool:
+    def _read_file(self, path: Path, file: _ExportFile, now: float, on_progress: ProgressCallback) -> bool:
         """Return whether the notes or the error changed. A file that appears half-written changes neither."""
         if error_message := _describe_unsupported_file(path):
             file.read_at, file.error = None, error_message
             return True
-        content, notes = "", None
+        notes = None
         try:
-            content = read_export_text(path, self._note_format)
-            notes = parse_notes(path, content, self._labels, self._note_format)
+            notes = file.reader.read_notes(on_progress)
         except InputError as error:
             error_message = str(error)
         # At start there are no earlier notes to train on, so a valid last row counts as the end.
-        is_complete = content.endswith(("\n", "\r")) or (
+        is_complete = file.reader.ends_in_line_break or (
             self._is_first_poll and bool(notes and notes.ends_in_note)
         )
-        file.read_at = file.changed_at + UNTERMINATED_SETTLE_SECONDS
+        file.read_at = file.changed_at + UNTERMINATED_DEBOUNCE_SECONDS
         if not is_complete and now < file.read_at:
             return False
         previous_error, file.error = file.error, error_message
@@ -205,6 +234,13 @@ class ExportDirectory:
         return True
 
 
+def check_export_file(path: Path, labels: Sequence[str], note_format: NoteFormat) -> Notes:
+    """Read one export as if it were alone in its directory."""
+    notes = NoteReader(path, labels, note_format).read_notes()
+    problems = list(notes.problems)
+    return replace(_concatenate_notes({path: notes}, problems, []), problems=problems)
+
+
 def check_exports(directory: Path, labels: Sequence[str], note_format: NoteFormat) -> ExportSnapshot:
     """Read every export now, and raise InputError for the first that is invalid."""
     files, errors = {}, []
@@ -213,7 +249,7 @@ def check_exports(directory: Path, labels: Sequence[str], note_format: NoteForma
             if message := _describe_unsupported_file(path):
                 errors.append(message)
             else:
-                files[path] = read_notes(path, labels, note_format)
+                files[path] = NoteReader(path, labels, note_format).read_notes()
         except MissingHeaderError as error:
             # A text file or workbook without the columns may be something else, so it stops nothing.
             if path.suffix.lower() in (".csv", ".tsv"):

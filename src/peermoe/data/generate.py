@@ -44,7 +44,11 @@ class GeneratedClinic:
     link: Link
 
 
-def _draw_complaint_mixes(
+def draw_note_counts(generator: np.random.Generator, clinic_count: int) -> Indices:
+    return np.rint(generator.lognormal(np.log(150), 1.1, clinic_count)).clip(20, 5000).astype(np.int64)
+
+
+def draw_complaint_mixes(
     generator: np.random.Generator, scenario: str, clinic_count: int, ranking: Indices
 ) -> NDArray[np.float64]:
     """Return each clinic's complaint probabilities. `ranking` lists the complaints, commonest first."""
@@ -65,7 +69,7 @@ def _draw_complaint_mixes(
     return mixes
 
 
-def _draw_label_shifts(generator: np.random.Generator, ranking: Indices) -> Indices:
+def draw_label_shifts(generator: np.random.Generator, ranking: Indices) -> Indices:
     """Return the acuity shift of each practice group (rows) and complaint (columns).
 
     Three of every eight complaints in `ranking` conflict, so that about 37.5% of the notes do too.
@@ -89,14 +93,14 @@ def generate_clinics(
     # Separate streams give skew, conflict and garbage the same texts, so that only their labels differ.
     mix_generator, label_generator, note_generator = np.random.default_rng(seed).spawn(3)
     ranking = mix_generator.permutation(_COMPLAINT_COUNT)
-    train_counts = np.rint(mix_generator.lognormal(np.log(150), 1.1, clinic_count)).clip(20, 5000).astype(int)
-    mixes = _draw_complaint_mixes(mix_generator, scenario, clinic_count, ranking)
+    train_counts = draw_note_counts(mix_generator, clinic_count)
+    mixes = draw_complaint_mixes(mix_generator, scenario, clinic_count, ranking)
 
     groups = np.zeros(clinic_count, np.int64)
     shifts = np.zeros((1, _COMPLAINT_COUNT), np.int64)
     if scenario == "conflict":
         groups = label_generator.permutation(clinic_count) % PRACTICE_GROUP_COUNT
-        shifts = _draw_label_shifts(label_generator, ranking)
+        shifts = draw_label_shifts(label_generator, ranking)
     garbage_count = max(1, round(_GARBAGE_FRACTION * clinic_count)) if scenario == "garbage" else 0
     is_garbage = label_generator.permutation(clinic_count) < garbage_count
 

@@ -1,31 +1,45 @@
 """Reads labelled notes from one export file. No error message quotes a note."""
 
+import codecs
+import copy
+import io
+import os
 import re
 import unicodedata
+from array import array
+from collections import Counter
 from collections.abc import Callable, Sequence
-from dataclasses import dataclass, field
+from contextlib import suppress
+from dataclasses import dataclass, field, replace
 from functools import lru_cache
 from pathlib import Path
+from typing import BinaryIO
+
+import numpy as np
+from blake3 import blake3
 
 from peermoe.config import NoteFormat
-from peermoe.data.table import parse_table
-from peermoe.data.workbook import read_table_text
+from peermoe.data.auxiliary_rows import UnitsRow, is_totals_row
+from peermoe.data.chronology import AmbiguousOrderError, DateColumns, Timestamps
+from peermoe.data.duplicates import Keys
+from peermoe.data.note_store import LazySequence, NoteStore
+from peermoe.data.table import Row, TableParser
+from peermoe.data.workbook import WORKBOOK_SUFFIXES, read_table_text
 from peermoe.errors import InputError
-from peermoe.model.columns import join_columns
+from peermoe.model.columns import Cell, Note, Record, create_record, is_missing
+from peermoe.model.columns.cells import MISSING_VALUES
+from peermoe.progress import ProgressCallback, ignore_progress
 from peermoe.text import normalise_text
+from peermoe.text_files import TextDecoder, open_checked_file
 
 # Acuity levels.
 DEFAULT_LABELS = ("1", "2", "3", "4", "5")
 
-# How databases, spreadsheets and statistics packages write a missing value.
-_MISSING_VALUES = frozenset(["", "-", "?", ".", "na", "n/a", "#n/a", "<na>", "nan", "none", "null", "\\n"])
-_MISSING_VALUES |= {"(null)", "<null>", "[null]", "(blank)", "#name?", "#value!", "#ref!", "--"}
+# Each takes about 2 ms.
+_PARSE_CHUNK_BYTES, _HASH_CHUNK_BYTES = 32 << 10, 2 << 20
 # How staff record that a visit has no label.
-_MISSING_LABELS = _MISSING_VALUES | {"unknown", "unk", "missing", "pending", "unassigned", "tbd"}
+_MISSING_LABELS = MISSING_VALUES | {"unknown", "unk", "missing", "pending", "unassigned", "tbd"}
 _MISSING_LABELS |= {f"not {verb}" for verb in ("recorded", "assigned", "triaged", "documented", "available")}
-_TOTALS_PATTERN = re.compile(
-    r"((grand |sub ?-?)?totals?( (rows|records|visits|count))?|sum|average|mean|(row |record )?count):?", re.I
-)
 # A level with its scale or its name: `ESI 2`, `Level 2`, `2 - Emergent`, `ESI-2 (emergent)`.
 _LEVEL_PATTERN = re.compile(
     r"(?:(?:esi|ctas|ats|mts|ktas|triage|acuity|level|lvl|category|cat|priority|class|p|l)[ _.:#-]*)*"
@@ -52,14 +66,16 @@ _TRIAGE_TERMS = frozenset(
 
 @dataclass(frozen=True, repr=False)
 class Notes:
-    texts: list[str]
-    label_indices: list[int]
+    texts: Sequence[Note]
+    label_indices: Sequence[int]
     # Invalid rows, totals rows, and rows without a label or text. Empty rows are not counted.
     skipped_row_count: int = 0
-    # A message for each file that has invalid rows.
+    # A message for each file that has invalid rows or dates.
     problems: list[str] = field(default_factory=list, compare=False)
     # Whether the file ends in a note, and not in a row that its writer may still be completing.
     ends_in_note: bool = field(default=True, compare=False)
+    timestamps: Timestamps = field(default_factory=dict, compare=False)
+    keys: Keys = field(default_factory=lambda: np.zeros(0, np.int64), compare=False)
 
     def __repr__(self) -> str:
         return f"Notes({len(self.texts)} notes, skipped_row_count={self.skipped_row_count})"
@@ -108,21 +124,12 @@ def _describe_unknown_label(label: str, text: str, labels: Sequence[str]) -> str
     return f"unknown label {value}; expected one of: {', '.join(labels[:20])}{', ...' * (len(labels) > 20)}"
 
 
-class StructuredFormat(NoteFormat, frozen=True):
-    """A format whose `text_columns` are those of the network, so that the model reads them separately."""
-
-
-def join_cells(note_format: NoteFormat, values: Sequence[str]) -> str:
-    """Return a row's note. A value such as a vital sign means nothing without the name of its column."""
-    columns = note_format.text_columns
-    values = ["" if len(value) < 8 and value.casefold() in _MISSING_VALUES else value for value in values]
-    if isinstance(note_format, StructuredFormat):
-        return join_columns(columns, list(map(normalise_text, values))) if any(values) else ""
-    text = values[0]
-    for name, value in zip(columns[1:], values[1:], strict=True):
-        if value:
-            text += f" {name} {value}"
-    return normalise_text(text)
+def join_cells(note_format: NoteFormat, values: Sequence[str]) -> Note:
+    """Return a row's note: a record if it has further columns, and an empty string if it has no value."""
+    if len(values) == 1:
+        return "" if is_missing(values[0]) else normalise_text(values[0])
+    record = create_record(note_format.text_columns, values)
+    return record if record.text or any(cell.text for cell in record.cells) else ""
 
 
 def _list_columns(note_format: NoteFormat) -> list[str]:
@@ -134,7 +141,7 @@ def _list_columns(note_format: NoteFormat) -> list[str]:
     return [note_format.label_column, *note_format.text_columns]
 
 
-def _report_invalid_rows(path: Path, problem: str, row_numbers: list[int], note_count: int) -> str:
+def _report_invalid_rows(path: Path, problem: str, row_numbers: Sequence[int], note_count: int) -> str:
     """Return the report of a few invalid rows, of which the first has `problem`. Raises if there are many."""
     invalid_count, row_count = len(row_numbers), len(row_numbers) + note_count
     message = f"{path}, row {row_numbers[0]}: {problem}"
@@ -147,37 +154,175 @@ def _report_invalid_rows(path: Path, problem: str, row_numbers: list[int], note_
     return f"{message} (skipped {invalid_count} of {row_count} rows: {listed_rows})"
 
 
-def parse_notes(path: Path, content: str, labels: Sequence[str], note_format: NoteFormat) -> Notes:
-    parse_label = _create_label_parser(labels)
-    texts, label_indices, invalid_row_numbers = [], [], []
-    row_count, first_problem, ends_in_note = 0, "", False
-    rows = parse_table(
-        path, content, _list_columns(note_format), lambda values: parse_label(values[0]) not in (None, -1)
-    )
-    for row in rows:
-        row_count, ends_in_note, problem = row_count + 1, False, row.problem
-        if not problem:
+class _NoteParser:
+    """Accumulates the notes of consecutive parts of one file."""
+
+    def __init__(self, path: Path, labels: Sequence[str], note_format: NoteFormat) -> None:
+        self._path = path
+        self._labels = labels
+        self._note_format = note_format
+        self._parse_label = parse_label = _create_label_parser(labels)
+        columns = _list_columns(note_format)
+        self._table = TableParser(path, columns, lambda values: parse_label(values[0]) not in (None, -1))
+        self._units_row = UnitsRow(text_index=1)
+        self._date_columns = DateColumns(path, columns[:2])
+        self._notes = NoteStore()
+        self._label_indices, self._keys, self._invalid_row_numbers = array("i"), array("q"), array("i")
+        self._row_count, self._first_problem, self._ends_in_note = 0, "", False
+        self._value_counts, self._problem_counts = Counter[str](), Counter[tuple[str, str]]()
+
+    def add_text(self, text: str, is_final: bool = False) -> None:
+        cells: list[Cell] = []
+        for row in self._units_row.apply_units(self._table.parse_text(text, is_final)):
+            note = self._add_row(row)
+            self._row_count, self._ends_in_note = self._row_count + 1, note is not None
+            if isinstance(note, Record):
+                cells += note.cells
+        for cell, count in Counter(cells).items():
+            self._value_counts[cell.column] += count * bool(cell.text)
+            if cell.problem:
+                self._problem_counts[cell.column, cell.problem] += count
+
+    def build_notes(self, report_progress: Callable[[], None]) -> Notes:
+        """Return the notes as if the file ended here. More text can be added afterwards."""
+        if not self._table.has_pending_text:
+            return self._finish_file(report_progress)
+        # Later text may change the last row, so a copy reads it. The copy inherits the parsed dates.
+        with suppress(AmbiguousOrderError):
+            self._date_columns.compute_timestamps(report_progress)
+        return copy.deepcopy(self)._finish_file(report_progress)
+
+    def _add_row(self, row: Row) -> Note | None:
+        if not row.problem:
             label, *values = row.values
-            text, label_index = join_cells(note_format, values), parse_label(label)
-            is_total = _TOTALS_PATTERN.fullmatch(row.first_cell) and row.first_cell != label
-            if not text or label_index is None or is_total or _TOTALS_PATTERN.fullmatch(values[0]):
-                continue
+            note, label_index = join_cells(self._note_format, values), self._parse_label(label)
+            if not note or label_index is None or is_totals_row(row, values[0], label):
+                return None
             if label_index >= 0:
-                texts.append(text)
-                label_indices.append(label_index)
-                ends_in_note = True
-                continue
-        first_problem = first_problem or problem or _describe_unknown_label(label, values[0], labels)
-        invalid_row_numbers.append(row.number)
-    problems = (
-        [_report_invalid_rows(path, first_problem, invalid_row_numbers, len(texts))] if first_problem else []
-    )
-    return Notes(texts, label_indices, row_count - len(texts), problems, ends_in_note)
+                self._notes.append_note(note)
+                self._label_indices.append(label_index)
+                self._keys.append(hash((note, label_index)))
+                self._date_columns.add_row(row.header, row.cells)
+                return note
+        if not self._first_problem:
+            self._first_problem = row.problem or _describe_unknown_label(label, values[0], self._labels)
+        self._invalid_row_numbers.append(row.number)
+        return None
+
+    def _finish_file(self, report_progress: Callable[[], None]) -> Notes:
+        self.add_text("", is_final=True)
+        note_count, problems = len(self._notes), []
+        if self._first_problem:
+            problems.append(
+                _report_invalid_rows(self._path, self._first_problem, self._invalid_row_numbers, note_count)
+            )
+        problems += self._report_unusable_columns()
+        try:
+            timestamps = self._date_columns.compute_timestamps(report_progress)
+        except AmbiguousOrderError as error:
+            timestamps, problems = {}, [*problems, str(error)]
+        return Notes(
+            self._notes.view_notes(),
+            LazySequence(note_count, self._label_indices.__getitem__),
+            self._row_count - note_count,
+            problems,
+            self._ends_in_note,
+            timestamps,
+            np.array(self._keys, np.int64),
+        )
+
+    def _report_unusable_columns(self) -> list[str]:
+        """Name each column with too many unusable values for typing errors."""
+        totals = self._value_counts
+        return [
+            f"{self._path}, column {column!r}: {count} of {totals[column]} values are not used ({problem}); "
+            "check the column's unit and format"
+            for (column, problem), count in self._problem_counts.items()
+            if count > max(_TOLERATED_INVALID_ROW_COUNT, _TOLERATED_INVALID_ROW_FRACTION * totals[column])
+        ]
 
 
-def read_export_text(path: Path, note_format: NoteFormat) -> str:
-    return read_table_text(path, note_format.encoding, _list_columns(note_format))
+def parse_notes(path: Path, content: str, labels: Sequence[str], note_format: NoteFormat) -> Notes:
+    parser = _NoteParser(path, labels, note_format)
+    parser.add_text(content)
+    return parser.build_notes(lambda: None)
+
+
+@dataclass
+class _ParsedPrefix:
+    parser: _NoteParser
+    decoder: TextDecoder
+    hasher: blake3 = field(default_factory=blake3)
+    byte_count: int = 0
+    ends_in_line_break: bool = False
+    # Raised only once the whole file is decoded, because a wrong encoding is the more specific cause.
+    header_error: InputError | None = None
+
+    def matches_file(self, file: BinaryIO, report_progress: Callable[[], None]) -> bool:
+        """Read `byte_count` bytes, and return whether they are the parsed ones."""
+        hasher = blake3()
+        while chunk := file.read(min(_HASH_CHUNK_BYTES, self.byte_count - file.tell())):
+            hasher.update(chunk)
+            report_progress()
+        return hasher.digest() == self.hasher.digest()
+
+    def add_bytes(self, chunk: bytes, is_final: bool = False) -> None:
+        self.hasher.update(chunk)
+        self.byte_count += len(chunk)
+        if text := self.decoder.decode_bytes(chunk, is_final):
+            self.ends_in_line_break = text.endswith(("\n", "\r"))
+        try:
+            if not self.header_error:
+                self.parser.add_text(text)
+        except InputError as error:
+            self.header_error = error
+
+
+class NoteReader:
+    """Reads one file repeatedly. While the earlier content is a prefix of the file, parses only the rest."""
+
+    def __init__(self, path: Path, labels: Sequence[str], note_format: NoteFormat) -> None:
+        # As of the last read, even if that failed.
+        self.ends_in_line_break = False
+        self._path = path
+        self._labels = labels
+        self._note_format = note_format
+        self._prefix: _ParsedPrefix | None = None
+
+    def read_notes(self, on_progress: ProgressCallback = ignore_progress) -> Notes:
+        path, encoding = self._path, self._note_format.encoding
+        self.ends_in_line_break = False
+        if path.suffix.lower() in WORKBOOK_SUFFIXES:
+            content = read_table_text(path, encoding, _list_columns(self._note_format)).encode()
+            return self._parse_file(io.BytesIO(content), len(content), "utf-8", on_progress)
+        with open_checked_file(path) as file:
+            return self._parse_file(file, os.fstat(file.fileno()).st_size, encoding, on_progress)
+
+    def _parse_file(self, file: BinaryIO, size: int, encoding: str, on_progress: ProgressCallback) -> Notes:
+        def report_progress() -> None:
+            on_progress(f"reading {self._path.name}", prefix.byte_count if prefix else 0, size)
+
+        # A prefix is not resumable after an error in the middle of a chunk.
+        prefix, self._prefix = self._prefix, None
+        if prefix and not prefix.matches_file(file, report_progress):
+            prefix = None
+            file.seek(0)
+        prefix = prefix or _ParsedPrefix(
+            _NoteParser(self._path, self._labels, self._note_format), TextDecoder(encoding, str(self._path))
+        )
+        while chunk := file.read(_PARSE_CHUNK_BYTES):
+            prefix.add_bytes(chunk)
+            report_progress()
+        prefix.add_bytes(b"", is_final=True)
+        # A shorter prefix may be the start of a byte-order mark.
+        self._prefix = prefix if prefix.byte_count >= len(codecs.BOM_UTF8) else None
+        self.ends_in_line_break = prefix.ends_in_line_break
+        if prefix.header_error:
+            raise prefix.header_error.with_traceback(None)
+        return prefix.parser.build_notes(report_progress)
 
 
 def read_notes(path: Path, labels: Sequence[str], note_format: NoteFormat) -> Notes:
-    return parse_notes(path, read_export_text(path, note_format), labels, note_format)
+    """Return the notes as lists."""
+    notes = NoteReader(path, labels, note_format).read_notes()
+    return replace(notes, texts=list(notes.texts), label_indices=list(notes.label_indices))

@@ -2,12 +2,15 @@
 
 from collections.abc import Iterator, Mapping, Sequence
 
+import msgspec
+
 from peermoe.config import NoteFormat
-from peermoe.data.notes import StructuredFormat, join_cells
+from peermoe.data.notes import join_cells
 from peermoe.data.table import normalise_name
 from peermoe.errors import InputError
+from peermoe.model.columns import Note
 
-Cell = str | int | float | bool | None
+JsonValue = str | int | float | bool | None
 
 _MAX_COLUMN_COUNT = 64
 
@@ -33,12 +36,12 @@ def bind_columns(note_format: NoteFormat, columns: Sequence[str] | None) -> Note
     if sorted(map(normalise_name, local[1:])) != sorted(map(normalise_name, columns[1:])) or not local:
         raise InputError(
             f"the text columns are {list(local)}, but this network's are {list(columns)}; "
-            "omit --text-column and text_columns to use the network's"
+            "omit --text-column and text_columns to use the network's, which were fixed at its creation"
         )
-    return StructuredFormat((local[0], *columns[1:]), note_format.label_column, note_format.encoding)
+    return msgspec.structs.replace(note_format, text_columns=(local[0], *columns[1:]))
 
 
-def join_records(records: Sequence[Mapping[str, Cell]], note_format: NoteFormat) -> Iterator[str]:
+def join_records(records: Sequence[Mapping[str, JsonValue]], note_format: NoteFormat) -> Iterator[Note]:
     """Yield each record's note. Other keys, such as a label, are ignored."""
     names = list(map(normalise_name, note_format.text_columns))
     # Records nearly always have the same keys, so each set of keys is matched once.

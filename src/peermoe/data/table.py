@@ -2,7 +2,8 @@
 
 import csv
 import io
-from collections.abc import Callable, Iterator, Sequence
+import re
+from collections.abc import Callable, Generator, Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 from typing import NamedTuple
@@ -13,6 +14,8 @@ MAXIMUM_TITLE_LINE_COUNT = 100
 _DELIMITERS = ",;\t|"
 # The delimiter of a table with one column, in whose values commas are ordinary characters.
 _UNIT_SEPARATOR = "\x1f"
+# What SQL clients and chat programs put around a table: a rule, a code fence or a row count.
+_DECORATION_PATTERN = re.compile(r"(?=.*[-=]{3})[-=+:, ]+|```,*|\(\d+ rows?( affected)?\),*")
 
 
 class MissingHeaderError(InputError):
@@ -27,6 +30,9 @@ class Row(NamedTuple):
     first_cell: str = ""
     # Why the row cannot be read, in which case `values` is empty.
     problem: str | None = None
+    # All of the table's columns, and the row's cell in each.
+    header: Sequence[str] = ()
+    cells: Sequence[str] = ()
 
 
 def normalise_name(name: str) -> str:
@@ -62,8 +68,10 @@ class _RowParser:
     """Some writers quote values, and others copy a note's double quotes as they are. This reads both."""
 
     delimiter: str
+    header: list[str]
     column_count: int
     column_indices: list[int]
+    header_values: list[str]
     is_valid: Callable[[list[str]], bool] | None
 
     def create_reader(self, lines: Iterator[str]) -> Iterator[list[str]]:
@@ -71,15 +79,22 @@ class _RowParser:
         return csv.reader(lines, delimiter=self.delimiter, skipinitialspace=True, strict=True)
 
     def build_row(self, number: int, cells: list[str]) -> Row:
-        if "".join(cells[self.column_count :]).strip():
+        if len(cells) > self.column_count and "".join(cells[self.column_count :]).strip():
             problem = (
                 f"{len(cells)} fields, but the header has {self.column_count}; "
                 f"put double quotes around a value that contains {self.delimiter!r}"
             )
             return Row(number, [], problem=problem)
         cells += [""] * (self.column_count - len(cells))
-        first_cell = next(filter(None, map(str.strip, cells)), "")
-        return Row(number, [cells[index].strip() for index in self.column_indices], first_cell)
+        first_cell = cells[0].strip() or next(filter(None, map(str.strip, cells)), "")
+        return Row(
+            number,
+            [cells[index].strip() for index in self.column_indices],
+            first_cell,
+            None,
+            self.header,
+            cells,
+        )
 
     def split_line(self, line: str) -> list[str]:
         """Split one line by itself. Quotes that do not enclose a value are part of the text."""
@@ -119,7 +134,22 @@ class _RowParser:
             else:
                 yield Row(number, [], problem=problem)
 
-    def parse_lines(self, lines: io.StringIO, number: int) -> Iterator[Row]:
+    def is_content(self, row: Row) -> bool:
+        # Concatenated exports repeat the header, with its byte-order mark if it had one.
+        is_header = (
+            row.values
+            and row.values[0].endswith(self.header_values[0])
+            and [value.lstrip("\ufeff") for value in row.values] == self.header_values
+        )
+        is_decoration = not row.first_cell[:1].isalnum() and _DECORATION_PATTERN.fullmatch(
+            ",".join(row.cells)
+        )
+        return bool(row.problem or (row.first_cell and not is_header and not is_decoration))
+
+    def parse_lines(
+        self, lines: io.StringIO, number: int, is_final: bool
+    ) -> Generator[Row, None, tuple[int, str]]:
+        """Return the next line's number, and the start of a quoted record that later lines may complete."""
         record_lines: list[str] = []
 
         def read_line() -> str:
@@ -131,8 +161,10 @@ class _RowParser:
             try:
                 cells = next(reader)
             except StopIteration:
-                return
+                return number, ""
             except csv.Error as error:
+                if not (is_final or record_lines[-1]):
+                    return number, "".join(record_lines)
                 # The quote that ended the record may open the next one, so that line is parsed again.
                 if len(record_lines) > 1:
                     lines.seek(lines.tell() - len(record_lines.pop()))
@@ -159,30 +191,78 @@ class _RowParser:
             record_lines.clear()
 
 
+class TableParser:
+    """Parses consecutive parts of a table. The rows do not depend on where it was split."""
+
+    def __init__(
+        self, path: Path, columns: Sequence[str], is_valid: Callable[[list[str]], bool] | None = None
+    ) -> None:
+        """`is_valid` tells a row's values from a fragment of a multi-line value."""
+        self._path = path
+        self._columns = columns
+        self._is_valid = is_valid
+        self._row_parser: _RowParser | None = None
+        self._line_number = 1
+        self._pending_parts: list[str] = []
+
+    @property
+    def has_pending_text(self) -> bool:
+        return any(self._pending_parts)
+
+    def parse_text(self, text: str, is_final: bool = False) -> Iterator[Row]:
+        """Yield each non-empty row that `text` completes."""
+        for row in self._parse_complete_lines(text, is_final):
+            if self._row_parser and self._row_parser.is_content(row):
+                yield row
+
+    def _parse_complete_lines(self, text: str, is_final: bool) -> Iterator[Row]:
+        # A final carriage return may be the first half of a line break.
+        end = len(text) if is_final else max(text.rfind("\n"), text.rfind("\r", 0, -1)) + 1
+        if not (end or is_final):
+            self._pending_parts.append(text)
+            return
+        content = "".join([*self._pending_parts, text[:end]])
+        lines = io.StringIO(content, newline="")
+        try:
+            self._row_parser = self._row_parser or self._parse_header(lines)
+            self._line_number, content = yield from self._row_parser.parse_lines(
+                lines, self._line_number, is_final
+            )
+        except MissingHeaderError:
+            if is_final or lines.readline():
+                raise
+        self._pending_parts = [content, text[end:]]
+
+    def _parse_header(self, lines: Iterator[str]) -> _RowParser:
+        header_number, delimiter, header = find_header(self._path, lines, self._columns)
+        names = list(map(normalise_name, header))
+        for column in self._columns:
+            if names.count(normalise_name(column)) > 1:
+                raise InputError(
+                    f"{self._path}, row {header_number}: the header has more than one column {column!r}"
+                )
+        indices = [names.index(normalise_name(column)) for column in self._columns]
+        values = [header[index].strip() for index in indices]
+        # A delimiter at the end of the header opens no column; a value below it has been shifted there.
+        column_count = max(index for index, name in enumerate(names) if name) + 1
+        self._line_number = header_number + 1
+        return _RowParser(delimiter, header[:column_count], column_count, indices, values, self._is_valid)
+
+
 def parse_table(
     path: Path, content: str, columns: Sequence[str], is_valid: Callable[[list[str]], bool] | None = None
 ) -> Iterator[Row]:
-    """Yield each non-empty row. `is_valid` tells a row's values from a fragment of a multi-line value."""
-    lines = io.StringIO(content, newline="")
-    header_number, delimiter, header = find_header(path, lines, columns)
-    names = list(map(normalise_name, header))
-    for column in columns:
-        if names.count(normalise_name(column)) > 1:
-            raise InputError(f"{path}, row {header_number}: the header has more than one column {column!r}")
-    indices = [names.index(normalise_name(column)) for column in columns]
-    header_values = [header[index].strip() for index in indices]
-    # A delimiter at the end of the header opens no column; a value below it has been shifted there.
-    column_count = max(index for index, name in enumerate(names) if name) + 1
-    for row in _RowParser(delimiter, column_count, indices, is_valid).parse_lines(lines, header_number + 1):
-        # Concatenated exports repeat the header, with its byte-order mark if it had one.
-        is_header = [value.lstrip("\ufeff") for value in row.values] == header_values
-        if row.problem or (row.first_cell and not is_header):
-            yield row
+    return TableParser(path, columns, is_valid).parse_text(content, is_final=True)
+
+
+def parse_valid_table(path: Path, content: str, columns: Sequence[str]) -> Iterator[Row]:
+    """Like `parse_table`, but raises InputError at the first unreadable row."""
+    for row in parse_table(path, content, columns):
+        if row.problem:
+            raise InputError(f"{path}, row {row.number}: {row.problem}")
+        yield row
 
 
 def iterate_rows(path: Path, content: str, columns: Sequence[str]) -> Iterator[tuple[int, list[str]]]:
     """Yield each row's number and values of `columns`. Raises InputError at the first unreadable row."""
-    for row in parse_table(path, content, columns):
-        if row.problem:
-            raise InputError(f"{path}, row {row.number}: {row.problem}")
-        yield row.number, row.values
+    return ((row.number, row.values) for row in parse_valid_table(path, content, columns))

@@ -4,41 +4,89 @@ import csv
 import io
 import warnings
 import zipfile
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterator, Sequence
 from contextlib import closing
 from pathlib import Path
+from typing import Any
 
-from peermoe.data.table import MissingHeaderError, find_header
+from peermoe.data.number_format import format_number
+from peermoe.data.table import MissingHeaderError, find_header, parse_table
 from peermoe.errors import InputError
 from peermoe.text_files import check_file_size, read_text
 
 WORKBOOK_SUFFIXES = (".xlsx", ".xlsm")
+# Marks a formula whose result the writer did not store. XML cannot contain this character.
+_UNCALCULATED = "\uffff"
 
 
-def _convert_sheet(path: Path, rows: Iterable[Sequence[object]]) -> str:
+def _iterate_sheets(path: Path, *, data_only: bool) -> Iterator[Any]:
+    import openpyxl  # Imported on demand: it adds 10 MB to a process, and few clinics need it.
+
+    with closing(openpyxl.load_workbook(path, read_only=True, data_only=data_only)) as workbook:
+        for sheet in workbook.worksheets:
+            # Some writers store wrong dimensions, to which the reader would truncate or pad every row.
+            sheet.reset_dimensions()
+            yield sheet
+
+
+def _format_cell(cell: Any) -> str:
+    """Return what a spreadsheet saves as CSV, except that dates are in ISO 8601, which is unambiguous."""
+    value = cell.value
+    if isinstance(value, bool):
+        return str(value).upper()
+    if isinstance(value, int | float):
+        return format_number(value, cell.number_format)
+    text = "" if value is None else str(value)
+    if "_x" in text:
+        from openpyxl.utils.escape import unescape
+
+        # An escape such as `_x000D_` is one UTF-16 code unit.
+        text = unescape(text).encode("utf-16", "surrogatepass").decode("utf-16", "replace")
+    # U+2028 keeps a cell's line breaks while each sheet row stays one line, so row numbers match.
+    return "\u2028".join(text.splitlines())
+
+
+def _convert_sheet(path: Path, sheet: Any) -> str:
+    # Found on demand, because that takes another pass over the file.
+    formulas: set[str] | None = None
     content = io.StringIO(newline="")
     writer = csv.writer(content)
-    for row in rows:
-        # U+2028 keeps a cell's line breaks while each sheet row stays one line, so row numbers match.
-        writer.writerow("" if cell is None else "\u2028".join(str(cell).splitlines()) for cell in row)
+    for row in sheet.rows:
+        texts = list(map(_format_cell, row))
+        for index, cell in enumerate(row):
+            # A stored cell without a value or a type is either only styled or an uncalculated formula.
+            if cell.value is None and cell.data_type == "n" and hasattr(cell, "coordinate"):
+                formulas = _find_formulas(path, sheet.title) if formulas is None else formulas
+                texts[index] = _UNCALCULATED * (cell.coordinate in formulas)
+        writer.writerow(texts)
         check_file_size(path, content.tell())
     return content.getvalue()
 
 
-def _convert_sheets(path: Path) -> dict[str, str]:
-    import openpyxl  # Imported on demand: it adds 10 MB to a process, and few clinics need it.
+def _find_formulas(path: Path, title: str) -> set[str]:
+    sheets = (sheet for sheet in _iterate_sheets(path, data_only=False) if sheet.title == title)
+    return {
+        cell.coordinate for sheet in sheets for row in sheet.rows for cell in row if cell.data_type == "f"
+    }
 
+
+def _check_formulas(path: Path, content: str, columns: Sequence[str]) -> None:
+    for row in parse_table(path, content, columns) if _UNCALCULATED in content else ():
+        if _UNCALCULATED in row.values:
+            raise InputError(
+                f"{path}, row {row.number}: column {columns[row.values.index(_UNCALCULATED)]!r} has a "
+                "formula without a stored result; open the workbook in a spreadsheet program and save it"
+            )
+
+
+def _convert_sheets(path: Path) -> dict[str, str]:
     try:
         with zipfile.ZipFile(path) as archive:
             check_file_size(path, sum(member.file_size for member in archive.infolist()))
-        with (
-            warnings.catch_warnings(action="ignore"),
-            closing(openpyxl.load_workbook(path, read_only=True, data_only=True)) as workbook,
-        ):
-            for sheet in workbook.worksheets:
-                # Some writers store wrong dimensions, to which the reader would truncate or pad every row.
-                sheet.reset_dimensions()
-            return {sheet.title: _convert_sheet(path, sheet.values) for sheet in workbook.worksheets}
+        with warnings.catch_warnings(action="ignore"):
+            return {
+                sheet.title: _convert_sheet(path, sheet) for sheet in _iterate_sheets(path, data_only=True)
+            }
     except InputError:
         raise
     except Exception as error:  # openpyxl has no common base class for the errors of a damaged file.
@@ -57,6 +105,7 @@ def read_table_text(path: Path, encoding: str, columns: Sequence[str]) -> str:
             find_header(path, io.StringIO(content, newline=""), columns)
         except MissingHeaderError:
             continue
+        _check_formulas(path, content, columns)
         tables[title] = content
     if len(tables) > 1:
         raise InputError(

@@ -9,7 +9,7 @@ from pathlib import Path
 from typing import Final
 
 from cryptography import x509
-from cryptography.exceptions import UnsupportedAlgorithm
+from cryptography.exceptions import InvalidSignature, UnsupportedAlgorithm
 from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.hazmat.primitives.asymmetric.types import PublicKeyTypes
@@ -22,10 +22,12 @@ from peermoe.storage.files import read_file, replace_file
 PrivateKey = ec.EllipticCurvePrivateKey
 
 AUTHORITY_LIFETIME_DAYS: Final = 7300
-# Certificates are valid from this long before their issue, for peers whose clocks are behind.
+# The authority is valid from this long before its creation, for peers whose clocks are behind.
 BACKDATING: Final = timedelta(days=1)
 COORDINATOR_NAME: Final = "coordinator"
 
+# A serial number is the Unix time of issue, followed by this many random bits.
+_RANDOM_SERIAL_BITS: Final = 64
 _MAX_NAME_BYTES: Final = 64  # The limit of an X.509 common name.
 _RESERVED_NAME_PATTERN: Final = re.compile(r"coordinator|server|witness-\d+")
 
@@ -59,7 +61,7 @@ def write_key(path: Path, key: PrivateKey) -> None:
 def load_key(path: Path) -> PrivateKey:
     try:
         key = serialization.load_pem_private_key(read_file(path), None)
-    except (ValueError, TypeError) as error:
+    except (ValueError, TypeError, UnsupportedAlgorithm) as error:
         raise InputError(f"{path} is not an unencrypted PEM private key") from error
     if not isinstance(key, PrivateKey):
         raise InputError(f"{path} is not a P-256 key")
@@ -77,14 +79,34 @@ def write_certificate(path: Path, certificate: x509.Certificate) -> None:
 def load_certificate(path: Path) -> x509.Certificate:
     try:
         return x509.load_pem_x509_certificate(read_file(path))
-    except ValueError as error:
+    except (ValueError, x509.InvalidVersion) as error:
         raise InputError(f"{path} is not a PEM certificate") from error
 
 
+def verify_certificate(path: Path, ca_file: Path) -> x509.Certificate:
+    """Check the signatures of both files. TLS checks only the peer's, and its alert names no file."""
+    issuer = load_certificate(ca_file)
+    for file in (ca_file, path):
+        try:
+            (certificate := load_certificate(file)).verify_directly_issued_by(issuer)
+        except (ValueError, TypeError, InvalidSignature, UnsupportedAlgorithm) as error:
+            raise InputError(
+                f"{file} is damaged, or was not issued by {ca_file}; restore it, or join again"
+            ) from error
+    return certificate
+
+
+def get_issue_time(certificate: x509.Certificate) -> float:
+    # Release 0.1.0 issued only the random bits, and backdated each certificate.
+    return (
+        certificate.serial_number >> _RANDOM_SERIAL_BITS
+        or (certificate.not_valid_before_utc + BACKDATING).timestamp()
+    )
+
+
 def compute_renewal_time(certificate: x509.Certificate) -> float:
-    """Return the Unix time at which half of the lifetime has passed. The other half is slack for outages."""
-    issued_at = certificate.not_valid_before_utc + BACKDATING
-    return (issued_at.timestamp() + certificate.not_valid_after_utc.timestamp()) / 2
+    """Return the Unix time at which half of the lifetime has passed. The other half covers outages."""
+    return (get_issue_time(certificate) + certificate.not_valid_after_utc.timestamp()) / 2
 
 
 def create_signing_request(key: PrivateKey) -> bytes:
@@ -106,15 +128,16 @@ def verify_signing_request(encoded: bytes) -> ec.EllipticCurvePublicKey:
 
 
 def _start_certificate(
-    subject: x509.Name, issuer: x509.Name, key: ec.EllipticCurvePublicKey, lifetime_days: float
+    subject: x509.Name, issuer: x509.Certificate | None, key: ec.EllipticCurvePublicKey, lifetime_days: float
 ) -> x509.CertificateBuilder:
+    """Validity starts with that of `issuer`, so a clock that is ahead cannot postdate a certificate."""
     now = datetime.now(UTC)
     return x509.CertificateBuilder(
-        issuer_name=issuer,
+        issuer_name=issuer.subject if issuer else subject,
         subject_name=subject,
         public_key=key,
-        serial_number=secrets.randbits(63) + 1,
-        not_valid_before=now - BACKDATING,
+        serial_number=int(now.timestamp()) << _RANDOM_SERIAL_BITS | secrets.randbits(_RANDOM_SERIAL_BITS),
+        not_valid_before=min(issuer.not_valid_before_utc, now) if issuer else now - BACKDATING,
         not_valid_after=now + timedelta(days=lifetime_days),
     )
 
@@ -134,7 +157,7 @@ class Authority:
                 x509.NameAttribute(NameOID.SERIAL_NUMBER, compute_fingerprint(key)),
             ]
         )
-        builder = _start_certificate(subject, self.certificate.subject, key, lifetime_days)
+        builder = _start_certificate(subject, self.certificate, key, lifetime_days)
         return builder.sign(self.key, hashes.SHA256())
 
     def issue_credentials(self, name: str, role: str, credentials: Credentials, lifetime_days: float) -> str:
@@ -149,7 +172,7 @@ class Authority:
 def create_authority(ca_file: Path, ca_key_file: Path) -> Authority:
     key = generate_key()
     name = x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, "peermoe")])
-    builder = _start_certificate(name, name, key.public_key(), AUTHORITY_LIFETIME_DAYS)
+    builder = _start_certificate(name, None, key.public_key(), AUTHORITY_LIFETIME_DAYS)
     builder = builder.add_extension(x509.BasicConstraints(ca=True, path_length=0), critical=True)
     authority = Authority(builder.sign(key, hashes.SHA256()), key)
     write_key(ca_key_file, key)
@@ -158,7 +181,7 @@ def create_authority(ca_file: Path, ca_key_file: Path) -> Authority:
 
 
 def load_authority(ca_file: Path, ca_key_file: Path) -> Authority:
-    authority = Authority(load_certificate(ca_file), load_key(ca_key_file))
+    authority = Authority(verify_certificate(ca_file, ca_file), load_key(ca_key_file))
     if authority.certificate.public_key() != authority.key.public_key():
         raise InputError(f"{ca_key_file} is not the key of the certificate authority {ca_file}")
     return authority

@@ -7,9 +7,9 @@ from typing import Literal
 import msgspec
 
 from peermoe.config import EnrolmentConfig
-from peermoe.errors import InputError
 from peermoe.ledger.records import NodeEnrolled
-from peermoe.storage.files import read_file, replace_file
+from peermoe.storage.files import replace_file
+from peermoe.storage.json_files import encode_json_file, read_json_file
 
 
 class Claim(msgspec.Struct, frozen=True):
@@ -41,12 +41,8 @@ class ClaimStore:
         self.get_founding_key_file(witness).unlink(missing_ok=True)
 
     def read_claims(self) -> list[Claim]:
-        try:
-            return [
-                msgspec.json.decode(read_file(path), type=Claim) for path in self._directory.glob("*.json")
-            ]
-        except msgspec.MsgspecError as error:
-            raise InputError(f"a claim in {self._directory} is damaged: {error}") from error
+        remedy = "restore it from a standby or a backup"
+        return [read_json_file(path, Claim, remedy) for path in self._directory.glob("*.json")]
 
     def write_claim(self, identifier: str, claim: Claim) -> None:
-        replace_file(self._directory / f"{identifier}.json", msgspec.json.encode(claim))
+        replace_file(self._directory / f"{identifier}.json", encode_json_file(claim))

@@ -13,7 +13,7 @@ from peermoe.text_files import read_text
 
 _COMMENTS: Final = {
     "format_version": "Relative paths start at this file's directory. Changes need a restart.",
-    "state_directory": "Weights, replicas and the ledger copy. If lost, it is rebuilt from peers.",
+    "state_directory": "Weights, replicas and the ledger copy. Peers can rebuild all but releases/.",
     "genesis_file": "The network's model, labels and encoding. Identical on every node; do not edit it.",
     "fault_injection": "Lets the local API crash or cut off this node. For disposable clusters only.",
     "coordinator_addresses": "The coordinator, then its standbys.",
@@ -21,7 +21,7 @@ _COMMENTS: Final = {
     "listen_address": "Where other nodes connect. A clinic without it is outbound-only.",
     "advertised_address": "What peers dial, if it differs from listen_address (port forwarding, 0.0.0.0).",
     "source_host": "The local IP address of outgoing connections.",
-    "data_directory": "The .csv and .tsv exports. New files are read each round; test.csv is only scored.",
+    "data_directory": "The CSV, TSV and Excel exports, read as they change. test.csv is only scored.",
     "train": "With false, the node holds replicas and answers predictions, but does not train.",
     "model_factory": "The local code of a custom model: package.module:function or file.py:function.",
     "vocabulary": 'A file of words to keep besides the network\'s. With "none", names reach the model.',
@@ -34,7 +34,7 @@ _COMMENTS: Final = {
     "api": "Plain HTTP on 127.0.0.1. Requests need 'Authorization: Bearer <content of token_file>'.\n"
     "# Other machines need an [api.tls] table with listen_address, certificate_file and key_file.",
     "link": "The rates guide the placement of replicas. With enforce = true they are also a bandwidth cap.",
-    "notes": "The exports' columns and character encoding. Several text columns are joined.",
+    "notes": "The exports' columns and character encoding. The first text column is the free text.",
     "rounds": "A round opens every interval_s, once minimum_clinics are connected.",
     "enrolment": "The HTTPS listener for `peermoe join` and certificate renewal.",
 }

@@ -11,7 +11,8 @@ import msgspec
 
 from peermoe.config import EnrolmentConfig
 from peermoe.errors import InputError
-from peermoe.storage.files import read_file, replace_file
+from peermoe.storage.files import replace_file
+from peermoe.storage.json_files import encode_json_file, read_json_file
 
 
 class _CutoffFile(msgspec.Struct, kw_only=True):
@@ -37,12 +38,8 @@ class CutoffStore:
     def read_cutoffs(self) -> dict[str, int]:
         if not self._path.exists():
             return {}
-        try:
-            return msgspec.json.decode(read_file(self._path), type=_CutoffFile).cutoffs_ms
-        except msgspec.MsgspecError as error:
-            raise InputError(
-                f"{self._path} is damaged: {error}; delete it, and the coordinator restores the ledger's copy"
-            ) from error
+        remedy = "delete it, and the coordinator restores the ledger's copy"
+        return read_json_file(self._path, _CutoffFile, remedy).cutoffs_ms
 
     def withdraw_invitations(self, names: Collection[str]) -> int:
         """Return the new cutoff, which is the issue time for the next invitations of `names`."""
@@ -67,6 +64,6 @@ class CutoffStore:
             fcntl.flock(lock, fcntl.LOCK_EX)
             yield (cutoffs_ms := self.read_cutoffs())
             # The service must be able to read what a command that ran as root wrote.
-            replace_file(self._path, msgspec.json.encode(_CutoffFile(cutoffs_ms=cutoffs_ms)), 0o644)
+            replace_file(self._path, encode_json_file(_CutoffFile(cutoffs_ms=cutoffs_ms)), 0o644)
         finally:
             os.close(lock)

@@ -7,6 +7,7 @@ import msgspec
 
 from peermoe.blobs.codec import DEFAULT_ENCODING, get_encoding
 from peermoe.blobs.store import compute_digest
+from peermoe.config import NoteFormat
 from peermoe.data.notes import DEFAULT_LABELS, index_labels
 from peermoe.data.schema import check_columns
 from peermoe.errors import InputError
@@ -15,6 +16,7 @@ from peermoe.model.layout import ModelLayout
 from peermoe.model.protocol import FROZEN, SHARED, ModelSpec
 from peermoe.model.registry import BUILTIN_MODEL, PACKAGED_MODELS, create_spec, load_model
 from peermoe.storage.files import replace_file
+from peermoe.storage.json_files import encode_json_file
 from peermoe.text import Vocabulary
 
 
@@ -63,6 +65,8 @@ def compute_initial_digests(spec: ModelSpec, factory: str | None) -> dict[int, s
 def create_genesis(network: str, settings: ModelSettings, witnesses: Mapping[str, str]) -> NetworkCreated:
     """`witnesses` maps each witness name to its key fingerprint."""
     spec = settings.create_spec()
+    # With `columns` unset, each clinic could append different columns to its texts.
+    spec = msgspec.structs.replace(spec, columns=spec.columns or NoteFormat().text_columns)
     return NetworkCreated(
         network=network,
         model=spec,
@@ -73,4 +77,4 @@ def create_genesis(network: str, settings: ModelSettings, witnesses: Mapping[str
 
 
 def write_genesis(path: Path, genesis: NetworkCreated) -> None:
-    replace_file(path, msgspec.json.format(msgspec.json.encode(genesis)) + b"\n", 0o644)
+    replace_file(path, msgspec.json.format(encode_json_file(genesis)) + b"\n", 0o644)

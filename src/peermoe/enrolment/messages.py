@@ -4,7 +4,7 @@ from typing import Annotated
 
 import msgspec
 
-from peermoe.config import Address
+from peermoe.config import Address, NonNegative
 from peermoe.ledger.records import NetworkCreated
 
 
@@ -19,6 +19,7 @@ class NetworkDescription(msgspec.Struct, kw_only=True):
     genesis: NetworkCreated
     coordinator_addresses: list[Address]
     enrolment_addresses: list[Address]
+    round_interval_s: NonNegative
     # The coordinator's Unix time, and the IP address from which it sees the caller.
     time: float
     observed_host: str

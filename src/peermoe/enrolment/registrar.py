@@ -29,6 +29,9 @@ class Ledger(Protocol):
     def get_state(self) -> LedgerState | None:
         """Return None until this coordinator has recovered the ledger."""
 
+    def get_invitation_cutoffs(self) -> Mapping[str, int]:
+        """Return the last known cutoffs, also while the ledger is not running. Raises RefusalError."""
+
     def list_connected_witnesses(self) -> Collection[str]: ...
 
     async def commit_records(self, *records: Record) -> None:
@@ -114,11 +117,12 @@ class Registrar:
     def verify_invitation(self, token: str) -> Invitation:
         invitation = verify_token(self._authority, token, time.time())
         try:
-            cutoffs_ms = self._cutoffs.read_cutoffs()
+            local_ms = self._cutoffs.read_cutoffs()
         except InputError as error:
             raise RefusalError("catching_up", f"cannot check for a withdrawal: {error}") from error
-        if state := self._ledger.get_state():
-            cutoffs_ms |= select_later_cutoffs(state.invitation_cutoffs_ms, cutoffs_ms)
+        state = self._ledger.get_state()
+        ledger_ms = state.invitation_cutoffs_ms if state else self._ledger.get_invitation_cutoffs()
+        cutoffs_ms = local_ms | select_later_cutoffs(ledger_ms, local_ms)
         for name in filter(None, (invitation.clinic, invitation.witness)):
             if invitation.issued_at_ms < (cutoff_ms := cutoffs_ms.get(name, 0)):
                 raise RefusalError(
@@ -126,6 +130,13 @@ class Registrar:
                     f"this invitation was withdrawn at {format_time(cutoff_ms / 1000)}, when {name} was "
                     "revoked or invited again; ask the operator for the current token",
                 )
+        # The issuing machine may have withdrawn it in its own file. Other tokens need the ledger anyway.
+        if not state and invitation.witness and invitation.issued_at_ms > local_ms.get(invitation.witness, 0):
+            raise RefusalError(
+                "ledger_unavailable",
+                "this invitation was issued on another machine, and the ledger is not running to confirm "
+                "it; start that coordinator, or run `invite` on this one",
+            )
         return invitation
 
     async def enrol_clinic(self, request: EnrolmentRequest) -> EnrolmentReply:
@@ -158,7 +169,7 @@ class Registrar:
             )
         return IssuedCertificate(self._issue_certificate(identity.name, identity.role, key))
 
-    async def settle_claims(self) -> None:
+    async def resolve_claims(self) -> None:
         """Move claims into the ledger, and delete each founding key once its witness runs or is revoked."""
         waiting_names = set(self._founding_keys)
         while True:

@@ -19,6 +19,7 @@ def create_restored_genesis(network: str, export_file: Path, settings: ModelSett
     """Of `settings`, only the encoding, the vocabulary and a custom model's factory apply."""
     get_encoding(settings.encoding)
     file = ModelFile(export_file)
+    file.verify_tensors()
     spec = file.spec
     if spec.name not in PACKAGED_MODELS:
         if settings.factory is None:
@@ -43,7 +44,7 @@ def create_restored_genesis(network: str, export_file: Path, settings: ModelSett
 
 def check_initial_model(export_file: Path, genesis: NetworkCreated) -> None:
     if not genesis.model.is_restored:
-        raise InputError(f"{export_file} is of no use: this network was not created with --from-export")
+        raise InputError(f"{export_file} cannot be used: this network was not created with --from-export")
     for expert, digest in _compute_digests(ModelFile(export_file), genesis.model).items():
         if digest != genesis.initial_digests[expert]:
             raise InputError(

@@ -97,6 +97,10 @@ def create_genesis_batch(genesis: NetworkCreated) -> Batch:
     return Batch(index=1, epoch=0, previous_hash=b"", last_sequence=1, snapshot_index=1, payload=payload)
 
 
+def count_batch_bytes(batches: Sequence[Batch]) -> int:
+    return sum(len(batch.payload) + BATCH_OVERHEAD_BYTES for batch in batches)
+
+
 def is_chained(batches: Sequence[Batch]) -> bool:
     return all(
         batch.index == previous.index + 1 and batch.previous_hash == previous.compute_hash()

@@ -1,13 +1,12 @@
-"""The lease that tells standbys whether a coordinator is at work. No I/O.
+"""The lease that tells standbys whether a coordinator is active. No I/O.
 
-Each witness lends it to the last coordinator whose promise or batch it accepted, for as long as that one
+Each witness grants it to the last coordinator whose promise or batch it accepted, for as long as that one
 answers probes. It only prevents needless takeovers: epochs keep the ledger safe whatever the leases say.
 """
 
 import math
 import statistics
 from collections import Counter, deque
-from collections.abc import Mapping
 
 import msgspec
 
@@ -29,7 +28,7 @@ class LeaseView(msgspec.Struct, frozen=True):
     """A witness sends this to each coordinator when it connects, and whenever it changes."""
 
     # The address of the holder, if that is another coordinator.
-    rival_address: str | None = None
+    other_leader_address: str | None = None
     is_held: bool = False
     # How many connected coordinators precede this one in the witness's configuration.
     rank: int = 0
@@ -40,8 +39,6 @@ class LeaseView(msgspec.Struct, frozen=True):
 class LeaseVotes:
     def __init__(self, witness_count: int) -> None:
         self.views: dict[str, LeaseView] = {}
-        # The terms that each witness has acknowledged last.
-        self.terms: dict[str, RenewLease] = {}
         # The highest reported, also after that witness has disconnected.
         self.standby_count = 0
         self._majority = count_majority(witness_count)
@@ -50,23 +47,14 @@ class LeaseVotes:
         self.views[witness] = view
         self.standby_count = max(self.standby_count, view.standby_count)
 
-    def is_exclusive(self, silences_s: Mapping[str, float]) -> bool:
-        """Whether no standby can have taken over, given the seconds since each witness was last heard."""
-        held_count = sum(
-            self.views[name].is_held and silences_s[name] < terms.probe_after_s + terms.grace_s
-            for name, terms in self.terms.items()
-            if name in self.views
-        )
-        return not self.standby_count or held_count >= self._majority
-
     @property
-    def is_vacant(self) -> bool:
+    def is_leaderless(self) -> bool:
         """If true, no other coordinator is heard by a majority, so none can commit."""
-        return sum(view.rival_address is None for view in self.views.values()) >= self._majority
+        return sum(view.other_leader_address is None for view in self.views.values()) >= self._majority
 
     @property
     def is_lost(self) -> bool:
-        return sum(view.rival_address is not None for view in self.views.values()) >= self._majority
+        return sum(view.other_leader_address is not None for view in self.views.values()) >= self._majority
 
     @property
     def rank(self) -> int:
@@ -77,12 +65,14 @@ class LeaseVotes:
 
     def find_leader(self) -> str | None:
         """Return the address that most witnesses name, unless this coordinator may take over."""
-        counts = Counter(view.rival_address for view in self.views.values() if view.rival_address)
-        return max(counts, key=counts.__getitem__) if counts and not self.is_vacant else None
+        counts = Counter(
+            view.other_leader_address for view in self.views.values() if view.other_leader_address
+        )
+        return max(counts, key=counts.__getitem__) if counts and not self.is_leaderless else None
 
 
 class LeaseTerms:
-    """The active coordinator's choice of how soon the witnesses may give up on it."""
+    """The active coordinator's choice of how soon the witnesses may expire its lease."""
 
     def __init__(self, clinic_count: int) -> None:
         # Every clinic sends its Hello at the start of an epoch.

@@ -1,16 +1,33 @@
 """The ledger's record types. A record's sequence is its position in the log, starting at 1."""
 
 from pathlib import Path
-from typing import Any, Final, Literal
+from typing import Any, Final, Literal, Protocol
 
 import msgspec
 
 from peermoe.blobs.merge_rule import NormHistory
-from peermoe.errors import InputError
 from peermoe.model.protocol import FROZEN, SHARED, ModelSpec
+from peermoe.storage.json_files import read_json_file
 
 # A contribution's base may be at most this many merges behind the head of its lineage.
 MAX_STALENESS: Final = 8
+
+
+class _VersionDigests(Protocol):
+    @property
+    def digest(self) -> str: ...
+
+    @property
+    def package_digest(self) -> str | None: ...
+
+
+class BlobDigestMixin:
+    __slots__ = ()
+
+    @property
+    def blob_digest(self: _VersionDigests) -> str:
+        """The digest under which peers hold and report the version: its package's, if it has one."""
+        return self.package_digest or self.digest
 
 
 class _Record(msgspec.Struct, frozen=True, kw_only=True, tag_field="type"):
@@ -75,7 +92,7 @@ class RoundClosed(_Record, frozen=True, kw_only=True, tag="round_closed"):
     round: int
 
 
-class ContributionSaved(_Record, frozen=True, kw_only=True, tag="contribution_saved"):
+class ContributionSaved(_Record, frozen=True, kw_only=True, gc=False, tag="contribution_saved"):
     contribution_id: str
     clinic: str
     expert: int
@@ -112,7 +129,7 @@ class MergedContribution(msgspec.Struct, frozen=True, gc=False):
     coefficient: float
 
 
-class VersionCommitted(_Record, frozen=True, kw_only=True, tag="version_committed"):
+class VersionCommitted(_Record, BlobDigestMixin, frozen=True, kw_only=True, tag="version_committed"):
     """A merge, a new shared version, or an empty version with its parent's digest."""
 
     expert: int
@@ -131,6 +148,44 @@ class VersionCommitted(_Record, frozen=True, kw_only=True, tag="version_committe
     remainder_size: int = 0
     # The lineage's history after a merge.
     norm_history: NormHistory | None = None
+    # The blob from which the weights follow, unless that is the weights file itself.
+    package_digest: str | None = None
+    package_size: int = 0
+    # The parent's deferred remainders that this merge has added.
+    added_remainder_ids: tuple[str, ...] = ()
+    # True if `remainder_digest` lacks the trainers' large matrices, for which a `RemainderSaved` follows.
+    defers_remainder: bool = False
+    # True if the parent's remainder had no live holder, so that a later merge adds it.
+    defers_parent_remainder: bool = False
+
+
+class RemainderSaved(_Record, frozen=True, kw_only=True, tag="remainder_saved"):
+    """What the merge that made `version` has left out. Its contributions need no longer be held."""
+
+    expert: int
+    version: int
+    # The strongest directions, which the next merge adds, and the rest.
+    lead_digest: str
+    lead_size: int
+    tail_digest: str
+    tail_size: int
+    holders: tuple[str, ...]
+
+
+class RemainderHoldersChanged(_Record, frozen=True, kw_only=True, tag="remainder_holders_changed"):
+    """New holders of a part or an input of a deferred remainder."""
+
+    expert: int
+    digest: str
+    holders: tuple[str, ...]
+
+
+class RemainderLost(_Record, frozen=True, kw_only=True, tag="remainder_lost"):
+    """Every copy of a part or an input of a deferred remainder was destroyed, so no merge will add it."""
+
+    expert: int
+    remainder_id: str
+    digest: str
 
 
 class VersionRolledBack(_Record, frozen=True, kw_only=True, tag="version_rolled_back"):
@@ -145,6 +200,16 @@ class VersionRolledBack(_Record, frozen=True, kw_only=True, tag="version_rolled_
     retired_contributions: tuple[str, ...]
     # Set if the restored version is that of a release, which need not be retained on this lineage.
     release: str | None = None
+    # The restored version's remainder, whose contributions are part of the restored model.
+    remainder_digest: str | None = None
+    remainder_size: int = 0
+    # True if `round` had closed, so that this version is not part of that round's model.
+    is_after_round: bool = False
+    package_digest: str | None = None
+    package_size: int = 0
+    remainder_ids: tuple[str, ...] = ()
+    # True if the rollback also moves clinics or closes lineages, which a rollback to a round cannot undo.
+    changes_cohorts: bool = False
 
 
 class HoldersChanged(_Record, frozen=True, kw_only=True, tag="holders_changed"):
@@ -209,6 +274,21 @@ class ReleaseHoldersChanged(_Record, frozen=True, kw_only=True, tag="release_hol
     holders: tuple[str, ...]
 
 
+class ReleasePromoted(_Record, frozen=True, kw_only=True, tag="release_promoted"):
+    """Its sequence is the version number of the channel `approved` at `clinics`, or if empty at all."""
+
+    name: str
+    clinics: tuple[str, ...]
+
+
+class PromotionAdopted(_Record, frozen=True, kw_only=True, tag="promotion_adopted"):
+    """The clinic has stored the whole release. `model_digest` covers the weights and its personal parts."""
+
+    clinic: str
+    version: int
+    model_digest: str
+
+
 Record = (
     NetworkCreated
     | EpochStarted
@@ -221,6 +301,9 @@ Record = (
     | ContributionSaved
     | VersionCommitted
     | VersionRolledBack
+    | RemainderSaved
+    | RemainderHoldersChanged
+    | RemainderLost
     | HoldersChanged
     | LineageSplit
     | ClinicsMoved
@@ -231,6 +314,8 @@ Record = (
     | ReleaseDeleted
     | ReleaseHoldersChanged
     | ContributionRefused
+    | ReleasePromoted
+    | PromotionAdopted
 )
 
 
@@ -255,8 +340,12 @@ def format_record(sequence: int, record: Record) -> dict[str, Any]:
     return fields
 
 
+def encode_record_json(sequence: int, record: Record) -> bytes:
+    """Return `format_record` as JSON. Most records need no conversion, and a round has thousands."""
+    if getattr(record, "expert", 0) < 0:
+        return msgspec.json.encode(format_record(sequence, record))
+    return b'{"sequence":%d,%s' % (sequence, msgspec.json.encode(record)[1:])
+
+
 def load_genesis(path: Path) -> NetworkCreated:
-    try:
-        return msgspec.json.decode(path.read_bytes(), type=NetworkCreated)
-    except (OSError, msgspec.MsgspecError) as error:
-        raise InputError(f"cannot load the genesis record {path}: {error}") from error
+    return read_json_file(path, NetworkCreated, "copy the genesis file of any other node")

@@ -1,4 +1,4 @@
-"""How a starting coordinator wins an epoch and adopts the witnesses' log. No I/O.
+"""How a starting coordinator acquires an epoch and adopts the witnesses' log. No I/O.
 
 The driver sends each witness `get_request(witness)`, one request at a time, and feeds back the reply.
 """
@@ -6,7 +6,7 @@ The driver sends each witness `get_request(witness)`, one request at a time, and
 from collections.abc import Collection, Mapping
 from itertools import dropwhile
 
-from peermoe.ledger.batch import Batch, is_chained
+from peermoe.ledger.batch import Batch, count_batch_bytes, is_chained
 from peermoe.ledger.log import LogPosition
 from peermoe.ledger.witness import Promise, ReadBatches, WitnessReply, WitnessRequest
 
@@ -33,6 +33,7 @@ class Recovery:
         # The adopted log from its last committed snapshot on, once recovery is complete.
         self.adopted: list[Batch] | None = None
         self.nonce = nonce
+        self.read_bytes = 0
         self._witness_count = len(witnesses)
         self._local_tail = local_tail
         # The genesis batch alone may be encoded differently from the stored one.
@@ -54,7 +55,7 @@ class Recovery:
         if self.adopted is not None:
             return None
         if witness not in self._replies:
-            return Promise(self.epoch, self.nonce, self._poll)
+            return Promise(self.epoch, self.nonce, self._poll, self._local_tail[-1].index)
         if self._target and witness == self._source:
             return ReadBatches(_get_start_index(self._target) + len(self._read), self._page_bytes)
         return None
@@ -63,6 +64,7 @@ class Recovery:
         if request != self.get_request(witness):
             return
         if isinstance(request, ReadBatches):
+            self.read_bytes += count_batch_bytes(reply.batches)
             self._extend_read(reply.batches)
         elif self.epoch and not reply.is_accepted:
             self._raise_epoch(max(self.epoch, reply.promised_epoch) + 1)
@@ -78,7 +80,7 @@ class Recovery:
             self._advance_phase()
 
     def _has_quorum(self, replies: Mapping[str, WitnessReply]) -> bool:
-        """A witness that lost its disk counts as unheard. Once all have answered, no other copy exists."""
+        """A witness that lost its disk counts as absent. Once all have answered, no other copy exists."""
         voter_count = sum(reply.is_voter for reply in replies.values())
         return voter_count >= self.quorum or len(replies) == self._witness_count
 
@@ -101,7 +103,7 @@ class Recovery:
 
     def _choose_source(self) -> None:
         self._source, self._target = max(
-            ((witness, reply.position) for witness, reply in self._replies.items()),
+            ((name, reply.position) for name, reply in sorted(self._replies.items())),
             key=lambda item: (item[1].last_epoch, item[1].last_index),
         )
         last_local = self._local_tail[-1]
@@ -126,6 +128,6 @@ class Recovery:
                     dropwhile(lambda batch: batch.index > 1 and not batch.is_snapshot, self._read)
                 )
                 return
-        # The source's log changed after its promise: a rival wrote to it, or it lost its disk.
+        # The source's log changed after its promise: another epoch wrote to it, or it lost its disk.
         self._reusable_tail = []
         self._raise_epoch(self.epoch + 1)

@@ -2,13 +2,20 @@
 
 import msgspec
 
+from peermoe.ledger.records import BlobDigestMixin
 
-class ReleasedVersion(msgspec.Struct, gc=False):
-    """Weights that at least one release names."""
+
+class ReleasedVersion(msgspec.Struct, BlobDigestMixin, gc=False, omit_defaults=True):
+    """Weights that at least one release names. Snapshots of 0.1.0 lack the fields with defaults."""
 
     number: int
     digest: str
     holders: tuple[str, ...]
+    remainder_digest: str | None = None
+    remainder_size: int = 0
+    package_digest: str | None = None
+    package_size: int = 0
+    remainder_ids: tuple[str, ...] = ()
 
 
 class ReleasedLineage(msgspec.Struct, frozen=True, array_like=True):

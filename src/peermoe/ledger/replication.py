@@ -1,6 +1,6 @@
 """The coordinator's side of ledger replication within one epoch. No I/O; driven like `Recovery`."""
 
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 from dataclasses import dataclass
 
 from peermoe.ledger.batch import Batch
@@ -15,6 +15,10 @@ class _Progress:
     next_index: int | None = None
     needs_snapshot: bool = False
     acknowledged_index: int = 0
+    # The committed index at the witness's last failure, which it needs to count as caught up.
+    required_index: int = 0
+    # The witness lacks history before this batch.
+    first_index: int = 1
     promised_epoch: int = 0
     # The last poll in which the witness confirmed that this epoch is its highest.
     confirmed_poll: int = 0
@@ -32,7 +36,8 @@ class Replication:
         page_bytes: int = PAGE_BYTES,
     ) -> None:
         self._page_bytes = page_bytes
-        self._poll = 0
+        # Every request carries the current poll. One up to `required_poll` gets a request of its own.
+        self._poll = self.required_poll = 0
         self.epoch = epoch
         # Advances only through a batch of this epoch, as in Raft.
         self.committed_index = 0
@@ -62,6 +67,38 @@ class Replication:
         )
         return self.superseded_count > 0 and usable_count < self._majority
 
+    @property
+    def confirmed_poll(self) -> int:
+        """A majority of voters had no higher epoch after this poll began, so none had started by then."""
+        return self._compute_majority_value(lambda progress: progress.confirmed_poll)
+
+    def start_poll(self) -> int:
+        """The next batch confirms the returned poll at no cost."""
+        self._poll += 1
+        return self._poll
+
+    def require_poll(self) -> None:
+        """Confirm every poll so far, without waiting for a batch."""
+        self.required_poll = self._poll
+
+    def is_caught_up(self, witness: str) -> bool:
+        """Whether the witness votes and has the whole history, so that another may lose its disk."""
+        progress = self._progress[witness]
+        return (
+            not progress.admission
+            and progress.first_index == 1
+            and progress.acknowledged_index >= max(progress.required_index, self._tail[0].index)
+        )
+
+    def get_first_index(self, witness: str) -> int:
+        return self._progress[witness].first_index
+
+    def handle_history_reply(self, witness: str, reply: WitnessReply) -> None:
+        """History is copied outside this machine's requests."""
+        if reply.promised_epoch < self.epoch:
+            self.handle_failure(witness)
+        self._progress[witness].first_index = reply.position.first_index
+
     def append_batch(
         self, payload: bytes, last_sequence: int, *, is_snapshot: bool = False, used_allowance_bytes: int = 0
     ) -> Batch:
@@ -83,15 +120,16 @@ class Replication:
         progress = self._progress[witness]
         if progress.promised_epoch > self.epoch:
             return None
-        if progress.next_index is None or progress.confirmed_poll < self._poll:
-            return Promise(self.epoch, self._nonce, self._poll)
+        promise = Promise(self.epoch, self._nonce, self._poll)
+        if progress.next_index is None:
+            return promise
         if self._can_admit(progress):
             return Admit(self.epoch)
         if progress.needs_snapshot or progress.next_index < self._tail[0].index:
-            return Append(self.epoch, self._slice_tail(self._snapshot_index), starts_at_snapshot=True)
+            return Append(self.epoch, self._slice_tail(self._snapshot_index), True, self._poll)
         if progress.next_index <= self.last_index:
-            return Append(self.epoch, self._slice_tail(progress.next_index), starts_at_snapshot=False)
-        return None
+            return Append(self.epoch, self._slice_tail(progress.next_index), False, self._poll)
+        return promise if progress.confirmed_poll < self.required_poll else None
 
     def handle_reply(self, witness: str, request: WitnessRequest, reply: WitnessReply) -> None:
         progress = self._progress[witness]
@@ -103,9 +141,10 @@ class Replication:
         if reply.is_voter:
             progress.admission = None
         elif not progress.admission:
-            self._poll += 1
-            progress.admission = (self._poll, self.last_index)
-        if isinstance(request, Promise):
+            progress.admission = (self.start_poll(), self.last_index)
+            self.require_poll()
+        progress.first_index = reply.position.first_index
+        if isinstance(request, Promise | Append):
             progress.confirmed_poll = request.poll
         if isinstance(request, Append) and request.epoch == self.epoch and reply.is_accepted:
             progress.acknowledged_index = request.batches[-1].index
@@ -114,14 +153,16 @@ class Replication:
         else:
             progress.next_index = reply.position.last_index + 1
             progress.needs_snapshot = not self._contains_position(reply.position)
-            if not progress.needs_snapshot:
-                # The witness may have stored batches whose acknowledgement was lost with a connection.
-                progress.acknowledged_index = reply.position.last_index
-                self._advance_commit()
+            # The witness may have stored batches whose acknowledgement was lost with a connection, or have
+            # replaced a corrupt database.
+            progress.acknowledged_index = 0 if progress.needs_snapshot else reply.position.last_index
+            self._advance_commit()
 
     def handle_failure(self, witness: str) -> None:
         """The witness disconnected, and may return with an old or empty disk."""
-        self._progress[witness] = _Progress(promised_epoch=self._progress[witness].promised_epoch)
+        self._progress[witness] = _Progress(
+            required_index=self.committed_index, promised_epoch=self._progress[witness].promised_epoch
+        )
 
     def list_uncommitted_acknowledgers(self) -> list[str]:
         return [
@@ -159,11 +200,13 @@ class Replication:
             stop += 1
         return self._tail[start:stop]
 
+    def _compute_majority_value(self, get_value: Callable[[_Progress], int]) -> int:
+        """Return the highest value that a majority has reached. Only voters count."""
+        values = (0 if progress.admission else get_value(progress) for progress in self._progress.values())
+        return sorted(values, reverse=True)[self._majority - 1]
+
     def _advance_commit(self) -> None:
-        indices = (
-            0 if progress.admission else progress.acknowledged_index for progress in self._progress.values()
-        )
-        index = sorted(indices, reverse=True)[self._majority - 1]
+        index = self._compute_majority_value(lambda progress: progress.acknowledged_index)
         if index <= self.committed_index or index < self._first_own_index:
             return
         first_index = self._tail[0].index

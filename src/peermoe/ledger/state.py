@@ -2,7 +2,8 @@
 
 import bisect
 import math
-from collections.abc import Sequence
+from collections.abc import Collection, Iterator, Sequence
+from typing import NoReturn
 
 import msgspec
 
@@ -10,19 +11,25 @@ from peermoe.blobs import merge_rule
 from peermoe.errors import RefusalError
 from peermoe.ledger import records
 from peermoe.ledger.deltas import DeltaIndex
-from peermoe.ledger.records import Record, format_contribution_id
+from peermoe.ledger.pending import Pending
+from peermoe.ledger.promotions import Adoption, Promotion, PromotionIndex
+from peermoe.ledger.records import BlobDigestMixin, Record, format_contribution_id
 from peermoe.ledger.releases import Release, ReleasedLineage, ReleasedVersion, ReleaseIndex
+from peermoe.ledger.remainders import RemainderIndex, changes_remainders
 from peermoe.model.protocol import SHARED
+
+_NO_REMAINDERS = RemainderIndex()
 
 
 class RuleViolationError(Exception):
     """A record breaks a ledger rule."""
 
 
-class Version(msgspec.Struct, kw_only=True):
+class Version(msgspec.Struct, BlobDigestMixin, kw_only=True):
     number: int
     digest: str
     sequence: int
+    # The first round at whose end the version existed.
     round: int = 0
     # Merges since version 0 along this ancestry. Empty versions do not count.
     merge_count: int = 0
@@ -34,19 +41,10 @@ class Version(msgspec.Struct, kw_only=True):
     remainder_size: int = 0
     # Clinics with a saved contribution on this base.
     authors: set[str] = set()
-
-
-class Pending(msgspec.Struct, gc=False):
-    """A saved contribution that is not yet merged."""
-
-    record: records.ContributionSaved
-    sequence: int
-    holders: tuple[str, ...]
-    base_merge_count: int
-
-    def build_merge_input(self, head_merge_count: int) -> merge_rule.MergeInput:
-        record, staleness = self.record, head_merge_count - self.base_merge_count
-        return merge_rule.MergeInput(record.example_count, record.norm, staleness, record.is_external)
+    package_digest: str | None = None
+    package_size: int = 0
+    # The deferred remainders of its ancestry that no merge up to this one has added.
+    remainder_ids: tuple[str, ...] = ()
 
 
 class Lineage(msgspec.Struct, kw_only=True):
@@ -91,7 +89,12 @@ class LedgerState(msgspec.Struct, kw_only=True):
     followed: dict[str, set[int]] = {}
     deltas: DeltaIndex = msgspec.field(default_factory=DeltaIndex)
     is_paused: bool = False
+    # The model of an earlier round had cohorts that a rollback to a release has changed.
+    min_rollback_round: int = 0
+    # By expert, for those that have had a deferred remainder.
+    remainders: dict[int, RemainderIndex] = {}
     releases: ReleaseIndex = msgspec.field(default_factory=ReleaseIndex)
+    promotions: PromotionIndex = msgspec.field(default_factory=PromotionIndex)
 
     @property
     def round_number(self) -> int:
@@ -101,14 +104,24 @@ class LedgerState(msgspec.Struct, kw_only=True):
         assigned = self.assignments.get(clinic)
         return assigned.get(expert, expert) if assigned else expert
 
+    def iterate_lineages(self, clinic: str, experts: Collection[int]) -> Iterator[int]:
+        """`get_lineage` for each of `experts`, without a Python call for each."""
+        return map(self.assignments.get(clinic, {}).get, experts, experts)
+
     def get_head(self, lineage: int) -> Version:
         chain = self.lineages[lineage]
         return self.versions[chain.expert][chain.ancestry[-1]]
 
+    def get_remainders(self, expert: int) -> RemainderIndex:
+        return self.remainders.get(expert, _NO_REMAINDERS)
+
+    def list_head_numbers(self, clinic: str) -> dict[int, int]:
+        return {expert: self.get_head(self.get_lineage(clinic, expert)).number for expert in self.versions}
+
     def list_retained_versions(self, lineage: int) -> list[Version]:
         """Return the versions of `lineage` that a rollback may restore, oldest first."""
         chain = self.lineages[lineage]
-        oldest = self.get_head(lineage).merge_count - self.genesis.retained_versions
+        oldest = self._get_min_retained_count(lineage)
         versions = (self.versions[chain.expert][number] for number in chain.ancestry)
         return [version for version in versions if version.merge_count >= oldest]
 
@@ -119,12 +132,17 @@ class LedgerState(msgspec.Struct, kw_only=True):
         if chain.ancestry[index : index + 1] != [number]:
             return None
         version = self.versions[chain.expert][number]
-        oldest = self.get_head(lineage).merge_count - self.genesis.retained_versions
-        return version if version.merge_count >= oldest else None
+        return version if version.merge_count >= self._get_min_retained_count(lineage) else None
+
+    def _get_min_retained_count(self, lineage: int) -> int:
+        return self.get_head(lineage).merge_count - self.genesis.retained_versions
 
     def are_heads_available(self) -> bool:
         """False while initial weights that no clinic can compute from the seed have no holders."""
         return self.genesis.model.seeded or all(self.get_head(lineage).holders for lineage in self.lineages)
+
+    def is_promoted(self, release: str) -> bool:
+        return self.promotions.is_promoted(release, self.keys.get("clinic", ()))
 
     def list_lineages(self, expert: int) -> list[int]:
         return [lineage for lineage, chain in self.lineages.items() if chain.expert == expert]
@@ -179,6 +197,15 @@ class LedgerState(msgspec.Struct, kw_only=True):
                 self._commit_version(record)
             case records.VersionRolledBack():
                 self._roll_back_version(record)
+            case records.RemainderSaved():
+                self._save_remainder(record)
+            case records.RemainderLost():
+                self._drop_remainder(record)
+            case records.RemainderHoldersChanged():
+                blobs = self.get_remainders(record.expert).blobs
+                _check_rule(record.digest in blobs, "no deferred remainder needs the blob", record)
+                self._check_holders(record.holders, None, record)
+                blobs[record.digest].holders = record.holders
             case records.HoldersChanged():
                 self._change_holders(record)
             case records.LineageSplit():
@@ -193,7 +220,16 @@ class LedgerState(msgspec.Struct, kw_only=True):
                 self._create_release(record)
             case records.ReleaseDeleted():
                 _check_rule(record.name in self.releases.by_name, "the release does not exist", record)
+                _check_rule(not self.is_promoted(record.name), "the release is promoted", record)
                 self.releases.delete_release(record.name)
+                self.promotions.forget_release(record.name)
+                for expert in self.remainders:
+                    self._prune_remainders(expert)
+            case records.ReleasePromoted():
+                _check_rule(record.name in self.releases.by_name, "the release does not exist", record)
+                self.promotions.add_promotion(Promotion(record.name, self.sequence + 1), record.clinics)
+            case records.PromotionAdopted():
+                self._adopt_promotion(record)
             case records.ReleaseHoldersChanged():
                 _check_rule(
                     bool(self.releases.find_version(record.expert, record.digest)), "not released", record
@@ -253,23 +289,30 @@ class LedgerState(msgspec.Struct, kw_only=True):
         return chain
 
     def _check_holders(self, holders: Sequence[str], author: str | None, record: Record) -> None:
-        is_valid = len(set(holders)) == len(holders) >= 2 and author not in holders
-        _check_rule(is_valid, "two distinct holders other than the author are required", record)
-        _check_rule(all(map(self.joined_sequences.__contains__, holders)), "a holder is not a member", record)
+        names = set(holders)
+        if not len(names) == len(holders) >= 2 or author in names:
+            _reject_record("two distinct holders other than the author are required", record)
+        if not self.joined_sequences.keys() >= names:
+            _reject_record("a holder is not a member", record)
 
     def _save_contribution(self, record: records.ContributionSaved) -> None:
-        chain = self._get_chain(record.expert, record.lineage)
-        identity = format_contribution_id(record.clinic, record.expert, record.base_version)
-        _check_rule(record.contribution_id == identity and record.expert != SHARED, "bad identity", record)
-        _check_rule(record.clinic in self.joined_sequences, "the author is not a member", record)
-        _check_rule(self.get_lineage(record.clinic, record.expert) == record.lineage, "wrong lineage", record)
-        self._check_holders(record.holders, record.clinic, record)
+        clinic, expert = record.clinic, record.expert
+        chain = self._get_chain(expert, record.lineage)
+        identity = record.contribution_id
+        if identity != format_contribution_id(clinic, expert, record.base_version) or expert == SHARED:
+            _reject_record("bad identity", record)
+        if clinic not in self.joined_sequences:
+            _reject_record("the author is not a member", record)
+        if self.get_lineage(clinic, expert) != record.lineage:
+            _reject_record("wrong lineage", record)
+        self._check_holders(record.holders, clinic, record)
         try:
             base = self.check_base(record.lineage, record.base_version, record.base_digest)
         except RefusalError as error:
             raise RuleViolationError(f"{error}: {record}") from error
-        _check_rule(record.clinic not in base.authors, "the identity is already used", record)
-        base.authors.add(record.clinic)
+        if clinic in base.authors:
+            _reject_record("the identity is already used", record)
+        base.authors.add(clinic)
         if record.is_external:
             self.followed.setdefault(record.clinic, set()).add(record.expert)
             self.deltas.add_record(self.sequence + 1, record)
@@ -295,11 +338,17 @@ class LedgerState(msgspec.Struct, kw_only=True):
         )
         is_merge = bool(merged_ids) or record.expert == SHARED
         _check_rule(is_merge or record.digest == parent.digest, "an empty version changes the digest", record)
-        version = self._append_version(record, parent.merge_count + is_merge)
+        violation = self.get_remainders(record.expert).describe_violation(record, parent)
+        _check_rule(not violation, violation, record)
+        merged = [chain.pending.pop(entry.contribution_id) for entry in record.contributions]
+        remainder_ids = parent.remainder_ids
+        if changes_remainders(record):
+            index = self.remainders.setdefault(record.expert, RemainderIndex())
+            remainder_ids = index.apply_merge(record, parent, merged, self.round_number)
+        version = self._append_version(record, parent.merge_count + is_merge, remainder_ids)
         version.remainder_digest = record.remainder_digest
         if is_merge:
             version.parent_digest, version.step_digest = parent.digest, record.step_digest
-            merged = [chain.pending.pop(entry.contribution_id) for entry in record.contributions]
             chain.norm_history = record.norm_history or chain.norm_history
             version.step_size, version.remainder_size = record.step_size, record.remainder_size
             chain.merged_round = record.round
@@ -309,6 +358,29 @@ class LedgerState(msgspec.Struct, kw_only=True):
         else:
             version.parent_digest, version.step_digest = parent.parent_digest, parent.step_digest
             version.step_size, version.remainder_size = parent.step_size, parent.remainder_size
+
+    def _save_remainder(self, record: records.RemainderSaved) -> None:
+        index = self.get_remainders(record.expert)
+        _check_rule(bool(index.find_inputs(record.version)), "the remainder is not awaited", record)
+        self._check_holders(record.holders, None, record)
+        index.replace_inputs(record)
+        self._prune_remainders(record.expert)
+
+    def _drop_remainder(self, record: records.RemainderLost) -> None:
+        expert, lost_id = record.expert, record.remainder_id
+        _check_rule(lost_id in self.get_remainders(expert).by_id, "the remainder is not retained", record)
+        released = self.releases.versions.get(expert, {})
+        versions: list[Version | ReleasedVersion] = [*self.versions[expert].values(), *released.values()]
+        for version in versions:
+            version.remainder_ids = tuple(key for key in version.remainder_ids if key != lost_id)
+        self._prune_remainders(expert)
+
+    def _prune_remainders(self, expert: int) -> None:
+        if index := self.remainders.get(expert):
+            used_ids = {key for version in self.versions[expert].values() for key in version.remainder_ids}
+            for released in self.releases.versions.get(expert, {}).values():
+                used_ids.update(released.remainder_ids)
+            index.prune_remainders(used_ids)
 
     def _roll_back_version(self, record: records.VersionRolledBack) -> None:
         parent = self._check_successor(record)
@@ -323,12 +395,23 @@ class LedgerState(msgspec.Struct, kw_only=True):
             (record.restored_version, record.digest) in retained, "the version is not retained", record
         )
         _check_rule(set(record.retired_contributions) == chain.pending.keys(), "unlisted retirement", record)
+        is_known = self.get_remainders(record.expert).by_id.keys() >= set(record.remainder_ids)
+        _check_rule(is_known, "a deferred remainder is not retained", record)
         chain.pending.clear()
         chain.min_base_version = record.version
-        self._append_version(record, parent.merge_count + (record.digest != parent.digest))
+        version = self._append_version(
+            record, parent.merge_count + (record.digest != parent.digest), record.remainder_ids
+        )
+        version.remainder_digest, version.remainder_size = record.remainder_digest, record.remainder_size
+        version.round += record.is_after_round
+        if record.changes_cohorts:
+            self.min_rollback_round = version.round
 
     def _append_version(
-        self, record: records.VersionCommitted | records.VersionRolledBack, merge_count: int
+        self,
+        record: records.VersionCommitted | records.VersionRolledBack,
+        merge_count: int,
+        remainder_ids: tuple[str, ...],
     ) -> Version:
         versions = self.versions[record.expert]
         version = versions[record.version] = Version(
@@ -338,6 +421,9 @@ class LedgerState(msgspec.Struct, kw_only=True):
             round=record.round,
             merge_count=merge_count,
             holders=record.holders,
+            package_digest=record.package_digest,
+            package_size=record.package_size,
+            remainder_ids=remainder_ids,
         )
         self.last_numbers[record.expert] = record.version
         chain = self.lineages[record.lineage]
@@ -356,13 +442,15 @@ class LedgerState(msgspec.Struct, kw_only=True):
         for number in self.versions[expert].keys() - in_use:
             del self.versions[expert][number]
             self.pruned_sequences[expert] = self.sequence
+        self._prune_remainders(expert)
         self.deltas.prune_bases(expert, {version.digest for version in self.versions[expert].values()})
 
     def _change_holders(self, record: records.HoldersChanged) -> None:
         chain = self._get_chain(record.expert, record.lineage)
         if record.contribution_id is not None:
-            _check_rule(record.contribution_id in chain.pending, "the contribution is not pending", record)
-            pending = chain.pending[record.contribution_id]
+            merged = self.get_remainders(record.expert).find_contribution(record.contribution_id)
+            if (pending := chain.pending.get(record.contribution_id, merged)) is None:
+                raise RuleViolationError(f"the contribution is not pending: {record}")
             self._check_holders(record.holders, pending.record.clinic, record)
             pending.holders = record.holders
             return
@@ -387,10 +475,24 @@ class LedgerState(msgspec.Struct, kw_only=True):
                 ReleasedLineage(chain.expert, lineage, head.digest, tuple(sorted(members[lineage])))
             )
             versions = self.releases.versions.setdefault(chain.expert, {})
-            versions[head.digest] = ReleasedVersion(head.number, head.digest, head.holders)
+            versions[head.digest] = ReleasedVersion(
+                head.number,
+                head.digest,
+                head.holders,
+                head.remainder_digest,
+                head.remainder_size,
+                head.package_digest,
+                head.package_size,
+                head.remainder_ids,
+            )
         self.releases.by_name[record.name] = Release(
             record.round, record.created_at, record.is_daily, lineages
         )
+
+    def _adopt_promotion(self, record: records.PromotionAdopted) -> None:
+        if not (promotion := self.promotions.find_unadopted_promotion(record.clinic, record.version)):
+            raise RuleViolationError(f"the version is not the clinic's open promotion: {record}")
+        self.promotions.adoptions[record.clinic] = Adoption(promotion, record.model_digest)
 
     def _split_lineage(self, record: records.LineageSplit) -> None:
         source = self._get_chain(record.expert, record.source)
@@ -440,4 +542,8 @@ def create_state(genesis: records.NetworkCreated) -> LedgerState:
 
 def _check_rule(condition: bool, rule: str, subject: object) -> None:
     if not condition:
-        raise RuleViolationError(f"{rule}: {str(subject)[:500]}")
+        _reject_record(rule, subject)
+
+
+def _reject_record(rule: str, subject: object) -> NoReturn:
+    raise RuleViolationError(f"{rule}: {str(subject)[:500]}")

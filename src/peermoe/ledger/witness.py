@@ -23,14 +23,17 @@ class Promise(_Request, frozen=True):
 
     epoch: int
     nonce: str
-    # Tells a coordinator's repeated requests apart; the witness ignores it.
+    # Tells the coordinator when it sent the request; the witness ignores it.
     poll: int = 0
+    # Set in a recovery: the last batch of the coordinator's own copy. It will read the later ones.
+    stored_index: int | None = None
 
 
 class Append(_Request, frozen=True):
     epoch: int
     batches: list[Batch]
     starts_at_snapshot: bool
+    poll: int = 0
 
 
 class ReadBatches(_Request, frozen=True):
@@ -50,7 +53,7 @@ class Admit(_Request, frozen=True):
 
 
 class RenewLease(_Request, frozen=True):
-    """The witness probes after this much silence, and the lease lapses `grace_s` after a probe has failed."""
+    """The witness probes after `probe_after_s` of silence. The lease expires `grace_s` after a failure."""
 
     probe_after_s: float
     grace_s: float
@@ -60,8 +63,14 @@ class ReleaseLease(_Request, frozen=True):
     pass
 
 
-# The last two concern only the witness's memory, and are answered with None.
-WitnessRequest = Promise | Append | Admit | ReadBatches | PrependHistory | RenewLease | ReleaseLease
+class ProbeHolder(_Request, frozen=True):
+    """From a standby that suspects the lease's holder."""
+
+
+# The last three concern only the witness's memory, and are answered with None.
+WitnessRequest = (
+    Promise | Append | Admit | ReadBatches | PrependHistory | RenewLease | ReleaseLease | ProbeHolder
+)
 
 
 class WitnessReply(msgspec.Struct, frozen=True, array_like=True):
@@ -84,50 +93,45 @@ def create_founding_witness(state_directory: Path) -> None:
 
 class Witness:
     def __init__(self, database: sqlite3.Connection) -> None:
-        self._database = database
         self.log = BatchLog(database)
 
     def handle_request(self, request: WitnessRequest) -> WitnessReply:
-        with self._database:
-            epoch, nonce, is_voter = self._database.execute(
-                "SELECT promised_epoch, promise_nonce, is_voter FROM log_state"
-            ).fetchone()
-            is_accepted, batches = True, []
-            match request:
-                case Promise():
-                    is_accepted = request.epoch > epoch or (request.epoch, request.nonce) == (epoch, nonce)
-                    if request.epoch > epoch:
-                        epoch = self._store_promise(request.epoch, request.nonce)
-                case Append():
-                    if request.epoch > epoch:
-                        epoch = self._store_promise(request.epoch, "")
-                    is_accepted = (
-                        request.epoch == epoch
-                        and bool(request.batches)
-                        and is_chained(request.batches)
-                        and self.log.extend_chain(
-                            request.batches, starts_at_snapshot=request.starts_at_snapshot
-                        )
-                    )
-                case Admit():
-                    if is_accepted := request.epoch == epoch:
-                        is_voter = self._database.execute("UPDATE log_state SET is_voter = 1").rowcount
-                case ReadBatches():
-                    batches = self.log.read_batches(
-                        request.index, request.max_bytes, is_backward=request.is_backward
-                    )
-                case PrependHistory():
-                    is_accepted = bool(self.log.prepend_history(request.batches))
-            return WitnessReply(is_accepted, epoch, self.log.get_position(), bool(is_voter), batches)
+        return self.log.run_transaction(lambda: self._execute_request(request))
 
     def store_segment(self, segment: Segment) -> None:
-        with self._database:
-            self.log.store_segment(segment)
+        self.log.run_transaction(lambda: self.log.store_segment(segment))
 
     def scrub_segment(self, after_index: int) -> int:
-        with self._database:
-            return self.log.scrub_segment(after_index)
+        return self.log.run_transaction(lambda: self.log.scrub_segment(after_index))
+
+    def _execute_request(self, request: WitnessRequest) -> WitnessReply:
+        _, epoch, nonce, is_voter, _ = self.log.read_state()
+        is_accepted, batches = True, []
+        match request:
+            case Promise():
+                is_accepted = request.epoch > epoch or (request.epoch, request.nonce) == (epoch, nonce)
+                if request.epoch > epoch:
+                    epoch = self._store_promise(request.epoch, request.nonce)
+            case Append():
+                if request.epoch > epoch:
+                    epoch = self._store_promise(request.epoch, "")
+                is_accepted = (
+                    request.epoch == epoch
+                    and bool(request.batches)
+                    and is_chained(request.batches)
+                    and self.log.extend_chain(request.batches, starts_at_snapshot=request.starts_at_snapshot)
+                )
+            case Admit():
+                if is_accepted := request.epoch == epoch:
+                    self.log.update_state(is_voter=(is_voter := 1))
+            case ReadBatches():
+                batches = self.log.read_batches(
+                    request.index, request.max_bytes, is_backward=request.is_backward
+                )
+            case PrependHistory():
+                is_accepted = bool(self.log.prepend_history(request.batches))
+        return WitnessReply(is_accepted, epoch, self.log.get_position(), bool(is_voter), batches)
 
     def _store_promise(self, epoch: int, nonce: str) -> int:
-        self._database.execute("UPDATE log_state SET promised_epoch = ?, promise_nonce = ?", (epoch, nonce))
+        self.log.update_state(promised_epoch=epoch, promise_nonce=nonce)
         return epoch

@@ -35,11 +35,19 @@ class SplitConfirmation:
     def __init__(self) -> None:
         self._next_rounds: dict[tuple[int, int], int] = {}
         self._check_counts: Counter[tuple[int, int]] = Counter()
-        self._barred_until: dict[int, dict[str, int]] = defaultdict(dict)
+        self._excluded_until: dict[int, dict[str, int]] = defaultdict(dict)
 
     def get_excluded_clinics(self, expert: int, round_number: int) -> set[str]:
         """Return the clinics whose split of `expert` failed recently, and that stay on the root."""
-        return {clinic for clinic, limit in self._barred_until[expert].items() if round_number < limit}
+        return {clinic for clinic, limit in self._excluded_until[expert].items() if round_number < limit}
+
+    def list_pending_rejoins(self, round_number: int, cohorts: Cohorts) -> list[Move]:
+        rejoins = []
+        for expert in sorted(self._excluded_until):
+            excluded = self.get_excluded_clinics(expert, round_number)
+            if clinics := sorted(name for name in excluded if cohorts.get_lineage(name, expert) != expert):
+                rejoins.append(Move(expert, expert, clinics))
+        return rejoins
 
     def select_candidates(
         self, round_number: int, cohorts: Cohorts, usage: Mapping[str, Mapping[int, int]]
@@ -77,7 +85,7 @@ class SplitConfirmation:
                 clinics = sorted(
                     c for c, values in cohorts.assignments.items() if values.get(expert) == lineage
                 )
-                self._barred_until[expert].update(dict.fromkeys(clinics, round_number + _RECHECK_INTERVAL))
+                self._excluded_until[expert].update(dict.fromkeys(clinics, round_number + _RECHECK_INTERVAL))
                 rejoins.append(Move(expert, expert, clinics))
         self._next_rounds = {key: due for key, due in self._next_rounds.items() if due > round_number}
         return rejoins

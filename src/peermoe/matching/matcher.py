@@ -47,7 +47,7 @@ class _Strategy:
 # journal/matching.md has the measurements behind the comments.
 _STRATEGIES: Final = {
     "residual": _Strategy("residual"),
-    # Saves the downloads of scored heads, but cannot undo a split that does not pay. For very slow links.
+    # Saves the downloads of scored heads, but cannot undo a split without a gain. For very slow links.
     "residual-unconfirmed": _Strategy("residual", confirms_splits=False),
     # Never splits, and sends no signature. As accurate only if all clinics label alike.
     "usage": _Strategy(None, confirms_splits=False),
@@ -92,12 +92,13 @@ class SignatureMatcher:
     ) -> list[Split | Move]:
         if self._strategy.field is None:
             return []
-        if rejoins := self._confirmation.decide_rejoins(round_number, cohorts, reports):
-            return list(rejoins)
+        rejoins = self._confirmation.decide_rejoins(round_number, cohorts, reports)
         table = stack_signatures(reports, self._strategy.field, self._expert_count)
         if table is None or len(table.clinics) < _MIN_REPORTING_FRACTION * self._live_clinic_count:
-            return []
-        return self._regroup_clinics(round_number, cohorts, table, reports)
+            return list(rejoins)
+        # A fit replaces earlier proposals, so it repeats the rejoins that have not committed.
+        rejoins = self._confirmation.list_pending_rejoins(round_number, cohorts)
+        return [*self._regroup_clinics(round_number, cohorts, table, reports), *rejoins]
 
     def _regroup_clinics(
         self, round_number: int, cohorts: Cohorts, table: SignatureTable, reports: Mapping[str, MatchReport]
@@ -131,9 +132,9 @@ class SignatureMatcher:
             )
             parts = partition_groups(sums[:, expert], totals[:, expert], thresholds)
             parts.sort(key=lambda part: -user_counts[part, expert].sum())
-            barred = self._confirmation.get_excluded_clinics(expert, round_number)
+            excluded = self._confirmation.get_excluded_clinics(expert, round_number)
             members = [[clinics[row] for row in np.flatnonzero(np.isin(groups, part))] for part in parts]
-            members = [[clinic for clinic in part if clinic not in barred] for part in members]
+            members = [[clinic for clinic in part if clinic not in excluded] for part in members]
             changes += reconcile_partition(expert, members, lineages)
         return changes
 

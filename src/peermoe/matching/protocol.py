@@ -45,7 +45,7 @@ class MatchRequest:
 
 class MatchReport(msgspec.Struct, frozen=True, array_like=True):
     signatures: dict[int, Signature] = {}
-    # expert -> lineage -> score. A head that could not be fetched is absent.
+    # expert -> lineage -> score, for an earlier round's request. Heads that could not be fetched are absent.
     scores: dict[int, dict[int, HeldOutScore]] = {}
     # The log-likelihood of the notes without a signature under each of the request's groups.
     group_scores: list[float] = []
@@ -80,4 +80,4 @@ class Matcher(Protocol):
     def decide_changes(
         self, round_number: int, cohorts: Cohorts, reports: Mapping[str, MatchReport]
     ) -> list[Split | Move]:
-        """Called once after every round. The changes are committed, in order, before the next round."""
+        """Called once after every round. Splits commit at once, and a move once its clinic is ready."""

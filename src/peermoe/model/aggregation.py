@@ -6,6 +6,7 @@ from collections.abc import Iterable, Mapping, Sequence
 from typing import Final, NamedTuple
 
 import numpy as np
+from blake3 import blake3
 from numpy.typing import NDArray
 
 from peermoe.errors import RefusalError
@@ -16,10 +17,17 @@ Residues = NDArray[np.uint32]
 
 MIN_TERM_COUNT: Final = 3
 MAX_SCALAR_COUNT: Final = 16
+# A mask and a sum's dither each consist of this many shares; see `masking.py`.
+SHARE_COUNT: Final = 3
+SEED_BYTES: Final = 16
 # A term that exceeds the third largest by more than this factor would be readable in the sum.
 MAX_TERM_RATIO: Final = 256
-# Their product is below 2^31, so a sum never overflows.
-_MAX_VALUE: Final = 2**15 - 1
+# One share's dither adds this many uniform values, each as wide as the largest multiplier.
+_DITHER_TERM_COUNT: Final = 4
+# In units of the largest multiplier.
+_MAX_DITHER: Final = SHARE_COUNT * _DITHER_TERM_COUNT // 2
+# With the dither, their product is below 2^31, so a sum never overflows.
+_MAX_VALUE: Final = 2**15 - 1 - _MAX_DITHER
 _MAX_MULTIPLIER_SUM: Final = 2**16
 
 
@@ -82,12 +90,17 @@ def plan_sums(
     units, max_norms = [0.0] * len(layout.shapes), []
     for index, (name, size) in enumerate(zip(layout.shapes, list_tensor_sizes(layout), strict=True)):
         scales = [2.0 ** header.exponents[index] * (header.summary.norms[name] > 0) for header in headers]
-        terms = np.asarray(weights[name], np.float64) * scales
+        tensor_weights = np.asarray(weights[name], np.float64)
+        terms = tensor_weights * scales
         if not (np.isfinite(terms).all() and terms.min() >= 0):
             raise ValueError(f"the weights of tensor {name!r} are negative or not finite")
         if np.count_nonzero(terms) >= MIN_TERM_COUNT:
             terms = np.minimum(terms, MAX_TERM_RATIO * np.sort(terms)[-MIN_TERM_COUNT])
-            units[index] = float(terms.sum()) / (_MAX_MULTIPLIER_SUM - len(headers))
+            # The largest weight times a power of two. Equal weights then stay exactly equal, whereas the
+            # rounding error of a multiplier would identify its clinic's counts.
+            max_weight = float(tensor_weights.max())
+            min_unit = float(terms.sum()) / (_MAX_MULTIPLIER_SUM - len(headers))
+            units[index] = max_weight * 2.0 ** math.frexp(min_unit / max_weight)[1]
             multipliers[:, index] = np.rint(terms / units[index])
         # Rounding moves each element by at most one half.
         norms = [
@@ -120,6 +133,28 @@ def add_terms(sizes: Sequence[int], multipliers: Residues, vectors: Iterable[Res
     return total
 
 
+def derive_dither_seeds(values: Residues, round_number: int) -> list[bytes]:
+    """Return an update's seed for each share. Only a party that knows all of `values` can compute them.
+
+    Random seeds would make two trainings on the same notes differ.
+    """
+    hasher = blake3(values.tobytes(), derive_key_context=f"peermoe dither 1 {round_number}")
+    return [hasher.digest(SEED_BYTES, seek=share * SEED_BYTES) for share in range(SHARE_COUNT)]
+
+
+def create_dither(sizes: Sequence[int], multipliers: Residues, seeds: Iterable[bytes]) -> Residues:
+    """Return one share's noise, from every update's seed: about one rounding step of the coarsest term.
+
+    In an exact sum, an element to which one clinic contributed is divisible by that clinic's multiplier. With
+    the dither its remainder is uniform to within 0.5%. See journal/sum-attribution.md.
+    """
+    widths = np.repeat(multipliers.max(axis=0).astype(np.int64), sizes)
+    stream = blake3(b"".join(sorted(seeds))).digest(4 * _DITHER_TERM_COUNT * len(widths))
+    totals = np.frombuffer(stream, "<i4").reshape(_DITHER_TERM_COUNT, -1).sum(axis=0, dtype=np.int64)
+    dither: Residues = ((totals * widths + 2**31) >> 32).astype(np.uint32)
+    return dither
+
+
 def list_tensor_sizes(layout: Layout) -> list[int]:
     return [math.prod(shape) for shape in layout.shapes.values()]
 
@@ -130,12 +165,15 @@ def decode_sums(layout: Layout, plan: SumPlan, total: Residues) -> dict[str, Vec
     Masks hide a false norm, so this is what bounds the influence of a faulty clinic or unmasker.
     """
     vector = total.view(np.int32).astype(np.float64)
-    for (name, indices), unit, max_norm in zip(
-        layout.slices.items(), plan.units, plan.max_norms, strict=True
+    for (name, indices), unit, max_norm, max_multiplier in zip(
+        layout.slices.items(), plan.units, plan.max_norms, plan.multipliers.max(axis=0).tolist(), strict=True
     ):
-        if np.linalg.norm(vector[indices]) > max_norm:
+        values, max_dither = vector[indices], _MAX_DITHER * max_multiplier
+        # An element to which no clinic contributed must be exactly zero.
+        values[np.abs(values) <= max_dither] = 0
+        if np.linalg.norm(values) > max_norm + max_dither * math.sqrt(len(values)):
             raise RefusalError("invalid_shared_sum", f"the sum of {name!r} exceeds its terms' declared norms")
-        vector[indices] *= unit
+        values *= unit
     return layout.split_vector(vector.astype(np.float32))
 
 
@@ -153,5 +191,8 @@ def aggregate_updates(
     headers, vectors = zip(*quantised, strict=True)
     summaries = [header.summary for header in headers]
     plan = plan_sums(layout, headers, aggregator.weigh_updates(round_number, shared, summaries))
-    total = add_terms(list_tensor_sizes(layout), plan.multipliers, vectors)
+    sizes = list_tensor_sizes(layout)
+    total = add_terms(sizes, plan.multipliers, vectors)
+    for seeds in zip(*(derive_dither_seeds(vector, round_number) for vector in vectors), strict=True):
+        total -= create_dither(sizes, plan.multipliers, seeds)
     return aggregator.apply_sums(round_number, shared, summaries, decode_sums(layout, plan, total))

@@ -1,11 +1,12 @@
 """Scores predictions against labels. An abstention counts as wrong."""
 
 from collections import Counter
-from collections.abc import Sequence
-from typing import Final
+from collections.abc import Iterable, Sequence
+from typing import Annotated, Final
 
 import msgspec
 import numpy as np
+from numpy.typing import NDArray
 
 from peermoe.model.prediction import ABSTAINED, Predictions
 
@@ -25,13 +26,48 @@ class Evaluation(msgspec.Struct, frozen=True, kw_only=True):
     accuracy: float
     abstention_rate: float
     abstain_reasons: dict[str, int]
-    # The share of notes with an urgent label that got another label or none. None without such notes.
+    # The share of notes with an urgent label that got a less urgent label or none. None without such notes.
     under_triage_rate: float | None
     # The mean distance between probability and accuracy over `calibration`. None if no note was answered.
     calibration_error: float | None
     calibration: list[CalibrationBin]
     # Rows are true labels and columns predicted ones. The last column counts abstentions.
     confusion_matrix: list[list[int]]
+
+
+_Count = Annotated[int, msgspec.Meta(ge=0, le=1 << 40)]
+
+
+class OutcomeCounts(msgspec.Struct, frozen=True, array_like=True):
+    """All that a clinic reveals when it scores a release."""
+
+    note_count: _Count = 0
+    correct_count: _Count = 0
+    abstained_count: _Count = 0
+    urgent_count: _Count = 0
+    under_triaged_count: _Count = 0
+
+
+def count_outcomes(
+    predictions: Predictions, label_indices: Sequence[int], urgent_indices: Sequence[int]
+) -> OutcomeCounts:
+    matrix = np.array(evaluate_predictions(predictions, label_indices, urgent_indices).confusion_matrix)
+    counts = matrix.sum(), matrix.trace(), matrix[:, -1].sum(), matrix[sorted(set(urgent_indices))].sum()
+    return OutcomeCounts(*map(int, (*counts, _count_under_triaged(matrix, urgent_indices))))
+
+
+def sum_outcomes(items: Iterable[OutcomeCounts]) -> OutcomeCounts:
+    return OutcomeCounts(*map(sum, zip(*map(msgspec.structs.astuple, items), strict=True)))
+
+
+def _count_under_triaged(matrix: NDArray[np.int_], urgent_indices: Sequence[int]) -> int:
+    """Urgency rises towards the end of the label set to which `urgent_indices` are nearer."""
+    is_last_most_urgent = 2 * sum(urgent_indices) > (len(matrix) - 1) * len(urgent_indices)
+    ranked = sorted(set(urgent_indices), reverse=is_last_most_urgent)
+    return sum(
+        int(matrix[index].sum() - matrix[index, ranked[: rank + 1]].sum())
+        for rank, index in enumerate(ranked)
+    )
 
 
 def evaluate_predictions(
@@ -50,13 +86,15 @@ def evaluate_predictions(
         for mask in (bins == index for index in np.unique(bins))
     ]
     total_error = sum(item.note_count * abs(item.mean_probability - item.accuracy) for item in calibration)
-    is_missed = ~np.isin(predicted[np.isin(labels, urgent_indices)], urgent_indices)
+    urgent_count = int(np.isin(labels, urgent_indices).sum())
     return Evaluation(
         note_count=len(labels),
         accuracy=float(is_correct.mean()),
         abstention_rate=float(1 - is_answered.mean()),
         abstain_reasons=dict(Counter(filter(None, predictions.abstain_reasons))),
-        under_triage_rate=float(is_missed.mean()) if len(is_missed) else None,
+        under_triage_rate=_count_under_triaged(matrix, urgent_indices) / urgent_count
+        if urgent_count
+        else None,
         calibration_error=total_error / len(outcomes) if len(outcomes) else None,
         calibration=calibration,
         confusion_matrix=matrix.tolist(),

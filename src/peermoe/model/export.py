@@ -1,20 +1,22 @@
 """One safetensors file that holds a whole model, and prediction from it without a network."""
 
+import contextlib
 import functools
-from collections.abc import Mapping, Sequence
+from collections import ChainMap
+from collections.abc import Iterator, Mapping, Sequence
 from pathlib import Path
-from typing import Any, Final, cast
+from typing import Final, cast
 
 import msgspec
 import numpy as np
-import safetensors
 
 from peermoe.errors import InputError
+from peermoe.model.columns import Note
 from peermoe.model.frozen import format_frozen_name, inline_frozen_shapes, select_frozen
-from peermoe.model.layout import Layout
 from peermoe.model.prediction import Predictions, compute_predictions, concatenate_predictions
 from peermoe.model.protocol import FROZEN, SHARED, ModelSpec, Shapes, Tensors, Vector
-from peermoe.model.registry import load_model
+from peermoe.model.registry import PACKAGED_MODELS, load_model
+from peermoe.model.tensor_file import FileContent, TensorFile, stream_tensor_file
 
 FORMAT_VERSION: Final = 1
 _BATCH_LENGTH: Final = 4096
@@ -25,38 +27,41 @@ def _get_prefix(expert: int) -> str:
     return "shared." if expert == SHARED else f"experts.{expert}."
 
 
-def list_model_file_parts(
+def stream_model_file(
     spec: ModelSpec,
     shared: Tensors,
     experts: Mapping[int, Tensors],
     personal: Tensors | None = None,
     versions: Mapping[int, int] | None = None,
-) -> list[bytes | memoryview]:
-    """Return the file's content as views of the tensors.
+    promotion: tuple[str, int] | None = None,
+) -> FileContent:
+    """Return the file's content, which reads one tensor at a time, after hashing them all.
 
-    `versions` maps experts, and `SHARED`, to their version numbers.
+    `versions` maps experts, and `SHARED`, to their version numbers. `promotion` is the release's name and
+    the version in the channel `approved`.
     """
     common = {**shared, **experts.get(FROZEN, {})}
     frozen = {name: common.pop(name) for name in spec.frozen_shapes or {}}
     groups: dict[str, Tensors] = {
-        _get_prefix(expert): {**tensors, **select_frozen(frozen, expert)}
+        _get_prefix(expert): ChainMap(select_frozen(frozen, expert), cast(dict[str, Vector], tensors))
         for expert, tensors in {SHARED: common, **experts}.items()
         if expert != FROZEN
     }
     versions = {expert: version for expert, version in (versions or {}).items() if expert != FROZEN}
     groups[_PERSONAL_PREFIX] = personal or {}
-    tensors = {
-        prefix + name: np.asarray(tensor, np.float32, order="C")
+    loaders = {
+        prefix + name: functools.partial(group.__getitem__, name)
         for prefix, group in groups.items()
-        for name, tensor in group.items()
+        for name in group
     }
     metadata = {
         "peermoe_format_version": str(FORMAT_VERSION),
         "spec": msgspec.json.encode(inline_frozen_shapes(spec)).decode(),
         "versions": msgspec.json.encode(versions).decode(),
     }
-    layout = Layout({name: tensor.shape for name, tensor in tensors.items()}, metadata)
-    return [layout.header, *(tensors[name].reshape(-1).view(np.uint8).data for name in layout.shapes)]
+    if promotion:
+        metadata["promotion"] = msgspec.json.encode(promotion).decode()
+    return stream_tensor_file(loaders, metadata)
 
 
 def write_model_file(
@@ -66,27 +71,42 @@ def write_model_file(
     personal: Tensors | None = None,
     versions: Mapping[int, int] | None = None,
 ) -> bytes:
-    return b"".join(list_model_file_parts(spec, shared, experts, personal, versions))
+    return b"".join(stream_model_file(spec, shared, experts, personal, versions).parts)
 
 
 class ModelFile:
+    """Every read is verified, and raises InputError if its part of the file is damaged."""
+
     def __init__(self, path: Path) -> None:
         self._path = path
-        try:
-            self._file = cast(Any, safetensors.safe_open(path, "numpy"))
-            metadata = self._file.metadata() or {}
+        with self._convert_errors():
+            self._file = TensorFile(path)
+            metadata = self._file.metadata
             if (format_version := metadata.get("peermoe_format_version")) != str(FORMAT_VERSION):
                 raise InputError(
                     f"{path} is not a peermoe export of format version {FORMAT_VERSION} "
                     f"(its peermoe_format_version is {format_version or 'absent'})"
                 )
+            self._file.verify_header()
             self.spec = msgspec.json.decode(metadata.get("spec", ""), type=ModelSpec)
             self.versions = msgspec.json.decode(metadata.get("versions", ""), type=dict[int, int])
-        except (OSError, safetensors.SafetensorError, msgspec.DecodeError) as error:
-            raise InputError(f"cannot read model file {path}: {error}") from None
+            self.promotion: tuple[str, int] | None = None
+            if "promotion" in metadata:
+                self.promotion = msgspec.json.decode(metadata["promotion"], type=tuple[str, int])
+
+    def verify_tensors(self) -> None:
+        """Read the whole file. One without digests can show damage only in its shapes or values."""
+        self.read_personal()
+        for expert in range(SHARED, self.spec.expert_count):
+            for name, tensor in self.read_weights(expert).items():
+                # A custom model's frozen tensors may hold infinities, as an attention mask does.
+                if self.spec.name in PACKAGED_MODELS and not np.isfinite(tensor).all():
+                    raise InputError(
+                        f"model file {self._path} is damaged: {_get_prefix(expert)}{name} is not finite"
+                    )
 
     def close(self) -> None:
-        self._file = None
+        self._file.close()
 
     def read_personal(self) -> Tensors:
         return self._read_group(_PERSONAL_PREFIX)
@@ -96,18 +116,28 @@ class ModelFile:
         frozen_shapes = spec.frozen_shapes or {}
         if expert == FROZEN:
             return {
-                format_frozen_name(owner, name): self._file.get_tensor(_get_prefix(owner) + name)
+                format_frozen_name(owner, name): self._read_tensor(_get_prefix(owner) + name)
                 for owner in range(SHARED, spec.expert_count)
                 for name in select_frozen(frozen_shapes, owner)
             }
         frozen = select_frozen(frozen_shapes, expert)
         return {name: tensor for name, tensor in self.read_weights(expert).items() if name not in frozen}
 
+    @contextlib.contextmanager
+    def _convert_errors(self) -> Iterator[None]:
+        try:
+            yield
+        except (OSError, ValueError, msgspec.DecodeError) as error:
+            raise InputError(f"cannot read model file {self._path}: {error}") from None
+
+    def _read_tensor(self, name: str) -> Vector:
+        with self._convert_errors():
+            return self._file.read_tensor(name)
+
     def _read_group(self, prefix: str) -> dict[str, Vector]:
-        names = self._file.keys()
         return {
-            name.removeprefix(prefix): self._file.get_tensor(name)
-            for name in names
+            name.removeprefix(prefix): self._read_tensor(name)
+            for name in sorted(self._file.shapes)
             if name.startswith(prefix)
         }
 
@@ -124,11 +154,12 @@ class ModelFile:
 
 
 class OfflineModel:
-    """An exported model. An expert is read from the file when a text is first routed to it."""
+    """An exported model. It is verified at once, but an expert is loaded only when a text is routed to it."""
 
     def __init__(self, path: Path, factory: str | None = None, encoder_directory: Path | None = None) -> None:
         self._file = file = ModelFile(path)
-        self.spec, self.versions = file.spec, file.versions
+        file.verify_tensors()
+        self.spec, self.versions, self.promotion = file.spec, file.versions, file.promotion
         self.trainer = load_model(self.spec, factory, encoder_directory=encoder_directory).create_trainer(
             "offline"
         )
@@ -137,7 +168,7 @@ class OfflineModel:
         self.load_weights = functools.cache(file.read_weights)
         self._shared = self.load_weights(SHARED)
 
-    def predict_texts(self, texts: Sequence[str]) -> Predictions:
+    def predict_texts(self, texts: Sequence[Note]) -> Predictions:
         parts = []
         for start in range(0, len(texts), _BATCH_LENGTH):
             chunk = texts[start : start + _BATCH_LENGTH]
@@ -148,12 +179,12 @@ class OfflineModel:
             )
         return concatenate_predictions(parts, len(self.spec.labels))
 
-    def predict_probabilities(self, texts: Sequence[str]) -> Vector:
+    def predict_probabilities(self, texts: Sequence[Note]) -> Vector:
         """Return probabilities of shape (texts, `spec.labels`). Only `predict_texts` reports abstentions."""
         return self.predict_texts(texts).probabilities
 
     def close(self) -> None:
-        """Unmap the file. Only the experts that have been loaded remain available."""
+        """Close the file. Only the experts that have been loaded remain available."""
         self._file.close()
 
 

@@ -1,22 +1,49 @@
 """The one point at which text enters a model, and therefore the one at which it is filtered."""
 
-from collections.abc import Mapping, Sequence
-from dataclasses import dataclass
-from typing import Any, cast
+from collections.abc import Callable, Iterable, Mapping, Sequence
+from dataclasses import dataclass, replace
+from functools import partial
+from typing import Any, Final, NamedTuple, cast
 
-from peermoe.model.columns import join_columns, split_columns
-from peermoe.model.protocol import Model, ModelSpec, RoutedBatch, Tensors, Trainer, Vector
-from peermoe.text import TextFilter, Vocabulary
+import msgspec
+
+from peermoe.model.acuity import find_urgent_indices
+from peermoe.model.columns import Cell, Note, Record, count_characters, format_note
+from peermoe.model.columns.mentions import MentionReader
+from peermoe.model.protocol import ExpertLoader, Model, ModelSpec, RoutedBatch, Tensors, Trainer, Vector
+from peermoe.model.sampling import PART_COUNT, SamplingTrainer, draw_sample
+from peermoe.progress import ProgressCallback, ignore_progress
+from peermoe.text import FilteredText, TextFilter, Vocabulary
+
+# The name of the free text in a network without columns.
+TEXT_FIELD: Final = "text"
+_PROGRESS_CHARACTER_COUNT: Final = 20_000
+
+
+class Removal(NamedTuple):
+    field: str
+    is_cell: bool
+    result: FilteredText
 
 
 @dataclass(frozen=True)
 class FilteredBatch:
-    texts: Sequence[str]
+    texts: Sequence[Note]
     trainer_batch: RoutedBatch
+    # For each note, the fields from which the filter removed something.
+    removals: Sequence[Sequence[Removal]]
 
     @property
     def experts(self) -> Sequence[Sequence[int]]:
         return self.trainer_batch.experts
+
+
+class PreparedNotes(NamedTuple):
+    # Replaces the trainer's notes. Both functions run on the trainer's thread.
+    adopt_notes: Callable[[], None]
+    precompute_round: Callable[[int, Tensors, ExpertLoader], Iterable[None]] | None
+    # False for a sample of the clinic's notes.
+    is_complete: bool
 
 
 class FilteredTrainer:
@@ -26,28 +53,88 @@ class FilteredTrainer:
         text_filter: TextFilter,
         columns: Sequence[str] = (),
         is_restored: bool = False,
+        reads_records: bool = False,
+        urgent_indices: Sequence[int] = (),
     ) -> None:
         self.is_restored = is_restored
+        self.urgent_indices = urgent_indices
         self._trainer = trainer
-        self._columns = columns
+        self.text_field = columns[0] if columns else TEXT_FIELD
+        self._mention_reader = MentionReader(columns[1:]) if columns[1:] else None
+        self._reads_records = reads_records and bool(columns[1:])
         self._text_filter = text_filter
+        # The last training notes, each with its filtered form.
+        self._filtered_notes: dict[Note, Note] = {}
 
-    def filter_texts(self, texts: Sequence[str]) -> list[str]:
-        filter_text = self._text_filter.filter_text
-        if not self._columns[1:]:
-            return list(map(filter_text, texts))
-        # The names of the columns belong to the network and pass. Their values are filtered like text.
-        return [
-            join_columns(self._columns, [filter_text(text), *(cell and filter_text(cell) for cell in cells)])
-            for text, cells in (split_columns(self._columns, note) for note in texts)
+    def _filter_training_notes(self, notes: Sequence[Note], on_progress: ProgressCallback) -> list[Note]:
+        previous, current, results = self._filtered_notes, dict[Note, Note](), list[Note]()
+        character_count = 0
+        for note in notes:
+            filtered = current.get(note) or previous.get(note) or self._filter_note(note)
+            # Most notes pass unchanged, and then take memory once.
+            current[filtered if filtered == note else note] = filtered
+            results.append(filtered)
+            if (character_count := character_count + count_characters(note)) > _PROGRESS_CHARACTER_COUNT:
+                character_count = 0
+                on_progress("filtering notes", len(results), len(notes))
+        self._filtered_notes = current
+        return results
+
+    def _filter_note(self, note: Note, removals: list[Removal] | None = None) -> Note:
+        """Column names are configuration and values are not prose, so only words are filtered."""
+        if self._mention_reader:
+            note = self._mention_reader.read_note(note)
+        if isinstance(note, str):
+            return self._filter_field(note, None, removals)
+        cells = [
+            self._filter_cell(cell, removals) if cell.words or cell.problem else cell for cell in note.cells
         ]
+        record = Record(self._filter_field(note.text, None, removals), tuple(cells))
+        return record if self._reads_records else format_note(record, bool(self._mention_reader))
 
-    def set_notes(self, texts: Sequence[str], label_indices: Sequence[int]) -> None:
-        self._trainer.set_notes(self.filter_texts(texts), label_indices)
+    def _filter_field(self, text: str, column: str | None, removals: list[Removal] | None) -> str:
+        """Append to `removals`, if given. `column` is None for the free text."""
+        if removals is None:
+            return self._text_filter.filter_text(text)
+        result = self._text_filter.read_text(text)
+        if result.unknown_words or result.has_removed_identifier:
+            removals.append(Removal(column or self.text_field, column is not None, result))
+        return result.text
 
-    def route_texts(self, texts: Sequence[str], shared: Tensors) -> RoutedBatch:
-        filtered = self.filter_texts(texts)
-        return FilteredBatch(filtered, self._trainer.route_texts(filtered, shared))
+    def _filter_cell(self, cell: Cell, removals: list[Removal] | None) -> Cell:
+        prose = cell.text if cell.problem else cell.words
+        words = self._filter_field(prose, cell.column, None if cell.problem else removals)
+        text = (cell.text.removesuffix(prose) + words).rstrip()
+        return msgspec.structs.replace(cell, text=text, words=cell.words and words)
+
+    def set_notes(self, texts: Sequence[Note], label_indices: Sequence[int]) -> None:
+        self.prepare_notes(texts, label_indices).adopt_notes()
+
+    def prepare_notes(
+        self,
+        texts: Sequence[Note],
+        label_indices: Sequence[int],
+        rotation: int = 0,
+        is_urgent: bool = False,
+        on_progress: ProgressCallback = ignore_progress,
+    ) -> PreparedNotes:
+        """Do the part of `set_notes` that may run on another thread than the trainer's."""
+        trainer = self._trainer
+        if not isinstance(trainer, SamplingTrainer):
+            filtered = self._filter_training_notes(texts, on_progress)
+            return PreparedNotes(partial(trainer.set_notes, filtered, list(label_indices)), None, True)
+        part_count = trainer.urgent_part_count if is_urgent else PART_COUNT
+        sample = draw_sample(texts, label_indices, trainer.batch_length, rotation, part_count, on_progress)
+        sample = replace(sample, texts=self._filter_training_notes(sample.texts, on_progress))
+        notes = trainer.prepare_sample(sample, on_progress)
+        return PreparedNotes(
+            partial(trainer.adopt_sample, notes), partial(trainer.precompute_round, notes), sample.is_complete
+        )
+
+    def route_texts(self, texts: Sequence[Note], shared: Tensors) -> RoutedBatch:
+        removals: list[list[Removal]] = [[] for _ in texts]
+        filtered = list(map(self._filter_note, texts, removals))
+        return FilteredBatch(filtered, self._trainer.route_texts(filtered, shared), removals)
 
     def predict_batch(self, batch: FilteredBatch, shared: Tensors, experts: Mapping[int, Tensors]) -> Vector:
         return self._trainer.predict_batch(batch.trainer_batch, shared, experts)
@@ -60,6 +147,8 @@ class FilteredTrainer:
 class FilteredModel:
     def __init__(self, model: Model, spec: ModelSpec) -> None:
         self.spec = spec
+        # Only a model whose trainers accept a FactoredMatrix has this method.
+        self.view_initial_weights = getattr(model, "view_initial_weights", None)
         self._model = model
         self._text_filter = TextFilter(spec.vocabulary or Vocabulary())
 
@@ -74,6 +163,8 @@ class FilteredModel:
                 self._text_filter,
                 self.spec.columns or (),
                 bool(self.spec.is_restored),
+                getattr(self._model, "reads_records", False),
+                find_urgent_indices(self.spec.labels),
             ),
         )
 

@@ -4,6 +4,8 @@ A clinic adds three AES-CTR streams, the shares, to its update modulo 2^32. Unma
 shares `i` and `i + 1`. Any two unmaskers can therefore cancel the masks of a sum, but one alone knows nothing
 about an update. Any two pairs have an unmasker in common, which answers for one set of terms in a round, so
 no two sums of a round can be subtracted. See journal/secure-aggregation.md.
+
+The sum of each share's masks also has a dither, so that the coordinator never obtains an exact sum.
 """
 
 import hashlib
@@ -20,14 +22,23 @@ from cryptography.hazmat.primitives.hashes import SHA256
 from cryptography.hazmat.primitives.kdf.hkdf import HKDF
 
 from peermoe.errors import RefusalError
-from peermoe.model.aggregation import Residues, add_terms, is_sum_concealing
+from peermoe.model.aggregation import (
+    SEED_BYTES,
+    SHARE_COUNT,
+    Residues,
+    add_terms,
+    create_dither,
+    derive_dither_seeds,
+    is_sum_concealing,
+)
 
-UNMASKER_COUNT: Final = 3
+UNMASKER_COUNT: Final = SHARE_COUNT
 KEY_BYTES: Final = 32
 
-_SEED_BYTES: Final = 16
-# The sender's ephemeral public key, two seeds, and the authentication tag.
-_ENVELOPE_BYTES: Final = KEY_BYTES + 2 * _SEED_BYTES + 16
+# The seed of a share's mask, then that of its dither.
+_SHARE_BYTES: Final = 2 * SEED_BYTES
+# The sender's ephemeral public key, two shares, and the authentication tag.
+_ENVELOPE_BYTES: Final = KEY_BYTES + 2 * _SHARE_BYTES + 16
 # Every AES-GCM key encrypts one message.
 _NONCE: Final = bytes(12)
 
@@ -71,13 +82,14 @@ def mask_values(
         raise ValueError(
             f"expected {UNMASKER_COUNT} distinct unmasking keys, found {len(set(unmasking_keys))}"
         )
-    seeds = [get_random_bytes(_SEED_BYTES) for _ in range(UNMASKER_COUNT)]
+    seeds = [get_random_bytes(SEED_BYTES) for _ in range(SHARE_COUNT)]
+    dither_seeds = derive_dither_seeds(values, round_number)
     private_key = X25519PrivateKey.from_private_bytes(get_random_bytes(KEY_BYTES))
     public_key = private_key.public_key().public_bytes_raw()
     envelopes = []
     for index, unmasking_key in enumerate(unmasking_keys):
         cipher = _derive_cipher(private_key, unmasking_key, public_key + unmasking_key, round_number)
-        content = b"".join(seeds[share] for share in list_shares(index))
+        content = b"".join(seeds[share] + dither_seeds[share] for share in list_shares(index))
         envelopes.append(public_key + cipher.encrypt(_NONCE, content, None))
     return values + _expand_seeds(seeds, bytes(values.nbytes)), envelopes
 
@@ -93,7 +105,7 @@ class Unmasker:
         self._answered_hash = b""
 
     def sum_masks(self, terms: SumTerms, seed_indices: Collection[int]) -> Residues:
-        """Return the weighted sum of the shares at `seed_indices` (0, 1 or both) of every envelope.
+        """Return the dithered weighted sum of every envelope's shares at `seed_indices` (0, 1 or both).
 
         Not thread-safe. Raises RefusalError unless `terms` are the first, or the same, of the latest round.
         """
@@ -113,9 +125,13 @@ class Unmasker:
 
         def iterate_masks() -> Iterator[Residues]:
             for seeds in seed_pairs:
-                yield _expand_seeds([seeds[index] for index in seed_indices], zeros)
+                yield _expand_seeds([seeds[index][:SEED_BYTES] for index in seed_indices], zeros)
 
-        return add_terms(terms.sizes, multipliers, iterate_masks())
+        total = add_terms(terms.sizes, multipliers, iterate_masks())
+        for index in seed_indices:
+            dither_seeds = (seeds[index][SEED_BYTES:] for seeds in seed_pairs)
+            total += create_dither(terms.sizes, multipliers, dither_seeds)
+        return total
 
     def _open_envelope(self, envelope: bytes, round_number: int) -> tuple[bytes, bytes]:
         sender_key = envelope[:KEY_BYTES]
@@ -125,7 +141,7 @@ class Unmasker:
         except (InvalidTag, ValueError) as error:
             message = f"an envelope is not for this process and round {round_number}"
             raise RefusalError("invalid_envelope", message) from error
-        return content[:_SEED_BYTES], content[_SEED_BYTES:]
+        return content[:_SHARE_BYTES], content[_SHARE_BYTES:]
 
 
 def _derive_cipher(

@@ -2,18 +2,22 @@
 
 import re
 from collections.abc import Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
+from itertools import accumulate
 from typing import Any, Final
 
 import numpy as np
 from numpy.typing import NDArray
 
-from peermoe.model.filtering import FilteredBatch
+from peermoe.model.columns import Note
+from peermoe.model.filtering import TEXT_FIELD, FilteredBatch, Removal
+from peermoe.model.ignored import UntrainedWords, collect_ignored_input
 from peermoe.model.protocol import SHARED, RoutedBatch, Tensors, Trainer, Vector
 
 EMPTY_TEXT: Final = "empty_text"
 UNTRAINED_MODEL: Final = "untrained_model"
 UNFAMILIAR_TEXT: Final = "unfamiliar_text"
+UNREADABLE_INPUT: Final = "unreadable_input"
 # The label index of an abstention. It equals no label, so an abstention counts as wrong.
 ABSTAINED: Final = -1
 
@@ -25,6 +29,8 @@ class Predictions:
     # (texts, labels)
     probabilities: Vector
     abstain_reasons: Sequence[str | None]
+    # row -> the field and the reason of each part that the model did not use
+    ignored: Mapping[int, Sequence[tuple[str, str]]] = field(default_factory=dict)
 
     @property
     def label_indices(self) -> NDArray[np.intp]:
@@ -34,7 +40,7 @@ class Predictions:
     def format_rows(self, labels: Sequence[str]) -> list[dict[str, Any]]:
         """Return each prediction as the API and the command line print it."""
         rows: list[dict[str, Any]] = [
-            {"label": labels[index], "probabilities": dict(zip(labels, row, strict=True))}
+            {"label": labels[index], "probabilities": dict(zip(labels, row, strict=True)), "ignored": []}
             for index, row in zip(
                 self.probabilities.argmax(axis=1).tolist(), self.probabilities.tolist(), strict=True
             )
@@ -42,22 +48,26 @@ class Predictions:
         for row, reason in zip(rows, self.abstain_reasons, strict=True):
             if reason:
                 row.update(label=None, abstain_reason=reason)
+        for index, entries in self.ignored.items():
+            rows[index]["ignored"] = [{"field": name, "reason": reason} for name, reason in entries]
         return rows
 
 
 def parse_rows(rows: Sequence[Mapping[str, Any]], labels: Sequence[str]) -> Predictions:
-    """The inverse of `Predictions.format_rows`."""
+    """The inverse of `Predictions.format_rows`, without `ignored`."""
     probabilities = np.array([[row["probabilities"][label] for label in labels] for row in rows], np.float32)
     return Predictions(probabilities.reshape(-1, len(labels)), [row.get("abstain_reason") for row in rows])
 
 
-def is_empty_text(text: str) -> bool:
-    return _ALPHANUMERIC_PATTERN.search(text) is None
+def is_empty_text(note: Note) -> bool:
+    if isinstance(note, str):
+        return _ALPHANUMERIC_PATTERN.search(note) is None
+    return is_empty_text(note.text) and not any(cell.text for cell in note.cells)
 
 
 def compute_predictions(
     trainer: Trainer,
-    texts: Sequence[str],
+    texts: Sequence[Note],
     batch: RoutedBatch,
     shared: Tensors,
     experts: Mapping[int, Tensors],
@@ -70,8 +80,9 @@ def compute_predictions(
     network was restored from an export.
     """
     trainer_batch = batch
+    removals: Sequence[Sequence[Removal]] = ()
     if isinstance(batch, FilteredBatch):
-        texts, trainer_batch = batch.texts, batch.trainer_batch
+        texts, trainer_batch, removals = batch.texts, batch.trainer_batch, batch.removals
     reasons: Sequence[str | None]
     if find_reasons := getattr(trainer, "find_abstain_reasons", None):
         reasons = find_reasons(trainer_batch, shared, experts)
@@ -80,14 +91,35 @@ def compute_predictions(
         reasons = [UNTRAINED_MODEL if initial_experts.issuperset(route) else None for route in batch.experts]
     else:
         reasons = [None] * len(texts)
-    return Predictions(
-        trainer.predict_batch(batch, shared, experts),
-        [EMPTY_TEXT if is_empty_text(text) else reason for text, reason in zip(texts, reasons, strict=True)],
+    probabilities = trainer.predict_batch(batch, shared, experts)
+    reasons = [
+        EMPTY_TEXT if is_empty_text(text) else reason for text, reason in zip(texts, reasons, strict=True)
+    ]
+    find_untrained = getattr(trainer, "find_untrained_words", None)
+    ignored_rows = collect_ignored_input(
+        removals,
+        getattr(trainer_batch, "ignored_cells", {}),
+        find_untrained(trainer_batch, texts, shared) if find_untrained else UntrainedWords(),
+        getattr(trainer, "text_field", TEXT_FIELD),
     )
+    urgent_indices = getattr(trainer, "urgent_indices", ())
+    for row, ignored in ignored_rows.items():
+        # An urgent label stands on what was read. Any other could be wrong because of what was not.
+        if ignored.is_text_unreadable or (
+            ignored.may_hide_finding and probabilities[row].argmax() not in urgent_indices
+        ):
+            reasons[row] = reasons[row] or UNREADABLE_INPUT
+    return Predictions(probabilities, reasons, {row: item.entries for row, item in ignored_rows.items()})
 
 
 def concatenate_predictions(parts: Sequence[Predictions], label_count: int) -> Predictions:
+    offsets = accumulate((len(part.probabilities) for part in parts), initial=0)
     return Predictions(
         np.concatenate([np.zeros((0, label_count), np.float32), *(part.probabilities for part in parts)]),
         [reason for part in parts for reason in part.abstain_reasons],
+        {
+            offset + row: entries
+            for part, offset in zip(parts, offsets, strict=False)
+            for row, entries in part.ignored.items()
+        },
     )

@@ -2,7 +2,7 @@
 
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
-from typing import Final, Protocol
+from typing import Any, Final, Protocol
 
 import msgspec
 import numpy as np
@@ -14,6 +14,10 @@ from peermoe.text import Vocabulary
 Vector = NDArray[np.float32]
 Tensors = Mapping[str, Vector]
 Shapes = dict[str, tuple[int, ...]]
+
+# Strings. A model whose attribute `reads_records` is true gets `peermoe.model.columns.Record`s instead, if
+# the network has structured columns.
+TrainerInput = Sequence[Any]
 
 # Returns an expert's read-only weights, and blocks while they are fetched from peers.
 ExpertLoader = Callable[[int], Tensors]
@@ -41,7 +45,8 @@ class ModelSpec(msgspec.Struct, frozen=True, kw_only=True):
     update_rank: int | msgspec.UnsetType = msgspec.UNSET
     # Unset means the shipped vocabulary.
     vocabulary: Vocabulary | msgspec.UnsetType = msgspec.UNSET
-    # The free text's column, then the structured ones; see `peermoe.model.columns`. Unset means free text.
+    # The free text's column, then the structured ones; see `peermoe.model.columns`. Unset, a clinic's
+    # further columns are appended to the free text. `create_genesis` always sets it.
     columns: tuple[str, ...] | msgspec.UnsetType = msgspec.UNSET
     # True if version 0 is the export of an earlier network, and therefore trained.
     is_restored: bool | msgspec.UnsetType = msgspec.UNSET
@@ -108,11 +113,11 @@ class Trainer(Protocol):
     """One clinic's notes and personal parts.
 
     `route_texts` and `predict_batch` may run concurrently with any method; all other methods are called
-    from one thread. Weights passed in are read-only. The same `shared` object is passed until the shared
-    version changes, so its identity is a valid cache key.
+    one at a time, from either of two threads. Weights passed in are read-only. The same `shared` object is
+    passed until the shared version changes, so its identity is a valid cache key.
     """
 
-    def set_notes(self, texts: Sequence[str], label_indices: Sequence[int]) -> None:
+    def set_notes(self, texts: TrainerInput, label_indices: Sequence[int]) -> None:
         """Replace the training notes. Called at start and whenever the exports change."""
 
     def count_usage(self, shared: Tensors) -> dict[int, int]:
@@ -140,7 +145,7 @@ class Trainer(Protocol):
     def score_expert(self, expert: int, shared: Tensors, weights: Tensors) -> HeldOutScore:
         """Score `weights`, which may belong to another cohort, on held-out notes."""
 
-    def route_texts(self, texts: Sequence[str], shared: Tensors) -> RoutedBatch: ...
+    def route_texts(self, texts: TrainerInput, shared: Tensors) -> RoutedBatch: ...
 
     def predict_batch(self, batch: RoutedBatch, shared: Tensors, experts: Mapping[int, Tensors]) -> Vector:
         """Return probabilities of shape (texts, labels), including the personal parts."""
@@ -172,7 +177,10 @@ class SharedAggregator(Protocol):
     def apply_sums(
         self, round_number: int, shared: Tensors, summaries: Sequence[UpdateSummary], sums: Tensors
     ) -> Tensors:
-        """Return the next shared weights. A sum with fewer than three non-zero terms is all zeros."""
+        """Return the next shared weights. A sum with fewer than three non-zero terms is all zeros.
+
+        Every other sum is dithered, so only its zeros are exact.
+        """
 
 
 class Model(Protocol):

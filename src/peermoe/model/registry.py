@@ -19,10 +19,21 @@ from peermoe.model.frozen import InlineModel, inline_frozen_shapes
 from peermoe.model.mean_aggregator import MeanAggregator
 from peermoe.model.protocol import Model, ModelSpec, SharedAggregator
 from peermoe.text import Vocabulary, read_vocabulary
+from peermoe.text.vocabulary import WORD_PATTERN, find_word_kind, fold_word
 
 BUILTIN_MODEL: Final = "builtin"
 SYNTHETIC_MODEL: Final = synthetic.MODEL_NAME
 PACKAGED_MODELS: Final = (BUILTIN_MODEL, neural.MODEL_NAME, SYNTHETIC_MODEL)
+# An export of the first release does not list the columns that were appended to its texts. These are the
+# usual names that are not words.
+_FIRST_RELEASE_COLUMNS: Final = (
+    "heartrate",
+    "pulserate",
+    "resprate",
+    "respiratoryrate",
+    "bloodpressure",
+    "painscore",
+)
 
 
 def create_spec(
@@ -67,6 +78,8 @@ def load_model(
     directories are the neural model's: a local copy of its encoder, and where it caches embeddings.
     """
     factory = None if factory in PACKAGED_MODELS else factory
+    if spec.name == BUILTIN_MODEL and "word_frequencies" not in spec.shared_shapes:
+        spec = _add_column_names(spec, _FIRST_RELEASE_COLUMNS)
     if vocabulary is not None:
         overridden = (spec.vocabulary or Vocabulary()).apply_override(read_vocabulary(vocabulary))
         spec = msgspec.structs.replace(spec, vocabulary=overridden)
@@ -76,9 +89,22 @@ def load_model(
 
 
 def load_clinic_model(spec: ModelSpec, config: ClinicConfig) -> Model:
+    spec = _add_column_names(spec, config.notes.text_columns[1:])
     cache_directory = config.state_directory / "embeddings"
     return load_model(
         spec, config.model_factory, config.vocabulary, config.encoder_directory, cache_directory
+    )
+
+
+def _add_column_names(spec: ModelSpec, names: Sequence[str]) -> ModelSpec:
+    """In a network without columns, a client appends `heartrate 112` to a text, so `names` must pass."""
+    words = map(fold_word, WORD_PATTERN.findall(" ".join(names)))
+    additions = tuple(word for word in words if find_word_kind(word) is None)
+    vocabulary = spec.vocabulary or Vocabulary()
+    if spec.columns or not (additions and vocabulary.is_closed):
+        return spec
+    return msgspec.structs.replace(
+        spec, vocabulary=vocabulary.apply_override(Vocabulary(additions=additions))
     )
 
 

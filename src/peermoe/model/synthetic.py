@@ -199,8 +199,8 @@ class SyntheticTrainer:
     def predict_batch(self, batch: RoutedBatch, shared: Tensors, experts: Mapping[int, Tensors]) -> Vector:
         """Return the softmax of the routed expert's first weights, so that an answer shows its version."""
         label_count = len(self._spec.labels)
-        rows = [experts[expert][TENSOR_NAME].flat[:label_count] for (expert,) in batch.experts]
-        logits = np.array(rows, np.float32).reshape(-1, label_count)
+        rows = {expert: weights[TENSOR_NAME].flat[:label_count] for expert, weights in experts.items()}
+        logits = np.array([rows[expert] for (expert,) in batch.experts], np.float32).reshape(-1, label_count)
         odds = np.exp(logits - logits.max(axis=1, keepdims=True))
         probabilities: Vector = odds / odds.sum(axis=1, keepdims=True)
         return probabilities

@@ -5,11 +5,19 @@ from typing import Literal
 import msgspec
 
 ExpertName = int | Literal["shared"]
+Channel = Literal["approved", "latest"]
 
 
 class ExpertVersion(msgspec.Struct, frozen=True):
     expert: int
     version: int
+
+
+class IgnoredField(msgspec.Struct, frozen=True):
+    """Words or a cell that the model did not use. `field` is a column, or `text` without columns."""
+
+    field: str
+    reason: str
 
 
 class Prediction(msgspec.Struct, frozen=True):
@@ -19,11 +27,15 @@ class Prediction(msgspec.Struct, frozen=True):
     probabilities: dict[str, float]
     experts: list[ExpertVersion]
     abstain_reason: str | None = None
+    ignored: list[IgnoredField] = []
 
 
 class Predictions(msgspec.Struct, frozen=True):
     predictions: list[Prediction]
     shared_version: int
+    channel: Channel = "latest"
+    # Set in the channel `approved`.
+    release: str | None = None
 
 
 class ServedExpert(msgspec.Struct, frozen=True):

@@ -11,10 +11,12 @@ from msgspec import Meta
 from peermoe.blobs.access import PUBLIC, AccessKey
 from peermoe.blobs.merge_rule import MAX_EXAMPLE_COUNT
 from peermoe.blobs.messages import Count
-from peermoe.blobs.plan import MergePlan, SumNode, Term
+from peermoe.blobs.plan import Plan, SumNode
 from peermoe.blobs.store import Digest, Pin
 from peermoe.config import Address
 from peermoe.data.exports import ExportProblem
+from peermoe.ledger.promotions import Adoption, Promotion
+from peermoe.ledger.records import BlobDigestMixin
 from peermoe.matching.protocol import MatchReport, SignatureRequest
 from peermoe.model.aggregation import MAX_SCALAR_COUNT
 from peermoe.model.masking import Envelope, PublicKey, SumTerms
@@ -28,6 +30,8 @@ MAX_STEP_COUNT = 16
 ExampleCount = Annotated[int, Meta(ge=1, le=MAX_EXAMPLE_COUNT)]
 Rate = Annotated[float, Meta(gt=0, le=1e7)]
 ShortText = Annotated[str, Meta(max_length=500)]
+
+MAX_REPORTED_COLUMN_COUNT = 16
 
 
 class _Message(msgspec.Struct, frozen=True, array_like=True, tag=True):
@@ -64,6 +68,10 @@ class Hello(_Message, frozen=True):
 
 
 class Lost(_Message, frozen=True):
+    pins: list[Pin]
+
+
+class Discarded(_Message, frozen=True):
     pins: list[Pin]
 
 
@@ -119,6 +127,10 @@ class Health(_Message, frozen=True):
     # The Unix time of the newest export's last change.
     exported_at: Count | None = None
     export_problem: ExportProblem | None = None
+    # Whether the clinic's own trainer is on and has a data directory.
+    is_training: bool = False
+    # The columns that it does not use, because their values are on another scale than the network's.
+    incompatible_columns: Annotated[tuple[ShortText, ...], Meta(max_length=MAX_REPORTED_COLUMN_COUNT)] = ()
 
 
 class Problem(_Message, frozen=True):
@@ -139,17 +151,36 @@ class Served(_Message, frozen=True):
     current_round: int | None = None
 
 
-class MergeResult(msgspec.Struct, frozen=True, array_like=True):
+class MergeResult(_Message, BlobDigestMixin, frozen=True):
     digest: Digest
     step_digest: Digest
     remainder_digest: Digest | None
     step_size: Count = 0
     remainder_size: Count = 0
+    package_digest: Digest | None = None
+    package_size: Count = 0
+
+    def list_digests(self) -> list[str]:
+        """Return the blobs that a holder of record must have."""
+        return list(filter(None, (self.blob_digest, self.remainder_digest)))
+
+
+class RemainderResult(_Message, frozen=True):
+    lead_digest: Digest
+    lead_size: Count
+    tail_digest: Digest
+    tail_size: Count
+
+    def list_digests(self) -> list[str]:
+        return [self.lead_digest, self.tail_digest]
+
+
+PlanResult = MergeResult | RemainderResult
 
 
 class Merged(_Message, frozen=True):
     plan_hash: bytes
-    result: MergeResult
+    result: PlanResult
 
 
 class MergeFailed(_Message, frozen=True):
@@ -183,14 +214,36 @@ class Finished(_Message, frozen=True):
     match_report: MatchReport
 
 
+class Prefetched(_Message, frozen=True):
+    """The clinic has stored this version of a lineage that is not its own."""
+
+    expert: int
+    lineage: int
+    digest: Digest
+
+
 class Leave(_Message, frozen=True):
     pass
+
+
+class AdoptPromotion(_Message, frozen=True):
+    """The clinic has stored the whole model. It switches when `Approval` shows the adoption."""
+
+    version: int
+    model_digest: Digest
+
+
+class ApprovedServed(_Message, frozen=True):
+    """Sent in every session, and again after each switch."""
+
+    promotion: Promotion
 
 
 ClinicMessage = (
     Hello
     | Held
     | Lost
+    | Discarded
     | Declare
     | Intent
     | Withdraw
@@ -202,7 +255,10 @@ ClinicMessage = (
     | MergeFailed
     | SharedOffer
     | Finished
+    | Prefetched
     | Leave
+    | AdoptPromotion
+    | ApprovedServed
 )
 
 
@@ -210,7 +266,42 @@ class ListSharedHeads(_Message, frozen=True):
     """A call, answered with `SharedHeads`."""
 
 
+class DescribeRelease(_Message, frozen=True):
+    """A call, answered with `ReleaseContents`."""
+
+    release: ShortText
+
+
 # From the coordinator to a clinic. Each is sent only after the records before it are committed.
+
+
+class Approval(_Message, frozen=True):
+    promotion: Promotion
+    # It is that of an earlier promotion until the clinic has the whole release.
+    adoption: Adoption | None
+
+
+class ReleaseBlob(msgspec.Struct, BlobDigestMixin, frozen=True, array_like=True, gc=False):
+    """Clinics also store it, in a release's manifest."""
+
+    version: int
+    digest: Digest
+    package_digest: Digest | None
+    package_size: Count
+
+
+class ReleaseContents(msgspec.Struct, frozen=True, array_like=True):
+    """By expert, for the caller's cohorts."""
+
+    blobs: dict[int, ReleaseBlob]
+    holders: dict[int, tuple[Peer, ...]]
+
+
+class EvaluateRelease(_Message, frozen=True):
+    """A call, answered with `OutcomeCounts`."""
+
+    release: ShortText
+    urgent_indices: list[Count]
 
 
 class Welcome(_Message, frozen=True):
@@ -221,6 +312,11 @@ class Welcome(_Message, frozen=True):
     probe_interval_s: float
     # Experts that the clinic has contributed to through the API.
     followed: list[int] = []
+    approval: Approval | None = None
+    # A holder's reports within this time share one frame, which costs the coordinator far more than a report.
+    report_delay_s: float = 0.015
+    # How long a busy coordinator may take to answer a probe, which waits behind other clinics' frames.
+    max_answer_delay_s: float = 0.0
 
 
 class ConfirmSession(_Message, frozen=True):
@@ -244,7 +340,7 @@ class KeysRevoked(_Message, frozen=True):
     keys: tuple[str, ...]
 
 
-class Step(msgspec.Struct, frozen=True, array_like=True, gc=False):
+class Step(msgspec.Struct, BlobDigestMixin, frozen=True, array_like=True, gc=False):
     """The blob `step_digest` turns the weights `parent_digest` into the weights `digest`."""
 
     digest: Digest
@@ -253,9 +349,10 @@ class Step(msgspec.Struct, frozen=True, array_like=True, gc=False):
     size: Count
     # The number of a version with `digest`.
     version: int
+    package_digest: Digest | None = None
 
 
-class Head(msgspec.Struct, frozen=True, array_like=True, gc=False):
+class Head(msgspec.Struct, BlobDigestMixin, frozen=True, array_like=True, gc=False, cache_hash=True):
     expert: int
     lineage: int
     version: int
@@ -270,12 +367,20 @@ class Head(msgspec.Struct, frozen=True, array_like=True, gc=False):
     fast_holder_count: int = 1
     # If all holders are slow: the relay that downloads from them, and serves the other relays.
     gateway: Peer | None = None
+    # None if the version is held as its weights file.
+    package_digest: Digest | None = None
+    package_size: Count = 0
 
     def list_steps(self) -> tuple[Step, ...]:
         if not self.parent_digest or not self.step_digest:
             return self.missed_steps
         return *self.missed_steps, Step(
-            self.digest, self.parent_digest, self.step_digest, self.step_size, self.version
+            self.digest,
+            self.parent_digest,
+            self.step_digest,
+            self.step_size,
+            self.version,
+            self.package_digest,
         )
 
 
@@ -291,23 +396,35 @@ class Relays(_Message, frozen=True):
     path: tuple[Peer, ...]
     # Whether other clinics download through this one.
     is_relay: bool
+    # A top relay, which is asked in addition when the first of `path` is slow.
+    backup: Peer | None = None
+
+
+class Connect(_Message, frozen=True):
+    """Later rounds will probably need connections to these peers."""
+
+    peers: list[Peer]
 
 
 class SharedHeads(msgspec.Struct, frozen=True, array_like=True):
     """The shared model: the shared parts and each expert's largest lineage."""
 
     heads: list[Head]
+    # expert -> the head's number on the caller's lineage
+    own_versions: dict[int, int]
 
 
 class RoundOpen(_Message, frozen=True):
     round: int
     is_training: bool
-    # All clinics upload their experts in this order.
+    # The experts that this round trains. All clinics upload theirs in this order.
     upload_order: list[int]
     # Empty unless the clinic is to send a shared update.
     unmasking_keys: list[PublicKey]
     # A trainer that works for longer than this without a break is reported as overdue.
     deadline_s: float
+    # Set if the byte allowance has no room for a whole round.
+    max_expert_count: int | None = None
 
 
 class Assignment(_Message, frozen=True):
@@ -344,21 +461,20 @@ class Release(_Message, frozen=True):
     pins: list[Pin]
 
 
-class Prepare(_Message, frozen=True):
-    """Parts of a sum that a later merge plan will probably contain: batch `index`, or partial sums."""
+class Discard(_Message, frozen=True):
+    """Release surplus copies, which may be needed again. It is answered with `Discarded`."""
 
-    round: int
-    # Of the first contribution of batch 0.
-    first_digest: ShortText = ""
-    index: Count = 0
-    terms: tuple[Term, ...] = ()
-    children: tuple[SumNode, ...] = ()
+    pins: list[Pin]
 
 
 class Merge(_Message, frozen=True):
-    plan: MergePlan
-    # Two other roots are expected to finish first.
-    is_spare: bool = False
+    plan: Plan
+
+
+class StartSum(_Message, frozen=True):
+    """The roots are about to request this partial sum."""
+
+    node: SumNode
 
 
 class Replicate(_Message, frozen=True):
@@ -367,11 +483,18 @@ class Replicate(_Message, frozen=True):
     holder_count: int
 
 
+class Prefetch(_Message, frozen=True):
+    """The heads of the lineages to which the clinic is to move. Each is answered with `Prefetched`."""
+
+    heads: list[Head]
+
+
 class RoundClosing(_Message, frozen=True):
     round: int
     # True if no training round follows at once, so that every served expert can be refreshed.
     refreshes_all: bool
     signature_request: SignatureRequest | None = None
+    # Scored after this round's `Finished`, and reported in a later one.
     candidates: list[Head] = []
 
 
@@ -380,14 +503,18 @@ CoordinatorMessage = (
     | KeysRevoked
     | Heads
     | Relays
+    | Connect
     | RoundOpen
     | Assignment
     | Holders
     | Receipt
     | Refusal
     | Release
-    | Prepare
+    | Discard
     | Merge
+    | StartSum
     | Replicate
     | RoundClosing
+    | Prefetch
+    | Approval
 )

@@ -6,13 +6,7 @@ Each is a notification of its own. It is a MessagePack map, and a frame of sessi
 from typing import Annotated
 
 import msgspec
-
-from peermoe.ledger.records import NetworkCreated
-from peermoe.model.layout import ModelLayout
-
-# Three handshakes, within these shares of one clinic's part of the allowance.
-DEBT_BYTES = 16 << 10
-_MIN_DEBT_SHARE, _MAX_DEBT_SHARE = 0.025, 0.08
+import zstandard
 
 
 class _LinkMessage(msgspec.Struct, frozen=True, tag=True):
@@ -23,20 +17,10 @@ class Connected(_LinkMessage, frozen=True):
     """A clinic's first message. Answered with `Active` once this coordinator has an epoch."""
 
 
-class Compressed(_LinkMessage, frozen=True):
-    """A frame of session messages, compressed by Zstandard."""
-
+class OpenSession(_LinkMessage, frozen=True):
+    # The frame of session messages with the Hello, compressed by Zstandard.
     frame: bytes
-
-
-class RequestCredit(_LinkMessage, frozen=True):
-    pass
-
-
-class RequestSettlement(_LinkMessage, frozen=True):
-    """Asks the coordinator to charge the bytes of this reconnection to its allowance."""
-
-    # The cost of earlier connections and attempts, which this coordinator's meter has not seen.
+    # The cost of earlier connections and attempts, which this coordinator's meter may not have seen.
     unmetered_bytes: Annotated[int, msgspec.Meta(ge=0, le=1 << 40)]
 
 
@@ -46,28 +30,48 @@ class Active(_LinkMessage, frozen=True):
     epoch: int
 
 
-class Credit(_LinkMessage, frozen=True):
-    """Bytes for requests. 0 means that the allowance is used up, and that another `Credit` follows later."""
+class CompressedFrame(_LinkMessage, frozen=True):
+    """A frame of the session's messages, compressed by Zstandard."""
+
+    frame: bytes
+
+
+class RequestTokens(_LinkMessage, frozen=True):
+    # The cost of the messages that wait for tokens.
+    waiting_bytes: int = 0
+
+
+class Tokens(_LinkMessage, frozen=True):
+    """Bytes for requests. 0 means that the bucket has none, and that another `Tokens` follows later."""
 
     byte_count: int
 
 
-class Settlement(_LinkMessage, frozen=True):
-    """If the allowance had no room for the reconnection, another `Settlement` follows later."""
+class ResetReconnectLimit(_LinkMessage, frozen=True):
+    """The token bucket has covered these nodes' reconnections. A clinic forwards this to the standbys."""
 
-    is_settled: bool
-    period_s: float
-
-
-ClinicLinkMessage = Connected | Compressed | RequestCredit | RequestSettlement
-CoordinatorLinkMessage = Active | Credit | Settlement
+    names: list[str]
+    period_s: Annotated[float, msgspec.Meta(gt=0)]
+    scale: Annotated[float, msgspec.Meta(gt=0, le=1)]
+    clinic_count: Annotated[int, msgspec.Meta(ge=1)]
 
 
-def compute_max_debt_bytes(genesis: NetworkCreated) -> int:
-    """A clinic dials only while its unsettled bytes are within this limit. As many expire in a period."""
-    clinic_bytes = genesis.allowance_share * 2 * ModelLayout(genesis.model).model_bytes
-    return max(int(min(max(DEBT_BYTES, _MIN_DEBT_SHARE * clinic_bytes), _MAX_DEBT_SHARE * clinic_bytes)), 1)
+ClinicLinkMessage = Connected | OpenSession | CompressedFrame | RequestTokens | ResetReconnectLimit
+CoordinatorLinkMessage = Active | CompressedFrame | Tokens | ResetReconnectLimit
 
 
 def is_link_message(body: bytes) -> bool:
     return body[:1] >= b"\x80" and body[:1] <= b"\x8f"
+
+
+def compress_frame(messages: object) -> bytes:
+    """For frames that are mostly hexadecimal digests and repeated names."""
+    return zstandard.compress(msgspec.msgpack.encode(messages), 1)
+
+
+def decompress_frame(frame: bytes, max_bytes: int) -> bytes:
+    try:
+        # The reader stops at the limit, and a truncated frame fails to decode.
+        return zstandard.ZstdDecompressor().stream_reader(frame).read(max_bytes)
+    except zstandard.ZstdError as error:
+        raise msgspec.DecodeError(str(error)) from error

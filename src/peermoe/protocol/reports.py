@@ -72,7 +72,9 @@ class Status(msgspec.Struct, kw_only=True):
     clinic_count: int
     live_clinic_count: int
     live_inbound_count: int
+    # Only those that answer, vote and have the whole history. The others that answer are catching up.
     connected_witnesses: list[str]
+    catching_up_witnesses: list[str] = []
     witness_count: int
     expected_contribution_count: int
     saved_contribution_count: int
@@ -81,6 +83,12 @@ class Status(msgspec.Struct, kw_only=True):
     full_model_exchange_bytes: int
     allowance_bytes: int
     is_paused: bool = False
+    # Whether the witnesses have confirmed, during this request, that no other coordinator has taken over.
+    is_confirmed: bool = False
+    # Why the coordinator cannot write its copy of the ledger; empty otherwise.
+    disk_fault: str = ""
+    # The nodes that are refused because of their protocol version; empty if there are none.
+    version_mismatch: str = ""
 
 
 class ClinicView(msgspec.Struct, kw_only=True):
@@ -97,6 +105,29 @@ class ClinicView(msgspec.Struct, kw_only=True):
     last_problem_round: int | None
     # "missing", "empty", "unreadable" or "invalid_rows", until the clinic's exports are repaired
     export_problem: str | None = None
+    # The columns that it does not use, because their values are on another scale than the network's.
+    incompatible_columns: tuple[str, ...] = ()
+    software_version: str | None = None
+    # Why its connections are refused, if its protocol version differs from the coordinator's.
+    version_mismatch: str | None = None
+
+    @property
+    def needs_attention(self) -> bool:
+        return bool(
+            self.state != "live" or self.last_problem or self.export_problem or self.incompatible_columns
+        )
+
+    def drop_past_problem(self, round_number: int) -> "ClinicView":
+        """Return the view without a `last_problem` that predates the round before `round_number`."""
+        if self.last_problem_round is None or self.last_problem_round >= round_number - 1:
+            return self
+        return msgspec.structs.replace(self, last_problem=None, last_problem_round=None)
+
+    # What the channel `approved` is to serve, and what it serves, or served when the clinic was connected.
+    promoted_release: str | None = None
+    promoted_version: int | None = None
+    served_release: str | None = None
+    served_version: int | None = None
 
 
 class CohortView(msgspec.Struct, kw_only=True):
@@ -122,6 +153,25 @@ class ReleaseView(msgspec.Struct, kw_only=True):
     round: int
     created_at: float  # Unix time
     is_daily: bool
+    is_promoted: bool = False
+
+
+class ReleaseScore(msgspec.Struct, kw_only=True):
+    """A rate is None without notes to compute it from."""
+
+    note_count: int
+    urgent_count: int
+    accuracy: float | None
+    under_triage_rate: float | None
+    abstention_rate: float | None
+
+
+class FleetEvaluation(msgspec.Struct, kw_only=True):
+    release: str
+    total: ReleaseScore
+    clinics: dict[str, ReleaseScore]
+    # name -> "disconnected", "unresponsive", "timeout", "no_test_notes" or another error code
+    absent_clinics: dict[str, str]
 
 
 class FleetView(msgspec.Struct, kw_only=True):
@@ -129,7 +179,12 @@ class FleetView(msgspec.Struct, kw_only=True):
 
     clinics: list[ClinicView]
     lineages: list[LineageView]
-    # Contribution ids and heads ("expert 3, version 7") with fewer than two confirmed holders.
+    # Contribution ids and heads ("expert 3, version 7") with fewer than two confirmed holders, and
+    # incomplete copies of the ledger.
     under_replicated: list[str]
     # refusal or failure code -> count since the coordinator started
     problem_counts: dict[str, int]
+    # Why training has stopped; empty otherwise.
+    alarm: str = ""
+    # Faults that need an operator, although training proceeds.
+    warnings: list[str] = []

@@ -1,14 +1,11 @@
 """Runs one node as a process: state lock, pid file, JSON logs, signals and the event loop."""
 
-import asyncio
 import ctypes
 import fcntl
 import gc
 import json
 import logging
 import os
-import resource
-import signal
 import sys
 from collections.abc import Awaitable, Callable
 
@@ -16,6 +13,7 @@ import uvloop
 
 from peermoe.config import NodeConfig
 from peermoe.errors import InputError
+from peermoe.runtime.process_settings import raise_descriptor_limit, set_stop_handler
 from peermoe.runtime.tasks import TaskOwner
 
 _M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD, _M_ARENA_MAX = -1, -3, -8
@@ -48,20 +46,20 @@ def run_process(start_node: Callable[[TaskOwner], Awaitable[None]]) -> None:
     handler = logging.StreamHandler()
     handler.setFormatter(_JsonFormatter())
     logging.basicConfig(level=os.environ.get("PEERMOE_LOG_LEVEL", "INFO"), handlers=[handler], force=True)
-    _, descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
-    resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
+    raise_descriptor_limit()
     # The event loop reacquires the GIL after every system call, and waits this long behind a training thread.
     sys.setswitchinterval(0.0005)
-    _configure_allocator()
+    configure_allocator()
     uvloop.run(_serve_until_stopped(start_node))
 
 
-def _configure_allocator() -> None:
+def configure_allocator() -> None:
     """By default glibc keeps freed experts in one heap per thread; see journal/memory.md."""
     if set_option := getattr(ctypes.CDLL(None), "mallopt", None):
         set_option(_M_ARENA_MAX, 1)
         set_option(_M_MMAP_THRESHOLD, 2 << 20)
-        set_option(_M_TRIM_THRESHOLD, 2 << 20)
+        # Room for several temporary arrays, whose pages would otherwise fault again in every prediction.
+        set_option(_M_TRIM_THRESHOLD, 8 << 20)
 
 
 def _lock_state_directory(config: NodeConfig) -> int:
@@ -82,8 +80,7 @@ def _lock_state_directory(config: NodeConfig) -> int:
 
 async def _serve_until_stopped(start_node: Callable[[TaskOwner], Awaitable[None]]) -> None:
     tasks = TaskOwner()
-    for signal_number in (signal.SIGTERM, signal.SIGINT):
-        asyncio.get_running_loop().add_signal_handler(signal_number, tasks.stop_node)
+    set_stop_handler(tasks.stop_node)
     try:
         await start_node(tasks)
         # A full collection holds the GIL, and would spend most of its time on modules.

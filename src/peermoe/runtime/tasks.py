@@ -4,7 +4,7 @@ import asyncio
 import logging
 import os
 import threading
-from collections.abc import Callable, Coroutine, Iterable
+from collections.abc import Callable, Coroutine, Iterable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any, ParamSpec, TypeVar
 
@@ -110,6 +110,15 @@ class Signal:
                 return False
             await self.wait_for_change(countdown.next_check_s if countdown else None)
         return True
+
+
+async def wait_for_first_result(tasks: Sequence[asyncio.Task[T]]) -> T | None:
+    """Return the first true result, or None once all have ended without one. The other tasks keep running."""
+    while True:
+        result = next(filter(None, (task.result() for task in tasks if task.done())), None)
+        if result or not (pending := [task for task in tasks if not task.done()]):
+            return result
+        await asyncio.wait(pending, return_when=asyncio.FIRST_COMPLETED)
 
 
 def discard_futures(futures: Iterable[asyncio.Future[Any]]) -> None:

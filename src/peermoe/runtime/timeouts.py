@@ -1,7 +1,7 @@
 """Timeouts that a suspension of this process does not trip.
 
 The monotonic clock runs on while a process is stopped, so a plain timer fires on resumption before the
-result that arrived meanwhile has been read, and blames a healthy disk or peer.
+result that arrived meanwhile has been read, and reports a healthy disk or peer as failed.
 """
 
 import asyncio

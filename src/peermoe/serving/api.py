@@ -1,7 +1,6 @@
 """`POST /v1/predict`, as a clinic and `peermoe serve` both answer it."""
 
 import asyncio
-import contextlib
 from collections.abc import Awaitable, Callable, Mapping, Sequence
 from typing import Annotated
 
@@ -10,16 +9,18 @@ from aiohttp import web
 
 from peermoe.blobs.codec import Buffer
 from peermoe.config import NoteFormat
-from peermoe.data.schema import bind_columns, join_records
+from peermoe.data.schema import bind_columns, check_columns, join_records
 from peermoe.errors import InputError, RefusalError
+from peermoe.http_api.content import create_json_response, decode_json, extend_body
+from peermoe.http_api.operations import Operation
+from peermoe.http_api.tokens import Scope
 from peermoe.ledger.records import format_expert
+from peermoe.model.columns import Note
 from peermoe.model.protocol import SHARED, ModelSpec
-from peermoe.protocol.answers import Predictions
+from peermoe.protocol.answers import Channel, Predictions
 from peermoe.runtime.loops import run_on_loop
 from peermoe.serving.prediction import Predictor
-from peermoe.transport.api_content import create_json_response, decode_body
-from peermoe.transport.api_operations import Operation
-from peermoe.transport.api_tokens import Scope
+from peermoe.serving.release_model import ApprovedModel
 
 _MAX_PREDICT_BYTES = 32 << 20
 _MAX_TEXTS = 100_000
@@ -39,7 +40,13 @@ class _PredictBody(msgspec.Struct):
         Annotated[list[dict[str, _Text | int | float | bool | None]], msgspec.Meta(max_length=_MAX_TEXTS)]
         | None
     ) = None
+    # The keys of `records`, the free text's first, if they differ from the clinic's `text_columns`.
+    text_columns: tuple[Annotated[str, msgspec.Meta(max_length=256)], ...] = ()
     min_versions: dict[str, VersionNumber] = {}
+    # By default `approved`, once the clinic has switched to a promoted release.
+    channel: Channel | None = None
+    # If set, `min_versions` apply only if this channel answers.
+    min_versions_channel: Channel | None = None
 
 
 def parse_expert(spec: ModelSpec, text: str) -> int:
@@ -56,19 +63,37 @@ async def send_parts(
     """Answer with the concatenation of `parts`. A large answer is neither copied nor buffered whole."""
     if (size := sum(map(len, parts))) <= _CHUNK_BYTES:
         return web.Response(body=b"".join(parts), content_type=content_type, headers=headers)
+    remaining = iter(parts)
+
+    async def read_part() -> Buffer | None:
+        return next(remaining, None)
+
+    return await stream_parts(request, size, read_part, content_type, headers)
+
+
+async def stream_parts(
+    request: web.Request,
+    size: int,
+    read_part: Callable[[], Awaitable[Buffer | None]],
+    content_type: str,
+    headers: Mapping[str, str] | None = None,
+) -> web.StreamResponse:
+    """`read_part` runs on the API's loop until it returns None. Its RefusalError ends the connection."""
+
+    async def write_parts() -> None:
+        try:
+            await response.prepare(request)
+            while request.method != "HEAD" and (part := await read_part()) is not None:
+                for start in range(0, len(part), _CHUNK_BYTES):
+                    await response.write(memoryview(part)[start : start + _CHUNK_BYTES])
+                    await asyncio.sleep(0)
+        except (ConnectionError, RefusalError):
+            response.force_close()
+
     response = web.StreamResponse(headers=headers)
     response.content_type, response.content_length = content_type, size
-    await run_on_loop(request.task.get_loop(), _write_parts(request, response, parts))
+    await run_on_loop(request.task.get_loop(), write_parts())
     return response
-
-
-async def _write_parts(request: web.Request, response: web.StreamResponse, parts: Sequence[Buffer]) -> None:
-    with contextlib.suppress(ConnectionError):
-        await response.prepare(request)
-        for part in () if request.method == "HEAD" else [memoryview(part) for part in parts]:
-            for start in range(0, len(part), _CHUNK_BYTES):
-                await response.write(part[start : start + _CHUNK_BYTES])
-                await asyncio.sleep(0)
 
 
 class PredictionApi:
@@ -77,13 +102,20 @@ class PredictionApi:
         spec: ModelSpec,
         predictor: Predictor,
         wait_until_readable: Callable[[Mapping[int, int]], Awaitable[None]],
+        select_model: Callable[[Channel | None], Awaitable[ApprovedModel | None]],
         note_format: NoteFormat | None = None,
     ) -> None:
-        """`wait_until_readable` raises RefusalError unless the model is at the given minimum versions."""
+        """`wait_until_readable` raises RefusalError unless the model is at the given minimum versions.
+
+        `select_model` returns None for the channel `latest`.
+        """
         self.predictor = predictor
+        # Returns another process's answer to a body for which this one lacks a part of the model.
+        self.delegate_request: Callable[[web.Request, bytearray], Awaitable[bytes]] | None = None
         self._spec = spec
         self._note_format = bind_columns(note_format or NoteFormat(), spec.columns or ())
         self._wait_until_readable = wait_until_readable
+        self._select_model = select_model
         self._large_request_lock = asyncio.Lock()
 
     def list_routes(self) -> list[web.RouteDef]:
@@ -93,24 +125,49 @@ class PredictionApi:
         "Predict `texts` or `records`", (Scope.PREDICT,), Predictions, _PredictBody, is_thread_safe=True
     )
     async def answer_request(self, request: web.Request) -> web.StreamResponse:
-        is_large = _MAX_CONCURRENT_BODY_BYTES < (request.content_length or 0) <= _MAX_PREDICT_BYTES
-        async with self._large_request_lock if is_large else contextlib.nullcontext():
-            body = await decode_body(request, _PredictBody, _MAX_PREDICT_BYTES)
-            texts = await self._collect_texts(body)
-            await self._wait_until_readable(
-                {parse_expert(self._spec, expert): version for expert, version in body.min_versions.items()}
-            )
-            parts = await self.predictor.predict_texts(texts)
-        return await send_parts(request, parts, "application/json")
+        return await send_parts(request, await self._predict_request(request), "application/json")
 
-    async def _collect_texts(self, body: _PredictBody) -> list[str]:
+    async def _predict_request(self, request: web.Request) -> list[bytes]:
+        content = bytearray()
+        if await extend_body(request, content, _MAX_PREDICT_BYTES, _MAX_CONCURRENT_BODY_BYTES):
+            return await self._predict_content(request, content)
+        async with self._large_request_lock:
+            await extend_body(request, content, _MAX_PREDICT_BYTES)
+            return await self._predict_content(request, content)
+
+    async def _predict_content(self, request: web.Request, content: bytearray) -> list[bytes]:
+        body = decode_json(content, _PredictBody)
+        texts = await self._collect_texts(body)
+        try:
+            return await self.predictor.predict_texts(texts, await self._wait_for_model(body))
+        except RefusalError as error:
+            if not (self.delegate_request and error.code == "catching_up"):
+                raise
+        return [await self.delegate_request(request, content)]
+
+    async def _wait_for_model(self, body: _PredictBody) -> ApprovedModel | None:
+        min_versions = {parse_expert(self._spec, key): version for key, version in body.min_versions.items()}
+        approved = await self._select_model(body.channel)
+        if body.min_versions_channel == ("latest" if approved else "approved"):
+            min_versions = {}
+        if approved:
+            approved.check_versions(min_versions)
+        else:
+            await self._wait_until_readable(min_versions)
+        return approved
+
+    async def _collect_texts(self, body: _PredictBody) -> Sequence[Note]:
         if body.records is None and body.texts is not None:
             return body.texts
         if body.records is None or body.texts is not None:
             raise RefusalError("bad_request", "the body must have either `texts` or `records`")
-        texts: list[str] = []
+        texts: list[Note] = []
+        note_format = self._note_format
         try:
-            for note in join_records(body.records, self._note_format):
+            if body.text_columns:
+                check_columns(body.text_columns)
+                note_format = bind_columns(NoteFormat(body.text_columns), self._spec.columns or ())
+            for note in join_records(body.records, note_format):
                 texts.append(note)
                 if len(texts) % _RECORD_BATCH_LENGTH == 0:
                     await asyncio.sleep(0)

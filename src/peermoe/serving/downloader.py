@@ -2,16 +2,17 @@
 
 import asyncio
 from collections import deque
-from collections.abc import Callable, Collection, Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 
 from peermoe.blobs.codec import Buffer
-from peermoe.blobs.download import Transfer, list_sources
+from peermoe.blobs.download import Source, Transfer, list_sources
 from peermoe.blobs.exchange import BlobExchange
-from peermoe.blobs.messages import Priority, Sources
+from peermoe.blobs.messages import Priority
 from peermoe.errors import RefusalError
-from peermoe.protocol.control import Head, Relays
+from peermoe.protocol.control import Relays
 from peermoe.runtime.tasks import TaskOwner, Worker
-from peermoe.serving.refresh import Update, choose_sources
+from peermoe.serving.updates import Update, choose_sources
+from peermoe.serving.versions import ServedVersion
 from peermoe.serving.weights import WeightStore
 
 # Small experts are installed on the event loop, which must get back to requests within a millisecond.
@@ -23,16 +24,11 @@ class Downloader:
         self,
         store: WeightStore,
         exchange: BlobExchange,
-        worker: Worker,
+        choose_worker: Callable[[Update], Worker],
         tasks: TaskOwner,
-        is_urgent: Callable[[int], bool],
-        on_finished: Callable[[Update, RefusalError | None], None],
+        on_finished: Callable[[Update, ServedVersion | RefusalError], None],
     ) -> None:
         self.relays = Relays((), False)
-        # The next round trains these, so they go ahead of the other background downloads.
-        self.upcoming_experts: Collection[int] = ()
-        # The blobs that are being downloaded, which the store need not be searched for.
-        self.missing_digests: set[str] = set()
         # A relay's recent steps of small experts, by digest and in order of arrival.
         self._cached_steps: dict[str, Buffer] = {}
         self._cached_bytes = 0
@@ -42,16 +38,15 @@ class Downloader:
         self._name = exchange.endpoint.identity.name
         self._store = store
         self._exchange = exchange
-        self._worker = worker
+        self._choose_worker = choose_worker
         self._tasks = tasks
-        self._is_urgent = is_urgent
         self._on_finished = on_finished
 
     def start_update(self, update: Update) -> None:
-        sources = list_sources(self._get_sources(update.head), self._name)
-        priority = self._get_priority(update)
-        transfers = [self._exchange.start_transfer(*blob, sources, priority) for blob in _list_blobs(update)]
-        self.missing_digests.update(transfer.digest for transfer in transfers)
+        sources = self._list_sources(update)
+        transfers = [
+            self._exchange.start_transfer(*blob, sources, update.priority) for blob in update.list_blobs()
+        ]
         remaining_count = len(transfers) + 1
 
         def count_transfer(_: Transfer | None) -> None:
@@ -70,32 +65,23 @@ class Downloader:
         """The coordinator has replaced an absent relay, so `updates` need not wait for it to time out."""
         previous, self.relays = self.relays, relays
         for update in updates if relays.path[:1] != previous.path[:1] else ():
-            sources = list_sources(self._get_sources(update.head), self._name)
-            for digest, size in _list_blobs(update):
-                self._exchange.redirect_transfer(digest, size, sources)
+            for digest, size in update.list_blobs():
+                self._exchange.redirect_transfer(digest, size, self._list_sources(update))
 
     def raise_priority(self, update: Update) -> None:
-        for digest, size in _list_blobs(update):
+        for digest, size in update.list_blobs():
             self._exchange.raise_priority(digest, size, Priority.FOREGROUND)
 
-    async def fetch_weights(self, head: Head) -> Buffer:
-        size = self._store.layout.get_layout(head.expert).file_size
-        return await self._exchange.fetch_blob(
-            head.digest, size, self._get_sources(head), Priority.FOREGROUND
-        )
-
-    def _get_sources(self, head: Head) -> Sources:
-        return choose_sources(head, self.relays.path, self._name)
-
-    def _get_priority(self, update: Update) -> int:
-        if update.is_urgent:
-            return Priority.FOREGROUND
-        return Priority.BACKLOG if update.head.expert in self.upcoming_experts else Priority.REFRESH
+    def _list_sources(self, update: Update) -> list[Source]:
+        head, relays, name = update.head, self.relays, self._name
+        sources = list_sources(choose_sources(head, relays.path, name), name)
+        if relays.backup and (route := choose_sources(head, (relays.backup,), name)).relays:
+            sources.insert(1, list_sources(route, name)[0]._replace(is_backup_relay=True))
+        return sources
 
     def _install_downloaded(self) -> None:
         for _ in range(min(len(self._downloaded), _INSTALLS_PER_ITERATION)):
             update, transfers = self._downloaded.popleft()
-            self.missing_digests.difference_update(transfer.digest for transfer in transfers)
             if error := next(filter(None, (transfer.error for transfer in transfers)), None):
                 self._on_finished(update, error)
             else:
@@ -104,28 +90,20 @@ class Downloader:
             self._loop.call_soon(self._install_downloaded)
 
     def _install_update(self, update: Update, blobs: Sequence[Buffer]) -> None:
-        head, store = update.head, self._store
-        expert, version_id = head.expert, update.version_id
-        is_urgent = self._is_urgent(expert) and version_id.version == head.version
-
-        def install() -> RefusalError | None:
+        def install_blobs() -> ServedVersion | RefusalError:
             try:
-                if update.steps is None:
-                    store.install_weights(expert, version_id, blobs[0])
-                else:
-                    store.install_steps(expert, version_id, update.steps, blobs, is_urgent)
+                return self._store.install_update(update, blobs)
             except RefusalError as error:
                 return error
-            return None
 
         async def install_on_thread() -> None:
-            self._on_finished(update, await self._worker.run_function(install))
+            self._on_finished(update, await self._choose_worker(update).run_function(install_blobs))
 
-        if update.steps and self.relays.is_relay and store.has_small_experts:
+        if update.steps and self.relays.is_relay and self._store.has_small_experts:
             for step, blob in zip(update.steps, blobs, strict=True):
                 self._cache_step(step.step_digest, blob)
-        if store.is_in_memory(expert):
-            self._on_finished(update, install())
+        if self._store.is_in_memory(update):
+            self._on_finished(update, install_blobs())
         else:
             self._tasks.start_task(install_on_thread())
 
@@ -135,9 +113,3 @@ class Downloader:
         self._cached_steps[digest] = step
         while self._cached_bytes > self._store.layout.model_bytes:
             self._cached_bytes -= len(self._cached_steps.pop(next(iter(self._cached_steps))))
-
-
-def _list_blobs(update: Update) -> list[tuple[str, int]]:
-    if update.steps is None:
-        return [(update.head.digest, update.size)]
-    return [(step.step_digest, step.size) for step in update.steps]

@@ -1,154 +1,134 @@
-"""One expert's files: a checkpoint, and the steps around it. Their names are the whole index.
+"""One expert's files: packages, and the steps that derive further packages. Their names are the whole index.
 
-    v2.EXPERT.VERSION.DIGEST.safetensors
-    v2.EXPERT.VERSION.INDEX.PARENT_DIGEST.DIGEST.STEP_DIGEST.step
-
-The steps that lead from one served version to the next carry the later version's number.
+v3.EXPERT.VERSION.DIGEST.BLOB_DIGEST.package
+v3.EXPERT.VERSION.DIGEST.BLOB_DIGEST.PARENT_KEY.STEP_DIGEST.step
 """
 
+import contextlib
 import re
-from collections import defaultdict
-from collections.abc import Iterable, Sequence
+from collections.abc import Collection, Iterable
 from typing import NamedTuple
 
 from peermoe.blobs.codec import Buffer
 from peermoe.blobs.store import compute_digest
 from peermoe.model.protocol import SHARED
-from peermoe.protocol.control import MAX_STEP_COUNT, Step
+from peermoe.protocol.control import MAX_STEP_COUNT
+from peermoe.serving.versions import PackageId
 from peermoe.storage.cache import CacheDirectory
 
-_CHECKPOINT_PATTERN = re.compile(r"v2\.(-?\d+)\.(\d+)\.(\w{64})\.safetensors")
-_STEP_PATTERN = re.compile(r"v2\.(-?\d+)\.(\d+)\.(\d+)\.(\w{64})\.(\w{64})\.(\w{64})\.step")
-# Format version 1 recorded neither the version nor the digest.
-_VERSION_1_PATTERN = re.compile(r"(\d+|shared)\.safetensors")
+# A package's key is this prefix of its blob digest. Four whole digests exceed the length of a file name.
+_KEY_LENGTH = 32
+_PREFIX = r"\.(?P<expert>-?\d+)\.(?P<version>\d+)\."
+_NAME_PATTERNS = (
+    rf"v3{_PREFIX}(?P<digest>\w+)\.(?P<blob_digest>\w+)\.(?P<parent>\w+)\.(?P<step_digest>\w+)\.step",
+    rf"v3{_PREFIX}(?P<digest>\w+)\.(?P<blob_digest>\w+)\.package",
+    rf"v2{_PREFIX}\d+\.(?P<parent>\w+)\.(?P<digest>\w+)\.(?P<step_digest>\w+)\.step",
+    rf"v2{_PREFIX}(?P<digest>\w+)\.safetensors",
+    r"(?P<expert>\d+|shared)\.safetensors",
+)
 
 
-class StepFile(NamedTuple):
-    version: int
-    position: int
-    parent_digest: str
-    digest: str
-    step_digest: str
+class File(NamedTuple):
+    # Empty for seeded initial weights, which need no file.
     name: str
-
-
-class _Checkpoint(NamedTuple):
     version: int
-    digest: str
-    name: str
+    # The package that the file holds, or that its step derives from the package `parent_key`.
+    package: PackageId
+    parent_key: str = ""
+    step_digest: str = ""
 
 
 class ExpertFiles:
-    """The caller serialises all calls but `read_step`."""
+    """The caller serialises all calls, but may read `packages` and `steps` at any time."""
 
-    def __init__(self, directory: CacheDirectory, expert: int) -> None:
-        self.checkpoints: list[_Checkpoint] = []
-        self.steps: list[StepFile] = []
-        # The bytes of the steps that follow the checkpoint.
-        self.uncompacted_bytes = 0
-        self._step_size = 1
+    def __init__(self, directory: CacheDirectory, expert: int, files: Iterable[File]) -> None:
         self._directory = directory
         self._expert = expert
+        self._set_files(sorted(files, key=lambda file: file.version))
+        # Those that the files claim to derive, oldest first.
+        self.packages = [file.package for file in self._files if self.list_chain(file.package)]
+
+    @property
+    def is_empty(self) -> bool:
+        return not any(file.name for file in self._files)
 
     def get_version(self) -> int:
         """Return the newest version that the files claim to hold."""
-        return max([0, *(file.version for file in self.checkpoints), *(file.version for file in self.steps)])
+        return max((file.version for file in self._files), default=0)
 
-    def find_step(self, step_digest: str) -> StepFile | None:
-        return next((file for file in self.steps if file.step_digest == step_digest), None)
+    def list_chain(self, package: PackageId) -> list[File]:
+        """Return a stored package and the steps from it to `package`, or nothing."""
+        chain, key = list[File](), package.blob_digest[:_KEY_LENGTH]
+        while key:
+            if key not in self._sources or len(chain) == len(self._files):
+                return []
+            chain.append(self._sources[key])
+            key = chain[-1].parent_key
+        return chain[::-1]
 
-    def read_step(self, file: StepFile) -> memoryview | None:
-        """Return None if the file is missing or damaged."""
-        content, digest = self._read_file(file.name)
-        return content if digest == file.step_digest else None
+    def read_file(self, file: File) -> bytes:
+        """Raises ValueError if the file is missing or damaged."""
+        with contextlib.suppress(OSError):
+            content = self._directory.read_file(file.name)
+            if compute_digest(content) == (file.step_digest or file.package.blob_digest):
+                return content
+        raise ValueError(f"the file {file.name} is corrupt or unreadable")
 
-    def restore_checkpoint(self, size: int) -> tuple[str, memoryview] | None:
-        """Return the digest and weights of the newest intact checkpoint, and delete all others."""
-        for file in sorted(self.checkpoints, reverse=True):
-            content, digest = self._read_file(file.name)
-            if digest and len(content) == size and file.digest in ("", digest):
-                self._replace_checkpoints([file])
-                return digest, content
-        self._replace_checkpoints([])
-        return None
-
-    def restore_steps(self, digest: str) -> list[StepFile]:
-        """Return the intact steps that follow the checkpoint with `digest`, and delete unusable ones."""
-        version = self.checkpoints[0].version if self.checkpoints else 0
-        following = []
-        for file in self.steps:
-            if file.version > version and file.parent_digest == digest and (step := self.read_step(file)):
-                following.append(file)
-                digest = file.digest
-                self.uncompacted_bytes += len(step)
-        self._keep_steps([*(file for file in self.steps if file.version <= version), *following])
-        return following
-
-    def write_steps(self, version: int, steps: Sequence[Step], blobs: Sequence[Buffer]) -> list[StepFile]:
+    def write_package(self, version: int, package: PackageId, content: Buffer) -> None:
         """Raises OSError."""
-        files = []
-        for position, (step, blob) in enumerate(zip(steps, blobs, strict=True)):
-            fields = version, position, step.parent_digest, step.digest, step.step_digest
-            files.append(StepFile(*fields, ".".join(map(str, ("v2", self._expert, *fields, "step")))))
-            self._directory.write_file(files[-1].name, blob)
-            self.steps = [*self.steps, files[-1]]
-            self.uncompacted_bytes += len(blob)
-            self._step_size = len(blob)
-        return files
+        self._write_file(File("", version, package), "package", content)
 
-    def write_checkpoint(self, version: int, digest: str, weights: Buffer, keeps_steps: bool) -> memoryview:
-        """Return the weights as read from the new file. Raises OSError.
+    def write_step(self, version: int, package: PackageId, parent: PackageId, step: Buffer) -> None:
+        """Raises OSError."""
+        file = File("", version, package, parent.blob_digest[:_KEY_LENGTH], compute_digest(step))
+        self._write_file(file, f"{file.parent_key}.{file.step_digest}.step", step)
 
-        With `keeps_steps`, the latest steps stay for peers that have fallen behind, as far as they are
-        smaller than the weights.
-        """
-        name = f"v2.{self._expert}.{version}.{digest}.safetensors"
-        self._directory.write_file(name, weights)
-        self._replace_checkpoints([_Checkpoint(version, digest, name)])
-        kept_count = min(MAX_STEP_COUNT, len(weights) // self._step_size) if keeps_steps else 0
-        self._keep_steps(self.steps[-kept_count:] if kept_count else [])
-        self.uncompacted_bytes = 0
-        return self._directory.map_file(name)
+    def delete_unused(self, kept: Iterable[PackageId], pinned: Iterable[PackageId], step_count: int) -> None:
+        """Keep the chains of `kept` and `pinned`, and the last `step_count` steps."""
+        used = {file for package in kept for file in self.list_chain(package)}
+        self.packages = [file.package for file in self._files if file in used or not file.name]
+        used.update(*map(self.list_chain, pinned))
+        used.update(list(self.steps.values())[::-1][: min(step_count, MAX_STEP_COUNT)])
+        self.delete_files([file for file in self._files if file.name and file not in used])
 
-    def delete_steps(self) -> None:
-        self._keep_steps([])
-        self.uncompacted_bytes = 0
+    def delete_files(self, files: Collection[File]) -> None:
+        if files:
+            for name in filter(None, (file.name for file in files)):
+                self._directory.delete_file(name)
+            self._set_files([file for file in self._files if file not in files])
+            self.packages = list(filter(self.list_chain, self.packages))
 
-    def _read_file(self, name: str) -> tuple[memoryview, str | None]:
-        try:
-            content = self._directory.map_file(name)
-        except OSError:
-            return memoryview(b""), None
-        return content, compute_digest(content)
+    def _write_file(self, file: File, suffix: str, content: Buffer) -> None:
+        file = file._replace(
+            name=".".join(map(str, ("v3", self._expert, file.version, *file.package, suffix)))
+        )
+        self._directory.write_file(file.name, content)
+        self._set_files([*(other for other in self._files if other != file), file])
 
-    def _replace_checkpoints(self, kept: list[_Checkpoint]) -> None:
-        self._delete_files(self.checkpoints, kept)
-        self.checkpoints = kept
-
-    def _keep_steps(self, kept: list[StepFile]) -> None:
-        self._delete_files(self.steps, kept)
-        self.steps = kept
-
-    def _delete_files(
-        self, files: Iterable[_Checkpoint | StepFile], kept: Iterable[_Checkpoint | StepFile]
-    ) -> None:
-        for name in {file.name for file in files} - {file.name for file in kept}:
-            self._directory.delete_file(name)
+    def _set_files(self, files: list[File]) -> None:
+        self._files = files
+        self.steps = {file.step_digest: file for file in files if file.step_digest}
+        steps_first = sorted(files, key=lambda file: not file.step_digest)
+        self._sources = {file.package.blob_digest[:_KEY_LENGTH]: file for file in steps_first}
 
 
-def list_expert_files(directory: CacheDirectory, experts: Iterable[int]) -> dict[int, ExpertFiles]:
-    """Reads no file's content."""
-    checkpoints, steps = defaultdict(list), defaultdict(list)
-    for name in directory.list_names():
-        if match := _CHECKPOINT_PATTERN.fullmatch(name):
-            checkpoints[int(match[1])].append(_Checkpoint(int(match[2]), match[3], name))
-        elif match := _STEP_PATTERN.fullmatch(name):
-            steps[int(match[1])].append(
-                StepFile(int(match[2]), int(match[3]), match[4], match[5], match[6], name)
-            )
-        elif match := _VERSION_1_PATTERN.fullmatch(name):
-            checkpoints[SHARED if match[1] == "shared" else int(match[1])].append(_Checkpoint(0, "", name))
-    files = {expert: ExpertFiles(directory, expert) for expert in experts}
-    for expert, entry in files.items():
-        entry.checkpoints, entry.steps = checkpoints[expert], sorted(steps[expert])
+def list_files(directory: CacheDirectory) -> dict[int, list[File]]:
+    """Return each expert's files. It reads only those of format version 1, whose names have no digest."""
+    files: dict[int, list[File]] = {}
+    for name in sorted(directory.list_names()):
+        if match := next(filter(None, (re.fullmatch(pattern, name) for pattern in _NAME_PATTERNS)), None):
+            fields = match.groupdict()
+            with contextlib.suppress(OSError):
+                digest = fields.get("digest") or compute_digest(directory.read_file(name))
+                files.setdefault(
+                    SHARED if fields["expert"] == "shared" else int(fields["expert"]), []
+                ).append(
+                    File(
+                        name,
+                        int(fields.get("version", 0)),
+                        PackageId(digest, fields.get("blob_digest", digest)),
+                        fields.get("parent", "")[:_KEY_LENGTH],
+                        fields.get("step_digest", ""),
+                    )
+                )
     return files

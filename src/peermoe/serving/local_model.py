@@ -1,35 +1,41 @@
-"""Keeps every expert at its head: drives the planner, and gives readers the served versions."""
+"""Keeps every expert at its head: drives the refresh core, and gives readers the served versions."""
 
 import asyncio
 import math
-from collections import Counter
 from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
+from typing import Protocol
 
 from peermoe.blobs.codec import Buffer
 from peermoe.blobs.exchange import BlobExchange
-from peermoe.durations import POLL_S
+from peermoe.blobs.messages import Priority
+from peermoe.durations import DEFERRAL_S, POLL_S
 from peermoe.environment import Environment
 from peermoe.errors import RefusalError
 from peermoe.ledger.records import MAX_STALENESS, format_expert
-from peermoe.model.protocol import FROZEN, SHARED, Tensors
-from peermoe.protocol.control import Head, Relays
+from peermoe.model.protocol import FROZEN, SHARED
+from peermoe.protocol.control import ClinicMessage, Head, Heads, Relays
 from peermoe.runtime.loops import run_on_loop
 from peermoe.runtime.tasks import Signal, TaskOwner
-from peermoe.serving.compaction import CHECKPOINT_PERIOD_S, Compactor
+from peermoe.serving import refresh_events as events
 from peermoe.serving.downloader import Downloader
-from peermoe.serving.refresh import RefreshPlanner, Update
-from peermoe.serving.reporting import ControlLink, VersionReporter
-from peermoe.serving.retries import Retrier
+from peermoe.serving.refresh import MAX_FAILURE_COUNT, RefreshCore
+from peermoe.serving.updates import Update
 from peermoe.serving.versions import ServedVersion, VersionId
 from peermoe.serving.weights import WeightStore
 
-# After this many failures in a row, nothing waits for the download. It is still retried.
-_MAX_FAILURE_COUNT = 4
-_WORKER_NICENESS, _COMPACTION_NICENESS = 2, 10
+_WORKER_NICENESS, _BACKGROUND_NICENESS = 2, 10
+
+
+class ControlLink(Protocol):
+    def send_message(self, message: ClinicMessage, delay_s: float = ...) -> None: ...
+
+    def report_problem(self, code: str, message: str) -> None: ...
+
+    def describe_wait(self) -> str: ...
 
 
 class LocalModel:
-    """Only `get_version`, `wait_until_readable` and the `load_` methods may be called from other threads."""
+    """Only `get_version`, `wait_until_readable` and `load_version` may be called from other threads."""
 
     def __init__(
         self,
@@ -42,7 +48,12 @@ class LocalModel:
     ) -> None:
         self.has_small_experts = store.has_small_experts
         self.experts = list(store.get_stored_versions())
-        # Whether every expert has reached the planner's `min_versions`. Only then may the clinic predict.
+        # Whether every expert has reached a head.
+        self.has_all_experts = False
+        # Called then, once. Predictions wait for the task that it returns.
+        self.start_personalisation: Callable[[], asyncio.Task[None] | None] = lambda: None
+        self._personalisation: asyncio.Task[None] | None = None
+        # Only then may the clinic predict.
         self.is_caught_up = False
         # Bytes of background downloads.
         self.refresh_bytes = 0
@@ -50,103 +61,69 @@ class LocalModel:
         self.is_uploading: Callable[[], bool] = lambda: False
         self._store = store
         self._link = link
+        self._tasks = tasks
         self._loop = asyncio.get_running_loop()
         self._worker = environment.create_worker("model", 2, _WORKER_NICENESS)
-        self._background = environment.create_worker("compactor", 1, _COMPACTION_NICENESS)
-        self._compactor = Compactor(store, self._background)
-        self.suspend_compaction = self._compactor.suspend_compaction
+        self._background = environment.create_worker("refresh", 1, _BACKGROUND_NICENESS)
         self._downloader = Downloader(
-            store, exchange, self._worker, tasks, self._is_urgent, self._finish_update
+            store,
+            exchange,
+            lambda update: self._worker if update.is_urgent else self._background,
+            tasks,
+            self._finish_update,
         )
         sizes = {expert: store.layout.get_layout(expert).file_size for expert in self.experts}
-        # The download window is what the downlink carries in POLL_S.
-        self._planner = RefreshPlanner(sizes, store.get_version_id, POLL_S * downlink_bytes_per_s)
-        self._downlink_bytes_per_s = downlink_bytes_per_s
-        self._round_started_at = -math.inf
-        # Whether the downlink needs longer for one step of every expert than a round takes.
-        self._is_overloaded = False
-        # Whether background downloads wait for the round's end, and the timer that limits their wait.
-        self._is_deferring = False
-        self._deferral_timer: asyncio.TimerHandle | None = None
-        self.heads: Mapping[int, Head] = self._planner.heads
+        self._core = RefreshCore(sizes, store, downlink_bytes_per_s)
+        self.heads: Mapping[int, Head] = self._core.heads
+        self.get_version = self._core.get_version
         self._common = [expert for expert in self.experts if expert < 0]
-        self._priorities: list[int] = []
-        self._waiter_counts: Counter[int] = Counter()
         self._shared_with_frozen: ServedVersion | None = None
-        # Experts for which a reader has waited in vain since their last head. Further readers do not wait.
+        self._prefetches: dict[Head, asyncio.Future[ServedVersion | RefusalError]] = {}
+        # Experts for which a reader has timed out since their last head. Further readers do not wait.
         self._timed_out: set[int] = set()
-        self._is_advance_scheduled = False
+        self._is_flush_scheduled = False
+        self._timer: asyncio.TimerHandle | None = None
+        self._verification: asyncio.Task[None] | None = None
         self._disk_reported_at = -math.inf
         self._changed = Signal()
-        self.reporter = VersionReporter(self._planner, link, len(self.experts))
-        self._retrier = Retrier(self._planner, link, self._changed, self._schedule_advance)
         store.on_problem = lambda *problem: self._loop.call_soon_threadsafe(self._handle_problem, *problem)
-        for service in (self._restore_experts, self._retrier.retry_failures, self._compactor.compact_experts):
-            tasks.start_service(service())
+        tasks.start_service(self._save_experts())
 
     # The coordinator's messages
 
     def list_known_versions(self) -> dict[int, int]:
         """Return the versions for `Hello`: the stored ones until this process has joined, then the heads."""
-        if self._planner.min_versions is None:
-            return self._store.get_stored_versions()
-        return {expert: head.version for expert, head in self.heads.items()}
+        return self._core.list_head_versions() if self.has_joined else self._store.get_stored_versions()
 
     def handle_welcome(self, min_versions: dict[int, int]) -> None:
-        if self._planner.min_versions is None:
-            self._planner.min_versions = dict(min_versions)
-        self.reporter.start_session(self.experts)
-        self._schedule_advance()
+        self._handle_event(events.Welcomed(min_versions))
 
     def handle_heads(self, heads: Iterable[Head]) -> None:
-        for head in heads:
-            if self._planner.handle_head(head):
-                self._retrier.outdated_heads.discard(head.expert)
-                self._timed_out.discard(head.expert)
-            else:
-                self._retrier.outdated_heads.add(head.expert)
-                self._retrier.has_failure.notify_waiters()
-        self._schedule_advance()
+        self._handle_event(message := Heads(list(heads)))
+        self._timed_out -= {head.expert for head in message.heads if self.heads.get(head.expert) is head}
 
     def set_relays(self, relays: Relays) -> None:
-        self._downloader.set_relays(relays, self._planner.active.values())
+        self._downloader.set_relays(relays, self._core.active.values())
 
     # Rounds
 
+    @property
+    def current_round(self) -> int:
+        """The last closed round whose heads are all served."""
+        return self._core.current_round
+
     def set_priorities(self, experts: Sequence[int], upcoming: Collection[int] = ()) -> None:
-        """Download `experts` first and in this order, verify them at once, and keep them in memory.
-
-        The next round will need `upcoming`, so they go ahead of the other experts.
-        """
-        now, step_bytes = self._loop.time(), sum(head.step_size for head in self.heads.values())
-        self._is_overloaded = step_bytes > (now - self._round_started_at) * self._downlink_bytes_per_s
-        self._round_started_at, self._retrier.attempt_count = now, 0
-        self._end_deferral()
-        # A quick refresh gains nothing from overlapping with the merges, and would take their CPU time.
-        is_quick = self._store.has_small_experts and step_bytes <= self._planner.window_bytes
-        self._is_deferring = is_quick and self.is_caught_up and bool(experts)
-        self._downloader.upcoming_experts = sorted(upcoming)
-        self._replace_priorities(experts)
-
-    def _replace_priorities(self, experts: Sequence[int]) -> None:
-        self._priorities, self._store.hot_experts = list(experts), frozenset(experts)
-        self._prioritise_downloads(experts)
-        self._compactor.changed.notify_waiters()
+        """Download `experts` first and in this order. The next round will train `upcoming`."""
+        self._store.cache.hot_experts = frozenset(experts)
+        self._handle_event(events.RoundStarted(experts, upcoming))
 
     def add_priority(self, expert: int) -> None:
-        if expert not in self._priorities:
-            self._replace_priorities([*self._priorities, expert])
-
-    def set_read_experts(self, experts: Collection[int]) -> None:
-        """Keep the checkpoints of `experts` recent, for `load_recent_version`."""
-        self._store.read_experts = experts
+        self._handle_event(events.ExpertFollowed(expert))
 
     def report_when_current(self, round_number: int) -> None:
         """Tell the coordinator once every head that is known now is served."""
-        self._end_deferral()
-        if len(self.heads) == len(self.experts):
-            self.reporter.add_closed_round(round_number, self.list_known_versions())
-            self.reporter.report_versions(self._priorities)
+        self._handle_event(events.RoundClosed(round_number))
+        self._flush_core()
 
     async def wait_until_current(self, experts: Collection[int], *, is_urgent: bool = True) -> None:
         """Wait for the heads of `experts`, and of the shared parts, that are known now."""
@@ -156,32 +133,32 @@ class LocalModel:
         }
         await self.wait_for_versions(versions, is_urgent=is_urgent)
 
-    async def wait_for_quick_refresh(self) -> None:
-        """Give a small model's deferred refresh a moment, so that it does not run into the next round."""
-        planner = self._planner
-        if self._store.has_small_experts:
-            await self._changed.wait_until(
-                lambda: planner.stale.keys() <= planner.failure_counts.keys(), POLL_S
-            )
+    async def wait_for_short_refresh(self) -> None:
+        """Wait at most POLL_S for a small model's deferred refresh, which would delay the next round."""
+        core = self._core
+        if self.has_small_experts:
+            await self._changed.wait_until(lambda: core.stale.keys() <= core.failure_counts.keys(), POLL_S)
 
     async def wait_for_bases(self, experts: Collection[int], is_used: Callable[[int, int], bool]) -> None:
         """Wait for the heads of `experts`, or only for valid bases if the heads exceed the download window.
 
         `is_used` tells whether the clinic has contributed to an expert on a version already.
         """
-        planner = self._planner
 
-        def is_waiting(expert: int) -> bool:
-            version = self.get_version(expert)
+        def has_valid_base(update: Update) -> bool:
+            served = self._store.get_served(expert := update.head.expert)
+            if not (served and update.base and update.steps) or is_used(expert, served.version):
+                return False
+            is_ancestor = (served.lineage, served.digest) == (update.head.lineage, update.base.digest)
             # One more merge may commit before the contribution is saved.
-            is_valid = version >= 0 and planner.count_missing_steps(expert) < MAX_STALENESS
-            return expert in planner.stale and (not is_valid or is_used(expert, version))
-
-        if sum(map(planner.count_missing_bytes, experts)) > planner.window_bytes:
-            await self._changed.wait_until(
-                lambda: not any(is_waiting(e) and e not in planner.failure_counts for e in experts)
+            return (
+                is_ancestor and served.version < update.steps[0].version and len(update.steps) < MAX_STALENESS
             )
-            experts = list(filter(is_waiting, experts))
+
+        core = self._core
+        updates = [core.plan_update(self.heads[expert]) for expert in experts if expert in core.stale]
+        if sum(update.size for update in updates) > core.window_bytes:
+            experts = [update.head.expert for update in updates if not has_valid_base(update)]
         await self.wait_until_current(experts)
 
     async def wait_for_versions(self, min_versions: Mapping[int, int], *, is_urgent: bool = True) -> None:
@@ -189,22 +166,20 @@ class LocalModel:
         self.check_joined()
 
         def list_missing() -> list[int]:
-            return [e for e, version in min_versions.items() if self.get_version(e) < max(version, 0)]
+            return self._list_missing_experts(min_versions)
 
         def list_unknown() -> list[int]:
             heads = self.heads
             return [e for e in missing if e not in heads or heads[e].version < min_versions[e]]
 
         def find_failed() -> int | None:
-            counts = self._planner.failure_counts
-            return next((expert for expert in list_missing() if counts[expert] >= _MAX_FAILURE_COUNT), None)
+            counts = self._core.failure_counts
+            return next((expert for expert in list_missing() if counts[expert] >= MAX_FAILURE_COUNT), None)
 
         if not (missing := list_missing()):
             return
-        waiters = Counter(missing if is_urgent else ())
-        self._waiter_counts += waiters
+        self._handle_event(events.ReaderWaiting(urgent_experts := missing if is_urgent else []))
         try:
-            self._prioritise_downloads(waiters)
             if unknown := await self._wait_for_missing_versions(list_unknown):
                 raise self._create_missing_error(unknown[0], min_versions[unknown[0]])
             await self._changed.wait_until(lambda: not list_missing() or find_failed() is not None)
@@ -212,19 +187,26 @@ class LocalModel:
                 subject = f"version {self.heads[expert].version} of expert {format_expert(expert)}"
                 raise RefusalError("catching_up", f"no peer delivers {subject}")
         finally:
-            self._waiter_counts -= waiters
+            self._core.step(events.ReaderFinished(urgent_experts), self._loop.time())
 
-    async def fetch_tensors(self, head: Head) -> Tensors:
-        """Return the weights of any lineage's head, without serving them."""
-        return self._store.layout.get_layout(head.expert).view_tensors(
-            await self._downloader.fetch_weights(head)
+    async def prefetch_head(self, head: Head, *, is_urgent: bool = False) -> ServedVersion:
+        """Return any lineage's head without serving it. Raises RefusalError.
+
+        Its package is kept, so a later prefetch from that lineage, or a move to it, downloads only steps.
+        """
+        result = self._prefetches.setdefault(head, self._loop.create_future())
+        self._handle_event(
+            events.PrefetchRequested(head, Priority.FOREGROUND if is_urgent else Priority.REFRESH)
         )
+        if isinstance(served := await asyncio.shield(result), RefusalError):
+            raise served
+        return served
 
     # Readers
 
     @property
     def has_joined(self) -> bool:
-        return self._planner.min_versions is not None
+        return self._core.min_versions is not None
 
     def check_joined(self) -> None:
         if not self.has_joined:
@@ -237,81 +219,64 @@ class LocalModel:
         experts = () if self.is_caught_up else self.experts
         if missing := [format_expert(expert) for expert in experts if self.get_version(expert) < 0]:
             raise RefusalError("catching_up", f"this clinic is still fetching the experts {missing}")
+        if not self.is_caught_up:
+            raise RefusalError("catching_up", "this clinic is still fitting its personal parts")
 
     async def wait_until_readable(self, min_versions: Mapping[int, int]) -> None:
         """For a prediction, on any event loop. Raises RefusalError if a version is missing after POLL_S."""
 
         def list_missing() -> list[int]:
             required = dict.fromkeys(() if self.is_caught_up else self.experts, 0) | dict(min_versions)
-            return [e for e, version in required.items() if self.get_version(e) < max(version, 0)]
+            return self._list_missing_experts(required)
 
         async def wait_for_missing() -> None:
             self.check_joined()
-            self._end_deferral()
+            self._handle_event(events.ReaderWaiting(()))
             missing = await self._wait_for_missing_versions(list_missing)
+            if not missing:
+                await self._changed.wait_until(lambda: self.is_caught_up, POLL_S)
             self.check_caught_up()
             if missing:
                 raise self._create_missing_error(missing[0], min_versions.get(missing[0], 0))
 
-        if list_missing():
+        if not self.is_caught_up or list_missing():
             await run_on_loop(self._loop, wait_for_missing())
 
-    def get_version(self, expert: int) -> int:
-        """Return the number of the served version, or -1 if there is none."""
-        return self._planner.get_version(expert)
-
     def list_version_ids(self) -> dict[int, VersionId]:
-        """Return every served version without applying steps. No older one is served afterwards."""
         self.check_caught_up()
-        min_versions, version_ids = self._planner.min_versions, {}
-        for expert in self.experts:
-            version_id = self._store.get_version_id(expert)
-            if min_versions is None or version_id is None or version_id.version < min_versions[expert]:
-                raise self._create_missing_error(expert, 0)
-            version_ids[expert], min_versions[expert] = version_id, version_id.version
-        return version_ids
-
-    def load_recent_version(self, expert: int) -> ServedVersion:
-        """Return verified weights, if possible without applying steps. They may be a few versions old."""
-        served = self._store.get_verified_version(expert)
-        return (
-            served if served and expert >= 0 and self.get_version(expert) >= 0 else self.load_version(expert)
-        )
+        return {expert: VersionId(*self._get_served(expert)[:3]) for expert in self.experts}
 
     def load_version(self, expert: int) -> ServedVersion:
         """Return the served version. The shared parts include the frozen tensors.
 
         It may wait for the disk, but never for the network.
         """
-        min_version = self._planner.min_versions[expert] if self._planner.min_versions else math.inf
-        served = self._store.load_version(expert) if self.get_version(expert) >= 0 else None
-        if served is None or served.version < min_version:
-            raise self._create_missing_error(expert, 0)
+        served = self._get_served(expert)
         return self._add_frozen_tensors(served) if expert == SHARED and FROZEN in self._common else served
 
     async def read_version(self, expert: int, min_version: int = 0) -> ServedVersion:
         """Return the served version, once it is at `min_version` or above. Raises RefusalError."""
         await self.wait_for_versions(dict.fromkeys(self._common * (expert < 0), 0) | {expert: min_version})
-        if self._store.is_in_memory(expert) and FROZEN not in self._common:
-            served = self.load_version(expert)
-        else:
-            served = await self._worker.run_function(self.load_version, expert)
-        if served.version < min_version:
-            raise self._create_missing_error(expert, min_version)
-        return served
+        if expert == SHARED and FROZEN in self._common:
+            return await self._worker.run_function(self.load_version, expert)
+        return self.load_version(expert)
 
     def get_shared_digest(self) -> str | None:
-        version_id = self._store.get_version_id(SHARED)
-        return version_id.digest if version_id else None
+        served = self._store.get_served(SHARED)
+        return served.digest if served else None
 
     async def read_blob(self, digest: str) -> Buffer | None:
-        """Return the version or the recent step with `digest`, for a peer or a merge."""
-        if digest in self._downloader.missing_digests or (expert := self._store.find_expert(digest)) is None:
+        """Return the package or the recent step with `digest`, for a peer or a merge."""
+        if (expert := self._store.find_expert(digest)) is None:
             return None
-        served = self._store.get_verified_version(expert)
-        if served and served.digest == digest:
-            return served.weights
+        if (content := self._store.find_resident_package(expert, digest)) is not None:
+            return content
         return await self._worker.run_function(self._store.read_blob, expert, digest)
+
+    def _get_served(self, expert: int) -> ServedVersion:
+        if (served := self._store.get_served(expert)) is None:
+            raise self._create_missing_error(expert, 0)
+        return served
 
     async def _wait_for_missing_versions(self, list_missing: Callable[[], list[int]]) -> list[int]:
         if self._timed_out.isdisjoint(list_missing()):
@@ -319,6 +284,9 @@ class LocalModel:
             await self._changed.wait_until(lambda: not list_missing(), POLL_S)
         self._timed_out.update(missing := list_missing())
         return missing
+
+    def _list_missing_experts(self, min_versions: Mapping[int, int]) -> list[int]:
+        return [e for e, version in min_versions.items() if self.get_version(e) < max(version, 0)]
 
     def _create_missing_error(self, expert: int, min_version: int) -> RefusalError:
         subject, version = f"expert {format_expert(expert)}", self.get_version(expert)
@@ -335,87 +303,86 @@ class LocalModel:
         self._shared_with_frozen = known = shared._replace(tensors=tensors)
         return known
 
-    # Downloads
+    # The core's driver
 
-    def _is_urgent(self, expert: int) -> bool:
-        return expert < 0 or expert in self._waiter_counts or expert in self._store.hot_experts
+    def _handle_event(self, event: events.Event) -> None:
+        self._run_effects(self._core.step(event, self._loop.time()))
+        # One flush serves all the heads and blobs that arrive in one iteration of the loop.
+        if not self._is_flush_scheduled:
+            self._is_flush_scheduled = True
+            self._loop.call_soon(self._flush_core)
 
-    def _prioritise_downloads(self, experts: Iterable[int]) -> None:
-        for expert in experts:
-            self._planner.failed.discard(expert)
-            del self._planner.failure_counts[expert]
-            if (update := self._planner.active.get(expert)) and not update.is_urgent:
-                self._downloader.raise_priority(update)
-        self._schedule_advance()
+    def _flush_core(self, due_at: float = -math.inf) -> None:
+        self._is_flush_scheduled = False
+        # A timer can fire just before its time.
+        self._run_effects(self._core.step(events.Flush(self.is_uploading()), max(self._loop.time(), due_at)))
+        if self._timer:
+            self._timer.cancel()
+        if (wake_at := self._core.wake_at) < math.inf:
+            self._timer = self._loop.call_at(wake_at, self._flush_core, wake_at)
+        if not self.has_all_experts and min(map(self.get_version, self.experts)) >= 0:
+            self.has_all_experts, self._personalisation = True, self.start_personalisation()
+            if self._personalisation:
+                self._personalisation.add_done_callback(lambda _: self._update_readiness())
+        self._update_readiness()
 
-    def _schedule_advance(self) -> None:
-        """One pass serves all the heads and blobs that arrive in one iteration of the loop."""
-        if not self._is_advance_scheduled:
-            self._is_advance_scheduled = True
-            self._loop.call_soon(self._advance_refresh)
-
-    def _advance_refresh(self) -> None:
-        self._is_advance_scheduled = False
-        urgent = [*self._common, *self._waiter_counts, *self._priorities]
-        for update in self._planner.take_updates(urgent, self._list_background_experts()):
-            self._downloader.start_update(update)
-        self.is_caught_up = self.is_caught_up or min(map(self.get_version, self.experts)) >= 0
-        self.reporter.report_versions(self._priorities)
+    def _update_readiness(self) -> None:
+        is_personalising = self._personalisation and not self._personalisation.done()
+        self.is_caught_up = self.has_all_experts and not is_personalising
         self._changed.notify_waiters()
 
-    def _list_background_experts(self) -> list[int]:
-        if self._is_deferring:
-            if self._planner.stale and self._deferral_timer is None:
-                self._deferral_timer = self._loop.call_later(3 * POLL_S, self._end_deferral)
-            return []
-        # A full downlink delays the acknowledgements of uploads, and this refresh cannot keep up anyway.
-        others = () if self._is_overloaded and self.is_uploading() else self._planner.stale
-        return [*self._downloader.upcoming_experts, *others]
+    def _run_effects(self, effects: Iterable[events.Effect]) -> None:
+        for effect in effects:
+            match effect:
+                case Update():
+                    self._downloader.start_update(effect)
+                case events.RaisePriority():
+                    self._downloader.raise_priority(effect.update)
+                case events.SendMessage():
+                    self._link.send_message(*effect)
+                case events.ReportProblem():
+                    self._link.report_problem(*effect)
+                case events.ReportUnavailable():
+                    self.on_failure(effect.expert)
+                case events.LoadTensors() if not self.has_small_experts:
+                    self._store.cache.hot_experts = effect.experts
+                    self._tasks.start_task(self._run_for_experts(self._store.load_tensors, effect.experts))
 
-    def _end_deferral(self) -> None:
-        if self._deferral_timer:
-            self._deferral_timer.cancel()
-        self._is_deferring, self._deferral_timer = False, None
-        self._schedule_advance()
-
-    def _finish_update(self, update: Update, error: RefusalError | None) -> None:
-        expert, planner = update.head.expert, self._planner
-        planner.finish_update(expert, error.code if error else None)
-        if error is None:
-            self.reporter.add_version(expert, update.version_id.version, expert in self._store.hot_experts)
-            self.refresh_bytes += 0 if update.is_urgent else update.size
-            if not self._store.has_small_experts:
-                self._compactor.changed.notify_waiters()
-        elif error.code == "step_rejected":
-            self._link.report_problem(error.code, str(error))
-        elif planner.failure_counts[expert] == _MAX_FAILURE_COUNT:
-            is_first = sum(count >= _MAX_FAILURE_COUNT for count in planner.failure_counts.values()) == 1
-            if is_first:
-                self._link.report_problem("download_failed", f"expert {format_expert(expert)}: {error}")
-            self.on_failure(expert)
-        if planner.failed:
-            self._retrier.has_failure.notify_waiters()
-        self._schedule_advance()
+    def _finish_update(self, update: Update, result: ServedVersion | RefusalError) -> None:
+        error = result if isinstance(result, RefusalError) else None
+        self._handle_event(events.UpdateFinished(update, error))
+        self.refresh_bytes += 0 if error or update.is_urgent else update.size
+        if update.is_prefetch and not self._core.is_prefetching(update.head):
+            self._prefetches.pop(update.head).set_result(result)
 
     def _handle_problem(self, expert: int, error: RefusalError) -> None:
-        if error.code == "step_rejected":
-            self._planner.reject_steps(expert)
-            self._schedule_advance()
-        elif self._loop.time() - self._disk_reported_at < CHECKPOINT_PERIOD_S:
+        if error.code == "corrupt_blob":
+            self._handle_event(events.PackageLost(expert))
+            # A disk that has damaged one file may have damaged many, and each would fail a reader.
+            if self._verification is None or self._verification.done():
+                verification = self._run_for_experts(self._store.verify_expert, self.experts)
+                self._verification = self._tasks.start_task(verification)
+        elif self._loop.time() - self._disk_reported_at < DEFERRAL_S:
             return
         else:
             self._disk_reported_at = self._loop.time()
         self._link.report_problem(error.code, str(error))
 
-    # Services
+    async def _run_for_experts(self, function: Callable[[int], None], experts: Iterable[int]) -> None:
+        for expert in experts:
+            await self._background.run_function(function, expert)
 
-    async def _restore_experts(self) -> None:
-        # A small model is restored in one job. A large one takes a job for each expert, so that the first
-        # experts can be updated while the others are verified.
-        experts = sorted(self.experts)
-        groups = [experts] if self._store.has_small_experts else [[expert] for expert in experts]
-        for group in groups:
-            await self._background.run_function(list, map(self._store.restore_expert, group))
-            for expert in group:
-                self._planner.mark_restored(expert)
-            self._schedule_advance()
+    async def _save_experts(self) -> None:
+        """Write one unsaved expert at a time while versions change, and all once they stop or at exit."""
+        store = self._store
+        try:
+            while True:
+                index = store.get_index()
+                await asyncio.sleep(DEFERRAL_S)
+                if index != store.get_index():
+                    await self._run_for_experts(store.save_expert, list(store.unsaved_experts)[:1])
+                elif not store.is_saved:
+                    await self._background.run_function(store.save_versions)
+        except asyncio.CancelledError:
+            store.save_versions()
+            raise

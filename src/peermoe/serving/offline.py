@@ -7,21 +7,24 @@ from pathlib import Path
 
 from aiohttp import web
 
-from peermoe.config import ApiConfig
+from peermoe.config import ApiConfig, NoteFormat
 from peermoe.environment import HOST_ENVIRONMENT
 from peermoe.errors import RefusalError
+from peermoe.http_api.content import create_json_response
+from peermoe.http_api.operations import Operation
+from peermoe.http_api.server import HttpServer
+from peermoe.http_api.tokens import Scope
+from peermoe.ledger.promotions import Promotion
 from peermoe.ledger.records import format_expert
 from peermoe.model.export import OfflineModel
 from peermoe.model.protocol import SHARED
+from peermoe.protocol.answers import Channel
 from peermoe.runtime.process import run_process
 from peermoe.runtime.tasks import TaskOwner
 from peermoe.serving.api import PredictionApi
 from peermoe.serving.prediction import Predictor
+from peermoe.serving.release_model import ApprovedModel, ReleaseModel
 from peermoe.serving.versions import UNCONFIRMED, ServedVersion
-from peermoe.transport.api_content import create_json_response
-from peermoe.transport.api_operations import Operation
-from peermoe.transport.api_server import HttpServer
-from peermoe.transport.api_tokens import Scope
 
 logger = logging.getLogger(__name__)
 
@@ -29,11 +32,18 @@ logger = logging.getLogger(__name__)
 class OfflineServer:
     """It reads the whole file at start: a damaged one is refused then, and later changes have no effect."""
 
-    def __init__(self, model_file: Path, factory: str | None, encoder_directory: Path | None = None) -> None:
+    def __init__(
+        self,
+        model_file: Path,
+        factory: str | None,
+        encoder_directory: Path | None = None,
+        note_format: NoteFormat | None = None,
+    ) -> None:
+        self._note_format = note_format
         self._model = model = OfflineModel(model_file, factory, encoder_directory)
         self._versions = {
             expert: ServedVersion(
-                expert, model.versions.get(expert, UNCONFIRMED), "", b"", model.load_weights(expert)
+                expert, model.versions.get(expert, UNCONFIRMED), "", bytes, model.load_weights(expert)
             )
             for expert in (SHARED, *range(model.spec.expert_count))
         }
@@ -50,7 +60,9 @@ class OfflineServer:
 
         async def start_server(tasks: TaskOwner) -> None:
             server = HttpServer(config, self._get_metrics)
-            prediction = PredictionApi(self._model.spec, self._predictor, self._check_versions)
+            prediction = PredictionApi(
+                self._model.spec, self._predictor, self._check_versions, self._select_model, self._note_format
+            )
             server.application.add_routes(
                 [*prediction.list_routes(), web.get("/v1/status", self._get_status)]
             )
@@ -61,6 +73,18 @@ class OfflineServer:
             )
 
         run_process(start_server)
+
+    async def _select_model(self, channel: Channel | None) -> ApprovedModel | None:
+        model = self._model
+        if channel not in (None, "approved" if model.promotion else "latest"):
+            raise RefusalError(
+                "bad_request", f"{self._path.name} is not an export of the channel `{channel}`"
+            )
+        if model.promotion is None:
+            return None
+        return ApprovedModel(
+            Promotion(*model.promotion), ReleaseModel(model.trainer, model.load_weights, model.versions)
+        )
 
     async def _check_versions(self, min_versions: Mapping[int, int]) -> None:
         for expert, min_version in min_versions.items():

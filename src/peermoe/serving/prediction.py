@@ -3,26 +3,30 @@
 import contextlib
 import logging
 import traceback
-from collections.abc import Callable, Iterator, Sequence
+from bisect import bisect_left
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from functools import partial
 
 import msgspec
 
 from peermoe.environment import Environment
 from peermoe.errors import RefusalError
-from peermoe.model.prediction import compute_predictions
-from peermoe.model.protocol import SHARED, Trainer
+from peermoe.model.columns import Note, count_characters
+from peermoe.model.prediction import Predictions, compute_predictions
+from peermoe.model.protocol import SHARED, RoutedBatch, Trainer
+from peermoe.serving.release_model import ApprovedModel
 from peermoe.serving.versions import ServedVersion
 
 logger = logging.getLogger(__name__)
 
 # A text costs as much as this many further characters.
 _TEXT_OVERHEAD = 64
-# The costs of a request that counts as interactive, and of one batch of any other.
-_MAX_INTERACTIVE_COST = 8 << 10
+# Each range of costs has its own thread, so a request never waits for one of over four times its cost. The
+# first range is interactive, and the requests above the last alternate batch by batch.
+_COST_LIMITS = (8 << 10, 32 << 10, 128 << 10)
 _MAX_BATCH_COST = 192 << 10
 # One request may wait for a cold expert while others pass it.
 _INTERACTIVE_THREAD_COUNT = 3
-_BULK_NICENESS = 2
 
 
 @contextlib.contextmanager
@@ -65,24 +69,41 @@ class Predictor:
         self._load_version = load_version
         self._trainer = trainer
         self._labels = labels
-        self._interactive = environment.create_worker("predictor", _INTERACTIVE_THREAD_COUNT)
-        self._bulk = environment.create_worker("bulk-predictor", 1, _BULK_NICENESS)
+        self._workers = [
+            environment.create_worker("predictor", _INTERACTIVE_THREAD_COUNT),
+            *(
+                environment.create_worker("bulk-predictor", 1, index + 1)
+                for index in range(len(_COST_LIMITS))
+            ),
+        ]
 
-    async def predict_texts(self, texts: Sequence[str]) -> list[bytes]:
-        """Return the JSON answer in parts. Large requests alternate on one thread, batch by batch."""
+    async def predict_texts(
+        self, texts: Sequence[Note], approved: ApprovedModel | None = None
+    ) -> list[bytes]:
+        """Return the JSON answer in parts."""
         snapshot, parts = Snapshot(self._load_version), [b'{"predictions":[']
         for batch, cost in _split_batches(texts):
-            is_interactive = len(batch) == len(texts) and cost <= _MAX_INTERACTIVE_COST
-            worker = self._interactive if is_interactive else self._bulk
-            if is_interactive and self.is_inline:
-                rows = self._predict_batch(batch, snapshot)
-            else:
-                rows = await worker.run_function(self._predict_batch, batch, snapshot)
+            worker = self._workers[bisect_left(_COST_LIMITS, cost) if len(batch) == len(texts) else -1]
+            is_interactive = worker is self._workers[0]
+            predict = partial(self._predict_batch, batch, snapshot)
+            if approved:
+                predict = partial(self._predict_approved_batch, batch, approved)
+            rows = predict() if is_interactive and self.is_inline else await worker.run_function(predict)
             parts += [b",", rows] if len(parts) > 1 else [rows]
             self.note_count += len(batch)
-        return [*parts, b'],"shared_version":%d}' % snapshot[SHARED].version]
+        if approved:
+            fields = approved.promotion.version, msgspec.json.encode(approved.promotion.release)
+            return [*parts, b'],"shared_version":%d,"channel":"approved","release":%b}' % fields]
+        return [*parts, b'],"shared_version":%d,"channel":"latest"}' % snapshot[SHARED].version]
 
-    def _predict_batch(self, texts: Sequence[str], snapshot: Snapshot) -> bytes:
+    def _predict_approved_batch(self, texts: Sequence[Note], approved: ApprovedModel) -> bytes:
+        if not texts:
+            return b""
+        with redact_trainer_errors():
+            versions = dict.fromkeys(approved.model.versions, approved.promotion.version)
+            return self._encode_rows(*approved.model.predict_notes(texts), versions)
+
+    def _predict_batch(self, texts: Sequence[Note], snapshot: Snapshot) -> bytes:
         """Return the elements of a JSON array, without its brackets."""
         shared = snapshot[SHARED].tensors
         if not texts:
@@ -92,19 +113,25 @@ class Predictor:
             experts = {int(expert): snapshot[expert].tensors for expert in set[int]().union(*batch.experts)}
             versions = {expert: snapshot[expert].version for expert in (SHARED, *experts)}
             predictions = compute_predictions(self._trainer, texts, batch, shared, experts, versions)
-            references = {expert: {"expert": expert, "version": versions[expert]} for expert in experts}
-            rows = predictions.format_rows(self._labels)
-            for row, route in zip(rows, batch.experts, strict=True):
-                row["experts"] = [references[expert] for expert in route]
-            return msgspec.json.encode(rows)[1:-1]
+            return self._encode_rows(batch, predictions, versions)
+
+    def _encode_rows(
+        self, batch: RoutedBatch, predictions: Predictions, versions: Mapping[int, int]
+    ) -> bytes:
+        experts = map(int, set[int]().union(*batch.experts))
+        references = {expert: {"expert": expert, "version": versions[expert]} for expert in experts}
+        rows = predictions.format_rows(self._labels)
+        for row, route in zip(rows, batch.experts, strict=True):
+            row["experts"] = [references[expert] for expert in route]
+        return msgspec.json.encode(rows)[1:-1]
 
 
-def _split_batches(texts: Sequence[str]) -> Iterator[tuple[Sequence[str], int]]:
+def _split_batches(texts: Sequence[Note]) -> Iterator[tuple[Sequence[Note], int]]:
     """Yield at least one batch, with its cost. Bounded batches bound each hold of the GIL."""
     start = cost = 0
-    for index, text in enumerate(texts):
-        if cost + len(text) > _MAX_BATCH_COST and index > start:
+    for index, length in enumerate(map(count_characters, texts)):
+        if cost + length > _MAX_BATCH_COST and index > start:
             yield texts[start:index], cost
             start, cost = index, 0
-        cost += len(text) + _TEXT_OVERHEAD
+        cost += length + _TEXT_OVERHEAD
     yield texts[start:], cost

@@ -1,176 +1,276 @@
-"""Decides what to download so that every expert reaches its head. No I/O."""
+"""Decides what to download so that every expert reaches its head, and what to report. No I/O."""
 
-import itertools
 import math
-import zlib
-from collections import Counter
-from collections.abc import Callable, Iterable, Mapping
-from typing import NamedTuple
+from collections import Counter, deque
+from collections.abc import Iterable, Iterator, Mapping
+from typing import Protocol
 
-from peermoe.blobs.messages import Sources
-from peermoe.protocol.control import MAX_STEP_COUNT, Head, Step
-from peermoe.serving.versions import VersionId
-from peermoe.transport.endpoint import Peer
+from peermoe.blobs.messages import Priority
+from peermoe.durations import POLL_S
+from peermoe.errors import RefusalError
+from peermoe.ledger.records import format_expert
+from peermoe.protocol.control import MAX_STEP_COUNT, Head, Heads, RequestHeads, Served, Step
+from peermoe.serving import refresh_events as events
+from peermoe.serving.refresh_events import Effect, Event
+from peermoe.serving.updates import Update, plan_update
+from peermoe.serving.versions import PackageId, ServedVersion
 
+# After this many failures in a row, nothing waits for the download. It is still retried.
+MAX_FAILURE_COUNT = 4
 # Bounds the memory of downloads.
 _MAX_WINDOW_BYTES = 24 << 20
-# A long chain of steps is fetched in parts, so that this many experts advance together.
-_UPDATES_PER_WINDOW = 8
+_MIN_RETRY_DELAY_S, _MAX_RETRY_DOUBLINGS = POLL_S / 4, 5
+# Deferred downloads start in time to end this long after the first head.
+_REFRESH_DEADLINE_S = 3 * POLL_S
 
 
-class Update(NamedTuple):
-    head: Head
-    # None to download the whole version. Empty if the local weights have its digest already.
-    steps: tuple[Step, ...] | None
-    size: int
-    is_urgent: bool
-    # The result: the head, or a version on the way to it.
-    version_id: VersionId
+class Inventory(Protocol):
+    """What is local, from memory."""
+
+    has_small_experts: bool
+
+    def get_served(self, expert: int) -> ServedVersion | None: ...
+
+    def list_packages(self, expert: int) -> list[PackageId]: ...
 
 
-def choose_sources(head: Head, path: tuple[Peer, ...], own_name: str) -> Sources:
-    """`path` lists the clinic's relays. Every route to a gateway ends there, so that none forms a cycle."""
-    if head.gateway and head.gateway.name == own_name:
-        path = ()
-    elif head.gateway:
-        path = (*itertools.takewhile(lambda relay: relay != head.gateway, path), head.gateway)
-    count = head.fast_holder_count
-    first = zlib.crc32(own_name.encode()) % max(count, 1)
-    return Sources(path, head.holders[first:count] + head.holders[:first] + head.holders[count:])
-
-
-class RefreshPlanner:
+class RefreshCore:
     def __init__(
-        self,
-        file_sizes: Mapping[int, int],
-        get_version_id: Callable[[int], VersionId | None],
-        window_bytes: float,
+        self, file_sizes: Mapping[int, int], inventory: Inventory, downlink_bytes_per_s: float
     ) -> None:
-        """Urgent and background updates each have `window_bytes` in flight. None can be recalled, so a
-        small window lets a change of priorities take effect soon."""
-        self.window_bytes = min(window_bytes, _MAX_WINDOW_BYTES)
+        # Urgent and background updates each have this many bytes in flight. None can be cancelled, so a small
+        # window lets a change of priorities take effect soon.
+        self.window_bytes = min(POLL_S * downlink_bytes_per_s, _MAX_WINDOW_BYTES)
         self.heads: dict[int, Head] = {}
-        # The heads when this process joined. Its disk may be old, so it serves nothing below them.
+        # The heads when this process joined. Its disk may be old, so it accepts no head below them.
         self.min_versions: dict[int, int] | None = None
         # The experts that are not known to be at their head, in the order in which they fell behind.
-        self.stale = dict.fromkeys(file_sizes)
-        # The experts whose files have not been verified yet.
-        self.unrestored = set(file_sizes)
-        self.active: dict[int, Update] = {}
-        # The experts that wait for `retry_failed`, and their failures in a row.
-        self.failed: set[int] = set()
+        self.stale = dict.fromkeys(sorted(file_sizes))
+        # By expert, and whether the update is a prefetch.
+        self.active: dict[tuple[int, bool], Update] = {}
         self.failure_counts: Counter[int] = Counter()
+        # The last closed round whose heads are all served.
+        self.current_round = 0
         self._file_sizes = file_sizes
-        self._get_version_id = get_version_id
-        # expert -> digest of a recent version -> the step to it
-        self._steps: dict[int, dict[str, Step]] = {expert: {} for expert in file_sizes}
+        self._inventory = inventory
+        self._downlink_bytes_per_s = downlink_bytes_per_s
+        self._steps = {expert: deque[Step](maxlen=MAX_STEP_COUNT) for expert in file_sizes}
+        self._prefetches: list[events.PrefetchRequested] = []
+        self._common_experts = [expert for expert in file_sizes if expert < 0]
+        self._round_experts: list[int] = []
+        self._upcoming_experts: list[int] = []
+        self._unloaded_experts: list[int] = []
+        self._reader_counts: Counter[int] = Counter()
+        self._round_started_at = -math.inf
+        # Whether the downlink needs longer for one step of every expert than a round takes.
+        self._is_overloaded = False
+        # How long background downloads may wait after the first head, and when that wait ends.
+        self._deferral_s, self._deferred_until = 0.0, math.inf
+        # The experts that wait for the next retry, and those whose last announced head was too old.
+        self._failed: set[int] = set()
+        self._outdated: set[int] = set()
+        self._retry_at, self._retry_count = math.inf, 0
+        self._unreported: dict[int, int] = {}
+        self._has_urgent_report = False
+        # (round, the heads' versions when it closed)
+        self._closed_rounds: deque[tuple[int, dict[int, int]]] = deque(maxlen=len(file_sizes))
 
-    def handle_head(self, head: Head) -> bool:
-        """Return False if `head` is ignored, because it is older than one that this process knew."""
-        expert, known = head.expert, self.heads.get(head.expert)
-        if self.min_versions is None or head.version < (
-            known.version if known else self.min_versions[expert]
-        ):
-            return False
-        self.heads[expert], steps = head, self._steps[expert]
-        if head.step_digest is None:
-            # A rollback can restore a version whose step its holders released long ago.
-            steps.clear()
-        for step in head.list_steps():
-            steps[step.digest] = step
-        while len(steps) > MAX_STEP_COUNT:
-            del steps[next(iter(steps))]
-        self.failed.discard(expert)
-        self._check_expert(expert)
-        return True
-
-    def mark_restored(self, expert: int) -> None:
-        self.unrestored.remove(expert)
-        self._check_expert(expert)
-
-    def take_updates(self, urgent: Iterable[int], background: Iterable[int]) -> list[Update]:
-        """Return the updates to start now, in the given order. Each ends with `finish_update`."""
-        updates = []
-        used_bytes = {False: 0, True: 0}
-        for update in self.active.values():
-            used_bytes[update.is_urgent] += update.size
-        startable = self.stale.keys() - self.failed.union(self.active, self.unrestored) & self.heads.keys()
-        for is_urgent, experts in ((True, urgent), (False, background)):
-            for expert in filter(startable.__contains__, experts) if startable else ():
-                startable.remove(expert)
-                if used_bytes[is_urgent] < self.window_bytes:
-                    self.active[expert] = update = self._plan_update(self.heads[expert], is_urgent)
-                    used_bytes[is_urgent] += update.size
-                    updates.append(update)
-        return updates
-
-    def count_missing_steps(self, expert: int) -> float:
-        """Return how many merges the local version is behind; infinity if it is no known ancestor."""
-        steps = self._list_steps(self.heads[expert])
-        return math.inf if steps is None else len(steps)
-
-    def count_missing_bytes(self, expert: int) -> int:
-        steps = self._list_steps(self.heads[expert])
-        file_size = self._file_sizes[expert]
-        return file_size if steps is None else min(file_size, sum(step.size for step in steps))
-
-    def finish_update(self, expert: int, error_code: str | None) -> None:
-        update = self.active.pop(expert)
-        # An expert that is behind again goes after the others, so that a slow link starves none.
-        self.stale.pop(expert, None)
-        self._check_expert(expert)
-        if error_code is None:
-            del self.failure_counts[expert]
-        elif update.steps and error_code in ("not_found", "step_rejected"):
-            self.reject_steps(expert)
-        else:
-            self.failure_counts[expert] += 1
-            if self.heads[expert] == update.head:
-                self.failed.add(expert)
-
-    def reject_steps(self, expert: int) -> None:
-        """The steps are gone or wrong, so the next update downloads the whole version."""
-        self._steps[expert].clear()
-        self._check_expert(expert)
-
-    def retry_failed(self) -> None:
-        self.failed.clear()
+    @property
+    def wake_at(self) -> float:
+        return min(self._retry_at, self._deferred_until)
 
     def get_version(self, expert: int) -> int:
-        """Return the version that may be served, or -1."""
-        version_id = self._get_version_id(expert)
-        return (
-            version_id.version
-            if version_id and self.min_versions and version_id.version >= self.min_versions[expert]
-            else -1
+        """Return the number of the served version, or -1."""
+        served = self._inventory.get_served(expert)
+        return served.version if served else -1
+
+    def list_head_versions(self) -> dict[int, int]:
+        return {expert: head.version for expert, head in self.heads.items()}
+
+    def is_prefetching(self, head: Head) -> bool:
+        return any(request.head == head for request in self._prefetches)
+
+    def plan_update(self, head: Head) -> Update:
+        expert = head.expert
+        return plan_update(
+            head, self._steps[expert], self._inventory.list_packages(expert), self._file_sizes[expert]
         )
 
+    def step(self, event: Event, now: float) -> list[Effect]:
+        match event:
+            case events.Flush():
+                return [*self._expire_timers(now), *self._start_updates(event), *self._report_versions()]
+            case events.UpdateFinished():
+                return list(self._finish_update(event.update, event.error, now))
+            case Heads():
+                for head in event.heads:
+                    self._handle_head(head, now)
+            case events.Welcomed():
+                self.min_versions = self.min_versions or event.min_versions
+                # The coordinator of a new session may know none of the served versions.
+                self._unreported = {e: version for e in self._steps if (version := self.get_version(e)) >= 0}
+                self._has_urgent_report = True
+            case events.RoundStarted():
+                self._start_round(event, now)
+                return list(self._prioritise_experts(event.experts))
+            case events.RoundClosed():
+                self._end_deferral()
+                self._unloaded_experts = self._upcoming_experts
+                if len(self.heads) == len(self._file_sizes):
+                    self._closed_rounds.append((event.round_number, self.list_head_versions()))
+            case events.ExpertFollowed() if event.expert not in self._round_experts:
+                self._round_experts.append(event.expert)
+                return list(self._prioritise_experts([event.expert]))
+            case events.ReaderWaiting():
+                if not event.urgent_experts:
+                    self._end_deferral()
+                self._reader_counts += Counter(event.urgent_experts)
+                return list(self._prioritise_experts(event.urgent_experts))
+            case events.ReaderFinished():
+                self._reader_counts -= Counter(event.urgent_experts)
+            case events.PrefetchRequested():
+                self._add_steps(event.head)
+                self._prefetches.append(event)
+            case events.PackageLost():
+                self._check_expert(event.expert)
+        return []
+
+    def _handle_head(self, head: Head, now: float) -> None:
+        expert, known = head.expert, self.heads.get(head.expert)
+        if not self.min_versions or head.version < (known.version if known else self.min_versions[expert]):
+            self._outdated.add(expert)
+            self._schedule_retry(self._retry_count, now)
+            return
+        self.heads[expert] = head
+        self._add_steps(head)
+        self._failed.discard(expert)
+        self._outdated.discard(expert)
+        self._check_expert(expert)
+
+    def _add_steps(self, head: Head) -> None:
+        steps = self._steps[head.expert]
+        steps.extend([step for step in head.list_steps() if step not in steps])
+
     def _check_expert(self, expert: int) -> None:
-        head, version_id = self.heads.get(expert), self._get_version_id(expert)
-        if head and version_id and version_id.version == head.version:
+        if expert in self.heads and self.get_version(expert) == self.heads[expert].version:
             self.stale.pop(expert, None)
         else:
             self.stale[expert] = None
 
-    def _plan_update(self, head: Head, is_urgent: bool) -> Update:
-        steps, version_id = self._list_steps(head), VersionId(head.lineage, head.version, head.digest)
-        local, file_size = self._get_version_id(head.expert), self._file_sizes[head.expert]
-        if steps is None or local is None or (size := sum(step.size for step in steps)) >= file_size:
-            return Update(head, None, file_size, is_urgent, version_id)
-        count = max(1, int(len(steps) * self.window_bytes / _UPDATES_PER_WINDOW / max(size, 1)))
-        if count < len(steps) and local.lineage == head.lineage and steps[count - 1].version > local.version:
-            steps = steps[:count]
-            version_id = VersionId(head.lineage, steps[-1].version, steps[-1].digest)
-        return Update(head, steps, sum(step.size for step in steps), is_urgent, version_id)
+    def _start_round(self, event: events.RoundStarted, now: float) -> None:
+        step_bytes = sum(head.step_size for head in self.heads.values())
+        self._is_overloaded = step_bytes > (now - self._round_started_at) * self._downlink_bytes_per_s
+        self._round_started_at, self._retry_count = now, 0
+        self._round_experts, self._upcoming_experts = list(event.experts), sorted(event.upcoming_experts)
+        self._unloaded_experts = []
+        self._end_deferral()
+        # A small model is installed on the event loop, where it would take the CPU time of the merges.
+        is_caught_up = min(map(self.get_version, self._file_sizes)) >= 0
+        if self._inventory.has_small_experts and event.experts and is_caught_up:
+            self._deferral_s = max(_REFRESH_DEADLINE_S - step_bytes / self._downlink_bytes_per_s, 0)
 
-    def _list_steps(self, head: Head) -> tuple[Step, ...] | None:
-        """Return the steps from the local weights to `head`, if all are known."""
-        if (version_id := self._get_version_id(head.expert)) is None:
-            return None
-        known, steps, digest = self._steps[head.expert], list[Step](), head.digest
-        while digest != version_id.digest:
-            if digest not in known or len(steps) == MAX_STEP_COUNT:
-                return None
-            steps.append(known[digest])
-            digest = steps[-1].parent_digest
-        return tuple(reversed(steps))
+    def _end_deferral(self) -> None:
+        self._deferral_s, self._deferred_until = 0.0, math.inf
+
+    def _prioritise_experts(self, experts: Iterable[int]) -> Iterator[Effect]:
+        for expert in experts:
+            self._failed.discard(expert)
+            del self.failure_counts[expert]
+            if (update := self.active.get((expert, False))) and not update.is_urgent:
+                yield events.RaisePriority(update)
+
+    def _schedule_retry(self, failure_count: int, now: float) -> None:
+        delay_s = _MIN_RETRY_DELAY_S * 2 ** min(max(failure_count - 1, 0), _MAX_RETRY_DOUBLINGS)
+        self._retry_at = min(self._retry_at, now + delay_s)
+
+    def _expire_timers(self, now: float) -> Iterator[Effect]:
+        if now >= self._deferred_until:
+            self._end_deferral()
+        elif self._deferral_s and self.stale:
+            self._deferred_until = min(self._deferred_until, now + self._deferral_s)
+        if now >= self._retry_at:
+            self._retry_at, self._retry_count = math.inf, self._retry_count + 1
+            # The current holders cost server bytes, so they are requested at exponentially growing intervals.
+            if (experts := sorted(self._failed | self._outdated)) and self._retry_count.bit_count() == 1:
+                yield events.SendMessage(RequestHeads(experts))
+            self._failed.clear()
+            if self._outdated:
+                self._schedule_retry(self._retry_count, now)
+        if not (self.failure_counts or self._outdated):
+            self._retry_count = 0
+
+    def _start_updates(self, event: events.Flush) -> Iterator[Effect]:
+        used_bytes = {False: 0, True: 0}
+        for update in self.active.values():
+            used_bytes[update.is_urgent] += update.size
+        for head, priority, is_prefetch in self._list_candidates(event.is_uploading):
+            key, is_urgent = (head.expert, is_prefetch), priority == Priority.FOREGROUND
+            if key not in self.active and used_bytes[is_urgent] < self.window_bytes:
+                update = self.plan_update(head)._replace(priority=priority, is_prefetch=is_prefetch)
+                self.active[key] = update
+                used_bytes[is_urgent] += update.size
+                yield update
+        if self._unloaded_experts and self.stale.keys().isdisjoint(self._unloaded_experts):
+            yield events.LoadTensors(self._unloaded_experts)
+            self._unloaded_experts = []
+
+    def _list_candidates(self, is_uploading: bool) -> Iterator[tuple[Head, int, bool]]:
+        """Yield heads in the order of their downloads, with the priority and whether it is a prefetch."""
+        urgent = [*self._common_experts, *self._reader_counts, *self._round_experts]
+        groups: list[tuple[int, Iterable[int]]] = [(Priority.FOREGROUND, urgent)]
+        if not self._deferral_s:
+            groups.append((Priority.BACKLOG, self._upcoming_experts))
+            # A full downlink delays the acknowledgements of uploads, and this refresh cannot keep up anyway.
+            if not (self._is_overloaded and is_uploading):
+                groups.append((Priority.REFRESH, self.stale))
+        startable = self.stale.keys() - self._failed & self.heads.keys()
+        for priority, experts in groups:
+            yield from ((self.heads[expert], priority, False) for expert in experts if expert in startable)
+            yield from ((*request, True) for request in self._prefetches if request.priority == priority)
+
+    def _finish_update(self, update: Update, error: RefusalError | None, now: float) -> Iterator[Effect]:
+        expert = update.head.expert
+        del self.active[expert, update.is_prefetch]
+        if error and error.code == "step_rejected":
+            yield events.ReportProblem(error.code, str(error))
+        if are_steps_unusable := error and update.steps and error.code in ("not_found", "step_rejected"):
+            self._steps[expert].clear()
+        # The next plan then differs, because it lacks these steps or this base.
+        is_replanned = are_steps_unusable or (
+            error and update.base and update.base not in self._inventory.list_packages(expert)
+        )
+        if update.is_prefetch:
+            if not is_replanned:
+                self._prefetches = [request for request in self._prefetches if request.head != update.head]
+            return
+        # An expert that is behind again goes after the others, so that a slow link starves none.
+        self.stale.pop(expert, None)
+        self._check_expert(expert)
+        if error is None:
+            del self.failure_counts[expert]
+            self._unreported[expert] = update.head.version
+            self._has_urgent_report |= expert in self._round_experts
+        elif not is_replanned:
+            self.failure_counts[expert] += 1
+            if self.heads[expert] == update.head:
+                self._failed.add(expert)
+                self._schedule_retry(self.failure_counts[expert], now)
+            if self.failure_counts[expert] == MAX_FAILURE_COUNT:
+                if sum(count >= MAX_FAILURE_COUNT for count in self.failure_counts.values()) == 1:
+                    yield events.ReportProblem("download_failed", f"expert {format_expert(expert)}: {error}")
+                yield events.ReportUnavailable(expert)
+
+    def _report_versions(self) -> Iterator[Effect]:
+        """Send one report when the round's experts are at their heads, and one when all experts are."""
+        current_round = None
+        while self._closed_rounds and all(
+            self.get_version(expert) >= self._closed_rounds[0][1][expert] for expert in self.stale
+        ):
+            self.current_round = current_round = self._closed_rounds.popleft()[0]
+        awaited = (expert for expert in self._round_experts if expert not in self.failure_counts)
+        is_urgent = current_round is not None or (
+            self._has_urgent_report and self.stale.keys().isdisjoint(awaited)
+        )
+        if is_urgent or (self._unreported and not self.stale):
+            yield events.SendMessage(Served(self._unreported, current_round), 0.0 if is_urgent else POLL_S)
+            self._unreported, self._has_urgent_report = {}, False

@@ -1,41 +1,54 @@
-"""Every expert's weights, in bounded memory.
+"""Every expert's package, and its weights on demand, in bounded memory.
 
-A small expert is always in memory. A large one is a mapped checkpoint plus step files, which are applied
-when something reads it. Only the large experts that a round waits for are kept in memory.
+A package that fits its expert's share of the memory stays there. A larger one, and the dense weights of a
+large model, are cached. Whatever is read from a file or derived is checked against its digest.
 """
 
+import contextlib
+import itertools
 import threading
-from collections.abc import Callable, Collection, Sequence
+import weakref
+from collections.abc import Callable, Sequence
+from functools import partial
 from typing import NamedTuple
 
 from peermoe.blobs.codec import Buffer
-from peermoe.blobs.store import compute_digest
+from peermoe.blobs.package import PackageCodec, read_weights_digest
 from peermoe.errors import RefusalError
 from peermoe.ledger.records import NetworkCreated, format_expert
 from peermoe.model.layout import ModelLayout
-from peermoe.model.protocol import FROZEN, SHARED
-from peermoe.protocol.control import Step
+from peermoe.model.protocol import FROZEN, SHARED, ModelSpec, Tensors
+from peermoe.protocol.control import MAX_STEP_COUNT, Head
 from peermoe.runtime.crash_points import reach_crash_point
-from peermoe.serving.files import StepFile, list_expert_files
-from peermoe.serving.versions import UNCONFIRMED, ServedVersion, VersionId
+from peermoe.serving.factored import FactoredReader
+from peermoe.serving.files import ExpertFiles, File, list_files
+from peermoe.serving.loader import Package, PackageLoader
+from peermoe.serving.memory import Entry
+from peermoe.serving.served_index import Index, read_index, write_index
+from peermoe.serving.updates import Update, get_package_id
+from peermoe.serving.versions import LazyTensors, PackageId, ServedVersion
 from peermoe.storage.cache import CacheDirectory
 
-# Experts are small if all of them fit in this share of the memory limit.
-_SMALL_MODEL_SHARE = 0.1
-# An expert that training reads is compacted once 4 to 7 steps are pending. The spread staggers the writes.
-_MIN_READ_LAG = 4
+# Shares of the memory limit: that which all dense experts of a small model fit in, and that of the packages.
+_SMALL_MODEL_SHARE, _PACKAGE_SHARE = 0.1, 0.75
+# Besides the served package, one is kept for each of this many lineages: the previous version of the clinic's
+# own, and the heads that it has just left or scored.
+_KEPT_LINEAGE_COUNT = 3
+# A package that stays in memory is written after this many steps, which a restart or a rollback may repeat.
+_WRITE_INTERVAL = 6
 
 
 class _Replica(NamedTuple):
-    # The newest weights that have been verified. None stands for the seeded initial ones.
-    base: ServedVersion | None
-    pending: tuple[StepFile, ...]
-    # The result of applying `pending` to `base`.
-    version_id: VersionId
+    package: Package
+    served: ServedVersion
+
+
+def has_small_experts(spec: ModelSpec, memory_bytes: float) -> bool:
+    return spec.expert_count * ModelLayout(spec).expert.file_size <= _SMALL_MODEL_SHARE * memory_bytes
 
 
 class WeightStore:
-    """Any thread may call it. Unless `is_in_memory`, a call for an expert may wait for the disk."""
+    """Any thread may call it. The `get_`, `list_`, `find_` and `is_` methods never wait."""
 
     def __init__(
         self,
@@ -43,302 +56,290 @@ class WeightStore:
         directory: CacheDirectory,
         memory_bytes: float,
         keeps_steps: bool,
+        packages: PackageCodec,
         create_initial_weights: Callable[[int], Buffer | None],
-        apply_steps: Callable[[Buffer, Sequence[Buffer]], memoryview],
+        read_factored: FactoredReader | None = None,
     ) -> None:
-        """With `keeps_steps`, recent steps of large experts stay on disk for peers."""
-        self.layout = ModelLayout(genesis.model)
-        self.has_small_experts = (
-            genesis.model.expert_count * self.layout.expert.file_size <= _SMALL_MODEL_SHARE * memory_bytes
+        """With `keeps_steps`, recent steps of a large model stay on disk for peers."""
+        self.layout, expert_count = ModelLayout(genesis.model), genesis.model.expert_count
+        self.has_small_experts = has_small_experts(genesis.model, memory_bytes)
+        # Encloses each change of a served version. It takes an item of `list_replicas`, on any thread.
+        self.guard_switch: Callable[..., contextlib.AbstractContextManager[None]] = lambda *_: (
+            contextlib.nullcontext()
         )
-        # The large experts that may stay in memory.
-        self.hot_experts: Collection[int] = ()
-        # Those that the trainer reads, without applying their pending steps.
-        self.read_experts: Collection[int] = ()
+        # The experts whose served package has no files, oldest first. It stays in memory until it has.
+        self.unsaved_experts: dict[int, None] = {}
         # Called from any thread, with the expert and the error.
         self.on_problem: Callable[[int, RefusalError], object] = lambda *_: None
-        self._genesis = genesis
-        self._max_resident_count = int(memory_bytes // self.layout.expert.file_size)
+        self._directory = directory
+        self._saved_index = read_index(directory)
+        self._index_lock = threading.Lock()
+        self._memory_bytes = memory_bytes
+        self._max_resident_bytes = _PACKAGE_SHARE * memory_bytes / expert_count
         self._keeps_steps = keeps_steps
-        self._create_initial_weights = create_initial_weights
-        self._apply_steps = apply_steps
-        self._files = list_expert_files(directory, genesis.initial_digests)
-        self._locks = {expert: threading.Lock() for expert in self._files}
+        files = list_files(directory)
+        for expert, digest in genesis.initial_digests.items() if genesis.model.seeded else ():
+            files.setdefault(expert, []).append(File("", 0, PackageId(digest, digest)))
+        self._files = {e: ExpertFiles(directory, e, files.get(e, ())) for e in genesis.initial_digests}
+        self._loader = PackageLoader(
+            self.layout,
+            self._files,
+            packages,
+            create_initial_weights,
+            read_factored,
+            self._count_cache_bytes,
+            self._discard_package,
+        )
+        self.cache = self._loader.cache
+        # Staggered, so that each round writes the same share of the packages.
+        self._write_phases = {expert: itertools.count(expert + 1) for expert in self._files}
         self._replicas: dict[int, _Replica] = {}
-        # The large experts whose base is in memory.
-        self._resident: set[int] = set()
-        # For a resident expert, the same version as a checkpoint and step files, if the disk has them all.
-        self._stored: dict[int, _Replica] = {}
-        # The newest version that has been verified, and so may have been served.
-        self._verified_numbers = dict.fromkeys(self._files, UNCONFIRMED)
-        # The experts that are newer than their checkpoint, in the order in which they became so.
-        self._dirty: dict[int, None] = {}
+        # expert -> lineage -> package
+        self._kept: dict[int, dict[int, Package]] = {expert: {} for expert in self._files}
+        self._pinned = {expert: weakref.WeakSet[Package]() for expert in self._files}
 
     def get_stored_versions(self) -> dict[int, int]:
         return {expert: files.get_version() for expert, files in self._files.items()}
 
-    def get_version_id(self, expert: int) -> VersionId | None:
+    def get_served(self, expert: int) -> ServedVersion | None:
         replica = self._replicas.get(expert)
-        return replica.version_id if replica else None
+        return replica.served if replica else None
 
-    def is_in_memory(self, expert: int) -> bool:
-        replica = self._replicas.get(expert)
-        return bool(replica and replica.base and self._is_small(expert))
+    def list_replicas(self) -> list[tuple[int, ServedVersion, Callable[[], Buffer]]]:
+        """Return each expert with its served version, and a function that loads that version's package."""
+        replicas = list(self._replicas.values())
+        return [
+            (package.expert, served, partial(self._loader.load_compact_package, package))
+            for package, served in replicas
+        ]
+
+    def list_packages(self, expert: int) -> list[PackageId]:
+        """Return the packages that need no download, the cheapest first."""
+        return [*(package.id for package in self._list_kept(expert)), *self._files[expert].packages[::-1]]
+
+    def is_in_memory(self, update: Update) -> bool:
+        """Whether `install_update` is quick and needs no file."""
+        replica = self._replicas.get(update.head.expert)
+        return bool(
+            replica and self._is_small(update.head.expert) and update.base in (None, replica.package.id)
+        )
 
     def find_expert(self, digest: str) -> int | None:
-        """Return an expert for which `read_blob` may find the version or step with `digest`."""
-        for expert, (base, _, version_id) in list(self._replicas.items()):
-            if digest in (version_id.digest, base and base.digest) or self._files[expert].find_step(digest):
+        """Return an expert for which `read_blob` may find the package or step with `digest`."""
+        for expert, (package, _) in self._replicas.copy().items():
+            if digest == package.id.blob_digest or digest in self._files[expert].steps:
+                return expert
+        for expert, kept in () if self.has_small_experts else self._kept.items():
+            if any(digest == package.id.blob_digest for package in kept.values()):
                 return expert
         return None
 
+    def find_resident_package(self, expert: int, digest: str) -> Buffer | None:
+        entries = (package.entry for package in self._list_kept(expert) if package.id.blob_digest == digest)
+        return next((entry.content for entry in entries if entry), None)
+
     def read_blob(self, expert: int, digest: str) -> Buffer | None:
-        if step_file := self._files[expert].find_step(digest):
-            return self._files[expert].read_step(step_file)
-        served = self.get_verified_version(expert)
-        if served is None or served.digest != digest:
-            served = self.load_version(expert)
-        return served.weights if served and served.digest == digest else None
+        with contextlib.suppress(ValueError, RefusalError):
+            if file := self._files[expert].steps.get(digest):
+                return self._files[expert].read_file(file)
+            for package in self._list_kept(expert):
+                if package.id.blob_digest == digest:
+                    return self._loader.load_package(package).content
+        return None
 
-    def get_verified_version(self, expert: int) -> ServedVersion | None:
-        """Return the newest weights that need no step applied. It never waits."""
-        replica = self._replicas.get(expert)
-        return replica.base if replica else None
+    def install_update(self, update: Update, blobs: Sequence[Buffer]) -> ServedVersion:
+        """Serve the update's head, or only keep it if it is a prefetch. Raises RefusalError.
 
-    def load_version(self, expert: int) -> ServedVersion | None:
-        """Return the newest version, or the one before steps that prove wrong."""
-        if (replica := self._replicas.get(expert)) and replica.base and not replica.pending:
-            return replica.base
-        with self._locks[expert]:
-            self._materialise_pending(expert)
-            return self.get_verified_version(expert)
-
-    def restore_expert(self, expert: int) -> None:
-        """Verify and adopt the files of an earlier process."""
-        files, base = self._files[expert], None
-        version_id = VersionId(expert, 0, self._genesis.initial_digests[expert])
-        with self._locks[expert]:
-            if checkpoint := files.restore_checkpoint(self.layout.get_layout(expert).file_size):
-                version_id = VersionId(expert, UNCONFIRMED, checkpoint[0])
-                base = self._create_version(expert, version_id, checkpoint[1])
-            elif not self._genesis.model.seeded:
-                files.delete_steps()
-                return
-            if pending := tuple(files.restore_steps(version_id.digest)):
-                version_id, self._dirty[expert] = VersionId(expert, UNCONFIRMED, pending[-1].digest), None
-            self._replicas[expert] = _Replica(base, pending, version_id)
-            if pending and self._is_small(expert):
-                self._materialise_pending(expert)
-
-    def install_weights(self, expert: int, version_id: VersionId, weights: Buffer) -> None:
-        """`weights` have the digest of `version_id`."""
-        if self.is_in_memory(expert):
-            self._set_base(expert, version_id, weights)
-            return
-        with self._locks[expert]:
-            self._files[expert].delete_steps()
-            self._stored.pop(expert, None)
-            self._set_base(expert, version_id, weights)
-
-    def install_steps(
-        self,
-        expert: int,
-        version_id: VersionId,
-        steps: Sequence[Step],
-        blobs: Sequence[Buffer],
-        is_urgent: bool,
-    ) -> None:
-        """Advance to `version_id`, by no step if only its number is new. Raises RefusalError.
-
-        Unless `is_urgent`, a large expert's steps are only stored.
+        `blobs` are the verified downloads of `update.list_blobs`.
         """
-        if self.is_in_memory(expert):
-            self._advance_replica(expert, version_id, steps, blobs, True)
-            return
-        with self._locks[expert]:
-            self._advance_replica(expert, version_id, steps, blobs, is_urgent)
+        head, expert = update.head, update.head.expert
+        if self.is_in_memory(update):
+            return self._set_package(update, self._derive_package(update, blobs))
+        with self._loader.locks[expert]:
+            package = self._derive_package(update, blobs)
+            served = self._set_package(update, package)
+            if not self._is_small(expert):
+                self._write_files(package, head.version, update, blobs)
+            return served
 
-    def evict_experts(self) -> None:
-        """Free the memory of experts that are no longer hot, without a write if few steps lead to them."""
-        for expert in self.list_evictions():
-            with self._locks[expert]:
-                stored = self._stored.get(expert)
-                if stored and stored.base and not self._is_lagging(expert, stored):
-                    self._replicas[expert] = self._stored.pop(expert)
-                    self._resident.discard(expert)
-                    continue
-            self.compact_expert(expert)
+    def save_expert(self, expert: int) -> None:
+        """Write the files of one of `unsaved_experts`."""
+        with self._loader.locks[expert]:
+            self.unsaved_experts.pop(expert, None)
+            if replica := self._replicas.get(expert):
+                self._write_files(replica.package, replica.served.version)
 
-    def list_evictions(self) -> list[int]:
-        return sorted(self._resident.difference(self.hot_experts))
+    def get_index(self) -> Index:
+        replicas = list(self._replicas.items())
+        return {
+            expert: (served.lineage, served.version, *package.id) for expert, (package, served) in replicas
+        }
 
-    def choose_compaction(self, is_due: bool, is_suspended: bool = False) -> int | None:
-        """Return an expert that exceeds a limit, or if `is_due` the one with the oldest checkpoint.
+    @property
+    def is_saved(self) -> bool:
+        return not self.unsaved_experts and self.get_index().items() <= self._saved_index.items()
 
-        If `is_suspended`, only the limit on disk space counts.
-        """
-        dirty = list(self._dirty)
-        for expert in () if self.has_small_experts else dirty:
-            replica = self._replicas.get(expert)
-            is_lagging = replica and expert in self.read_experts and self._is_lagging(expert, replica)
-            if (is_lagging and not is_suspended) or 2 * self._files[
-                expert
-            ].uncompacted_bytes > self.layout.expert.file_size:
-                return expert
-        return dirty[0] if is_due and dirty and not is_suspended else None
+    def save_versions(self) -> None:
+        """Write what `restore_versions` needs."""
+        with self._index_lock, contextlib.suppress(OSError):
+            for expert in list(self.unsaved_experts):
+                self.save_expert(expert)
+            if (index := self._saved_index | self.get_index()) != self._saved_index:
+                write_index(self._directory, index)
+                self._saved_index = index
 
-    def compact_expert(self, expert: int) -> bool:
-        """Verify the newest version and make it the checkpoint. Return False if it cannot be written."""
-        with self._locks[expert]:
-            self._materialise_pending(expert)
-            if expert not in self._dirty:
-                return True
-            del self._dirty[expert]
-            if (base := self.get_verified_version(expert)) is None:
-                return True
-            version_id = VersionId(base.lineage, base.version, base.digest)
-            mapped = self._write_checkpoint(expert, version_id, base.weights)
-            if mapped and not self._is_small(expert):
-                self._replicas[expert] = _Replica(
-                    self._create_version(expert, version_id, mapped), (), version_id
-                )
-                self._resident.discard(expert)
-                self._stored.pop(expert, None)
-            return mapped is not None
+    def restore_versions(self) -> None:
+        """Serve the intact versions of the last `save_versions`, which no head has confirmed."""
+        for expert, (lineage, version, digest, blob_digest) in self._saved_index.items():
+            head = Head(expert, lineage, version, digest, (), None, None, 0, package_digest=blob_digest)
+            with contextlib.suppress(RefusalError):
+                self.install_update(Update(head, get_package_id(head), (), 0), ())
+
+    def load_tensors(self, expert: int) -> None:
+        """Prepare the served version for its next reader."""
+        if replica := self._replicas.get(expert):
+            with contextlib.suppress(RefusalError):
+                self._loader.load_tensors(replica.package)
+
+    def verify_expert(self, expert: int) -> None:
+        """Report a damaged file that the served version depends on."""
+        if replica := self._replicas.get(expert):
+            self.read_blob(expert, replica.package.id.blob_digest)
+
+    def free_disk_space(self) -> bool:
+        """Move one expert from the disk to memory. Return False if no expert has files."""
+        experts = [expert for expert, files in self._files.items() if not files.is_empty]
+        if not experts:
+            return False
+        # The files of a package that is in memory already serve only a restart.
+        expert = min(experts, key=lambda e: any(package.entry is None for package in self._list_kept(e)[:1]))
+        with self._loader.locks[expert]:
+            if replica := self._replicas.get(expert):
+                with contextlib.suppress(RefusalError):
+                    replica.package.entry = self._loader.load_package(replica.package)
+            self._kept[expert], self.unsaved_experts[expert] = {}, None
+            self._files[expert].delete_unused((), (), 0)
+        return True
 
     def _is_small(self, expert: int) -> bool:
         return expert == SHARED or (self.has_small_experts and expert != FROZEN)
 
-    @staticmethod
-    def _is_lagging(expert: int, replica: _Replica) -> bool:
-        return len(replica.pending) >= _MIN_READ_LAG + expert % _MIN_READ_LAG
-
-    def _extend_stored(
-        self, expert: int, version_id: VersionId, written: Sequence[StepFile]
-    ) -> _Replica | None:
-        """Return the expert at `version_id` as the disk has it, after `written` have been added."""
-        stored = self._stored.get(expert) if expert in self._resident else self._replicas[expert]
-        return _Replica(stored.base, (*stored.pending, *written), version_id) if stored else None
-
-    def _advance_replica(
-        self,
-        expert: int,
-        version_id: VersionId,
-        steps: Sequence[Step],
-        blobs: Sequence[Buffer],
-        is_urgent: bool,
-    ) -> None:
+    def _list_kept(self, expert: int) -> list[Package]:
         replica = self._replicas.get(expert)
-        if replica is None or replica.version_id.digest != (
-            steps[0].parent_digest if steps else version_id.digest
-        ):
-            raise RefusalError("catching_up", f"expert {format_expert(expert)} changed during the download")
-        base, pending, _ = replica
-        if not steps:
-            if base and not pending:
-                base = base._replace(lineage=version_id.lineage, version=version_id.version)
-                self._verified_numbers[expert] = version_id.version
-            self._replicas[expert] = _Replica(base, pending, version_id)
-            self._stored.pop(expert, None)
-            return
-        stored = None
-        if not self._is_small(expert):
-            try:
-                written = self._files[expert].write_steps(version_id.version, steps, blobs)
-            except OSError as error:
-                self._report_disk_error(expert, error)
-            else:
-                self._dirty[expert] = None
-                stored = self._extend_stored(expert, version_id, written)
-                if not is_urgent:
-                    self._replicas[expert] = _Replica(base, (*pending, *written), version_id)
-                    self._set_stored(expert, stored)
-                    return
-        self._materialise_version(expert, version_id, blobs)
-        self._set_stored(expert, stored)
+        return [*([replica.package] if replica else ()), *self._kept[expert].values()]
 
-    def _set_stored(self, expert: int, stored: _Replica | None) -> None:
-        if stored and expert in self._resident:
-            self._stored[expert] = stored
+    def _derive_package(self, update: Update, blobs: Sequence[Buffer]) -> Package:
+        expert, expected = update.head.expert, get_package_id(update.head)
+        if update.base is None:
+            content = blobs[0]
         else:
-            self._stored.pop(expert, None)
-
-    def _materialise_pending(self, expert: int) -> None:
-        replica = self._replicas.get(expert)
-        if replica and (replica.pending or replica.base is None):
-            stored = self._extend_stored(expert, replica.version_id, ())
-            try:
-                self._materialise_version(expert, replica.version_id, ())
-            except RefusalError as error:
-                self.on_problem(expert, error)
-            else:
-                self._set_stored(expert, stored)
-
-    def _materialise_version(self, expert: int, version_id: VersionId, new_blobs: Sequence[Buffer]) -> None:
-        """Apply the pending steps and `new_blobs`. Raises RefusalError, after dropping the pending steps."""
-        (base, pending, _), files = self._replicas[expert], self._files[expert]
-        weights = base.weights if base else self._create_initial_weights(expert)
-        blobs = [*map(files.read_step, pending), *new_blobs]
-        digest = None
-        if weights is not None and None not in blobs:
-            if blobs:
-                reach_crash_point("receiver.before_apply")
-            try:
-                weights = self._apply_steps(weights, list(filter(None, blobs))) if blobs else weights
-                digest = compute_digest(weights)
-            except ValueError:
-                pass
-        if weights is None or digest != version_id.digest:
-            if not self._is_small(expert):
-                files.delete_steps()
-            self._stored.pop(expert, None)
-            if base:
-                if base.version < self._verified_numbers[expert]:
-                    base = base._replace(version=UNCONFIRMED)
-                self._replicas[expert] = _Replica(
-                    base, (), VersionId(base.lineage, base.version, base.digest)
-                )
-            else:
-                del self._replicas[expert]
-            raise RefusalError(
-                "step_rejected",
-                f"the steps to version {version_id.version} of expert {format_expert(expert)} "
-                f"gave {digest or 'no weights'}, not {version_id.digest}",
-            )
-        if blobs:
-            reach_crash_point("receiver.after_apply")
-        self._set_base(expert, version_id, weights)
-
-    def _set_base(self, expert: int, version_id: VersionId, weights: Buffer) -> None:
-        is_small, self._verified_numbers[expert] = self._is_small(expert), version_id.version
-        is_kept = is_small or (
-            expert in self.hot_experts
-            and (expert in self._resident or len(self._resident) < self._max_resident_count)
-        )
-        if mapped := None if is_kept else self._write_checkpoint(expert, version_id, weights):
-            weights = mapped
-            self._resident.discard(expert)
-            self._dirty.pop(expert, None)
-        elif not is_small:
-            self._resident.add(expert)
-        self._replicas[expert] = _Replica(self._create_version(expert, version_id, weights), (), version_id)
-        # Small seeded weights are cheaper to create again than to store.
-        if not mapped and not (is_small and version_id.version == 0 and self._genesis.model.seeded):
-            self._dirty[expert] = None
-
-    def _write_checkpoint(self, expert: int, version_id: VersionId, weights: Buffer) -> memoryview | None:
-        files = self._files[expert]
-        version = files.get_version() if version_id.version == UNCONFIRMED else version_id.version
+            kept = (package for package in self._list_kept(expert) if package.id == update.base)
+            base = next(kept, None) or Package(expert, update.base)
+            is_served = expert in self._replicas and base in self._list_kept(expert)[:1]
+            if not update.steps and (is_served or self._loader.is_initial(base)):
+                return base
+            content = self._loader.load_base(base, any(step.package_digest for step in update.steps[:1]))
         try:
-            return files.write_checkpoint(version, version_id.digest, weights, self._keeps_steps)
-        except OSError as error:
-            self._dirty[expert] = None
-            self._report_disk_error(expert, error)
-            return None
+            if update.steps:
+                reach_crash_point("receiver.before_apply")
+                content = self._loader.append_steps(
+                    expert, content, list(map(get_package_id, update.steps)), blobs
+                )
+                reach_crash_point("receiver.after_apply")
+            if (digest := read_weights_digest(content) or expected.blob_digest) != expected.digest:
+                raise ValueError(f"its package has the weights {digest}, not {expected.digest}")
+        except ValueError as error:
+            subject = f"version {update.head.version} of expert {format_expert(expert)}"
+            raise RefusalError("step_rejected", f"{subject} is rejected: {error}") from None
+        return Package(expert, expected, Entry(content))
 
-    def _report_disk_error(self, expert: int, error: OSError) -> None:
-        message = f"expert {format_expert(expert)} cannot be stored, and stays in memory: {error.strerror}"
-        self.on_problem(expert, RefusalError("disk_full", message))
+    def _set_package(self, update: Update, package: Package) -> ServedVersion:
+        head, expert, previous = update.head, package.expert, self._replicas.get(package.expert)
+        if previous and previous.package.id == package.id:
+            # Trainers use the identity of the tensors as a cache key.
+            package, served = (
+                previous.package,
+                previous.served._replace(lineage=head.lineage, version=head.version),
+            )
+        else:
+            served = ServedVersion(head.lineage, head.version, head.digest, *self._open_package(package))
+        if update.is_prefetch:
+            self._keep_package(head.lineage, package)
+            return served
+        with self.guard_switch(expert, served, partial(self._loader.load_compact_package, package)):
+            self._replicas[expert] = _Replica(package, served)
+        if previous and previous.package is not package:
+            self._keep_package(previous.served.lineage, previous.package)
+            for digest in (*previous.package.id, previous.package.factored_key):
+                self.cache.discard_entry((expert, digest))
+        if self._is_small(expert) and not self._loader.is_initial(package):
+            self.unsaved_experts[expert] = None
+        return served
 
-    def _create_version(self, expert: int, version_id: VersionId, weights: Buffer) -> ServedVersion:
-        return ServedVersion(*version_id, weights, self.layout.get_layout(expert).view_tensors(weights))
+    def _keep_package(self, lineage: int, package: Package) -> None:
+        expert = package.expert
+        others = [item for item in self._kept[expert].items() if item[0] != lineage]
+        kept = package if self._is_small(expert) else Package(expert, package.id)
+        self._kept[expert] = dict([(lineage, kept), *others][:_KEPT_LINEAGE_COUNT])
+
+    def _write_files(
+        self, package: Package, version: int, update: Update | None = None, blobs: Sequence[Buffer] = ()
+    ) -> None:
+        expert, files, entry = package.expert, self._files[package.expert], package.entry
+        step_count = MAX_STEP_COUNT * self._keeps_steps
+        if entry:
+            is_resident = self._is_small(expert) or len(entry.content) <= self._max_resident_bytes
+            try:
+                if update and (parent := update.base) and (is_resident or self._keeps_steps):
+                    for result, step in zip(map(get_package_id, update.steps), blobs, strict=True):
+                        if not files.list_chain(result):
+                            files.write_step(version, result, parent, step)
+                        # No peer asks for steps that are larger than the package together.
+                        parent, step_count = result, min(step_count, len(entry.content) // len(step))
+                # A package that is read from its files again and again must need no step appended.
+                is_due = not is_resident or (
+                    bool(blobs) and next(self._write_phases[expert]) % _WRITE_INTERVAL == 0
+                )
+                if not 0 < len(files.list_chain(package.id)) <= (1 if is_due else _WRITE_INTERVAL):
+                    files.write_package(version, package.id, entry.content)
+            except OSError as error:
+                is_resident, self.unsaved_experts[expert] = True, None
+                message = f"expert {format_expert(expert)} cannot be stored, and stays in memory"
+                self.on_problem(expert, RefusalError("disk_full", f"{message}: {error.strerror}"))
+            if is_resident:
+                self.cache.discard_entry((expert, package.id.blob_digest))
+            else:
+                package.entry = None
+                self._loader.cache_entry(expert, package.id.blob_digest, entry)
+        kept = self._kept[expert].items()
+        self._kept[expert] = {key: other for key, other in kept if other.entry or files.list_chain(other.id)}
+        pinned = [other.id for other in self._pinned[expert]]
+        files.delete_unused([other.id for other in self._list_kept(expert)], pinned, step_count)
+
+    def _open_package(self, package: Package) -> tuple[Callable[[], Buffer], Tensors]:
+        layout = self.layout.get_layout(package.expert)
+        if self._is_small(package.expert):
+            package.entry = self._loader.load_package(package)
+            weights = self._loader.load_weights(package).content
+            return lambda: weights, layout.view_tensors(weights)
+        self._pinned[package.expert].add(package)
+        tensors = LazyTensors(layout.shapes, partial(self._loader.load_tensors, package))
+        return lambda: self._loader.load_weights(package).content, tensors
+
+    def _count_cache_bytes(self) -> float:
+        entries = [replica.package.entry for replica in list(self._replicas.values())]
+        return self._memory_bytes - sum(entry.size for entry in entries if entry)
+
+    def _discard_package(self, package: Package, error: RefusalError) -> None:
+        expert, files = package.expert, self._files[package.expert]
+        chain = files.list_chain(package.id)
+        # Seeded initial weights are dropped only if they have failed by themselves.
+        files.delete_files([file for file in chain if file.name] or chain)
+        self._kept[expert] = {
+            key: other for key, other in self._kept[expert].items() if other.id != package.id
+        }
+        if (replica := self._replicas.get(expert)) and replica.package.id == package.id:
+            del self._replicas[expert]
+        # The served package may have depended on the same files.
+        self.unsaved_experts[expert] = None
+        self.on_problem(expert, error)

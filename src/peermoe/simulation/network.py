@@ -9,6 +9,7 @@ import msgspec
 import numpy as np
 
 from peermoe.blobs.codec import DEFAULT_ENCODING, ENCODINGS, Buffer
+from peermoe.blobs.merge import compute_deferred_remainder, compute_version
 from peermoe.blobs.merge_rule import (
     NO_HISTORY,
     Coefficient,
@@ -19,7 +20,8 @@ from peermoe.blobs.merge_rule import (
     compute_coefficients,
     summarise_histories,
 )
-from peermoe.blobs.step import apply_steps, encode_step
+from peermoe.blobs.package import PackageCodec
+from peermoe.blobs.store import compute_digest
 from peermoe.blobs.update_codec import UpdateCodec
 from peermoe.matching.profiles import create_signature_report
 from peermoe.matching.protocol import (
@@ -31,6 +33,7 @@ from peermoe.matching.protocol import (
     Split,
 )
 from peermoe.model.aggregation import aggregate_updates
+from peermoe.model.columns import Note
 from peermoe.model.filtering import filter_model
 from peermoe.model.frozen import InlineModel
 from peermoe.model.layout import ModelLayout
@@ -66,9 +69,11 @@ class Settings:
 
 @dataclass(frozen=True)
 class _Version:
-    file: Buffer
+    package: Buffer
     tensors: Tensors
-    remainder: Buffer | None = None
+    # The rounding remainder, and the lead of the deferred one.
+    remainders: tuple[Buffer, ...] = ()
+    tails: tuple[Buffer, ...] = ()
     merge_count: int = 0
     norm_history: NormHistory = NO_HISTORY
 
@@ -103,15 +108,19 @@ class SimulatedNetwork:
         experts = range(model.spec.expert_count)
         self.lineages = {expert: {expert: 0} for expert in experts}
         self._heads = {expert: self._create_version(expert) for expert in experts}
+        initial = dict(self._heads) if model.spec.seeded else {}
+        digests = {expert: compute_digest(version.package) for expert, version in initial.items()}
+        self._packages = PackageCodec(self._codec, digests, lambda expert: initial[expert].tensors)
         self._served: dict[str, dict[int, _Version]] = {}
         self._velocities: dict[int, Vector] = {}
         self._late: dict[int, list[_Contribution]] = {}
+        self._unreported_scores: dict[str, dict[int, dict[int, HeldOutScore]]] = {}
 
     @property
     def cohorts(self) -> Cohorts:
         return Cohorts(self.lineages, self.assignments)
 
-    def add_clinic(self, clinic: str, texts: Sequence[str], label_indices: Sequence[int]) -> None:
+    def add_clinic(self, clinic: str, texts: Sequence[Note], label_indices: Sequence[int]) -> None:
         """Adding a clinic again restarts its trainer with new notes."""
         self.trainers[clinic] = self.model.create_trainer(clinic)
         self.trainers[clinic].set_notes(texts, label_indices)
@@ -141,16 +150,16 @@ class SimulatedNetwork:
             self.trainers[clinic].personalise_model(
                 self.round_number, self.shared, self._create_loader(clinic)
             )
-            if clinic in requests:
-                reports[clinic] = self._create_report(clinic, requests[clinic])
+            if clinic in usage:
+                reports[clinic] = self._create_report(clinic, requests.get(clinic, MatchRequest()))
         for change in self.matcher.decide_changes(self.round_number, self.cohorts, reports):
             self._apply_change(change)
 
-    def predict_texts(self, clinic: str, texts: Sequence[str]) -> Vector:
+    def predict_texts(self, clinic: str, texts: Sequence[Note]) -> Vector:
         """Return the probabilities that `clinic` serves now."""
         return self.answer_texts(clinic, texts).probabilities
 
-    def answer_texts(self, clinic: str, texts: Sequence[str]) -> Predictions:
+    def answer_texts(self, clinic: str, texts: Sequence[Note]) -> Predictions:
         """Return the answers and abstentions that `clinic` serves now. Does not alter the network."""
         served, assignments = self._served[clinic], self.assignments[clinic]
         experts = {e: (served.get(e) or self._heads[assignments.get(e, e)]).tensors for e in self.lineages}
@@ -190,7 +199,7 @@ class SimulatedNetwork:
         head = self._heads[self.assignments[clinic].get(expert, expert)]
         served = self._served[clinic].get(expert)
         step_count = head.merge_count - (served.merge_count if served else 0)
-        self.peer_bytes += min(step_count * self._codec.typical_size, self._layout.expert.file_size)
+        self.peer_bytes += min(step_count * self._codec.typical_size, len(head.package))
         self._served[clinic][expert] = head
 
     def _train_experts(
@@ -255,12 +264,30 @@ class SimulatedNetwork:
                 momentum * self._velocities.get(lineage, 0 * total.dense) + total.dense
             )
             total.dense += momentum * self._velocities[lineage]
-        step, remainder = encode_step(codec, total, parent.remainder, parent.merge_count)
-        file = apply_steps(codec, parent.file, [step])
+        expert = next(expert for expert, lineages in self.lineages.items() if lineage in lineages)
+        merged = compute_version(
+            self._packages,
+            expert,
+            parent.merge_count,
+            parent.package,
+            total,
+            parent.remainders,
+            codec.has_matrices,
+        )
+        remainders, tails = [merged.remainder] if merged.remainder else [], []
+        if merged.remainder and codec.has_matrices:
+            codec.add_contributions(total := codec.create_sum(), terms)
+            inherited = parent.remainders + parent.tails
+            lead, tail = compute_deferred_remainder(
+                self._packages, expert, parent.package, total, inherited, merged.package, merged.remainder
+            )
+            remainders.append(lead)
+            tails.append(tail)
         self._heads[lineage] = _Version(
-            file,
-            codec.layout.view_tensors(file),
-            remainder,
+            merged.package,
+            codec.layout.view_tensors(merged.weights),
+            tuple(remainders),
+            tuple(tails),
             parent.merge_count + 1,
             advance_history(inputs, context),
         )
@@ -278,8 +305,11 @@ class SimulatedNetwork:
                 head = self._heads[lineage]
                 scores[expert][lineage] = trainer.score_expert(expert, self.shared, head.tensors)
                 if head is not self._served[clinic].get(expert):
-                    self.peer_bytes += self._layout.expert.file_size
-        return msgspec.structs.replace(report, scores=dict(scores))
+                    self.peer_bytes += len(head.package)
+        # A clinic scores in the background, so the scores arrive with its next report.
+        report = msgspec.structs.replace(report, scores=self._unreported_scores.get(clinic, {}))
+        self._unreported_scores[clinic] = dict(scores)
+        return report
 
     def _apply_change(self, change: Split | Move) -> None:
         """Raises ValueError on a change that the ledger would refuse."""
@@ -290,10 +320,7 @@ class SimulatedNetwork:
                 raise ValueError(f"{change} names clinics on lineages {sources}")
             destination = len(self._heads)
             lineages[destination] = self.round_number
-            parent = self._heads[change.source]
-            self._heads[destination] = _Version(
-                parent.file, parent.tensors, None, parent.merge_count, parent.norm_history
-            )
+            self._heads[destination] = self._heads[change.source]
         elif (destination := change.destination) not in lineages or not sources or destination in sources:
             raise ValueError(f"{change} names a closed lineage, no clinic, or a clinic that is already on it")
         self.change_counts[type(change).__name__.lower()] += 1
@@ -303,7 +330,8 @@ class SimulatedNetwork:
                 del self.assignments[clinic][expert]
             if expert in self._served[clinic]:
                 self._served[clinic][expert] = self._heads[destination]
-                self.peer_bytes += self._layout.expert.file_size
+                self.peer_bytes += len(self._heads[destination].package)
         for source in sources - {expert}:
             if not any(assignments.get(expert) == source for assignments in self.assignments.values()):
                 del lineages[source]
+                self._late.pop(source, None)

@@ -1,25 +1,31 @@
-"""Files that can be fetched again. They are not fsynced, so their readers verify them."""
+"""Files that can be fetched again. They are not fsynced, so their readers verify every read."""
 
 import contextlib
-import mmap
+import errno
 import os
+import shutil
+import threading
 from pathlib import Path
 
-# Below this size a copy is cheaper than a mapping, which also holds a descriptor.
-_MIN_MAPPED_BYTES = 512 << 10
+from peermoe.storage.files import sync_directory
+
+# No cache grows into the last bytes of a disk, which are for blobs and the ledger.
+CACHE_RESERVED_BYTES = 32 << 20
+# All writes share it, so the next write replaces what an interrupted one has left.
+_TEMPORARY_NAME = ".partial"
 
 
-def map_file(path: Path) -> memoryview:
-    """Return the content. A large file's pages stay reclaimable, and remain valid after its deletion."""
-    with path.open("rb", buffering=0) as file:
-        if os.fstat(file.fileno()).st_size < _MIN_MAPPED_BYTES:
-            return memoryview(file.readall())
-        return memoryview(mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ))
+def prepare_cache_write(directory: Path, byte_count: int) -> None:
+    """Create `directory`. Raises OSError if `byte_count` more bytes would use the reserved space."""
+    directory.mkdir(exist_ok=True)
+    if shutil.disk_usage(directory).free - byte_count < CACHE_RESERVED_BYTES:
+        raise OSError(errno.ENOSPC, f"less than {CACHE_RESERVED_BYTES >> 20} MiB would remain free")
 
 
 class CacheDirectory:
     def __init__(self, path: Path) -> None:
         self._path = path
+        self._write_lock = threading.Lock()
 
     def list_names(self) -> list[str]:
         try:
@@ -27,19 +33,33 @@ class CacheDirectory:
         except OSError:
             return []
 
-    def map_file(self, name: str) -> memoryview:
-        return map_file(self._path / name)
+    def read_file(self, name: str) -> bytes:
+        """Return a copy: a mapping could change after its verification, or raise SIGBUS."""
+        return (self._path / name).read_bytes()
 
     def write_file(self, name: str, content: bytes | memoryview) -> None:
-        """Raises OSError, and then leaves no file."""
-        # Truncating a file would crash the readers of its mapping.
-        self.delete_file(name)
-        try:
-            self._path.mkdir(exist_ok=True)
-            (self._path / name).write_bytes(content)
-        except OSError:
-            self.delete_file(name)
-            raise
+        """Raises OSError. An exit during the write leaves no truncated `name`, which would look corrupt."""
+        with self._write_lock:
+            try:
+                prepare_cache_write(self._path, len(content))
+                (self._path / _TEMPORARY_NAME).write_bytes(content)
+                os.replace(self._path / _TEMPORARY_NAME, self._path / name)
+            except OSError:
+                self.delete_file(_TEMPORARY_NAME)
+                raise
+
+    def overwrite_file(self, name: str, content: bytes) -> None:
+        """Write in place and sync, which costs one disk block. Raises OSError. An old suffix may remain."""
+        path = self._path / name
+        prepare_cache_write(self._path, len(content))
+        is_new = not path.exists()
+        with path.open("wb" if is_new else "r+b") as file:
+            file.write(content)
+            file.flush()
+            os.fdatasync(file.fileno())
+        if is_new:
+            sync_directory(self._path)
+            sync_directory(self._path.parent)
 
     def delete_file(self, name: str) -> None:
         with contextlib.suppress(OSError):

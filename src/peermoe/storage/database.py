@@ -4,6 +4,7 @@ import logging
 import sqlite3
 import time
 from collections.abc import Callable, Sequence
+from contextlib import closing
 from pathlib import Path
 
 from peermoe.errors import InputError
@@ -17,6 +18,45 @@ Schema = str | Sequence[str]
 # Raises sqlite3.DatabaseError if the content is damaged.
 ContentCheck = Callable[[sqlite3.Connection], None]
 
+# The sqlite3 module raises the last two for a damaged schema or length.
+DATABASE_ERRORS = (sqlite3.DatabaseError, UnicodeDecodeError, MemoryError)
+# A valid statement fails with the first if the schema is damaged.
+_CORRUPTION_CODES = (sqlite3.SQLITE_ERROR, sqlite3.SQLITE_IOERR_READ, sqlite3.SQLITE_IOERR_SHORT_READ)
+
+
+def check_integrity(database: sqlite3.Connection) -> None:
+    """Unlike the quick check, the full one finds a damaged key, whose row no statement could delete."""
+    if database.execute("PRAGMA integrity_check(1)").fetchone() != ("ok",):
+        raise sqlite3.DatabaseError("the integrity check failed")
+
+
+def is_corruption(error: Exception, path: Path) -> bool:
+    """Tell a damaged file from a lack of memory or a failing write. `error` is one of `DATABASE_ERRORS`."""
+    if isinstance(error, MemoryError):
+        # The integrity check needs little memory, unless a length in the file is damaged.
+        try:
+            with closing(sqlite3.connect(path)) as database:
+                check_integrity(database)
+            return False
+        except DATABASE_ERRORS as check_error:
+            error = check_error
+    # A SQLite library that is too old for a statement says nothing about the file.
+    if str(error).startswith("near "):
+        return False
+    return (
+        not isinstance(error, sqlite3.OperationalError)
+        or getattr(error, "sqlite_errorcode", None) in _CORRUPTION_CODES
+        # The sqlite3 module raises this one itself, without a code.
+        or str(error).startswith("Could not decode to UTF-8")
+    )
+
+
+def rename_corrupt_database(path: Path, error: Exception) -> None:
+    """Close every connection to `path` first."""
+    logger.error("%s is corrupt (%s); it is renamed and rebuilt from other nodes", path, error)
+    for file in sorted(path.parent.glob(f"{path.name}*")):
+        file.rename(file.with_name(f"corrupt-{time.time():.0f}-{file.name}"))
+
 
 def open_database(
     path: Path, schema: Schema, *, is_durable: bool, check: ContentCheck | None = None
@@ -27,12 +67,10 @@ def open_database(
     """
     try:
         return _connect_database(path, schema, is_durable, check)
-    except sqlite3.OperationalError as error:
-        raise InputError(f"cannot open {path}: {error}") from error
-    except sqlite3.DatabaseError as error:
-        logger.error("%s is corrupt (%s); it is renamed and rebuilt from other nodes", path, error)
-        for file in path.parent.glob(f"{path.name}*"):
-            file.rename(file.with_name(f"corrupt-{time.time():.0f}-{file.name}"))
+    except DATABASE_ERRORS as error:
+        if not is_corruption(error, path):
+            raise InputError(f"cannot open {path}: {error}") from error
+        rename_corrupt_database(path, error)
         return _connect_database(path, schema, is_durable, check)
 
 

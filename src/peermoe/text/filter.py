@@ -1,86 +1,75 @@
-"""Removes names, identifiers and every word outside the vocabulary. See docs/privacy.md.
+"""Corrects misspellings, and removes names, identifiers and unknown words. See docs/privacy.md.
 
 A removed span leaves no placeholder, so the result does not show how many words a name had.
 """
 
 import re
-from bisect import bisect_left, bisect_right
 from collections.abc import Sequence
-from itertools import accumulate
-from typing import Final
+from typing import Final, NamedTuple
 
+from peermoe.text.correction import UNCORRECTED_CLASSES, list_corrections
 from peermoe.text.normalisation import normalise_text
-from peermoe.text.tokens import classify_tokens, list_tokens
-from peermoe.text.vocabulary import Vocabulary
+from peermoe.text.spans import find_candidate_spans, is_after_label, is_before_verb, is_removed
+from peermoe.text.tokenised_text import ChunkClasses, Replacement, TokenisedText
+from peermoe.text.unknown_words import Readability, assess_readability, is_name_or_identifier
+from peermoe.text.vocabulary import Vocabulary, WordKind, find_word_kind, fold_word, is_listed_name
 
-_CACHED_CHUNK_COUNT: Final = 16384
-_MAX_CACHED_CHUNK_LENGTH: Final = 40
-
-# The patterns match token classes, which `tokens` lists. Most notes without a name have none of these.
-_TRIGGER_PATTERN: Final = re.compile(r"[NBuTKRMSDXy#]|b-?b|L[:,(]?[Ab]|\+d[dn]|ddddd")
-# A letter before a number or a slash is a measurement's name, not an initial.
-_NAME_PART: Final = r"(?:[NABMS]|i\.|i(?![dnm/:-])|p{1,2}(?=[NABMS]))"
-_NAME: Final = rf"{_NAME_PART}(?:-?{_NAME_PART}|,(?=[NBM]|i\.){_NAME_PART})*"
-_LOWER_CASE_NAME: Final = r"[ubp](?:[-,]?[ubp])*"
-_SPAN_PATTERN: Final = re.compile(
-    rf"""# This lookahead only saves time: it names every token at which an alternative can start.
-    (?=[DR\#My+(XTKNABSipub] | [-dn][-/.wdn()]{{0,9}}+[MyNABXD] | ddddd)
-    (?:(?P<dose>DU)
-    | (?P<identifier>
-        # A label with its number.
-        (?:R[KL]?(?:f\.?|w(?=[:#]))?[:#.-]{{0,2}}|\#)(?:[NAiwu]-?)??\+?(?:\([dnXD]\))?[dnmXD](?:[-/][dnmXD]|[nXD])*
-        (?![-/.,]?[My])
-        # Dates with a month's name, and a street address.
-      | (?:R:?)?(?:d[-/.w]?[My]|[My][-/.]?d)(?:[-/.,]?[DX]|[-/][d])?
-      | [My],?D
-      | [dnD][NAB]{{1,3}}S
-        # Long numbers, with the short groups of a telephone number around them.
-      | \+?(?:\([dnXD]\)|n){{0,3}}(?:(?<=\+)d{{1,2}})?-?(?:X|D(?!U))
-        (?:-?(?:X|D(?!U))|[dn](?=[dn]{{0,3}}[XD]))*
-      | \+d[dnXD]{{3,6}} | d{{5,}}
-    )
-    | (?P<titled>
-        K:(?:T\.?)?{_NAME},{_NAME} | (?:T\.?|K:){{1,3}}(?:{_NAME}|{_LOWER_CASE_NAME}|[wLyU])?
-    )
-    | (?P<name>{_NAME})
-    | (?P<lower_case_name>{_LOWER_CASE_NAME}))""",
-    re.VERBOSE,
-)
-_LABEL_PATTERN: Final = re.compile(r"[LK][:,(]?$")
-_VERB_PATTERN: Final = re.compile(r",?[Vm]|[,(]d")
+_NEGATION_PATTERN: Final = re.compile(r"f[wABbi]{0,3}$")
+_MAX_NEGATION_DISTANCE: Final = 4
+_SINGLE_UNKNOWN_PATTERN: Final = re.compile(r"(?<![NABMSip-])(?<![NB],)(?<!i\.)A*+(N)A*+(?![NBMSip-]|,[NB])")
+_MIN_TITLE_CASE_WORD_COUNT: Final = 3
 _DETACHED_PUNCTUATION_PATTERN: Final = re.compile(r"  ?(?=[.,;:](?: |$))")
 _REPEATED_PUNCTUATION_PATTERN: Final = re.compile(r"([.,;:])[.,;:]{1,9}(?= |$)")
 
 
-def _is_removed(match: re.Match[str]) -> bool:
-    """Decide on a run of words that could be a name."""
-    if match.lastgroup in ("dose", "identifier", "titled"):
-        return match.lastgroup != "dose"
-    span, classes = match[0], match.string
-    if "N" in span or "u" in span or "M" in span or span.count("B") >= 2:
-        return True
-    has_label = bool(_LABEL_PATTERN.search(classes[max(0, match.start() - 2) : match.start()]))
-    has_verb = bool(_VERB_PATTERN.match(classes, match.end()))
-    if "B" in span:
-        return (has_label and not classes.startswith("w", match.end())) or has_verb or "i." in span
-    if "bb" in span or "b-b" in span:
-        return has_label or has_verb or match.start() == 0
-    return has_label and (span.count("A") >= 2 or (has_verb and ("A" in span or "b" in span)))
+class FilteredText(NamedTuple):
+    text: str
+    # Removed words that nothing marks as a name, and that may therefore be findings.
+    unknown_words: tuple[str, ...] = ()
+    has_removed_identifier: bool = False
+    readability: Readability = Readability.READABLE
 
 
-class _ChunkClasses(dict[str, str]):
-    """Caches the token classes of each chunk, a run of characters between spaces."""
+def _is_title_case_phrase(note: TokenisedText, match: re.Match[str]) -> bool:
+    """Whether the capitals of the dictionary words around one unknown word are a style, not a name."""
+    start, stop = match.span()
+    word = fold_word(note.get_token(match.start(1)))
+    return (
+        stop - start > 1
+        and sum(map(str.istitle, filter(str.isalpha, note.get_tokens(start - 1, stop + 1))))
+        >= _MIN_TITLE_CASE_WORD_COUNT
+        and not (is_after_label(note.classes, start) or is_before_verb(note.classes, stop))
+        and not is_listed_name(word)
+        and find_word_kind(word) != WordKind.GENERAL_COMMON_NAME
+    )
 
-    def __init__(self, additions: frozenset[str]) -> None:
-        self._additions = additions
 
-    def __missing__(self, chunk: str) -> str:
-        classes = classify_tokens(chunk, self._additions)
-        if len(self) >= _CACHED_CHUNK_COUNT:
-            self.clear()
-        if len(chunk) <= _MAX_CACHED_CHUNK_LENGTH:
-            self[chunk] = classes
-        return classes
+def _find_removed_spans(note: TokenisedText) -> list[re.Match[str]]:
+    classes = note.classes.translate(UNCORRECTED_CLASSES)
+    if "AN" in classes or "NA" in classes:
+        classes = _SINGLE_UNKNOWN_PATTERN.sub(
+            lambda match: match[0].replace("A", "w") if _is_title_case_phrase(note, match) else match[0],
+            classes,
+        )
+    return list(filter(is_removed, find_candidate_spans(classes)))
+
+
+def _select_separator(note: TokenisedText, start: int, stop: int) -> str:
+    """A negation whose object is removed must not reach the next word instead."""
+    is_scope_cut = (
+        _NEGATION_PATTERN.search(note.classes, max(0, start - _MAX_NEGATION_DISTANCE), start)
+        and note.get_token(stop)[:1].isalpha()
+        and note.get_token(stop).lower() not in ("and", "nor", "or")
+    )
+    return " ; " if is_scope_cut else " "
+
+
+def _remove_spans(note: TokenisedText, spans: list[re.Match[str]]) -> str:
+    text = note.replace_tokens(
+        Replacement(*span.span(), _select_separator(note, *span.span())) for span in spans
+    )
+    text = _DETACHED_PUNCTUATION_PATTERN.sub("", text.replace("( )", "").replace("()", ""))
+    return _REPEATED_PUNCTUATION_PATTERN.sub(r"\1", text).lstrip(" .,;:|").rstrip().replace("  ", " ")
 
 
 class TextFilter:
@@ -88,41 +77,38 @@ class TextFilter:
 
     def __init__(self, vocabulary: Vocabulary) -> None:
         self._is_closed = vocabulary.is_closed
-        self._classes = _ChunkClasses(frozenset(vocabulary.additions))
+        self._classes = ChunkClasses(frozenset(vocabulary.additions))
 
     def filter_text(self, text: str) -> str:
         """Return the normalised `text` without what the vocabulary excludes. Letter case is kept."""
-        text = normalise_text(text)
         if not self._is_closed:
-            return text
-        chunks = text.split()
-        chunk_classes = list(map(self._classes.__getitem__, chunks))
-        classes = "".join(chunk_classes)
-        if not _TRIGGER_PATTERN.search(classes):
-            return text
-        spans = [match.span() for match in _SPAN_PATTERN.finditer(classes) if _is_removed(match)]
-        return self._remove_spans(chunks, chunk_classes, spans) if spans else text
+            return normalise_text(text)
+        note = self._correct_text(text)
+        return _remove_spans(note, spans) if (spans := _find_removed_spans(note)) else note.text
+
+    def read_text(self, text: str) -> FilteredText:
+        """Return the result of `filter_text`, with what it removed."""
+        if not self._is_closed:
+            return FilteredText(normalise_text(text))
+        note = self._correct_text(text)
+        if not (spans := _find_removed_spans(note)):
+            return FilteredText(note.text)
+        unknown_spans = [range(*span.span()) for span in spans if not is_name_or_identifier(note, span)]
+        tokens = (note.get_token(index) for span in unknown_spans for index in span)
+        return FilteredText(
+            _remove_spans(note, spans),
+            tuple(dict.fromkeys(token for token in tokens if token not in ",-.")),
+            len(unknown_spans) < len(spans),
+            assess_readability(note, unknown_spans, [range(*span.span()) for span in spans]),
+        )
 
     def measure_kept_share(self, texts: Sequence[str]) -> float:
         """Return the share of the words of `texts` that pass. A low one suggests another language."""
-        word_count = sum(len(normalise_text(text).split()) for text in texts)
+        word_count = sum(len(self._correct_text(text).text.split()) for text in texts) * self._is_closed
         return sum(len(self.filter_text(text).split()) for text in texts) / word_count if word_count else 1.0
 
-    def _remove_spans(self, chunks: list[str], chunk_classes: list[str], spans: list[tuple[int, int]]) -> str:
-        """`spans` are ranges of token indices. Only a chunk that keeps some of its tokens is split again."""
-        offsets = [0, *accumulate(map(len, chunk_classes))]
-        split_chunks: dict[int, list[str]] = {}
-        for start, stop in spans:
-            for index in range(bisect_right(offsets, start) - 1, bisect_left(offsets, stop)):
-                first, last = max(start - offsets[index], 0), min(stop, offsets[index + 1]) - offsets[index]
-                if last - first == len(chunk_classes[index]):
-                    chunks[index] = ""
-                    continue
-                if index not in split_chunks:
-                    split_chunks[index] = list_tokens(chunks[index])
-                split_chunks[index][first:last] = " " * (last - first)
-        for index, tokens in split_chunks.items():
-            chunks[index] = "".join(tokens)
-        text = " ".join(" ".join(chunks).split()).replace("( )", "").replace("()", "")
-        text = _REPEATED_PUNCTUATION_PATTERN.sub(r"\1", _DETACHED_PUNCTUATION_PATTERN.sub("", text))
-        return text.lstrip(" .,;:|").rstrip().replace("  ", " ")
+    def _correct_text(self, text: str) -> TokenisedText:
+        note = TokenisedText(normalise_text(text), self._classes)
+        if corrections := list_corrections(note):
+            return TokenisedText(note.replace_tokens(corrections), self._classes)
+        return note

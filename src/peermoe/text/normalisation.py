@@ -1,6 +1,7 @@
 """Maps the many ways to type or export one note to one string."""
 
 import functools
+import html
 import re
 import unicodedata
 from typing import Final
@@ -20,6 +21,21 @@ _REPLACEMENTS: Final = {
 _LINE_BREAKS: Final = "\n\r\v\f\x1c\x1d\x1e\x85\u2028\u2029"
 _CLAUSE_ENDINGS: Final = tuple(".,;:|?!")
 _IRREGULAR_PATTERN: Final = re.compile(r"[^ -~]")
+# The formatting of rich-text fields and terminals. Only known tags, because `<` and `>` are also comparisons.
+_MARKUP_PATTERN: Final = re.compile(
+    r"</?(?:(?P<block>br|p|div|li|ul|ol|table|tr|h[1-6]|html|body)|(?P<cell>t[dh])"
+    r"|[biu]|em|strong|span|font|su[bp])"
+    r"(?:\s[a-z-]+=[^<>]{0,500})? ?/?>"
+    r"|(?P<entity>&(?:nbsp|lt|gt|le|ge|amp|quot|apos|deg|#\d{2,5}|#x[\da-f]{1,4});)"
+    r"|\x1b\[[\d;]{0,20}m",
+    re.IGNORECASE,
+)
+
+
+def _replace_markup(match: re.Match[str]) -> str:
+    return (
+        "\n" if match["block"] else " " if match["cell"] else html.unescape((match["entity"] or "").lower())
+    )
 
 
 @functools.lru_cache(maxsize=4096)
@@ -44,6 +60,8 @@ def normalise_text(text: str) -> str:
 
     A line break becomes a full stop, because it ends a clause and with it the scope of a negation.
     """
+    if "<" in text or "&" in text or "\x1b" in text:
+        text = _MARKUP_PATTERN.sub(_replace_markup, text)
     if not (text.isascii() and text.isprintable()):
         text = _IRREGULAR_PATTERN.sub(lambda match: _replace_character(match[0]), text)
         *lines, text = [*filter(None, map(str.strip, unicodedata.normalize("NFKC", text).split("\n")))] or [

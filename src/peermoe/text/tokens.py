@@ -1,4 +1,4 @@
-"""Splits text into tokens, and gives each a one-letter class on which `filter` matches patterns.
+"""Splits text into tokens, and gives each a one-letter class on which `spans` matches patterns.
 
     w  a word that is no name        N  capitalised, and unknown or a name     u  unknown, in lower case
     f  a negation                    A  capitalised, and possibly a name       b  a common name in lower case
@@ -9,6 +9,7 @@
     d  a number of 1 or 2 digits     n  another short number                   m  letters with a short number
     D  4 to 6 digits                 X  a date, an address or a long number    o  other punctuation
     y  a month only beside a number (may)
+    c  an unknown word that has a correction, in lower case                    C  the same, capitalised
 
 The punctuation marks . , : - ( ) / # + are their own classes.
 """
@@ -17,6 +18,7 @@ import re
 from collections.abc import Set
 from typing import Final
 
+from peermoe.text.spelling import find_correction
 from peermoe.text.vocabulary import LETTER, WORD_PATTERN, WordKind, find_word_kind, fold_word
 
 _CLASS_WORDS: Final = {
@@ -86,7 +88,11 @@ def _classify_word(word: str, additions: Set[str]) -> str:
             return name
     if len(folded) == 1 and folded.isascii():
         return "w"
-    kind = _find_kind(folded, additions) or _find_kind(folded.removesuffix("'s"), additions)
+    kind = _find_kind(folded, additions)
+    if kind is None and folded.endswith("'s"):
+        kind = _find_kind(folded.removesuffix("'s"), additions)
+    if kind is None and find_correction(word):
+        return "C" if word[0].isupper() else "c"
     return _CASE_CLASSES[kind][0 if word == word.lower() else 2 if word.isupper() else 1]
 
 
@@ -100,7 +106,7 @@ def _classify_number(token: str, additions: Set[str]) -> str:
         len(numbers) > 3
         or sum(len(whole) for whole, _ in numbers) > 3
         or any(len(fraction) > 3 or (whole[0] == "0" and len(whole) > 2) for whole, fraction in numbers)
-        or any(_classify_word(word.lower(), additions) == "u" for word in words)
+        or any(_classify_word(word.lower(), additions) in "uc" for word in words)
     ):
         return "X"
     return "m" if words else "n"

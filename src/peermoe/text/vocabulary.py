@@ -1,8 +1,10 @@
-"""The shipped word list, and a network's changes to it."""
+"""The shipped lists of words and of names, and a network's changes to the words."""
 
 import functools
+import mmap
 import re
 import unicodedata
+from bisect import bisect_right
 from enum import StrEnum
 from pathlib import Path
 from typing import Final
@@ -15,6 +17,15 @@ from peermoe.text_files import read_text
 
 # Sorted lines of `word kind`, written by scripts/build_vocabulary.py.
 VOCABULARY_FILE: Final = Path(__file__).with_name("words") / "vocabulary.txt"
+# Sorted lines of given names and surnames that the vocabulary lacks, written by the same script.
+NAME_FILE: Final = VOCABULARY_FILE.with_name("names.txt")
+# Any English text has these words, so they say nothing about its topic.
+FUNCTION_WORDS: Final = frozenset(
+    """a about after all am an and any are as at back be been before but by can could did do does for from get
+    had has have how i if in is it me my need new no not of on one or our out should so still that the there
+    this to up was we were what when where which why will with would you your""".split()  # noqa: SIM905
+)
+_BLOCK_BYTES: Final = 2048
 NO_VOCABULARY: Final = "none"
 # The additions are part of the genesis record, which every ledger snapshot repeats.
 _MAX_ADDITION_BYTES: Final = 256 << 10
@@ -32,6 +43,10 @@ class WordKind(StrEnum):
     GENERAL = "g"
     GENERAL_RARE_NAME = "gr"
     GENERAL_COMMON_NAME = "gc"
+
+    @property
+    def is_clinical(self) -> bool:
+        return self.startswith("c")
 
 
 class Vocabulary(msgspec.Struct, frozen=True, kw_only=True):
@@ -53,21 +68,41 @@ def fold_word(word: str) -> str:
 
 
 @functools.cache
-def _read_shipped_words() -> bytes:
-    return b"\n" + VOCABULARY_FILE.read_bytes()
+def map_word_file(path: Path) -> mmap.mmap:
+    """All processes of a machine share the file's pages."""
+    with path.open("rb") as file:
+        return mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ)
+
+
+@functools.cache
+def _index_blocks(path: Path) -> tuple[mmap.mmap, list[bytes], list[int]]:
+    """Return the content, and the first word of each later block with the offset of the newline before it."""
+    content = map_word_file(path)
+    offsets = [content.rfind(b"\n", 0, stop) for stop in range(_BLOCK_BYTES, len(content), _BLOCK_BYTES)]
+    return (
+        content,
+        [content[offset + 1 : content.find(b"\n", offset + 1)].split()[0] for offset in offsets],
+        offsets,
+    )
+
+
+def _find_line(path: Path, prefix: bytes) -> bytes | None:
+    """Search one block of the sorted file. A set of its lines would take megabytes in every process."""
+    content, first_words, offsets = _index_blocks(path)
+    index = bisect_right(first_words, prefix)
+    start = offsets[index - 1] if index else 0
+    block = b"\n" + content[start : start + 2 * _BLOCK_BYTES]
+    position = block.find(b"\n" + prefix) + 1
+    return block[position : block.index(b"\n", position)] if position else None
 
 
 def find_word_kind(folded_word: str) -> WordKind | None:
-    """Bisect the file's bytes. A set of its words would take ten times the memory in every process."""
-    content, key = _read_shipped_words(), folded_word.encode() + b" "
-    low, high = 1, len(content)
-    while low < high:
-        start = content.rindex(b"\n", 0, (low + high) // 2) + 1
-        stop = content.index(b"\n", start)
-        if content.startswith(key, start):
-            return WordKind(content[start + len(key) : stop].decode())
-        low, high = (stop + 1, high) if content[start:stop] < key else (low, start)
-    return None
+    line = _find_line(VOCABULARY_FILE, folded_word.encode() + b" ")
+    return WordKind(line.split()[1].decode()) if line else None
+
+
+def is_listed_name(folded_word: str) -> bool:
+    return _find_line(NAME_FILE, folded_word.removesuffix("'s").replace("'", "").encode() + b"\n") is not None
 
 
 def read_vocabulary(source: Path | str) -> Vocabulary:

@@ -13,7 +13,7 @@ from typing import Final, NamedTuple
 _TARGET_DELAY_S: Final = 0.03
 _MIN_CONGESTED_SHARE: Final = 0.75
 _DRAIN_RATIO: Final = 0.91
-_CRUISE_RATIO: Final = 0.99
+_STEADY_RATE_RATIO: Final = 0.99
 # Jitter, or a queue in the other direction, also delays acknowledgements. This share of the recent peak
 # bounds what that mistake can cost.
 _MIN_SATURATED_RATIO: Final = 0.95
@@ -40,7 +40,7 @@ class FlowSample(NamedTuple):
     is_fresh: bool = True
 
     @property
-    def is_clear(self) -> bool:
+    def is_uncongested(self) -> bool:
         return self.is_fresh and not self.has_loss and self.queue_delay_s < _TARGET_DELAY_S / 3
 
 
@@ -83,10 +83,10 @@ class CapacityEstimator:
         trend_s, self._last_delay_s = delay_s - self._last_delay_s, delay_s
         is_limiting = sent_rate >= _MIN_LIMITING_SHARE * self.bytes_per_s
         # Every connection passes this node's queue, so one that sees none proves that it is empty.
-        is_clear = idle_delay_s < _TARGET_DELAY_S / 3 or any(flow.is_clear for flow in flows)
+        is_uncongested = idle_delay_s < _TARGET_DELAY_S / 3 or any(flow.is_uncongested for flow in flows)
         congested_count = sum(flow.has_loss or flow.queue_delay_s > _TARGET_DELAY_S for flow in flows)
         # A single connection cannot show where its bottleneck is, and needs no ordering.
-        is_attributable = (len(flows) > 1 or is_limiting) and rate >= peak / 2 and not is_clear
+        is_attributable = (len(flows) > 1 or is_limiting) and rate >= peak / 2 and not is_uncongested
         self.is_congested = is_attributable and congested_count >= max(_MIN_CONGESTED_SHARE * len(flows), 1)
         if self.is_congested:
             has_loss = 2 * sum(flow.has_loss for flow in flows) >= len(flows)
@@ -101,7 +101,7 @@ class CapacityEstimator:
                 self._increase_rate(delivered_rate)
         elif self._saturated_rate:
             self._resume_rate()
-        elif is_limiting and is_clear and len(flows) >= MIN_BURST_FLOW_COUNT:
+        elif is_limiting and is_uncongested and len(flows) >= MIN_BURST_FLOW_COUNT:
             self._increase = max(self._increase, _BURST_INCREASE)
             self._increase_rate(self.bytes_per_s)
         elif is_limiting and (delay_s < _TARGET_DELAY_S / 3 or trend_s <= 0):
@@ -109,7 +109,7 @@ class CapacityEstimator:
 
     def _resume_rate(self) -> None:
         if self._saturated_rate:
-            self._set_rate(max(self.bytes_per_s, _CRUISE_RATIO * self._saturated_rate))
+            self._set_rate(max(self.bytes_per_s, _STEADY_RATE_RATIO * self._saturated_rate))
             self._saturated_rate = None
 
     def _increase_rate(self, delivered_rate: float) -> None:

@@ -61,7 +61,6 @@ class Link:
     detector: FailureDetector
     # The bandwidth cap of the uplink.
     pacer: Pacer | None
-    latency_s: float
     # Returns the handler for an authenticated identity, or raises RefusalError.
     authorise: Callable[["Connection"], Handler]
     read_buffer: memoryview = field(default_factory=lambda: memoryview(bytearray(READ_BUFFER_BYTES)))
@@ -76,7 +75,7 @@ class Connection:
         self._loop = asyncio.get_running_loop()
         self._stream = stream
         self.lease = link.detector.create_lease(self)
-        self._outflows = Outflows(stream, self.lease, link.uplink, link.pacer, link.latency_s)
+        self._outflows = Outflows(stream, self.lease, link.uplink, link.pacer)
         self._inflows = Inflows(link.downlink, self._outflows)
         self._handler: Handler | None = None
         self._max_frame_bytes = 0
@@ -92,6 +91,7 @@ class Connection:
         self.greeted: asyncio.Future[Exception | None] = self._loop.create_future()
         self.closed: asyncio.Future[None] = self._loop.create_future()
         self.is_partitioned = False
+        self.peer_protocol_version: int | None = None
 
     @property
     def is_stalled(self) -> bool:
@@ -172,10 +172,10 @@ class Connection:
     def reject_peer(self, code: str, message: str) -> None:
         """Tell the peer why, and close."""
         self._outflows.add_frame(Kind.REJECTION, msgspec.msgpack.encode((code, message)))
-        self._finish(RefusalError(code, message))
+        self._finish_connection(RefusalError(code, message))
 
     def abort(self) -> None:
-        self._finish(ConnectionResetError("the connection was closed"))
+        self._finish_connection(ConnectionResetError("the connection was closed"))
 
     def send_greeting(self) -> None:
         """Authorise the peer, and start to exchange frames."""
@@ -227,7 +227,7 @@ class Connection:
         return call_id
 
     def _handle_loss(self, reason: str) -> None:
-        self._finish(ConnectionResetError(f"the connection was lost: {reason}"))
+        self._finish_connection(ConnectionResetError(f"the connection was lost: {reason}"))
 
     def _receive_data(self, data: memoryview) -> None:
         if self.is_partitioned or self.closed.done():
@@ -247,12 +247,12 @@ class Connection:
 
     def _split_frames(self, data: memoryview) -> int:
         """Dispatch the complete frames and all bulk data in `data`, and return their total length."""
-        offset = self._receive_piece(data, 0) if self._data_frame[0] else 0
+        offset = self._receive_chunk(data, 0) if self._data_frame[0] else 0
         while len(data) - offset >= HEADER.size:
             length, kind, priority, frame_id = header = HEADER.unpack_from(data, offset)
             if kind >= _DATA:
                 self._data_frame = header
-                offset = self._receive_piece(data, offset + HEADER.size)
+                offset = self._receive_chunk(data, offset + HEADER.size)
                 continue
             if length > self._max_frame_bytes:
                 self.reject_peer("message_too_large", f"{length} bytes exceed {self._max_frame_bytes}")
@@ -268,17 +268,17 @@ class Connection:
                 self._dispatch_frame(kind, priority, frame_id, body)
         return offset
 
-    def _receive_piece(self, data: memoryview, offset: int) -> int:
+    def _receive_chunk(self, data: memoryview, offset: int) -> int:
         remaining_bytes, kind, priority, flow_id = self._data_frame
-        piece = data[offset : offset + remaining_bytes]
-        self._data_frame = (remaining_bytes - len(piece), kind, priority, flow_id)
-        self.lease.note_activity()
+        chunk = data[offset : offset + remaining_bytes]
+        self._data_frame = (remaining_bytes - len(chunk), kind, priority, flow_id)
+        self.lease.record_activity()
         if flow_id in self._calls:
             self._collect_response(flow_id, priority)
-        is_last = kind != _DATA and len(piece) == remaining_bytes
-        if piece or is_last:
-            self._inflows.receive_piece(flow_id, max(priority, 1), piece, is_last)
-        return offset + len(piece)
+        is_last = kind != _DATA and len(chunk) == remaining_bytes
+        if chunk or is_last:
+            self._inflows.receive_chunk(flow_id, max(priority, 1), chunk, is_last)
+        return offset + len(chunk)
 
     def _collect_response(self, call_id: int, priority: int) -> None:
         """Resolve a plain call with the whole of a `BulkData` response."""
@@ -286,12 +286,12 @@ class Connection:
             return
         content = bytearray()
 
-        def append_piece(piece: memoryview) -> None:
-            content.extend(piece)
+        def append_chunk(chunk: memoryview) -> None:
+            content.extend(chunk)
             if len(content) > self._max_frame_bytes:
                 self.reject_peer("message_too_large", f"{len(content)} bytes exceed {self._max_frame_bytes}")
 
-        self._inflows.add_flow(call_id, flow := Inflow(append_piece, priority))
+        self._inflows.add_flow(call_id, flow := Inflow(append_chunk, priority))
         flow.ended.add_done_callback(
             lambda ended: self._resolve_call(call_id, ended.result() or bytes(content))
         )
@@ -303,7 +303,7 @@ class Connection:
             if kind == _REJECTION:
                 refusal = _decode_refusal(body)
                 logger.warning("%s closed the connection: %s", self.identity.name, refusal)
-                self._finish(refusal)
+                self._finish_connection(refusal)
             elif not self.greeted.done():
                 self._check_greeting(msgspec.msgpack.decode(body, type=Greeting))
             elif kind == _NOTIFICATION:
@@ -311,7 +311,7 @@ class Connection:
             elif kind == _PING:
                 self._outflows.add_frame(Kind.PONG)
             elif kind != _PONG:
-                self.lease.note_activity()
+                self.lease.record_activity()
                 self._dispatch_call_frame(self._handler, kind, priority, frame_id, body)
         except _DECODE_ERRORS as error:
             logger.warning("malformed message from %s: %s", self.identity.name, error)
@@ -354,10 +354,12 @@ class Connection:
             future.set_result(result)
 
     def _check_greeting(self, greeting: Greeting) -> None:
+        self.peer_protocol_version = greeting.protocol_version
         for name in ("protocol_version", "network"):
-            ours, theirs = getattr(self._link.greeting, name), getattr(greeting, name)
-            if ours != theirs:
-                raise RefusalError(f"{name}_mismatch", f"{name} differs: {theirs!r} against {ours!r}")
+            local, remote = getattr(self._link.greeting, name), getattr(greeting, name)
+            if local != remote:
+                message = f"{name} mismatch: {self.identity.name} has {remote!r} instead of {local!r}"
+                raise RefusalError(f"{name}_mismatch", message)
         self._outflows.set_peer_cap(greeting.downlink_bytes_per_s)
         self.greeted.set_result(None)
 
@@ -393,7 +395,7 @@ class Connection:
         else:
             self._outflows.add_frame(Kind.RESPONSE, msgspec.msgpack.encode(response), call_id)
 
-    def _finish(self, reason: Exception) -> None:
+    def _finish_connection(self, reason: Exception) -> None:
         if self.closed.done():
             return
         self.close_reason = reason

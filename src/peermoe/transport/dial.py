@@ -5,11 +5,14 @@ import base64
 import concurrent.futures
 import contextlib
 import ipaddress
+import os
+import re
 import socket
 import threading
 import urllib.parse
 import urllib.request
 from collections.abc import Sequence
+from dataclasses import dataclass, field
 from typing import Any, Final
 
 import aiohappyeyeballs
@@ -21,9 +24,23 @@ AddressInfo = tuple[socket.AddressFamily, socket.SocketKind, int, str, tuple[Any
 # The next address is tried after this long, and a name's last answer is used if its lookup takes longer.
 _ATTEMPT_DELAY_S: Final = 0.25
 _MAX_PROXY_REPLY_BYTES: Final = 1 << 16
+# The credentials extend to the last `@`. A URL parser ends them at an unescaped `#`, `/` or `?`, and then
+# quotes the start of the password as an invalid port.
+_PROXY_PATTERN: Final = re.compile(
+    r"(?:(?P<scheme>[a-z][a-z\d+]*)://)?(?:(?P<credentials>.*)@)?"
+    r"(?P<host>[\w.-]+|\[[\w:.%]+\])(?::(?P<port>\d{1,5}))?(?:/[^@]*)?",
+    re.IGNORECASE,
+)
 
 _lookups: dict[tuple[str, int], concurrent.futures.Future[Sequence[AddressInfo]]] = {}
 _last_answers: dict[tuple[str, int], Sequence[AddressInfo]] = {}
+
+
+@dataclass(frozen=True)
+class Proxy:
+    host: str
+    port: int
+    credentials: bytes = field(repr=False)
 
 
 async def connect_socket(address: str, source_host: str | None = None) -> socket.socket:
@@ -32,9 +49,9 @@ async def connect_socket(address: str, source_host: str | None = None) -> socket
     if (proxy := find_proxy(host, port)) is None:
         return await _connect_directly(host, port, source_host)
     try:
-        connection = await _connect_directly(proxy.hostname or "", proxy.port or 80, source_host)
+        connection = await _connect_directly(proxy.host, proxy.port, source_host)
     except (OSError, ValueError) as error:
-        raise ConnectionError(f"cannot reach the proxy {proxy.hostname} in HTTPS_PROXY: {error}") from error
+        raise ConnectionError(f"cannot reach the proxy {proxy.host} in HTTPS_PROXY: {error}") from error
     with contextlib.ExitStack() as cleanup:
         cleanup.enter_context(connection)
         await _request_tunnel(connection, address, proxy)
@@ -60,7 +77,7 @@ def create_listener(address: str, backlog: int | None = None) -> socket.socket:
     return socket.create_server((host, port), family=family, backlog=backlog, dualstack_ipv6=host == "::")
 
 
-def find_proxy(host: str, port: int) -> urllib.parse.SplitResult | None:
+def find_proxy(host: str, port: int) -> Proxy | None:
     """Loopback addresses and the names, addresses and networks in NO_PROXY are dialled directly."""
     proxies = urllib.request.getproxies_environment()
     if not (url := proxies.get("https")) or host == "localhost":
@@ -73,10 +90,15 @@ def find_proxy(host: str, port: int) -> urllib.parse.SplitResult | None:
             with contextlib.suppress(ValueError):
                 if literal in ipaddress.ip_network(entry.strip(" []"), strict=False):
                     return None
-    proxy = urllib.parse.urlsplit(url if "://" in url else f"http://{url}")
-    if proxy.scheme != "http":
-        raise ConnectionError(f"HTTPS_PROXY has the scheme {proxy.scheme!r}; only http:// is supported")
-    return proxy
+    match = _PROXY_PATTERN.fullmatch(url.strip())
+    if not match or (match["scheme"] or "http").lower() != "http":
+        raise ConnectionError(
+            "HTTPS_PROXY must have the form http://[USER:PASSWORD@]HOST:PORT; its value is not shown, "
+            "because it may contain a password"
+        )
+    user, _, password = (match["credentials"] or "").partition(":")
+    credentials = urllib.parse.unquote_to_bytes(os.fsencode(f"{user}:{password}")) if user else b""
+    return Proxy(match["host"].strip("[]"), int(match["port"] or 80), credentials)
 
 
 async def resolve_host(host: str, port: int) -> Sequence[AddressInfo]:
@@ -124,11 +146,10 @@ async def _connect_directly(host: str, port: int, source_host: str | None) -> so
     )
 
 
-async def _request_tunnel(connection: socket.socket, address: str, proxy: urllib.parse.SplitResult) -> None:
+async def _request_tunnel(connection: socket.socket, address: str, proxy: Proxy) -> None:
     lines = [f"CONNECT {address} HTTP/1.1", f"Host: {address}"]
-    if proxy.username:
-        credentials = urllib.parse.unquote_to_bytes(f"{proxy.username}:{proxy.password or ''}")
-        lines.append(f"Proxy-Authorization: Basic {base64.b64encode(credentials).decode()}")
+    if proxy.credentials:
+        lines.append(f"Proxy-Authorization: Basic {base64.b64encode(proxy.credentials).decode()}")
     loop, reply = asyncio.get_running_loop(), b""
     await loop.sock_sendall(connection, "\r\n".join([*lines, "", ""]).encode())
     # A TLS server sends nothing before the client does, so this reads no byte of the tunnel.
@@ -138,4 +159,4 @@ async def _request_tunnel(connection: socket.socket, address: str, proxy: urllib
         reply += data
     status_line = reply.partition(b"\r\n")[0].decode("latin-1")[:200]
     if status_line.split()[1:2] != ["200"]:
-        raise ConnectionError(f"the proxy {proxy.hostname} answered CONNECT {address} with {status_line!r}")
+        raise ConnectionError(f"the proxy {proxy.host} answered CONNECT {address} with {status_line!r}")

@@ -24,6 +24,8 @@ from peermoe.transport.stream import TlsStream
 from peermoe.transport.uplink import Uplink
 
 PartitionScope = Literal["all", "peers", "none"]
+# Receives the remote host, and the remote node's name unless the handshake failed.
+_HandshakeCallback = Callable[[str, str | None], None]
 
 # A handshake between peers gets this multiple of the operation timeout. No caller blocks on it, and a retry
 # would add to the load that has delayed it.
@@ -48,6 +50,8 @@ class Endpoint:
         self.revoked_keys: set[str] = set()
         # Dictionaries keep the order of connections independent of their memory addresses.
         self.connections: dict[Connection, None] = {}
+        # node name -> its protocol version, if its last connection was refused because of that
+        self._mismatched_versions: dict[str, int] = {}
         self._credentials = credentials
         self._tasks = tasks
         self._streams = streams
@@ -75,14 +79,20 @@ class Endpoint:
             downlink,
             self.detector,
             Pacer(uplink_rate) if link.enforce else None,
-            link.latency_ms / 1000,
             self._authorise_connection,
         )
         self._pool = PeerPool(self._dial_peer, self.detector, tasks)
 
-    def start_listening(self, address: str, meter: ByteMeter | None = None) -> None:
-        streams = self._streams.accept_streams(address, self._credentials, meter)
-        self._tasks.start_service(self._accept_connections(streams))
+    def start_listening(
+        self,
+        address: str,
+        meter: ByteMeter | None = None,
+        on_handshake: _HandshakeCallback = lambda *_: None,
+        postpones_early: Callable[[], bool] = lambda: False,
+    ) -> None:
+        """While `postpones_early()` is true, a handshake with `is_early` ends after its first message."""
+        streams = self._streams.accept_streams(address, self._credentials, meter, postpones_early)
+        self._tasks.start_service(self._accept_connections(streams, on_handshake))
 
     def reload_credentials(self) -> None:
         """Use the current certificate files for new connections."""
@@ -94,13 +104,15 @@ class Endpoint:
         credentials: Credentials | None = None,
         handshake_timeout_s: float = OPERATION_TIMEOUT_S,
         on_connect: Callable[[], None] = lambda: None,
+        connect_timeout_s: float = OPERATION_TIMEOUT_S,
+        is_early: bool = False,
     ) -> Connection:
         """Open a connection outside the pool. Raises OSError, or RefusalError if either side refuses."""
         if self._partition == "all":
             raise ConnectionRefusedError("this node is partitioned")
-        async with limit_running_time(OPERATION_TIMEOUT_S):
+        async with limit_running_time(connect_timeout_s):
             stream = await self._streams.connect_stream(
-                address, credentials or self._credentials, self._source_host
+                address, credentials or self._credentials, self._source_host, is_early
             )
         on_connect()
         with contextlib.ExitStack() as cleanup:
@@ -131,6 +143,12 @@ class Endpoint:
             elif connection.is_partitioned:
                 connection.abort()
 
+    def map_version_mismatches(self) -> dict[str, int]:
+        """Map each node that is refused because of its protocol version to that version."""
+        for connection in self.connections if self._mismatched_versions else ():
+            self._record_version(connection)
+        return self._mismatched_versions
+
     def count_peer_bytes(self) -> int:
         """Return the bytes sent to clinics, without TLS and TCP/IP headers."""
         return self._closed_peer_bytes + sum(map(_get_peer_bytes, self.connections))
@@ -159,7 +177,14 @@ class Endpoint:
         connection.closed.add_done_callback(lambda _: self._forget_connection(connection))
         return self.handlers[identity.role]
 
+    def _record_version(self, connection: Connection) -> None:
+        if connection.peer_protocol_version == self.link.greeting.protocol_version:
+            self._mismatched_versions.pop(connection.identity.name, None)
+        elif connection.peer_protocol_version is not None:
+            self._mismatched_versions[connection.identity.name] = connection.peer_protocol_version
+
     def _forget_connection(self, connection: Connection) -> None:
+        self._record_version(connection)
         self.connections.pop(connection, None)
         self._closed_peer_bytes += _get_peer_bytes(connection)
 
@@ -168,14 +193,21 @@ class Endpoint:
         callback = on_connect if self._partition == "none" else lambda: None
         return await self.dial_node(address, None, _BACKGROUND_TIMEOUT_RATIO * OPERATION_TIMEOUT_S, callback)
 
-    async def _accept_connections(self, streams: AsyncIterator[TlsStream]) -> None:
-        async for stream in streams:
-            self._tasks.start_task(self._serve_stream(stream))
+    async def _accept_connections(
+        self, streams: AsyncIterator[tuple[TlsStream, str]], on_handshake: _HandshakeCallback
+    ) -> None:
+        async for stream, host in streams:
+            self._tasks.start_task(self._serve_stream(stream, host, on_handshake))
 
-    async def _serve_stream(self, stream: TlsStream) -> None:
-        with contextlib.suppress(OSError):
+    async def _serve_stream(self, stream: TlsStream, host: str, on_handshake: _HandshakeCallback) -> None:
+        name = None
+        try:
             async with limit_running_time(_BACKGROUND_TIMEOUT_RATIO * OPERATION_TIMEOUT_S):
-                await self._open_connection(stream)
+                name = (await self._open_connection(stream)).identity.name
+        except OSError as error:
+            if tls.is_postponement(error):
+                return
+        on_handshake(host, name)
 
     async def _open_connection(self, stream: TlsStream) -> Connection:
         try:

@@ -6,7 +6,7 @@ from typing import Annotated, Final
 
 import msgspec
 
-PROTOCOL_VERSION: Final = 2
+PROTOCOL_VERSION: Final = 3
 
 # Body length, kind, priority, and the id of a call or flow.
 HEADER: Final = struct.Struct("<IBBI")
@@ -14,6 +14,8 @@ HEADER: Final = struct.Struct("<IBBI")
 PUSH_BIT: Final = 1 << 31
 
 CONTROL_PRIORITY: Final = 0
+# From this priority on, a flow is not urgent: no round waits for it, so it suspends no other flow.
+NON_URGENT_PRIORITY: Final = 110
 # From this priority on, a flow yields the receiver's downlink to the receiver's more urgent downloads.
 BACKGROUND_PRIORITY: Final = 150
 # From this priority on, its acknowledgements also yield the receiver's uplink to a long, urgent upload.

@@ -9,7 +9,14 @@ from collections import Counter, deque
 from collections.abc import Callable
 from typing import Final
 
-from peermoe.transport.frames import BACKGROUND_PRIORITY, DEFERRABLE_PRIORITY, LOWEST_PRIORITY, PUSH_BIT, Kind
+from peermoe.transport.frames import (
+    BACKGROUND_PRIORITY,
+    DEFERRABLE_PRIORITY,
+    LOWEST_PRIORITY,
+    NON_URGENT_PRIORITY,
+    PUSH_BIT,
+    Kind,
+)
 from peermoe.transport.outflows import Outflows
 from peermoe.transport.pacer import Pacer
 from peermoe.transport.uplink import SAMPLE_S
@@ -19,12 +26,14 @@ _START_PERIOD_COUNT: Final = 4
 # Urgent downloads that use less of the downlink's peak rate are limited by their sources. A flow in
 # slow start uses little more, and would never grow beside a background flow that fills the queue.
 _MIN_URGENT_SHARE: Final = 1 / 16
+# Above this share of its peak rate, the downlink may be what delays a download.
+_MIN_SATURATED_SHARE: Final = 1 / 3
 # Under a bandwidth cap, the periods of data that may wait behind the sockets.
 _MAX_BACKLOG_PERIOD_COUNT: Final = 3
 
 
 class Inflow:
-    """`on_data` gets each piece in order, as a view that is valid only in that call."""
+    """`on_data` gets each chunk in order, as a view that is valid only in that call."""
 
     def __init__(self, on_data: Callable[[memoryview], None], priority: int) -> None:
         self.on_data = on_data
@@ -37,7 +46,7 @@ class Inflow:
     @property
     def is_urgent(self) -> bool:
         """A holder's incoming uploads do not count: they are many, and it has the bandwidth for them."""
-        return self.priority < BACKGROUND_PRIORITY and not self.flow_id & PUSH_BIT
+        return self.priority < NON_URGENT_PRIORITY and not self.flow_id & PUSH_BIT
 
     def raise_priority(self, priority: int) -> None:
         if self.owner and priority < self.priority:
@@ -58,8 +67,8 @@ class Inflows:
         # The highest priority value that the peer may send.
         self.priority_limit = LOWEST_PRIORITY
         self._downlink = downlink
-        # flow id -> the pieces that the bandwidth cap has not released yet, and whether each is the last
-        self._held_pieces: dict[int, deque[tuple[bytes, bool]]] = {}
+        # flow id -> the chunks that the bandwidth cap has not released yet, and whether each is the last
+        self._held_chunks: dict[int, deque[tuple[bytes, bool]]] = {}
 
     def add_flow(self, flow_id: int, flow: Inflow) -> None:
         self.end_flow(flow_id, ConnectionAbortedError("the peer has reused the flow's id"))
@@ -84,25 +93,25 @@ class Inflows:
             self.priority_limit = priority
             self.outflows.add_frame(Kind.LIMIT, b"", 0, priority)
 
-    def receive_piece(self, flow_id: int, priority: int, piece: memoryview, is_last: bool) -> None:
+    def receive_chunk(self, flow_id: int, priority: int, chunk: memoryview, is_last: bool) -> None:
         if pacer := self._downlink.pacer:
-            self._held_pieces.setdefault(flow_id, deque()).append((bytes(piece), is_last))
-            # The cap may reorder one flow's pieces, so each release delivers the oldest.
-            pacer.submit_frame(len(piece), priority, lambda: self._release_piece(flow_id))
+            self._held_chunks.setdefault(flow_id, deque()).append((bytes(chunk), is_last))
+            # The cap may reorder one flow's chunks, so each release delivers the oldest.
+            pacer.submit_frame(len(chunk), priority, lambda: self._release_chunk(flow_id))
             self._downlink.limit_backlog(self, priority)
         else:
-            self._deliver_piece(flow_id, piece, is_last)
+            self._deliver_chunk(flow_id, chunk, is_last)
 
-    def _release_piece(self, flow_id: int) -> None:
-        piece, is_last = self._held_pieces[flow_id].popleft()
-        if not self._held_pieces[flow_id]:
-            del self._held_pieces[flow_id]
-        self._deliver_piece(flow_id, memoryview(piece), is_last)
+    def _release_chunk(self, flow_id: int) -> None:
+        chunk, is_last = self._held_chunks[flow_id].popleft()
+        if not self._held_chunks[flow_id]:
+            del self._held_chunks[flow_id]
+        self._deliver_chunk(flow_id, memoryview(chunk), is_last)
 
-    def _deliver_piece(self, flow_id: int, piece: memoryview, is_last: bool) -> None:
+    def _deliver_chunk(self, flow_id: int, chunk: memoryview, is_last: bool) -> None:
         if flow := self.flows.get(flow_id):
-            self._downlink.count_bytes(len(piece), flow.is_urgent)
-            flow.on_data(piece)
+            self._downlink.count_bytes(len(chunk), flow.is_urgent)
+            flow.on_data(chunk)
             if is_last:
                 self.end_flow(flow_id, None)
 
@@ -116,7 +125,7 @@ class Downlink:
         self._limited: dict[Inflows, None] = {}
         # Connections whose flows of a priority value and above fill the bandwidth cap's backlog.
         self._backlogged: dict[Inflows, int] = {}
-        self._urgent_until = 0.0
+        self._urgent_until = self._saturated_until = self._saturated_by_urgent_until = 0.0
         self._is_uplink_backlogged = False
         self._period_end = 0.0
         self._period_bytes = self._period_urgent_bytes = self._peak_period_bytes = 0
@@ -147,10 +156,21 @@ class Downlink:
             self._peak_period_bytes = max(self._period_bytes, self._peak_period_bytes * 255 // 256)
             self._period_end, self._period_bytes, self._period_urgent_bytes = now + SAMPLE_S, 0, 0
         self._period_bytes += byte_count
+        if self._period_bytes >= _MIN_SATURATED_SHARE * self._peak_period_bytes:
+            self._saturated_until = now + 2 * SAMPLE_S
         if is_urgent:
             self._period_urgent_bytes += byte_count
+            if self._period_urgent_bytes >= _MIN_SATURATED_SHARE * self._peak_period_bytes:
+                self._saturated_by_urgent_until = self._saturated_until
             if self._period_urgent_bytes >= _MIN_URGENT_SHARE * self._peak_period_bytes:
                 self._urgent_until = max(self._urgent_until, now + 2 * SAMPLE_S)
+
+    def is_bottleneck(self, priority: int) -> bool:
+        """Whether this node delays its downloads at `priority`, so that a second source would not help."""
+        if priority < NON_URGENT_PRIORITY:
+            return self._loop.time() < self._saturated_by_urgent_until
+        is_suspended = priority >= BACKGROUND_PRIORITY and bool(self._limited)
+        return is_suspended or self._loop.time() < self._saturated_until
 
     def limit_backlog(self, inflows: Inflows, priority: int) -> None:
         """The cap acts behind the socket, so only suspending the senders keeps the wire at its rate."""

@@ -8,6 +8,7 @@ import asyncio
 import heapq
 import itertools
 import math
+from collections import deque
 from collections.abc import Callable
 from typing import Final, NamedTuple, Protocol
 
@@ -25,12 +26,18 @@ _SENDER_PROBE_FACTOR: Final = 10
 # Linux's least retransmission timeout, which a probe that was lost on the way needs in addition.
 _RETRANSMISSION_S: Final = 0.2
 # A rise of the smoothed round trip by this much during a probe shows a queue that may drop the answer.
-_QUEUE_RISE_S: Final = TICK_S / 4
+_MIN_QUEUE_DELAY_S: Final = TICK_S / 4
 # An answer that is later than this multiple of the margin ends a pause, and says nothing about load.
 _MAX_SAMPLE_RATIO: Final = 6
 _REPEAT_TICKS: Final = (1, 3)
 _MIN_OVERLOAD_COUNT: Final = 3
+# While many peers are silent, timeouts are longer by this factor if this share of them has answered late, as
+# overloaded peers do. Peers in an outage do not answer at all.
 _OVERLOAD_FACTOR: Final = 6
+_MIN_LATE_SHARE: Final = 0.1
+# Once many peers are silent, none is marked as stalled for this multiple of the margin, in which late answers
+# can arrive. Peers that are probed later in the same outage need no such delay.
+_OBSERVATION_RATIO: Final = 1.5
 # A stalled connection is checked only this often.
 _STALLED_TICK_COUNT: Final = 20
 # A peer's longest delay decays with this time constant, in operation timeouts, so that a peer that was busy
@@ -110,14 +117,16 @@ class Lease:
     @property
     def is_queue_growing(self) -> bool:
         statistics = self._statistics
-        return statistics is not None and statistics.round_trip_us / 1e6 > self.round_trip_s + _QUEUE_RISE_S
+        return (
+            statistics is not None and statistics.round_trip_us / 1e6 > self.round_trip_s + _MIN_QUEUE_DELAY_S
+        )
 
     def renew(self) -> None:
         self.last_received_at = self._detector.last_received_at = self._detector.loop.time()
         if self.probed_at is not None:
             self._detector.handle_answer(self)
 
-    def note_activity(self) -> None:
+    def record_activity(self) -> None:
         """Call when a frame other than a probe or its answer is sent or received."""
         if self._probe_backoff > 1:
             self._probe_backoff = 1
@@ -197,10 +206,18 @@ class FailureDetector:
         # peer from raising every timeout.
         self._samples: dict[int, float] = {}
         self._common_delay_s: float | None = None
-        self._overloaded_until = -math.inf
+        self._overloaded_until = self._outage_until = self._observed_until = -math.inf
+        # The most peers that have been silent at once in the current outage.
+        self._peak_suspect_count = 0
+        self._late_answer_times: deque[float] = deque(maxlen=policy.sample_count)
         self._idle_queue_delay_s = math.inf
         self._timer: asyncio.TimerHandle | None = None
         self._timer_due_at = math.inf
+
+    @property
+    def suspects_outage(self) -> bool:
+        """Whether many peers are silent at once, and do not seem merely overloaded."""
+        return self._overloaded_until <= self.loop.time() < self._outage_until
 
     def create_lease(self, target: Target) -> Lease:
         self.leases[lease := Lease(self, target, next(self._order))] = None
@@ -232,6 +249,8 @@ class FailureDetector:
             min(lease.last_received_at - lease.probed_at, lease.silence_s + TICK_S) - lease.round_trip_s, 0
         )
         if delay_s < _MAX_SAMPLE_RATIO * self._policy.margin_s:
+            if delay_s >= self._policy.margin_s / 2:
+                self._late_answer_times.append(lease.last_received_at)
             if delay_s > lease.compute_excess_delay(lease.last_received_at):
                 lease.longest_delay = (delay_s, lease.last_received_at)
             if not lease.is_stalled:
@@ -365,11 +384,22 @@ class FailureDetector:
         return proven
 
     def _detect_overload(self, now: float, suspect_count: int) -> None:
-        if suspect_count >= _MIN_OVERLOAD_COUNT:
-            is_all_watched = self._policy.suspects_own_link
-            watched_count = sum(is_all_watched or lease.target.count_awaited() > 0 for lease in self.leases)
-            if suspect_count >= self._policy.max_suspect_share * watched_count:
-                self._overloaded_until = now + _OVERLOAD_FACTOR * self._policy.margin_s
+        policy = self._policy
+        if suspect_count < _MIN_OVERLOAD_COUNT:
+            return
+        watched_count = len(self.leases)
+        if not policy.suspects_own_link:
+            watched_count = sum(lease.target.count_awaited() > 0 for lease in self.leases)
+        if suspect_count < policy.max_suspect_share * watched_count:
+            return
+        if now >= self._outage_until:
+            self._observed_until, self._peak_suspect_count = now + _OBSERVATION_RATIO * policy.margin_s, 0
+        self._peak_suspect_count = max(self._peak_suspect_count, suspect_count)
+        duration_s = _OVERLOAD_FACTOR * policy.margin_s
+        self._outage_until = now + duration_s
+        late_count = sum(time > now - duration_s for time in self._late_answer_times)
+        is_overloaded = late_count >= _MIN_LATE_SHARE * self._peak_suspect_count
+        self._overloaded_until = self._outage_until if is_overloaded else -math.inf
 
     def _compute_silence_limit(self, lease: Lease, now: float) -> float:
         limit_s = self.compute_timeout(lease)
@@ -380,4 +410,6 @@ class FailureDetector:
         else:
             limit_s += _RETRANSMISSION_S + lease.round_trip_s
             is_delay_expected = lease.has_seen_congestion
-        return limit_s * _OVERLOAD_FACTOR if is_delay_expected else limit_s
+        if is_delay_expected:
+            return limit_s * _OVERLOAD_FACTOR
+        return math.inf if lease.is_probe_delivered and now < self._observed_until else limit_s

@@ -1,14 +1,26 @@
 """The kernel's own statistics of TCP sockets."""
 
+import math
 import socket
 import struct
+import time
+from collections import deque
 from typing import NamedTuple
+
+from peermoe.transport.syn_counter import SynCounter
 
 # The fields of Linux's struct tcp_info that `TcpStatistics` lists.
 _TCP_INFO = struct.Struct("=16xI4xII36xI48xQQIIIII4xQ32xQQ")
 # IPv4 and TCP headers with the timestamp option. IPv6 adds 20 bytes.
 _SEGMENT_HEADER_BYTES = 52
+_SYN_BYTES, _SACK_OPTION_BYTES, _TLS_RECORD_OVERHEAD_BYTES, _ETHERNET_SEGMENT_BYTES = 60, 12, 22, 1448
+# The SYN-ACK, the FIN and its acknowledgement.
+_UNCOUNTED_SEGMENTS = 3
 _TCP_ESTABLISHED = 1
+# Without acknowledgements, a Linux peer sends new data for about this long, and at most this many segments.
+_SENDING_S, _INITIAL_WINDOW_SEGMENTS = 0.3, 10
+# The kernel scans its whole connection table for half-open connections, and keeps each for a minute.
+_MIN_SCAN_INTERVAL_S, _MAX_SCAN_INTERVAL_S, _MAX_SCAN_CPU_SHARE = 1.0, 30.0, 0.001
 
 
 class TcpStatistics(NamedTuple):
@@ -40,23 +52,87 @@ class TcpStatistics(NamedTuple):
         return (self.round_trip_us - self.min_round_trip_us) / 1e6
 
 
+class SocketMeter:
+    """The kernel counts received duplicates as segments, but not as bytes, so their payload is estimated.
+
+    A peer that gets no acknowledgements sends new data until its retransmission timeout, and then repeats one
+    segment with all of that data. See journal/byte-meter.md.
+    """
+
+    def __init__(self, connection: socket.socket) -> None:
+        self._socket = connection
+        self._header_bytes = _SEGMENT_HEADER_BYTES + 20 * (connection.family == socket.AF_INET6)
+        # (time, byte count) of the last reads
+        self._reads: deque[tuple[float, int]] = deque(maxlen=_INITIAL_WINDOW_SEGMENTS)
+        self._received_bytes = self._data_segment_count = self._duplicate_bytes = 0
+        # The segments of the last interval with new data that may have been duplicates.
+        self._undecided_count = 0
+        self._acked_bytes, self._counted_at, self._acked_at = 0, 0.0, 0.0
+
+    def record_read(self, byte_count: int) -> None:
+        self._reads.append((time.monotonic(), byte_count + _TLS_RECORD_OVERHEAD_BYTES))
+
+    def count_bytes(self) -> int:
+        statistics = read_statistics(self._socket)
+        if statistics.acked_bytes != self._acked_bytes:
+            # Segments reached the peer after the previous reading, and acknowledged the reads before it.
+            self._acked_bytes, self._acked_at = statistics.acked_bytes, self._counted_at
+        self._counted_at = time.monotonic()
+        if new_count := statistics.data_segments_in - self._data_segment_count:
+            if statistics.received_bytes == self._received_bytes and self._reads:
+                self._add_duplicates(new_count, statistics.segment_bytes)
+            else:
+                self._undecided_count = new_count - 1
+            self._received_bytes = statistics.received_bytes
+            self._data_segment_count = statistics.data_segments_in
+        header_bytes = self._header_bytes * (statistics.segments_out + statistics.segments_in)
+        return statistics.received_bytes + statistics.sent_bytes + header_bytes + self._duplicate_bytes
+
+    def count_final_bytes(self) -> int:
+        """Include the SYN-ACK, and what the kernel sends and receives after the socket is closed."""
+        unsent_bytes = 0 if is_retransmitting(self._socket) else read_statistics(self._socket).unsent_bytes
+        return self.count_bytes() + unsent_bytes + _UNCOUNTED_SEGMENTS * self._header_bytes
+
+    def _add_duplicates(self, duplicate_count: int, segment_bytes: int) -> None:
+        last_read_at, last_bytes = self._reads[-1]
+        # Those before the previous reading: a tail loss probe, then a timeout that doubles.
+        expected_count = 2 + int(math.log2(1 + (time.monotonic() - last_read_at) / _SENDING_S))
+        duplicate_count += min(max(expected_count - duplicate_count, 0), self._undecided_count)
+        self._undecided_count = 0
+        min_read_at = max(last_read_at - _SENDING_S, self._acked_at)
+        recent_bytes = sum(count for read_at, count in self._reads if read_at > min_read_at)
+        # Only the last read is certain to be unacknowledged, so a large earlier one must not count in full.
+        payload_bytes = min(max(last_bytes, min(recent_bytes, _ETHERNET_SEGMENT_BYTES)), segment_bytes)
+        self._duplicate_bytes += duplicate_count * (payload_bytes + _SACK_OPTION_BYTES)
+
+
 class ByteMeter:
     """Counts IP-level bytes in both directions."""
 
     def __init__(self) -> None:
-        self._sockets: set[socket.socket] = set()
+        self._sockets: dict[socket.socket, SocketMeter] = {}
+        self._syn_counters: list[SynCounter] = []
+        self._syn_count_due_at = 0.0
         self._closed_bytes = 0
 
-    def track_socket(self, connection: socket.socket) -> None:
-        self._sockets.add(connection)
+    def track_listener(self, listener: socket.socket) -> None:
+        self._syn_counters.append(SynCounter(listener))
+
+    def track_socket(self, connection: socket.socket) -> SocketMeter:
+        return self._sockets.setdefault(connection, SocketMeter(connection))
 
     def release_socket(self, connection: socket.socket) -> None:
-        """Call just before closing `connection`."""
-        self._sockets.remove(connection)
-        self._closed_bytes += _count_socket_bytes(connection)
+        """Call just before closing `connection`, whether or not it is tracked."""
+        socket_meter = self._sockets.pop(connection, None) or SocketMeter(connection)
+        self._closed_bytes += socket_meter.count_final_bytes()
 
     def count_bytes(self) -> int:
-        return self._closed_bytes + sum(map(_count_socket_bytes, self._sockets))
+        if self._syn_counters and (now := time.monotonic()) >= self._syn_count_due_at:
+            started_cpu_s = time.thread_time()
+            self._closed_bytes += _SYN_BYTES * sum(map(SynCounter.count_new_packets, self._syn_counters))
+            interval_s = (time.thread_time() - started_cpu_s) / _MAX_SCAN_CPU_SHARE
+            self._syn_count_due_at = now + min(max(interval_s, _MIN_SCAN_INTERVAL_S), _MAX_SCAN_INTERVAL_S)
+        return self._closed_bytes + sum(map(SocketMeter.count_bytes, self._sockets.values()))
 
 
 def read_statistics(connection: socket.socket) -> TcpStatistics:
@@ -69,8 +145,6 @@ def is_established(connection: socket.socket) -> bool:
     return connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 1)[0] == _TCP_ESTABLISHED
 
 
-def _count_socket_bytes(connection: socket.socket) -> int:
-    statistics = read_statistics(connection)
-    header_bytes = _SEGMENT_HEADER_BYTES + 20 * (connection.family == socket.AF_INET6)
-    segment_count = statistics.segments_out + statistics.segments_in
-    return statistics.received_bytes + statistics.sent_bytes + header_bytes * segment_count
+def is_retransmitting(connection: socket.socket) -> bool:
+    """Whether the oldest unacknowledged segment has timed out more than once."""
+    return connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 3)[2] > 1

@@ -6,12 +6,13 @@ import functools
 import logging
 import socket
 import ssl
-from collections.abc import AsyncIterator
-from typing import Protocol
+import time
+from collections.abc import AsyncIterator, Callable, Set
+from typing import Any, Protocol
 
-from peermoe.config import Credentials
+from peermoe.config import Credentials, split_address
 from peermoe.errors import InputError
-from peermoe.transport import tls
+from peermoe.transport import syn_filter, tls
 from peermoe.transport.dial import connect_socket, create_listener
 from peermoe.transport.liveness import TICK_S
 from peermoe.transport.meter import ByteMeter, is_established
@@ -19,8 +20,11 @@ from peermoe.transport.stream import TlsStream
 
 logger = logging.getLogger(__name__)
 
-# A full queue must be worked off within the dialer's timeout.
+# A full queue must be drained within the dialer's timeout.
 _BACKLOG = 1024
+# Above the cost of a new session, or each batch of handshakes would cause a larger one, until they time out.
+_CPU_S_PER_ACCEPT = 0.005
+_MAX_ACCEPTS_PER_ITERATION = 256
 
 
 class Network(Protocol):
@@ -32,17 +36,27 @@ class Network(Protocol):
         """Use the current certificate files for new streams."""
 
     async def connect_stream(
-        self, address: str, credentials: Credentials, source_host: str | None
+        self, address: str, credentials: Credentials, source_host: str | None, is_early: bool
     ) -> TlsStream:
         """Raises OSError."""
 
     def accept_streams(
-        self, address: str, credentials: Credentials, meter: ByteMeter | None
-    ) -> AsyncIterator[TlsStream]:
-        """Listen at once. Raises InputError if `address` cannot be bound."""
+        self,
+        address: str,
+        credentials: Credentials,
+        meter: ByteMeter | None,
+        postpones_early: Callable[[], bool],
+    ) -> AsyncIterator[tuple[TlsStream, str]]:
+        """Listen at once, and yield each stream with its remote host. Raises InputError if that fails."""
+
+    def block_hosts(self, address: str, hosts: Set[str]) -> None:
+        """Replace the hosts whose connection attempts the listener on `address` ignores."""
 
 
 class TlsNetwork:
+    def __init__(self) -> None:
+        self._listeners: dict[str, socket.socket] = {}
+
     def load_identity(self, credentials: Credentials) -> tls.Identity:
         return tls.load_identity(credentials.certificate_file)
 
@@ -50,45 +64,79 @@ class TlsNetwork:
         _get_context.cache_clear()
 
     async def connect_stream(
-        self, address: str, credentials: Credentials, source_host: str | None
+        self, address: str, credentials: Credentials, source_host: str | None, is_early: bool
     ) -> TlsStream:
         context = _get_context(credentials, is_server=False)
-        return TlsStream(await connect_socket(address, source_host), context)
+        server_name = tls.format_early_server_name(split_address(address)[0]) if is_early else None
+        return TlsStream(await connect_socket(address, source_host), context, server_name=server_name)
 
     def accept_streams(
-        self, address: str, credentials: Credentials, meter: ByteMeter | None
-    ) -> AsyncIterator[TlsStream]:
+        self,
+        address: str,
+        credentials: Credentials,
+        meter: ByteMeter | None,
+        postpones_early: Callable[[], bool],
+    ) -> AsyncIterator[tuple[TlsStream, str]]:
         _get_context(credentials, is_server=True)
         try:
             listener = create_listener(address, _BACKLOG)
         except OSError as error:
             raise InputError(f"cannot listen on {address}: {error}") from error
         listener.setblocking(False)
-        return _accept_streams(listener, credentials, meter)
+        self._listeners[address] = listener
+        if meter:
+            meter.track_listener(listener)
+        return _accept_streams(listener, credentials, meter, postpones_early)
+
+    def block_hosts(self, address: str, hosts: Set[str]) -> None:
+        syn_filter.block_hosts(self._listeners[address], hosts)
 
 
 TLS_NETWORK = TlsNetwork()
 
 
 @functools.cache
-def _get_context(credentials: Credentials, *, is_server: bool) -> ssl.SSLContext:
+def _get_context(
+    credentials: Credentials, *, is_server: bool, postpones_early: bool = False
+) -> ssl.SSLContext:
     return tls.create_context(
-        credentials.ca_file, credentials.certificate_file, credentials.key_file, is_server=is_server
+        credentials.ca_file,
+        credentials.certificate_file,
+        credentials.key_file,
+        is_server=is_server,
+        postpones_early=postpones_early,
     )
 
 
+async def _accept_sockets(listener: socket.socket) -> AsyncIterator[tuple[socket.socket, Any]]:
+    """uvloop's `sock_accept` takes a whole loop iteration, so a batch follows each call."""
+    while True:
+        try:
+            started_cpu_s = time.thread_time()
+            yield await asyncio.get_running_loop().sock_accept(listener)
+            due_count = int((time.thread_time() - started_cpu_s) / _CPU_S_PER_ACCEPT)
+            for _ in range(min(due_count, _MAX_ACCEPTS_PER_ITERATION)):
+                yield listener.accept()
+        except BlockingIOError:
+            continue
+        except OSError as error:
+            logger.warning("cannot accept a connection: %s", error)
+            await asyncio.sleep(TICK_S)
+
+
 async def _accept_streams(
-    listener: socket.socket, credentials: Credentials, meter: ByteMeter | None
-) -> AsyncIterator[TlsStream]:
+    listener: socket.socket,
+    credentials: Credentials,
+    meter: ByteMeter | None,
+    postpones_early: Callable[[], bool],
+) -> AsyncIterator[tuple[TlsStream, str]]:
     with listener:
-        while True:
-            try:
-                accepted, _ = await asyncio.get_running_loop().sock_accept(listener)
-            except OSError as error:
-                logger.warning("cannot accept a connection: %s", error)
-                await asyncio.sleep(TICK_S)
-                continue
+        async for accepted, (host, *_) in _accept_sockets(listener):
             with accepted, contextlib.suppress(OSError):
-                # In a reconnection storm, handshakes with peers that have given up would crowd out the rest.
+                # In a reconnection storm, handshakes with peers that have timed out would delay the others.
                 if is_established(accepted):
-                    yield TlsStream(accepted, _get_context(credentials, is_server=True), meter)
+                    accepted.setblocking(False)
+                    context = _get_context(credentials, is_server=True, postpones_early=postpones_early())
+                    yield TlsStream(accepted, context, meter), host
+                elif meter:
+                    meter.release_socket(accepted)

@@ -2,13 +2,12 @@
 
 import asyncio
 import itertools
-from collections import deque
 from typing import Final
 
 import msgspec
 
 from peermoe.errors import RefusalError
-from peermoe.transport.frames import BACKGROUND_PRIORITY, CONTROL_PRIORITY, HEADER, LOWEST_PRIORITY, Kind
+from peermoe.transport.frames import CONTROL_PRIORITY, HEADER, LOWEST_PRIORITY, NON_URGENT_PRIORITY, Kind
 from peermoe.transport.liveness import Lease
 from peermoe.transport.meter import TcpStatistics
 from peermoe.transport.pacer import Pacer, estimate_wire_bytes
@@ -23,7 +22,7 @@ _arrival_order = itertools.count()
 class BulkData:
     """Raw bytes that travel behind control frames and behind flows with a lower `priority` value.
 
-    A subclass may make its bytes available gradually, and calls `wake` when it has more.
+    A subclass may make its bytes available gradually, and calls `wake_sender` when it has more.
     """
 
     def __init__(self, data: memoryview, priority: int, offset: int = 0, size: int | None = None) -> None:
@@ -44,7 +43,7 @@ class BulkData:
         if self.owner:
             self.owner.select_flow()
 
-    def wake(self) -> None:
+    def wake_sender(self) -> None:
         if self.owner:
             self.owner.wake_flow(self)
 
@@ -69,9 +68,7 @@ class BulkData:
 
 
 class Outflows:
-    def __init__(
-        self, stream: TlsStream, lease: Lease, uplink: Uplink, pacer: Pacer | None, latency_s: float
-    ) -> None:
+    def __init__(self, stream: TlsStream, lease: Lease, uplink: Uplink, pacer: Pacer | None) -> None:
         self.flows: dict[int, BulkData] = {}
         self.sent_bytes = 0
         # The rank of the flow that is sent next.
@@ -81,10 +78,8 @@ class Outflows:
         self._lease = lease
         self._uplink = uplink
         self._pacer = pacer
-        self._latency_s = latency_s
         self._loop = asyncio.get_running_loop()
         self._control: list[bytes | memoryview] = []
-        self._delayed: deque[bytes] = deque()
         self._available: dict[int, BulkData] = {}
         self._next_flow: BulkData | None = None
         self._priority_limit = LOWEST_PRIORITY
@@ -159,7 +154,7 @@ class Outflows:
         return sum(
             flow.count_available_bytes()
             for flow in self._available.values()
-            if flow.priority < BACKGROUND_PRIORITY
+            if flow.priority < NON_URGENT_PRIORITY
         )
 
     def read_statistics(self) -> TcpStatistics | None:
@@ -179,9 +174,9 @@ class Outflows:
         data = b"".join(parts)
         self.sent_bytes += len(data)
         if self._pacer:
-            self._pacer.submit_frame(len(data), CONTROL_PRIORITY, lambda: self._delay_data(data))
+            self._pacer.submit_frame(len(data), CONTROL_PRIORITY, lambda: self._write_data(data))
         else:
-            self._delay_data(data)
+            self._write_data(data)
         if max_bulk_bytes and self._peer_bytes_per_s:
             self._observe_peer_cap(estimate_wire_bytes(len(data)) / self._peer_bytes_per_s)
         return len(data)
@@ -195,7 +190,7 @@ class Outflows:
             self.remove_flow(flow_id)
 
     def _append_chunks(self, parts: list[bytes | memoryview], remaining_bytes: int) -> None:
-        self._lease.note_activity()
+        self._lease.record_activity()
         while (flow := self._next_flow) and remaining_bytes > HEADER.size:
             # Counting the header keeps a chunk within a whole number of TLS records.
             length = min(flow.count_available_bytes(), remaining_bytes - HEADER.size)
@@ -208,13 +203,6 @@ class Outflows:
             elif not flow.count_available_bytes():
                 del self._available[flow.flow_id]
                 self.select_flow()
-
-    def _delay_data(self, data: bytes) -> None:
-        if self._latency_s:
-            self._delayed.append(data)
-            self._loop.call_later(self._latency_s, lambda: self._write_data(self._delayed.popleft()))
-        else:
-            self._write_data(data)
 
     def _write_data(self, data: bytes) -> None:
         self._stream.write_data(data)

@@ -10,7 +10,7 @@ from dataclasses import dataclass, field
 
 from peermoe.transport.frames import CONTROL_PRIORITY
 
-# Credit that an idle link keeps. It covers the event loop's timer resolution.
+# The tokens that an idle link keeps, in seconds of its rate. They cover the event loop's timer resolution.
 _BURST_S = 0.004
 # Slow receivers ask for short chunks, and need longest to take them in. So a chunk lets shorter ones
 # overtake it for this multiple of its own transfer time. Control frames keep their order.
@@ -41,14 +41,14 @@ class Pacer:
         self._queue: list[_Item] = []
         self._order = itertools.count()
         self._queued_bytes: Counter[int] = Counter()
-        self._credit = 0.0
-        self._credited_at = self._loop.time()
+        self._token_bytes = 0.0
+        self._refilled_at = self._loop.time()
         self._timer: asyncio.TimerHandle | None = None
 
     def submit_frame(self, payload_bytes: int, priority: int, release: Callable[[], None]) -> None:
-        self._accrue_credit()
+        self._refill_tokens()
         bulk_bytes = 0 if priority == CONTROL_PRIORITY else payload_bytes
-        due_at = self._credited_at + _OVERTAKING_RATIO * bulk_bytes / self.bytes_per_s
+        due_at = self._refilled_at + _OVERTAKING_RATIO * bulk_bytes / self.bytes_per_s
         wire_bytes = estimate_wire_bytes(payload_bytes)
         item = _Item(priority, due_at, next(self._order), wire_bytes, payload_bytes, release)
         self._queued_bytes[priority] += payload_bytes
@@ -60,29 +60,29 @@ class Pacer:
         """Return how long a new frame of `priority` would wait."""
         return sum(size for level, size in self._queued_bytes.items() if level <= priority) / self.bytes_per_s
 
-    def _accrue_credit(self) -> None:
+    def _refill_tokens(self) -> None:
         now = self._loop.time()
-        self._credit += (now - self._credited_at) * self.bytes_per_s
-        self._credited_at = now
+        self._token_bytes += (now - self._refilled_at) * self.bytes_per_s
+        self._refilled_at = now
         if not self._queue:
-            self._credit = min(self._credit, _BURST_S * self.bytes_per_s)
+            self._token_bytes = min(self._token_bytes, _BURST_S * self.bytes_per_s)
             return
-        spent = min(self._credit, self._queue[0].remaining_bytes)
-        self._queue[0].remaining_bytes -= spent
-        self._credit -= spent
+        consumed_bytes = min(self._token_bytes, self._queue[0].remaining_bytes)
+        self._queue[0].remaining_bytes -= consumed_bytes
+        self._token_bytes -= consumed_bytes
 
     def _release_due_frames(self) -> None:
-        self._accrue_credit()
+        self._refill_tokens()
         due = []
-        while self._queue and self._queue[0].remaining_bytes <= self._credit:
-            self._credit -= self._queue[0].remaining_bytes
+        while self._queue and self._queue[0].remaining_bytes <= self._token_bytes:
+            self._token_bytes -= self._queue[0].remaining_bytes
             self._queued_bytes[self._queue[0].priority] -= self._queue[0].payload_bytes
             due.append(heapq.heappop(self._queue))
         if self._timer:
             self._timer.cancel()
             self._timer = None
         if self._queue:
-            delay = (self._queue[0].remaining_bytes - self._credit) / self.bytes_per_s
+            delay = (self._queue[0].remaining_bytes - self._token_bytes) / self.bytes_per_s
             self._timer = self._loop.call_later(max(delay, 0.001), self._release_due_frames)
         for item in due:
             item.release()

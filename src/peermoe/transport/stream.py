@@ -6,23 +6,35 @@ memory of a holder with hundreds of peers; see journal/transport.md.
 
 import asyncio
 import contextlib
+import select
 import socket
 import ssl
+import struct
 from collections import deque
 from collections.abc import Callable
 from typing import Any
 
 from peermoe.transport.liveness import TICK_S
-from peermoe.transport.meter import ByteMeter, TcpStatistics, is_established, read_statistics
+from peermoe.transport.meter import ByteMeter, TcpStatistics, is_retransmitting, read_statistics
 
 READ_BUFFER_BYTES = 272 << 10
 MAX_RECORD_BYTES = 16 << 10
 # The transfer time of one chunk of bulk data, which is how long it can delay a control frame in a process.
 CHUNK_S = 0.4 * TICK_S
+# From linux/tcp.h. The socket module lacks it if Python was built with old headers, as conda-forge's is.
+_TCP_NOTSENT_LOWAT = 25
+# One peer's backlog of short records delays the other connections by at most this many reads.
+_MAX_READS_PER_WAKEUP = 64
 
 
 class TlsStream:
-    def __init__(self, plain: socket.socket, context: ssl.SSLContext, meter: ByteMeter | None = None) -> None:
+    def __init__(
+        self,
+        plain: socket.socket,
+        context: ssl.SSLContext,
+        meter: ByteMeter | None = None,
+        server_name: str | None = None,
+    ) -> None:
         """Takes ownership of the connected socket `plain`."""
         with plain:
             plain.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
@@ -31,7 +43,9 @@ class TlsStream:
             with contextlib.suppress(OSError):
                 plain.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"bbr")
             is_server = context.protocol == ssl.PROTOCOL_TLS_SERVER
-            self._socket = context.wrap_socket(plain, is_server, do_handshake_on_connect=False)
+            self._socket = context.wrap_socket(
+                plain, is_server, do_handshake_on_connect=False, server_hostname=server_name
+            )
         self.is_closed = False
         self.unsent_bytes = 0
         # While true, a slow sender's data is read in batches, which delays it by up to `CHUNK_S`.
@@ -39,11 +53,12 @@ class TlsStream:
         # Called when the kernel has taken data that had to wait.
         self.on_drained: Callable[[], None] = lambda: None
         self._descriptor = self._socket.fileno()
+        self._poller = select.poll()
+        self._poller.register(self._descriptor, select.POLLIN)
         self._loop = asyncio.get_running_loop()
         self._unsent: deque[memoryview] = deque()
         self._meter = meter
-        if meter:
-            meter.track_socket(self._socket)
+        self._socket_meter = meter.track_socket(self._socket) if meter else None
 
     async def complete_handshake(self) -> dict[str, Any]:
         """Return the peer's verified certificate. Raises OSError."""
@@ -73,7 +88,7 @@ class TlsStream:
 
     def limit_unsent_bytes(self, byte_count: int) -> None:
         """The kernel takes no more data while `byte_count` wait in it, where nothing can overtake them."""
-        self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, byte_count)
+        self._socket.setsockopt(socket.IPPROTO_TCP, _TCP_NOTSENT_LOWAT, byte_count)
 
     def read_statistics(self) -> TcpStatistics | None:
         return None if self.is_closed else read_statistics(self._socket)
@@ -95,13 +110,20 @@ class TlsStream:
         self._unsent.clear()
         if self._meter:
             self._meter.release_socket(self._socket)
-        with contextlib.suppress(OSError):
-            self._socket.close()
+        with contextlib.suppress(OSError), self._socket:
+            if is_retransmitting(self._socket):
+                # Send a RST. After a FIN, both kernels would retransmit for minutes, outside any meter.
+                self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
 
     def _read_records(self) -> None:
-        # After a reset uvloop calls a reader only once more, so that call must read to the end.
-        while (count := self._fill_buffer()) and not self.is_closed and not is_established(self._socket):
-            pass
+        """Reads a backlog of short records at once: a busy loop may iterate less often than a peer writes."""
+        count, read_count = self._fill_buffer(), 1
+        while count and not self.is_closed and (events := self._poller.poll(0)):
+            # After a reset uvloop calls a reader only once more, so that call must read to the end.
+            is_reset = events[0][1] != select.POLLIN
+            if not is_reset and (count >= MAX_RECORD_BYTES or read_count >= _MAX_READS_PER_WAKEUP):
+                break
+            count, read_count = self._fill_buffer(), read_count + 1
         if not count and self.expects_bulk_data and not self.is_closed:
             # Part of a record has arrived. On a slow link, each further packet would wake the process.
             self._loop.remove_reader(self._descriptor)
@@ -136,6 +158,8 @@ class TlsStream:
                 reason = None if count else "closed by the peer"
                 break
         if filled:
+            if self._socket_meter:
+                self._socket_meter.record_read(filled)
             self._on_data(buffer[:filled])
         if reason:
             self._on_lost(reason)

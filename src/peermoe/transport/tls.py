@@ -13,6 +13,9 @@ COORDINATOR_ROLE = "coordinator"
 CLINIC_ROLE = "clinic"
 WITNESS_ROLE = "witness"
 
+# OpenSSL's reasons at the client and at the server.
+_POSTPONEMENT_REASONS = ("TLSV1_ALERT_ACCESS_DENIED", "CALLBACK_FAILED")
+
 
 class Identity(NamedTuple):
     """The subject's common name, organisational unit, and serial number (the key's fingerprint)."""
@@ -23,7 +26,7 @@ class Identity(NamedTuple):
 
 
 def create_context(
-    ca_file: Path, certificate_file: Path, key_file: Path, *, is_server: bool
+    ca_file: Path, certificate_file: Path, key_file: Path, *, is_server: bool, postpones_early: bool = False
 ) -> ssl.SSLContext:
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER if is_server else ssl.PROTOCOL_TLS_CLIENT)
     context.minimum_version = ssl.TLSVersion.TLSv1_3
@@ -36,12 +39,26 @@ def create_context(
     if is_server:
         # Sessions are never resumed, so tickets would only cost bytes.
         context.num_tickets = 0
+        context.sni_callback = _postpone_early_handshake if postpones_early else None
     try:
         context.load_verify_locations(ca_file)
         context.load_cert_chain(certificate_file, key_file)
     except OSError as error:
         raise InputError(f"cannot load {certificate_file}, {key_file} and {ca_file}: {error}") from error
     return context
+
+
+def format_early_server_name(host: str) -> str:
+    """An upper-case server name marks an early handshake. A proxy still sees the host that was dialled."""
+    return host.upper() if host.upper().isupper() and ":" not in host else COORDINATOR_ROLE.upper()
+
+
+def _postpone_early_handshake(_: object, server_name: str | None, __: object) -> int | None:
+    return ssl.ALERT_DESCRIPTION_ACCESS_DENIED if server_name and server_name.isupper() else None
+
+
+def is_postponement(error: BaseException | None) -> bool:
+    return isinstance(error, ssl.SSLError) and any(reason in str(error) for reason in _POSTPONEMENT_REASONS)
 
 
 def parse_peer_identity(certificate: dict[str, Any]) -> Identity:

@@ -8,16 +8,13 @@ import asyncio
 import math
 import operator
 from collections.abc import Callable
-from typing import TYPE_CHECKING, Final
+from typing import Final, Protocol
 
 from peermoe.transport.capacity import MIN_BURST_FLOW_COUNT, CapacityEstimator, FlowSample
 from peermoe.transport.liveness import TICK_S
 from peermoe.transport.meter import TcpStatistics
 from peermoe.transport.pacer import estimate_wire_bytes
 from peermoe.transport.stream import CHUNK_S
-
-if TYPE_CHECKING:
-    from peermoe.transport.outflows import Outflows
 
 # Rates are measured over this period, which exceeds most round trips.
 SAMPLE_S: Final = 2 * TICK_S
@@ -37,6 +34,20 @@ _MAX_RANDOM_LOSS_SHARE: Final = 0.1
 get_rank: Final = operator.attrgetter("rank")
 
 
+class FrameSource(Protocol):
+    """One connection's outgoing frames."""
+
+    rank: int
+
+    def write_frames(self, max_bulk_bytes: int) -> int: ...
+
+    def read_statistics(self) -> TcpStatistics | None: ...
+
+    def adapt_chunk_size(self, path_bytes_per_s: float) -> None: ...
+
+    def count_urgent_bytes(self) -> int: ...
+
+
 class Uplink:
     def __init__(self, bytes_per_s: float, on_backlog: Callable[[bool], None], *, is_capped: bool) -> None:
         """`bytes_per_s` is the cap, or else the first guess of the link's rate.
@@ -49,25 +60,25 @@ class Uplink:
         self.sample_idle_path: Callable[[], float] = lambda: math.inf
         self._is_sampling_idle_path = False
         self._loop = asyncio.get_running_loop()
-        self._dirty: dict[Outflows, None] = {}
-        self._ready: dict[Outflows, None] = {}
+        self._dirty: dict[FrameSource, None] = {}
+        self._ready: dict[FrameSource, None] = {}
         # Connections that have sent bulk data lately, with their statistics at the last sample.
-        self._active: dict[Outflows, TcpStatistics] = {}
-        self._credit_bytes = 0.0
-        self._credited_at = self._sampled_at = -TICK_S
+        self._active: dict[FrameSource, TcpStatistics] = {}
+        self._token_bytes = 0.0
+        self._refilled_at = self._sampled_at = -TICK_S
         self._sent_bytes = 0
         self._is_flush_scheduled = self._is_waiting = False
 
-    def add_control(self, outflows: "Outflows") -> None:
+    def add_control(self, outflows: FrameSource) -> None:
         self._dirty[outflows] = None
         self._schedule_flush()
 
-    def add_bulk(self, outflows: "Outflows") -> None:
+    def add_bulk(self, outflows: FrameSource) -> None:
         self._ready[outflows] = None
         if not self._is_waiting:
             self._schedule_flush()
 
-    def remove_bulk(self, outflows: "Outflows") -> None:
+    def remove_bulk(self, outflows: FrameSource) -> None:
         self._ready.pop(outflows, None)
 
     def _schedule_flush(self) -> None:
@@ -79,35 +90,39 @@ class Uplink:
     def _flush_frames(self) -> None:
         self._is_flush_scheduled = False
         dirty, self._dirty = self._dirty, {}
-        self._add_credit(CHUNK_S / 2)
+        self._refill_tokens(CHUNK_S / 2)
+        # A connection's control frames share a write with its bulk data, if that leaves now.
+        with_bulk = []
         for outflows in dirty:
-            if outflows not in self._ready:
+            if outflows in self._ready:
+                with_bulk.append(outflows)
+            else:
                 self._charge_bytes(outflows.write_frames(0))
         if self._ready and not self._is_waiting:
             self._write_bulk()
-        for outflows in dirty:
+        for outflows in with_bulk:
             self._charge_bytes(outflows.write_frames(0))
 
     def _resume_bulk(self) -> None:
-        # A late timer must not leave the link idle, so the credit may exceed that of an idle link.
-        self._add_credit(TICK_S)
+        # A late timer must not leave the link idle, so the tokens may exceed those of an idle link.
+        self._refill_tokens(TICK_S)
         self._is_waiting = False
         self._write_bulk()
 
-    def _add_credit(self, max_credit_s: float) -> None:
+    def _refill_tokens(self, max_burst_s: float) -> None:
         now, rate = self._loop.time(), self.estimator.bytes_per_s
-        credit_bytes = self._credit_bytes + (now - self._credited_at) * rate
-        limit_bytes = max((TICK_S if self._is_waiting else max_credit_s) * rate, self._credit_bytes)
-        self._credit_bytes, self._credited_at = min(credit_bytes, limit_bytes), now
+        token_bytes = self._token_bytes + (now - self._refilled_at) * rate
+        limit_bytes = max((TICK_S if self._is_waiting else max_burst_s) * rate, self._token_bytes)
+        self._token_bytes, self._refilled_at = min(token_bytes, limit_bytes), now
 
     def _charge_bytes(self, byte_count: int) -> None:
         self._sent_bytes += byte_count
         if self._is_capped:
-            self._credit_bytes -= estimate_wire_bytes(byte_count)
+            self._token_bytes -= estimate_wire_bytes(byte_count)
         else:
             # One large control frame must not stop bulk data for as long as a wrong guess says it takes.
-            max_debt_bytes = max(SAMPLE_S * self.estimator.bytes_per_s, _MIN_CHUNK_BYTES)
-            self._credit_bytes = max(self._credit_bytes - byte_count, -max_debt_bytes)
+            max_deficit_bytes = max(SAMPLE_S * self.estimator.bytes_per_s, _MIN_CHUNK_BYTES)
+            self._token_bytes = max(self._token_bytes - byte_count, -max_deficit_bytes)
 
     def _write_bulk(self) -> None:
         rate = self.estimator.bytes_per_s
@@ -115,7 +130,7 @@ class Uplink:
             max(int(CHUNK_S * rate), _MIN_CHUNK_BYTES),
             self._sent_bytes + _MAX_FLUSH_BYTES,
         )
-        while self._ready and self._credit_bytes >= 0:
+        while self._ready and self._token_bytes >= 0:
             if self._sent_bytes >= stop_bytes:
                 self._schedule_flush()
                 return
@@ -125,9 +140,9 @@ class Uplink:
             self._charge_bytes(outflows.write_frames(chunk_bytes))
         if self._ready and not self._is_waiting:
             self._is_waiting = True
-            self._loop.call_later(max(-self._credit_bytes / rate, CHUNK_S / 2), self._resume_bulk)
+            self._loop.call_later(max(-self._token_bytes / rate, CHUNK_S / 2), self._resume_bulk)
 
-    def _start_sampling(self, outflows: "Outflows") -> None:
+    def _start_sampling(self, outflows: FrameSource) -> None:
         if statistics := outflows.read_statistics():
             if not self._active:
                 self._sampled_at, self._sent_bytes = self._loop.time(), 0
@@ -138,7 +153,7 @@ class Uplink:
         """A relay whose receivers all fill their own downlinks sees a queue on every busy connection."""
         was_sampling = self._is_sampling_idle_path
         self._is_sampling_idle_path = len(flows) >= MIN_BURST_FLOW_COUNT and not any(
-            flow.is_clear for flow in flows
+            flow.is_uncongested for flow in flows
         )
         delay_s = self.sample_idle_path() if self._is_sampling_idle_path else math.inf
         return delay_s if was_sampling else math.inf

@@ -1,7 +1,9 @@
 import shutil
 
 import pytest
-from playwright.sync_api import sync_playwright
+from playwright.sync_api import expect, sync_playwright
+
+expect.set_options(timeout=60_000)
 
 _CHROMIUM_ARGUMENTS = [
     "--disable-gpu",
@@ -13,16 +15,20 @@ _CHROMIUM_ARGUMENTS = [
 
 
 @pytest.fixture(scope="module")
-def browser():
+def browser_context():
     if (path := shutil.which("chromium")) is None:
         pytest.skip("chromium is not on PATH")
     with sync_playwright() as playwright:
-        yield playwright.chromium.launch(executable_path=path, args=_CHROMIUM_ARGUMENTS)
+        context = playwright.chromium.launch(executable_path=path, args=_CHROMIUM_ARGUMENTS).new_context()
+        # This tab keeps the window open. A new window costs three times the CPU time of a new tab.
+        context.new_page()
+        yield context
 
 
 @pytest.fixture
-def page(browser):
-    page, errors = browser.new_page(), []
+def page(browser_context):
+    """The dashboard uses only `sessionStorage`, so tabs share no state."""
+    page, errors = browser_context.new_page(), []
     page.on("pageerror", errors.append)
     yield page
     page.close()

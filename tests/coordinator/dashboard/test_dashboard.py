@@ -10,7 +10,9 @@ from aiohttp.test_utils import TestServer
 from playwright.sync_api import expect
 
 from peermoe.coordinator.dashboard.history import History
+from peermoe.coordinator.dashboard.mirror import HistoryMirror
 from peermoe.coordinator.dashboard.overview import summarise_round
+from peermoe.coordinator.dashboard.recorder import HistoryRecorder
 from peermoe.coordinator.dashboard.routes import Dashboard
 from peermoe.protocol import reports
 from tests.support.commands import send_request
@@ -47,11 +49,15 @@ def create_clinic(name, state="live", last_problem=None):
 
 
 @pytest.fixture
-def large_fleet_url(tmp_path):
+def clinics():
+    live = [create_clinic(f"clinic-{index}") for index in range(1199)]
+    return [*live, create_clinic(MARKUP, "unresponsive", f"trainer_failed: {MARKUP}")]
+
+
+@pytest.fixture
+def large_fleet_url(tmp_path, clinics):
     counts = dict.fromkeys(reports.Status.__struct_fields__, 1200)
     status = reports.Status(**counts | {"phase": "saving", "detail": MARKUP, "connected_witnesses": []})
-    clinics = [create_clinic(f"clinic-{index}") for index in range(1199)]
-    clinics.append(create_clinic(MARKUP, "unresponsive", f"bad_export: {MARKUP}"))
     fields = {"expert": 3, "digest": "", "holders": (), "unmerged_count": 1, "oldest_retained_round": 0}
     lineages = [
         reports.LineageView(**fields, lineage=lineage, version=lineage, user_count=user_count)
@@ -68,12 +74,19 @@ def large_fleet_url(tmp_path):
         list_results=lambda: results,
         list_health=lambda: dict.fromkeys(clinic.name for clinic in clinics),
         list_absent_witnesses=list,
+        count_lineage_users=dict,
+        poll_witnesses=lambda: None,
+        notify_standbys=lambda: None,
+        has_taken_over=lambda: False,
         is_committing=lambda: False,
         build_status=lambda: status,
         build_fleet=build_fleet,
+        build_clinic=lambda name: (create_clinic(name), []),
     )
     application = web.Application()
-    application.add_routes(Dashboard(source, tmp_path).list_routes())
+    application.add_routes(
+        Dashboard(source, HistoryRecorder(source, tmp_path), HistoryMirror()).list_routes()
+    )
     # Playwright occupies this thread's event loop.
     loop, server = asyncio.new_event_loop(), TestServer(application)
     (thread := threading.Thread(target=loop.run_forever)).start()
@@ -101,6 +114,15 @@ def test_absence_of_the_least_accurate_clinic_does_not_raise_the_mean():
     assert [item.measured_clinic_count for item in history.rounds] == [4, 3]
 
 
+def test_mean_accuracy_after_a_rollback_omits_earlier_measurements():
+    history, first = History(), create_result(1, 4)
+    first.clinics["clinic-3"].accuracy = 0.35
+    history.add_round(first, first.clinics)
+    history.rollback_round = 1
+    history.add_round(create_result(2, 3), first.clinics)
+    assert (history.rounds[-1].accuracy, history.rounds[-1].accuracy_clinic_count) == (0.75, 3)
+
+
 def test_overview_of_1200_clinics_and_64_rounds_is_small(large_fleet_url):
     response = send_request(large_fleet_url, None, "GET", "/v1/overview")
     body, overview = response.body, response.parse_json()
@@ -109,6 +131,40 @@ def test_overview_of_1200_clinics_and_64_rounds_is_small(large_fleet_url):
     assert overview["experts"] == [
         {"expert": 3, "version": 64, "cohort_sizes": [500, 200], "unmerged_count": 2}
     ]
+
+
+def test_attention_table_keeps_the_focus_and_the_selection_while_rows_change(large_fleet_url, clinics, page):
+    clinics[5] = create_clinic("clinic-5", "disconnected")
+    page.goto(large_fleet_url)
+    button = page.locator("#flagged button[value=clinic-5]").element_handle()
+    button.focus()
+    button.evaluate("button => getSelection().selectAllChildren(button.closest('tr').cells[3])")
+    clinics[5].absent_s = 77.0
+    # These sort before the focused row, and exceed the row limit.
+    clinics[10:30] = [create_clinic(f"clinic-{index}", "disconnected") for index in range(10, 30)]
+    expect(page.locator("#flagged")).to_contain_text("77 s")
+    assert button.evaluate("button => button === document.activeElement")
+    assert page.evaluate("String(getSelection())").startswith("No connection")
+    page.keyboard.press("Enter")
+    clinics[5].absent_s = 78.0
+    expect(page.locator("#flagged")).to_contain_text("78 s")
+    page.keyboard.press("Escape")
+    assert button.evaluate("button => button === document.activeElement")
+
+
+def test_narrow_attention_table_clips_no_row_and_counts_the_hidden_ones(large_fleet_url, clinics, page):
+    for clinic in clinics[:11]:
+        clinic.incompatible_columns = ("lactate",)
+    page.set_viewport_size({"width": 390, "height": 800})
+    page.goto(large_fleet_url)
+    expect(page.locator("#more")).to_have_text("Show more (4 hidden)")
+    page.locator("#more").press("Enter")
+    expect(page.locator("#flagged button").nth(8)).to_be_focused()
+    expect(page.locator("#flagged-count")).to_have_text("12 of 12 shown")
+    expect(page.locator("#flagged tr").last).to_contain_text("not used: column lactate")
+    row, card = (page.locator(selector).last.bounding_box() for selector in ("#flagged tr", ".two-thirds"))
+    assert row["y"] + row["height"] < card["y"] + card["height"]
+    assert page.evaluate("document.documentElement.scrollWidth") <= 390
 
 
 def test_browser_draws_every_clinic_and_renders_markup_as_text(large_fleet_url, page):

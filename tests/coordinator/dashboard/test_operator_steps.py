@@ -2,6 +2,7 @@
 
 import re
 import signal
+from contextlib import contextmanager
 
 import pytest
 from playwright.sync_api import expect
@@ -9,15 +10,19 @@ from playwright.sync_api import expect
 from peermoe.cli.node_api import create_api, load_node_config
 from tests.support.cluster import COORDINATOR
 from tests.support.commands import send_request, wait_until
-from tests.support.deployment import Deployment
-
-expect.set_options(timeout=60_000)
+from tests.support.damage import fail_writes
+from tests.support.deployment import STANDBY, Deployment
+from tests.support.reverse_proxy import run_reverse_proxy
 
 
 @pytest.fixture(scope="module")
 def network(tmp_path_factory):
-    """Five witnesses' hosts and one more clinic, with one round every two seconds."""
-    with Deployment(tmp_path_factory.mktemp("network"), "--round-interval", 2) as network:
+    """Five witnesses' hosts and one more clinic, a standby behind a proxy, and a round every 2 s."""
+    targets = {}
+    with (
+        Deployment(tmp_path_factory.mktemp("network"), "--round-interval", 2) as network,
+        run_reverse_proxy(targets) as network.proxy_url,
+    ):
         network.start_founders(5)
         network.clinic = name = network.clinic_names[-1]
         network.join_clinic(name, network.invite_clinics(name)[name])
@@ -27,6 +32,12 @@ def network(tmp_path_factory):
             COORDINATOR, "token", "create", "wall", "--scope", "monitor"
         ).stdout.strip()
         network.wait_for_json(COORDINATOR, "/v1/overview", lambda overview: get_measured_count(overview) == 6)
+        network.create_standby()
+        path = network.get_config_file(STANDBY)
+        path.write_text(
+            path.read_text().replace("[api]\n", f'[api]\npublic_url = "{network.proxy_url}/{STANDBY}"\n')
+        )
+        targets.update({COORDINATOR: network.url, STANDBY: create_api(load_node_config(path)).url})
         yield network
 
 
@@ -39,6 +50,29 @@ def dashboard(network, page):
 
 def get_measured_count(overview):
     return overview["rounds"] and overview["rounds"][-1]["measured_clinic_count"]
+
+
+@contextmanager
+def freeze_nodes(network, names):
+    for name in names:
+        network.processes[name].send_signal(signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        for name in names:
+            network.processes[name].send_signal(signal.SIGCONT)
+
+
+def read_status(network, name=COORDINATOR):
+    return network.run_command(name, "status").stdout
+
+
+def count_merged_contributions(network, coordinator):
+    return sum(
+        contribution["contribution_id"].startswith(f"{network.clinic}:")
+        for record in network.read_ledger("version_committed", coordinator)
+        for contribution in record["contributions"]
+    )
 
 
 def restart_coordinator(network):
@@ -75,6 +109,8 @@ def test_bad_export_is_flagged_across_a_restart_until_it_is_repaired(network, da
     content = path.read_bytes()
     path.unlink()
     expect(flagged).to_contain_text("export is missing")
+    assert f"{network.clinic}: live; export problem: missing" in read_status(network)
+    assert "export problem: missing" in read_status(network, network.clinic)
     path.write_text("text,label\n")
     expect(flagged).to_contain_text("export is empty")
     path.write_text("other,columns\n1,2\n")
@@ -88,6 +124,103 @@ def test_bad_export_is_flagged_across_a_restart_until_it_is_repaired(network, da
     expect(dashboard.locator("#round-rows tr").last).to_have_text(first_round)
     path.write_bytes(content)
     expect(flagged).to_have_text("None.")
+    path.write_text("other,columns\n1,2\n")
+    flagged.locator("button").click()
+    expect(dashboard.locator("#details-facts")).to_contain_text("export is unreadable")
+    path.write_bytes(content)
+    expect(dashboard.locator("#details-facts")).not_to_contain_text("Cause")
+    assert network.clinic not in read_status(network)
+
+
+@pytest.mark.parametrize(("pattern", "ending"), [("*/train.csv", "nothing trains."), ("*/", "read earlier.")])
+def test_alarm_says_that_nothing_trains_without_any_export(network, dashboard, pattern, ending):
+    paths = list((network.directory / "data").glob(pattern))
+    moved_paths = {path: path.rename(path.with_suffix(".moved")) for path in paths}
+    try:
+        expect(dashboard.locator("#alert")).to_contain_text(ending)
+        assert "nothing trains" in read_status(network)
+    finally:
+        for path, moved_path in moved_paths.items():
+            moved_path.rename(path)
+    expect(dashboard.locator("#flagged")).to_have_text("None.")
+
+
+def test_disk_fault_of_the_coordinator_is_shown_until_it_ends(network, dashboard):
+    with fail_writes(network.processes[COORDINATOR].pid):
+        expect(dashboard.locator("#banners")).to_contain_text("disk fault")
+        assert "WARNING: The coordinator has a disk fault" in read_status(network)
+        assert (
+            "FAIL  node: cannot write" in network.run_command(COORDINATOR, "doctor", expected_code=1).stdout
+        )
+    expect(dashboard.locator("#banners")).to_be_empty()
+
+
+def test_pause_release_and_rollback_are_shown_and_outdate_the_accuracy(network, dashboard):
+    tiles, events = dashboard.locator("#tiles"), dashboard.locator("#events")
+    network.run_command(COORDINATOR, "release", "reviewed")
+    network.run_command(COORDINATOR, "promote", "reviewed", "--clinic", network.clinic)
+    expect(events).to_have_text(re.compile(f"reviewed promoted to {network.clinic}.*reviewed created"))
+    network.wait_for_round(network.wait_for_ready(COORDINATOR)["round"] + 2)
+    network.run_command(COORDINATOR, "pause")
+    expect(dashboard.locator("#banners")).to_contain_text("Training is paused")
+    expect(tiles).not_to_contain_text("outdated")
+    network.run_command(COORDINATOR, "rollback", "--release", "reviewed")
+    expect(events).to_have_text(re.compile("Rolled back to release reviewed.*Training paused"))
+    expect(tiles).to_have_text(re.compile("outdated.*before the rollback"))
+    network.run_command(COORDINATOR, "resume")
+    expect(tiles).not_to_contain_text("outdated")
+
+
+def test_frozen_witnesses_are_named_between_rounds_and_figures_are_marked_unconfirmed(network, dashboard):
+    hosts = network.clinic_names[:3]
+    network.run_command(COORDINATOR, "pause")
+    expect(dashboard.locator("#tiles")).to_contain_text("paused")
+    with freeze_nodes(network, hosts[:2]):
+        warning = re.compile("lost 2 of 5 witnesses. One more stops training.*" + ".*".join(hosts[:2]))
+        expect(dashboard.locator("#banners")).to_have_text(warning)
+        assert "3 of 5 witnesses connected" in read_status(network)
+        with freeze_nodes(network, hosts[2:]):
+            expect(dashboard.locator("#alert")).to_have_text(re.compile("lost 3 of 5.*" + ".*".join(hosts)))
+            expect(dashboard.locator("#tiles")).to_contain_text("2 of 5 witnesses connected")
+            expect(dashboard.locator("#tiles .badge")).to_have_text(["unconfirmed"] * 6)
+            assert network.send_request(COORDINATOR, "GET", "/readyz").status == 503
+    expect(dashboard.locator("#tiles .badge")).to_have_count(0)
+    network.run_command(COORDINATOR, "resume")
+
+
+def test_takeover_is_linked_behind_a_proxy_and_continues_the_charts_and_totals(network, page):
+    # Without a round after the takeover, everything that the standby shows is from before it.
+    network.run_command(COORDINATOR, "pause")
+    network.wait_for_json(COORDINATOR, "/v1/status", lambda status: status["phase"] == "paused")
+    network.start_coordinator(STANDBY)
+    overview = network.wait_for_json(
+        COORDINATOR, "/v1/overview", lambda overview: overview["other_coordinators"]
+    )
+    wait_until((network.directory / STANDBY / "state" / "dashboard.json").exists)
+    assert (
+        "ok    node: running; this coordinator is a standby" in network.run_command(STANDBY, "doctor").stdout
+    )
+    page.goto(f"{network.proxy_url}/{COORDINATOR}/#token={network.token}")
+    earlier_round = page.locator("#round-rows tr").nth(2).text_content()
+    network.kill_node(COORDINATOR)
+    expect(page.locator("#failover")).to_have_text(
+        f"A standby has taken over: {network.proxy_url}/{STANDBY}/"
+    )
+    page.locator("#failover a").click()
+    expect(page.locator("#banners")).to_contain_text("was a standby, and has taken over")
+    expect(page.locator("#round-rows")).to_contain_text(earlier_round)
+    continued = network.wait_for_json(STANDBY, "/v1/overview", lambda overview: overview["experts"])
+    assert (continued["rounds"], continued["experts"]) == (overview["rounds"], overview["experts"])
+    page.locator(f"#clinics [value={network.clinic}]").click()
+    expect(page.locator("#details-facts")).to_contain_text(
+        f"; {count_merged_contributions(network, STANDBY):,} in all"
+    )
+
+    network.start_coordinator()
+    page.goto(f"{network.url}/#token={network.token}")
+    expect(page.locator("#failover")).to_contain_text(f"active coordinator's dashboard: {network.proxy_url}")
+    network.run_command(STANDBY, "resume")
+    network.kill_node(STANDBY)
 
 
 def test_stopped_clinic_gets_advice_and_stays_in_the_mean_accuracy(network, dashboard):
@@ -100,12 +233,9 @@ def test_stopped_clinic_gets_advice_and_stays_in_the_mean_accuracy(network, dash
 
 
 def test_frozen_coordinator_is_marked_stale(network, dashboard):
-    network.processes[COORDINATOR].send_signal(signal.SIGSTOP)
-    try:
+    with freeze_nodes(network, [COORDINATOR]):
         # The request's own timeout would say "offline".
         expect(dashboard.locator("#connection")).to_have_text("stale")
-    finally:
-        network.processes[COORDINATOR].send_signal(signal.SIGCONT)
     expect(dashboard.locator("#connection")).to_have_text("connected")
 
 

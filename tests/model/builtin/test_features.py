@@ -26,9 +26,9 @@ def test_letter_case_and_spacing_do_not_matter():
     assert get_terms("Chest  PAIN, HR:120") == get_terms("chest pain, hr 120")
 
 
-def test_negation_ends_at_punctuation():
+def test_negation_ends_with_its_sentence():
     assert get_terms("fever").isdisjoint(get_terms("denies fever"))
-    assert get_terms("fever") <= get_terms("denies cough, fever")
+    assert get_terms("fever") <= get_terms("denies cough. fever")
     assert get_terms("fever") <= get_terms("denies fever", negation=False)
 
 

@@ -2,6 +2,8 @@ import numpy as np
 import pytest
 from blake3 import blake3
 
+from peermoe.blobs.codec import DEFAULT_ENCODING
+from peermoe.blobs.update_codec import UpdateCodec
 from peermoe.data.generate import LABELS, generate_clinics
 from peermoe.errors import InputError
 from peermoe.model.aggregation import aggregate_updates
@@ -134,12 +136,15 @@ def test_malformed_shared_updates_are_ignored(model, fitted):
 def test_a_scaled_shared_update_is_clipped(model, fitted):
     updates = collect_updates(model, fitted)
     scaled = SharedUpdate(
-        {name: 1000 * t for name, t in updates[0].tensors.items()}, updates[0].example_count
+        {name: 1000 * t for name, t in updates[0].tensors.items()},
+        updates[0].example_count,
+        updates[0].scalars,
     )
     expected = aggregate_updates(create_aggregator(model.spec), 1, fitted, updates)
     result = aggregate_updates(create_aggregator(model.spec), 1, fitted, [scaled, *updates[1:]])
     assert np.linalg.norm(result["linear"]) < 2 * np.linalg.norm(expected["linear"])
-    assert result["linear_frequencies"][0] < 3
+    assert np.allclose(result["linear_frequencies"], expected["linear_frequencies"], atol=1e-4)
+    assert np.allclose(result["expert_frequencies"], expected["expert_frequencies"], atol=1e-4)
 
 
 def test_shared_deltas_are_weighted_by_the_square_root_of_the_example_count(model, fitted):
@@ -148,7 +153,7 @@ def test_shared_deltas_are_weighted_by_the_square_root_of_the_example_count(mode
     updates = [SharedUpdate(tensors, 100), SharedUpdate(opposite, 400)] * 2
     result = aggregate_updates(create_aggregator(model.spec), 1, fitted, updates)
     assert result["update_count"][0] == 2
-    assert np.linalg.norm(result["linear"]) < 1e-3 * np.linalg.norm(tensors["linear"])
+    assert np.linalg.norm(result["linear"]) < 1e-4 * np.linalg.norm(tensors["linear"])
 
 
 def test_a_network_that_grows_refits_its_gate(model, initial):
@@ -172,3 +177,13 @@ def test_local_only_training_learns_a_simple_rule():
     texts = ["mild rash", "cardiac arrest", "itchy rash", "respiratory arrest"]
     spec = create_spec(["urgent", "routine"])
     assert score_local_only(spec, texts, [1, 0, 1, 0], ["new rash", "in arrest", "rash"], [1, 0, 0]) == 2 / 3
+
+
+def test_a_large_expert_s_contribution_is_sparse():
+    model = create_model(create_spec(LABELS, 8_000_000))
+    codec = UpdateCodec(model.spec, DEFAULT_ENCODING)
+    shared, trainer = model.create_initial_weights(SHARED), create_trainer(model, CLINICS[0])
+    (update,) = trainer.train_experts(1, shared, [0], model.create_initial_weights)
+    blob = codec.encode_delta(update.delta)
+    assert codec.measure_norm(blob) > 0
+    assert len(blob) < codec.typical_size / 4

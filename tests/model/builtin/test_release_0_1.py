@@ -8,9 +8,12 @@ import pytest
 
 from benchmarks.quality.datasets import generate_dataset
 from benchmarks.quality.federated import create_network, score_network
+from peermoe.config import NoteFormat
+from peermoe.data.notes import join_cells
 from peermoe.model.builtin import create_model
 from peermoe.model.builtin.randomness import create_uniform_array
 from peermoe.model.protocol import SHARED, ModelSpec
+from peermoe.model.registry import load_model
 from peermoe.simulation.network import Settings
 
 SPEC = msgspec.json.decode(Path(__file__).with_name("release_0_1_spec.json").read_bytes(), type=ModelSpec)
@@ -34,6 +37,19 @@ def test_the_same_weights_give_the_probabilities_that_the_release_gave(routed_ex
     batch = trainer.route_texts(["chest pain, no fever. HR 118", "rolled ankle"], shared)
     experts = {expert: create_weights(expert) for route in batch.experts for expert in route}
     np.testing.assert_allclose(trainer.predict_batch(batch, shared, experts), expected, atol=1e-4)
+
+
+def test_the_names_of_appended_columns_pass_the_vocabulary():
+    record = join_cells(NoteFormat(("text", "heartrate", "Vs_Resprt")), ["kidney stone", "153.0000", "30"])
+    texts = ["kidney stone heartrate 153 Vs_Resprt 30", "kidney stone heartrate 153 resprate 30 o2sat 88"]
+    shared, experts = create_weights(SHARED), dict.fromkeys(range(SPEC.expert_count), create_weights(0))
+
+    def predict_notes(model, notes):
+        trainer = model.create_trainer("clinic")
+        return trainer.predict_batch(trainer.route_texts(notes, shared), shared, experts)
+
+    expected = predict_notes(create_model(SPEC), texts)
+    np.testing.assert_array_equal(predict_notes(load_model(SPEC), [record, texts[1]]), expected)
 
 
 def test_the_network_trains_and_abstains():

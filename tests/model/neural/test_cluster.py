@@ -5,7 +5,7 @@ from peermoe.config import ClinicConfig, load_config
 from peermoe.ledger.records import load_genesis
 from peermoe.model.registry import load_clinic_model
 from tests.support.cluster import LocalCluster
-from tests.support.commands import PEERMOE
+from tests.support.commands import PEERMOE, wait_until
 from tests.support.deployment import Deployment
 
 TEXT = "45yo F c/o chest pain. with diaphoresis. HR 120"
@@ -17,11 +17,17 @@ def test_cluster_trains_caches_embeddings_and_exports(tmp_path):
         assert [entry["inclusion_rate"] for entry in cluster.wait_for_report()["rounds"]] == [1] * 4
         name, path = cluster.clinic_names[0], tmp_path / "model.safetensors"
         (served,) = cluster.post_json(name, "/v1/predict", {"texts": [TEXT]})["predictions"]
+
+        def predict_in_child():
+            answer = cluster.post_json(name, "/v1/predict", {"texts": [TEXT]})
+            return cluster.get_json(name, "/v1/status")["prediction_process_notes_total"] and answer
+
+        assert wait_until(predict_in_child)["predictions"] == [served]
         path.write_bytes(cluster.send_request(name, "GET", "/v1/model?scope=personal").body)
     offline = json.loads(subprocess.check_output([*PEERMOE, "predict", "--model-file", path, TEXT]))
     assert served["label"] is not None
     assert offline["probabilities"] == served["probabilities"]
-    assert len(list(cluster.state_directory.glob("nodes/*/embeddings/*.safetensors"))) == 4
+    assert len(list(cluster.state_directory.glob("nodes/*/embeddings/*.v2"))) == 4
 
 
 def test_only_clinics_need_the_encoder_and_may_keep_it_elsewhere(tmp_path, encoder_directory):

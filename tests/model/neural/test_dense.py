@@ -1,7 +1,7 @@
 import numpy as np
 
 from peermoe.model.builtin.solver import compute_losses
-from peermoe.model.neural.dense import compute_dense_deltas, compute_dense_logits
+from peermoe.model.neural.dense import compute_activations, compute_dense_deltas, compute_dense_logits
 
 
 def test_blocked_forward_pass_equals_the_definition():
@@ -19,7 +19,16 @@ def test_steps_learn_a_function_that_no_linear_model_has():
     weights = {"hidden": generator.uniform(-1, 1, (300, 4)).astype("f"), "output": np.zeros((2, 300), "f")}
     for _ in range(20):
         logits = compute_dense_logits(inputs, weights)
-        deltas = compute_dense_deltas(inputs, labels, logits, weights, np.eye(2, dtype="f"), 1e-6, 0.003)
+        deltas = compute_dense_deltas(
+            inputs,
+            compute_activations(inputs, weights),
+            labels,
+            logits,
+            weights,
+            np.eye(2, dtype="f"),
+            1e-6,
+            0.003,
+        )
         hidden_delta = deltas["hidden"].left @ deltas["hidden"].right
         weights = {"hidden": weights["hidden"] + hidden_delta, "output": weights["output"] + deltas["output"]}
     actual = compute_dense_logits(inputs, weights)

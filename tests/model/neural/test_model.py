@@ -1,5 +1,7 @@
 """These tests download the default encoder from the model hub, once."""
 
+import shutil
+
 import msgspec
 import numpy as np
 import pytest
@@ -9,10 +11,12 @@ from peermoe.errors import InputError
 from peermoe.matching import DEFAULT_STRATEGY, create_matcher
 from peermoe.model import registry
 from peermoe.model.builtin.gate import compute_gate_inputs
+from peermoe.model.builtin.randomness import create_uniform_array
 from peermoe.model.export import load_offline_model, write_model_file
 from peermoe.model.layout import ModelLayout
 from peermoe.model.neural import gate
 from peermoe.model.neural.dense import compute_dense_logits
+from peermoe.model.neural.embedding_cache import EmbeddingCache
 from peermoe.model.neural.embeddings import Embedder
 from peermoe.simulation.network import SimulatedNetwork
 
@@ -54,6 +58,21 @@ def test_default_expert_has_20_megabytes_of_mostly_dense_weights():
     assert 4 * np.prod(spec.expert_shapes["hidden"]) > 19_000_000
 
 
+def test_experts_have_uncorrelated_initial_weights_that_are_generated_once(monkeypatch):
+    model = registry.load_model(registry.create_spec("neural", LABELS, 400_000))
+    model.create_initial_weights(0)
+    monkeypatch.setattr("peermoe.model.neural.model.create_uniform_codes", None)
+    units = np.concatenate([model.create_initial_weights(expert)["hidden"] for expert in (0, 1, 2, 63)])
+    assert np.abs(np.corrcoef(units) - np.eye(len(units))).max() < 0.3
+
+
+def test_spec_of_release_0_1_keeps_its_initial_weights():
+    spec = registry.create_spec("neural", LABELS, 400_000)
+    del spec.options["shared_initial_codes"]
+    hidden = registry.load_model(spec).create_initial_weights(7)["hidden"]
+    np.testing.assert_array_equal(hidden, create_uniform_array(hidden.shape, 0, 7, "hidden"))
+
+
 def test_unseen_wordings_get_their_topic(network):
     probabilities = network.predict_texts("clinic-0", UNSEEN_TEXTS)
     assert probabilities.argmax(axis=1).tolist() == [0, 1, 2]
@@ -81,6 +100,12 @@ def test_export_predicts_with_a_local_copy_of_the_encoder(network, encoder_direc
     predictions = load_offline_model(path, encoder_directory=encoder_directory).predict_texts(UNSEEN_TEXTS)
     expected = network.predict_texts("clinic-0", UNSEEN_TEXTS)
     np.testing.assert_allclose(predictions.probabilities, expected, atol=1e-5)
+
+
+def test_trainer_needs_no_encoder_file_after_its_creation(network, encoder_directory):
+    trainer = registry.load_model(network.model.spec, encoder_directory=encoder_directory).create_trainer("a")
+    shutil.rmtree(encoder_directory)
+    assert len(trainer.route_texts(UNSEEN_TEXTS, network.shared).experts) == len(UNSEEN_TEXTS)
 
 
 def test_encoder_with_another_digest_is_refused(network, encoder_directory):
@@ -112,11 +137,11 @@ class CountingEncoder:
 
 
 def test_disk_cache_holds_training_notes_only_and_survives_damage(tmp_path):
-    path = tmp_path / "cache"
+    path = tmp_path / "000000000.v2"
 
     def list_encoded_texts(notes, digest="digest"):
         counter = CountingEncoder()
-        embedder = Embedder(counter, digest, 4, path)
+        embedder = Embedder(counter, digest, 4, lambda: EmbeddingCache(tmp_path, 8))
         assert embedder.embed_notes(notes)[:, 0].tolist() == list(map(len, notes))
         embedder.embed_requests(["request"])
         return counter.texts[:-1]
@@ -155,3 +180,22 @@ def test_cached_dense_logits_follow_rows_and_changes_in_place(network):
 def test_cached_encoder_needs_no_hub(network, monkeypatch):
     monkeypatch.setattr("huggingface_hub.hf_hub_download", None)
     assert registry.load_model(network.model.spec).spec == network.model.spec
+
+
+@pytest.mark.parametrize("is_merged_meanwhile", [False, True])
+def test_precomputed_round_has_the_same_deltas_and_no_forward_pass(network, monkeypatch, is_merged_meanwhile):
+    texts = [f"{wordings[0]}. {aside}" for wordings in TOPICS.values() for aside in ASIDES] * 3
+    shared, experts, deltas = network.shared, network.export_experts(), []
+    for is_precomputed in (False, True):
+        trainer = network.model.create_trainer("clinic")
+        prepared = trainer.prepare_notes(texts, [row // 5 % 3 for row in range(len(texts))])
+        if is_precomputed and is_merged_meanwhile:
+            list(prepared.precompute_round(10, shared, network.model.create_initial_weights))
+        elif is_precomputed:
+            list(prepared.precompute_round(10, shared, experts.get))
+            monkeypatch.setattr("peermoe.model.neural.dense.iterate_products", None)
+        prepared.adopt_notes()
+        updates = trainer.train_experts(10, shared, list(trainer.select_experts(10, shared)), experts.get)
+        deltas.append(np.array([update.delta["output"] for update in updates]))
+    assert deltas[0].any()
+    np.testing.assert_allclose(*deltas, atol=1e-5)

@@ -7,8 +7,9 @@ from dataclasses import dataclass
 from typing import NamedTuple
 
 from peermoe.blobs.messages import Priority
+from peermoe.blobs.plan import ROOT_COUNT
 from peermoe.blobs.store import Pin
-from peermoe.durations import POLL_S
+from peermoe.durations import POLL_S, AdaptiveTimeout
 from peermoe.errors import RefusalError
 from peermoe.protocol.control import (
     MAX_RECEIPT_DELAY_S,
@@ -32,7 +33,7 @@ _ATTEMPTS_PER_QUERY = 16
 
 class Stage(enum.Enum):
     UNASSIGNED = enum.auto()
-    ASKING = enum.auto()
+    REQUESTING_HOLDERS = enum.auto()
     UPLOADING = enum.auto()
     # For the receipt, or for the next attempt.
     WAITING = enum.auto()
@@ -48,12 +49,17 @@ class Submission:
     # The round that awaits it, if the trainer made it.
     round_number: int | None = None
     is_fsynced: bool = False
+    # Whether a second upload costs less than the wait for a slow holder.
+    is_small: bool = False
     stage: Stage = Stage.UNASSIGNED
     outcome: Receipt | RefusalError | None = None
     # Whether the coordinator has reported the identity as unused, so that a receipt is not a repeat.
     is_new: bool = False
     failed_attempt_count: int = 0
     candidates: Sequence[Peer] = ()
+    # The latest assignment during the running upload, which has no lost holder.
+    retry_candidates: Sequence[Peer] = ()
+    started_at: float = 0.0
     due_at: float = math.inf
     open_request_count: int = 0
     # True from a request's start until the coordinator's next answer. A later refusal may be the client's
@@ -128,6 +134,8 @@ class Fsync(NamedTuple):
 
 
 class Upload(NamedTuple):
+    """It replaces the submission's running upload."""
+
     submission: Submission
 
 
@@ -159,6 +167,8 @@ class AuthorCore:
         self._saved_bases: dict[int, int] = {}
         # Experts whose contribution to this round is saved.
         self._round_saves: set[int] = set()
+        self._upload_timeout = AdaptiveTimeout()
+        self._answer_delay_s = POLL_S
         self._effects: list[Effect] = []
         self._now = 0.0
 
@@ -186,7 +196,7 @@ class AuthorCore:
                 submission.open_request_count += 1 if is_open else -1
                 if is_open:
                     self._restart_attempts(submission)
-                    submission.may_override_refusal = submission.stage == Stage.ASKING
+                    submission.may_override_refusal = submission.stage == Stage.REQUESTING_HOLDERS
             case RoundStarted():
                 self._start_round(event)
             case TrainingEnded(self._round_number):
@@ -195,19 +205,22 @@ class AuthorCore:
             case Assignment(round=self._round_number):
                 self._assignment = event
                 for submission in list(self.submissions):
+                    if submission.round_number == event.round:
+                        self._redirect_upload(submission, event.holders.get(submission.pin.expert, ()))
                     self._apply_assignment(submission)
                 self._withdraw_unsubmitted()
             case Receipt():
                 for submission in [item for item in self.submissions if item.pin == event.pin]:
-                    self._settle_submission(submission, event)
+                    self._resolve_submission(submission, event)
             case Holders() | Refusal():
                 for submission in [
                     item for item in self.submissions if item.declaration == event.declaration
                 ]:
                     self._handle_answer(submission, event)
             case Welcome():
+                self._answer_delay_s = max(POLL_S, event.max_answer_delay_s)
                 for submission in self.submissions:
-                    if submission.is_fsynced or submission.stage == Stage.ASKING:
+                    if submission.is_fsynced or submission.stage == Stage.REQUESTING_HOLDERS:
                         self._send_declaration(submission, is_urgent=True)
             case Tick(due_at):
                 for submission in [item for item in self.submissions if item.due_at <= due_at]:
@@ -230,7 +243,7 @@ class AuthorCore:
                 submission.round_number, submission.priority = None, Priority.BACKLOG
             self._effects.append(Reprioritise(submission))
             if submission.stage == Stage.UNASSIGNED:
-                self._ask_for_holders(submission)
+                self._request_holders(submission)
             self._restart_attempts(submission)
 
     def _add_submission(self, submission: Submission) -> None:
@@ -241,7 +254,7 @@ class AuthorCore:
         else:
             if submission.round_number is not None:
                 submission.round_number, submission.priority = None, Priority.BACKLOG
-            self._ask_for_holders(submission)
+            self._request_holders(submission)
 
     def _apply_assignment(self, submission: Submission) -> None:
         if self._assignment and submission.stage == Stage.UNASSIGNED:
@@ -249,9 +262,9 @@ class AuthorCore:
                 self._start_upload(submission, candidates)
             elif candidates is not None:
                 # No other inbound clinic was live at the time of the assignment, as during a reconnection.
-                self._ask_for_holders(submission)
+                self._request_holders(submission)
             else:
-                self._settle_submission(
+                self._resolve_submission(
                     submission, RefusalError("conflicting_contribution", "the identity is used")
                 )
 
@@ -272,7 +285,7 @@ class AuthorCore:
             if submission.stage != Stage.UPLOADING:
                 self._start_upload(submission, message.candidates)
         elif message.code == "catching_up":
-            if submission.stage == Stage.ASKING:
+            if submission.stage == Stage.REQUESTING_HOLDERS:
                 submission.stage, submission.due_at = Stage.WAITING, self._now + POLL_S
         elif 0 < message.sequence <= submission.overridden_sequence:
             return
@@ -280,21 +293,34 @@ class AuthorCore:
             submission.overridden_sequence = message.sequence
             self._send_declaration(submission, is_urgent=True)
         else:
-            self._settle_submission(submission, RefusalError(message.code, message.message))
+            self._resolve_submission(submission, RefusalError(message.code, message.message))
 
     def _start_upload(self, submission: Submission, candidates: Sequence[Peer]) -> None:
         submission.stage, submission.candidates, submission.due_at = Stage.UPLOADING, candidates, math.inf
+        submission.started_at = self._now
+        if submission.is_small and submission.round_number is not None and not submission.is_new:
+            submission.due_at = self._now + self._upload_timeout.compute_timeout_s()
         self._effects.append(Upload(submission))
         if not (submission.is_new or submission.is_fsynced):
             self._effects.append(Fsync(submission))
         submission.is_new = True
+
+    def _redirect_upload(self, submission: Submission, candidates: Sequence[Peer]) -> None:
+        """Restart a small upload that would wait for a timeout at a holder that is no longer a candidate."""
+        if submission.stage == Stage.UPLOADING and submission.is_small and candidates:
+            is_kept = [peer in candidates for peer in submission.candidates[:ROOT_COUNT]]
+            submission.retry_candidates = candidates
+            if not (any(is_kept[1:]) and is_kept[0]):
+                submission.due_at += self._now - submission.started_at
+                submission.candidates, submission.started_at = candidates, self._now
+                self._effects.append(Upload(submission))
 
     def _handle_fsync(self, submission: Submission, error: RefusalError | None) -> None:
         if submission.outcome is not None:
             self._effects += [] if error else [Release(submission.pin)]
             return
         if error:
-            self._settle_submission(submission, error)
+            self._resolve_submission(submission, error)
             return
         submission.is_fsynced = True
         # A round's declarations share a frame, which leaves with the last of them.
@@ -306,9 +332,11 @@ class AuthorCore:
     def _handle_upload(self, submission: Submission, holder_count: int) -> None:
         submission.stage = Stage.WAITING
         if holder_count >= 2:
+            self._upload_timeout.record_duration(self._now - submission.started_at)
             submission.failed_attempt_count = 0
-            receipt_delay_s = 0.0 if submission.declaration.is_external else MAX_RECEIPT_DELAY_S
-            submission.due_at = self._now + POLL_S + receipt_delay_s
+            # A large fleet's repeated declarations would add to the backlog that delays their receipts.
+            timeout_s = self._answer_delay_s + MAX_RECEIPT_DELAY_S
+            submission.due_at = self._now + (POLL_S if submission.declaration.is_external else timeout_s)
             return
         submission.failed_attempt_count += 1
         exponent = min(submission.failed_attempt_count - 3, _MAX_BACKOFF_EXPONENT)
@@ -319,21 +347,26 @@ class AuthorCore:
     def _restart_attempts(self, submission: Submission) -> None:
         """Reset the back-off, because a new round or request may find the holders reachable again."""
         if submission.failed_attempt_count and submission.stage == Stage.WAITING:
-            self._ask_for_holders(submission)
+            self._request_holders(submission)
         submission.failed_attempt_count = 0
 
     def _retry_submission(self, submission: Submission) -> None:
         """A clinic that is cut off from its peers for hours must not use up the coordinator's allowance."""
-        if submission.is_blocked and submission.failed_attempt_count % _ATTEMPTS_PER_QUERY:
+        if submission.stage == Stage.UPLOADING:
+            first = submission.candidates[:1]
+            candidates = submission.retry_candidates or submission.candidates
+            submission.candidates, submission.due_at = sorted(candidates, key=first.__contains__), math.inf
+            self._effects.append(Upload(submission))
+        elif submission.is_blocked and submission.failed_attempt_count % _ATTEMPTS_PER_QUERY:
             self._start_upload(submission, submission.candidates)
         else:
-            self._ask_for_holders(submission)
+            self._request_holders(submission)
 
-    def _ask_for_holders(self, submission: Submission) -> None:
-        submission.stage, submission.due_at = Stage.ASKING, math.inf
+    def _request_holders(self, submission: Submission) -> None:
+        submission.stage, submission.due_at = Stage.REQUESTING_HOLDERS, math.inf
         self._send_declaration(submission, is_urgent=True)
 
-    def _settle_submission(self, submission: Submission, outcome: Receipt | RefusalError) -> None:
+    def _resolve_submission(self, submission: Submission, outcome: Receipt | RefusalError) -> None:
         submission.outcome = outcome
         self.submissions.remove(submission)
         is_original = isinstance(outcome, Receipt) and outcome.original_id is None
@@ -354,7 +387,7 @@ class AuthorCore:
         message = Declare(
             submission.declaration,
             submission.is_fsynced,
-            submission.stage == Stage.ASKING,
+            submission.stage == Stage.REQUESTING_HOLDERS,
             submission.overridden_sequence,
             submission.round_number,
         )

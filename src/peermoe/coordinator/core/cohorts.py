@@ -19,18 +19,18 @@ def describe_cohorts(state: LedgerState) -> Cohorts:
 
 def count_users(context: Context) -> Counter[int]:
     """Return, per lineage, the number of members that route notes to its expert."""
-    return Counter(
-        context.state.get_lineage(member.name, expert)
-        for member in context.fleet.members.values()
-        for expert in member.usage.keys() | member.followed
-    )
+    lineages: list[int] = []
+    for member in context.fleet.members.values():
+        experts = member.usage.keys() | member.followed
+        lineages += context.state.iterate_lineages(member.name, experts)
+    return Counter(lineages)
 
 
 def apply_changes(context: Context, changes: Sequence[Split | Move]) -> None:
     state = context.state
     for change in changes:
         _apply_change(context, change)
-    for move in _list_departures(state):
+    for move in _list_revoked_moves(state):
         _apply_change(context, move)
     populated = {lineage for assigned in state.assignments.values() for lineage in assigned.values()}
     for lineage, chain in list(state.lineages.items()):
@@ -39,7 +39,13 @@ def apply_changes(context: Context, changes: Sequence[Split | Move]) -> None:
             context.holdings.release_obsolete_pins(chain.expert)
 
 
-def _list_departures(state: LedgerState) -> list[Move]:
+def move_clinics(context: Context, expert: int, lineage: int, clinics: Sequence[str]) -> None:
+    for clinic in clinics:
+        context.placement.leave_group(clinic, context.state.get_lineage(clinic, expert))
+    context.outbox.append_record(ClinicsMoved(expert=expert, lineage=lineage, clinics=tuple(clinics)))
+
+
+def _list_revoked_moves(state: LedgerState) -> list[Move]:
     """Return revoked clinics to the root lineages, so that theirs can close.
 
     A move rather than a deletion keeps a name's version numbers rising if it is invited again.
@@ -65,7 +71,7 @@ def _apply_change(context: Context, change: Split | Move) -> None:
         clinic for clinic in change.clinics if (state.get_lineage(clinic, expert) == lineage) == is_split
     ]
     head = state.get_head(lineage)
-    confirmed = context.holdings.find_version_holders(expert, head.digest, head.remainder_digest)
+    confirmed = context.holdings.find_version_holders(expert, head.blob_digest, head.remainder_digest)
     holders = sorted(
         confirmed, key=lambda name: (not context.fleet.is_live(name), name not in head.holders, name)
     )
@@ -77,8 +83,6 @@ def _apply_change(context: Context, change: Split | Move) -> None:
         )
         context.outbox.append_record(record)
         lineage = record.lineage
-    for clinic in clinics:
-        context.placement.leave_group(clinic, state.get_lineage(clinic, expert))
     context.outbox.append_record(
         VersionCommitted(
             expert=expert,
@@ -88,9 +92,11 @@ def _apply_change(context: Context, change: Split | Move) -> None:
             digest=head.digest,
             round=state.round_number,
             holders=tuple(holders[:2]),
-            # The rounding error belongs to contributions of the source, and must be added back only there.
-            remainder_digest=None if is_split else head.remainder_digest,
+            # Both sides of a split descend from the source's merges, so both need its remainder.
+            remainder_digest=head.remainder_digest,
+            package_digest=head.package_digest,
+            package_size=head.package_size,
         )
     )
-    context.outbox.append_record(ClinicsMoved(expert=expert, lineage=lineage, clinics=tuple(clinics)))
+    move_clinics(context, expert, lineage, clinics)
     context.heads.publish_head(lineage, clinics)

@@ -65,6 +65,11 @@ class CohortsDecided(_Item, frozen=True):
     changes: Sequence[Split | Move]
 
 
+class ByteLimitsChanged(_Item, frozen=True):
+    standby_count: int
+    experts_per_round: int
+
+
 class SharedSampleSized(_Item, frozen=True):
     """With None, no training round opens until the size is known."""
 
@@ -107,12 +112,24 @@ class PauseRequested(_Item, frozen=True):
     is_paused: bool
 
 
+class RoundRequested(_Item, frozen=True):
+    """It is not recorded, so the driver repeats it until `round` has opened."""
+
+    round: int
+
+
 class ReleaseRequested(_Item, frozen=True):
     name: str
 
 
 class ReleaseDeletionRequested(_Item, frozen=True):
     name: str
+
+
+class PromotionRequested(_Item, frozen=True):
+    name: str
+    # Empty for all clinics.
+    clinics: Sequence[str]
 
 
 class RollbackRequested(_Item, frozen=True):
@@ -127,8 +144,10 @@ OperatorEvent = (
     RevocationRequested
     | EnrolmentDecided
     | PauseRequested
+    | RoundRequested
     | ReleaseRequested
     | ReleaseDeletionRequested
+    | PromotionRequested
     | RollbackRequested
 )
 Event = (
@@ -140,6 +159,7 @@ Event = (
     | Flush
     | HistoryRead
     | CohortsDecided
+    | ByteLimitsChanged
     | SharedSampleSized
     | SharedWeightsComputed
     | SharedStepEnded

@@ -5,6 +5,7 @@ from collections import Counter
 from collections.abc import Iterable
 from dataclasses import dataclass, field
 
+from peermoe.ledger.promotions import Promotion
 from peermoe.protocol.control import Health, Hello
 from peermoe.transport.endpoint import Peer
 
@@ -29,13 +30,24 @@ class Member:
     saved_round: int = 0
     # The clinic was live, but had saved nothing when the straggler timer of a round expired.
     is_stalled: bool = False
+    # Rounds that sealed without it since it last finished in time.
+    missed_round_count: int = 0
+    # Its training time in the last round, and what `update_speeds` concludes from those times.
+    trained_s: float = 0.0
+    excess_training_s: float = 0.0
+    is_slow: bool = False
+    slow_round_count: int = 0
+    slow_until_round: int = 0
     disk_full_until: float = -math.inf
+    # Peers with which it has been asked to keep a connection.
+    connected_names: set[str] = field(default_factory=set)
     # From its latest Intent.
     intent_round: int = 0
     example_counts: dict[int, int] = field(default_factory=dict)
     usage: dict[int, int] = field(default_factory=dict)
     followed: set[int] = field(default_factory=set)
     served_versions: dict[int, int] = field(default_factory=dict)
+    served_promotion: Promotion | None = None
     health: Health | None = None
     last_problem: tuple[int, str] | None = None
 
@@ -53,18 +65,23 @@ class Fleet:
         self.members: dict[str, Member] = {}
         # The members that are not live.
         self.absent_names: set[str] = set()
+        self.inbound_names: set[str] = set()
         self.problem_counts: Counter[str] = Counter()
 
     def connect_member(self, name: str, hello: Hello) -> Member:
         member = self.members.setdefault(name, Member(name, absent_since=self.now))
         member.peer = Peer(name, hello.address) if hello.address else None
+        (self.inbound_names.add if member.peer else self.inbound_names.discard)(name)
         member.uplink_mbps, member.downlink_mbps = hello.uplink_mbps, hello.downlink_mbps
         member.has_initial_weights = hello.has_initial_weights
         member.unmasking_key = hello.unmasking_key or b""
         member.is_connected = True
         if hello.joined_sequence is None:
             member.served_versions.clear()
+            member.served_promotion, member.missed_round_count = None, 0
             member.is_leaving, member.is_stalled, member.disk_full_until = False, False, -math.inf
+        while member.connected_names:
+            self.members[member.connected_names.pop()].connected_names.remove(name)
         self.last_connected_at = self.now
         return member
 
@@ -72,15 +89,14 @@ class Fleet:
         member = self.members.get(name)
         return member is not None and member.is_live
 
-    def can_hold(self, name: str) -> bool:
-        member = self.members.get(name)
-        return (
-            member is not None
-            and member.is_live
-            and member.peer is not None
-            and not member.is_leaving
-            and member.disk_full_until < self.now
-        )
+    def can_hold(self, *names: str) -> bool:
+        for name in names:
+            member = self.members.get(name)
+            if not (member and member.is_live and member.peer):
+                return False
+            if member.is_leaving or member.disk_full_until >= self.now:
+                return False
+        return True
 
     def get_absence_s(self, name: str) -> float:
         member = self.members.get(name)
@@ -99,6 +115,8 @@ class Fleet:
         # The limit keeps a faulty clinic from growing the table with invented codes.
         is_counted = code in self.problem_counts or len(self.problem_counts) < 100
         self.problem_counts[code if is_counted else "other"] += 1
-        member.last_problem = (round_number, f"{code}: {message}")
+        # `health` has the current state of the exports, so that a repair clears it.
+        if code != "bad_export":
+            member.last_problem = (round_number, f"{code}: {message}")
         if code == "disk_full":
             member.disk_full_until = self.now + _DISK_FULL_BACKOFF_S

@@ -1,8 +1,10 @@
 """Pushes every head to every clinic, in few frames, and keeps their download paths current."""
 
 import math
+import operator
 from collections import defaultdict, deque
-from collections.abc import Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping
+from itertools import compress
 
 import msgspec
 
@@ -13,20 +15,23 @@ from peermoe.coordinator.core.relays import RelayTree
 from peermoe.ledger.state import Version
 from peermoe.model.protocol import SHARED
 from peermoe.protocol.control import MAX_STEP_COUNT, Head, Heads, Step
+from peermoe.transport.endpoint import Peer
 
 # A frame takes about 50 us of CPU, so this period limits broadcasts to 5% of one core.
 _BROADCAST_PERIOD_S_PER_CLINIC = 0.001
 # Rebuilding the relay tree costs a tenth of a broadcast.
 _REBUILDS_PER_BROADCAST = 10
+# A clinic that awaits further merges gets at most this many frames in a period.
+_EARLY_FRAMES_PER_BROADCAST = 2
 _MAX_LISTED_HOLDERS = 3
 
 
 class HeadPublisher:
-    """A clinic gets a frame as soon as an expert that it follows has a new head. Other heads join that
-    frame, or the next broadcast."""
+    """A clinic gets a frame as soon as the last merge that it awaits has committed, and its earlier merges
+    share frames. Other heads join those frames, or the next broadcast."""
 
     def __init__(self, outbox: Outbox, fleet: Fleet, holdings: Holdings, typical_step_size: int) -> None:
-        self.tree = RelayTree(outbox, fleet)
+        self.tree = RelayTree(outbox, fleet, typical_step_size)
         self._outbox = outbox
         self._state = outbox.state
         self._fleet = fleet
@@ -34,16 +39,20 @@ class HeadPublisher:
         self._followers: dict[int, set[str]] = defaultdict(set)
         # The heads since the last broadcast, and how many of them each clinic has been sent.
         self._log: list[Head] = []
+        self._log_experts: list[int] = []
+        self._log_lineages: list[int] = []
         self._sent_counts: dict[str, int] = {}
         self._broadcast_at = math.inf
         self._rebuilt_at = -math.inf
+        # Clinics that are to get a frame at the next flush, and those that may await further merges first.
         self._urgent_clinics: set[str] = set()
+        self._due_followers: set[str] = set()
+        self._early_frame_at = math.inf
         # lineage -> its recent versions. A paused clinic needs older ones than the ledger's state has.
         self._histories: dict[int, deque[Version]] = {}
         # Lineages whose initial weights were announced before any peer held them.
         self._unheld: set[int] = set()
         self._described: dict[tuple[int, int], Head] = {}
-        self._typical_step_size = typical_step_size
 
     def follow_experts(self, member: Member, experts: set[int]) -> None:
         """Replace the experts whose merges the clinic receives at once."""
@@ -57,7 +66,7 @@ class HeadPublisher:
         expert, head = self._state.lineages[lineage].expert, self._state.get_head(lineage)
         key = (lineage, head.number)
         if key not in self._described:
-            confirmed = self._holdings.find_digest_holders(expert, head.digest)
+            confirmed = self._holdings.find_digest_holders(expert, head.blob_digest)
             names = sorted(confirmed.union(head.holders), key=lambda name: (name not in head.holders, name))
             live = [name for name in names if name in confirmed and self._fleet.is_live(name)]
             if not names and not self._state.genesis.model.seeded:
@@ -66,6 +75,8 @@ class HeadPublisher:
             peers = self._fleet.list_peers(live or names)
             peers.sort(key=lambda peer: -members[peer.name].uplink_mbps)
             rates = [members[peer.name].uplink_mbps for peer in peers[:_MAX_LISTED_HOLDERS]]
+            # A clinic that moves to the lineage may have scored the version before its last merge.
+            last_steps = [] if head.step_digest else self._list_steps(lineage)[-1:]
             self._described[key] = Head(
                 expert,
                 lineage,
@@ -75,8 +86,11 @@ class HeadPublisher:
                 head.parent_digest,
                 head.step_digest,
                 self._get_step_size(head),
+                tuple(step for step in last_steps if step.digest == head.digest),
                 fast_holder_count=sum(2 * rate > rates[0] for rate in rates),
                 gateway=self.tree.choose_gateway(lineage, rates[0]) if rates else None,
+                package_digest=head.package_digest,
+                package_size=head.package_size,
             )
         return self._described[key]
 
@@ -92,21 +106,35 @@ class HeadPublisher:
         self._send_heads(clinic, heads)
 
     def repeat_heads(self, clinic: str, experts: Iterable[int]) -> None:
-        """Send heads again, with the holders that they have now."""
+        """Send heads again, with their current holders. A relay also gets other relays as sources."""
         self.send_pending(clinic)
         lineages = (self._state.get_lineage(clinic, expert) for expert in experts)
-        self._send_heads(clinic, list(map(self.describe_head, lineages)))
+        relays = self.tree.choose_fallback_relays(clinic)
+        self._send_heads(clinic, [_add_holders(self.describe_head(lineage), relays) for lineage in lineages])
 
-    def publish_head(self, lineage: int, clinics: Iterable[str] | None = None) -> None:
-        """Announce a new head: at once to `clinics`, by default its expert's followers, and soon to all."""
+    def publish_head(
+        self, lineage: int, clinics: Iterable[str] | None = None, working_roots: Iterable[str] = ()
+    ) -> None:
+        """Announce a new head: first to `clinics`, by default its expert's followers, and soon to all.
+
+        `working_roots` will have it by the time that a download from its holders has timed out.
+        """
         expert = self._state.lineages[lineage].expert
+        head = self.describe_head(lineage)
         if clinics is None:
-            clinics = self._fleet.members if expert == SHARED else self._followers[expert]
-        self._urgent_clinics.update(
-            clinic for clinic in clinics if self._state.get_lineage(clinic, expert) == lineage
-        )
-        self._log.append(self.describe_head(lineage))
-        self._broadcast_at = min(self._broadcast_at, self._fleet.now + self._get_broadcast_period_s())
+            followers = self._fleet.members if expert == SHARED else self._followers[expert]
+            self._due_followers.update(self._filter_members(followers, head))
+        else:
+            self._urgent_clinics.update(self._filter_members(clinics, head))
+        if head.gateway:
+            # It then downloads the step while the requests of the followers are on their way to it.
+            self._urgent_clinics.update(self._filter_members([head.gateway.name], head))
+        self._log.append(_add_holders(head, self._fleet.list_peers(working_roots)))
+        self._log_experts.append(expert)
+        self._log_lineages.append(lineage)
+        now, period_s = self._fleet.now, self._get_broadcast_period_s()
+        self._broadcast_at = min(self._broadcast_at, now + period_s)
+        self._early_frame_at = min(self._early_frame_at, now + period_s / _EARLY_FRAMES_PER_BROADCAST)
         self._update_history(lineage)
         self._holdings.changed_experts.add(expert)
 
@@ -116,12 +144,12 @@ class HeadPublisher:
         if sent_count == len(self._log) or member is None or not member.is_connected:
             return
         self._sent_counts[clinic] = len(self._log)
-        assigned = self._state.assignments.get(clinic, {})
-        pending = self._log[sent_count:]
-        self._send_heads(clinic, [h for h in pending if h.lineage == assigned.get(h.expert, h.expert)])
+        lineages = self._state.iterate_lineages(clinic, self._log_experts[sent_count:])
+        is_own = map(operator.eq, lineages, self._log_lineages[sent_count:])
+        self._send_heads(clinic, list(compress(self._log[sent_count:], is_own)))
 
-    def flush_heads(self) -> None:
-        """Call this once before each output."""
+    def flush_heads(self, filter_merged: Callable[[set[str]], set[str]] = set) -> None:
+        """Call this once before each output. `filter_merged` returns the clinics that await no merge."""
         now = self._fleet.now
         self._described.clear()
         for lineage in [lineage for lineage in self._unheld if self._state.get_head(lineage).holders]:
@@ -131,22 +159,33 @@ class HeadPublisher:
         if may_rebuild and self.tree.is_outdated():
             self._rebuilt_at = now
             self.tree.rebuild_tree()
+        if now >= self._early_frame_at:
+            due, self._early_frame_at = set(self._due_followers), math.inf
+        else:
+            due = filter_merged(self._due_followers) if self._due_followers else set()
         is_broadcast = now >= self._broadcast_at
-        for clinic in self._fleet.members if is_broadcast else sorted(self._urgent_clinics):
+        for clinic in self._fleet.members if is_broadcast else [*sorted(self._urgent_clinics), *sorted(due)]:
             self.send_pending(clinic)
+        self._due_followers -= due
+        self._urgent_clinics.clear()
         if is_broadcast:
-            self._log, self._sent_counts, self._broadcast_at = [], {}, math.inf
+            self._log, self._log_experts, self._log_lineages, self._sent_counts = [], [], [], {}
+            self._broadcast_at = self._early_frame_at = math.inf
+            self._due_followers.clear()
             for lineage in self._histories.keys() - self._state.lineages.keys():
                 del self._histories[lineage]
-        self._urgent_clinics.clear()
         self._described.clear()
+
+    def _filter_members(self, clinics: Iterable[str], head: Head) -> list[str]:
+        get_lineage, expert, lineage = self._state.get_lineage, head.expert, head.lineage
+        return [clinic for clinic in clinics if get_lineage(clinic, expert) == lineage]
 
     def _get_broadcast_period_s(self) -> float:
         return _BROADCAST_PERIOD_S_PER_CLINIC * len(self._fleet.members)
 
     def _get_step_size(self, version: Version) -> int:
         """A record has no `step_size` if the encoding gives every step the same size."""
-        return (version.step_size or self._typical_step_size) if version.step_digest else 0
+        return (version.step_size or self.tree.typical_step_size) if version.step_digest else 0
 
     def _send_heads(self, clinic: str, heads: list[Head]) -> None:
         if heads:
@@ -163,18 +202,29 @@ class HeadPublisher:
     def _add_missed_steps(self, head: Head, known_version: int) -> Head:
         if head.version <= known_version + 1:
             return head
-        history = self._update_history(head.lineage)
-        if history[0].number > known_version:
-            return head
         steps = tuple(
+            step for step in self._list_steps(head.lineage) if known_version < step.version < head.version
+        )
+        if self._histories[head.lineage][0].number > known_version or (
+            0 < head.package_size <= sum(step.size for step in steps)
+        ):
+            return head
+        return msgspec.structs.replace(head, missed_steps=steps or head.missed_steps)
+
+    def _list_steps(self, lineage: int) -> list[Step]:
+        return [
             Step(
                 version.digest,
                 version.parent_digest,
                 version.step_digest,
                 self._get_step_size(version),
                 version.number,
+                version.package_digest,
             )
-            for version in history
-            if known_version < version.number < head.version and version.parent_digest and version.step_digest
-        )
-        return msgspec.structs.replace(head, missed_steps=steps)
+            for version in self._update_history(lineage)
+            if version.parent_digest and version.step_digest
+        ]
+
+
+def _add_holders(head: Head, peers: Iterable[Peer]) -> Head:
+    return msgspec.structs.replace(head, holders=tuple(dict.fromkeys([*head.holders, *peers])))

@@ -3,108 +3,130 @@
 from collections import defaultdict
 from collections.abc import Iterable
 
+from peermoe.blobs.plan import REMAINDER_LINEAGE
 from peermoe.blobs.store import Pin
 from peermoe.coordinator.core.fleet import Fleet
 from peermoe.coordinator.core.outbox import Outbox
-from peermoe.ledger.state import Version
-from peermoe.protocol.control import Release
+from peermoe.ledger.records import format_contribution_id
+from peermoe.protocol.control import Discard, Release
+
+
+class Reports(dict[str, float]):
+    """One pin's reported norm, by clinic. A contribution's access key enters plans, never the ledger."""
+
+    __slots__ = ("access_key", "pin", "size")
+
+    def __init__(self, pin: Pin) -> None:
+        self.pin, self.access_key, self.size = pin, b"", 0
 
 
 class Holdings:
     """A pin is released only on a ledger fact that no later record can undo.
 
     So a release is right even if it arrives late, or comes from a coordinator that has been superseded.
+    A surplus copy is discarded instead, and counts again only if it is reported after the clinic's answer.
     """
 
     def __init__(self, outbox: Outbox, fleet: Fleet) -> None:
         self._outbox = outbox
         self._state = outbox.state
         self._fleet = fleet
-        # expert -> pin -> clinic -> reported norm
-        self._contributions: dict[int, dict[Pin, dict[str, float]]] = defaultdict(dict)
-        self._versions: dict[int, dict[Pin, dict[str, float]]] = defaultdict(dict)
-        # The access key and size of each reported contribution. Keys enter merge plans, never the ledger.
-        self.access_keys: dict[Pin, bytes] = {}
-        self.sizes: dict[Pin, int] = {}
-        # plan hash -> the expert and the digests that a spare root is still reading after the commit
-        self.spare_inputs: dict[bytes, tuple[int, set[str | None]]] = {}
+        # By expert.
+        self._contributions: dict[int, dict[Pin, Reports]] = defaultdict(dict)
+        self._versions: dict[int, dict[Pin, Reports]] = defaultdict(dict)
+        # plan hash -> the expert and the digests that a third root is still reading after the commit
+        self.inputs_in_use: dict[bytes, tuple[int, set[str]]] = {}
         # Clinics that may have lost a pin since repair last checked them.
         self.unchecked_clinics: set[str] = set()
         # Experts that may have obsolete pins.
         self.changed_experts: set[int] = set()
+        # (expert, digest) -> the pins in `_versions` with that digest
+        self._version_pins: dict[tuple[int, str], list[Pin]] = {}
+        self._discarding: dict[str, set[Pin]] = defaultdict(set)
         self.pins_by_clinic: dict[str, set[Pin]] = defaultdict(set)
 
-    def add_report(self, clinic: str, pin: Pin, norm: float, access_key: bytes = b"", size: int = 0) -> None:
-        table = self._get_table(pin)
-        if (reports := table.get(pin)) is not None:
-            # If the pin is obsolete, the next release covers this report with the others.
-            reports[clinic] = norm
-        elif self._is_obsolete(pin):
-            self._outbox.send_message(clinic, Release([pin]))
-            return
+    def add_report(
+        self, clinic: str, pin: Pin, norm: float, access_key: bytes = b"", size: int = 0
+    ) -> Reports | None:
+        """Return all reports of the pin, or None if this one does not count."""
+        if pin.clinic:
+            table = self._contributions[pin.expert]
+        elif pin in self._discarding[clinic]:
+            return None
         else:
-            table[pin] = {clinic: norm}
-        if access_key:
-            self.access_keys[pin] = access_key
+            table = self._versions[pin.expert]
+        # If a known pin is obsolete, the next release covers this report with the others.
+        if (reports := table.get(pin)) is None:
+            if self._is_obsolete(pin):
+                self._outbox.send_message(clinic, Release([pin]))
+                return None
+            reports = table[pin] = Reports(pin)
+            if not pin.clinic:
+                self._version_pins.setdefault((pin.expert, pin.digest), []).append(pin)
+        reports[clinic] = norm
         if size:
-            self.sizes[pin] = size
-        self.pins_by_clinic[clinic].add(pin)
+            reports.access_key, reports.size = access_key or reports.access_key, size
+        # One object per pin makes the later lookups comparisons of identity.
+        self.pins_by_clinic[clinic].add(reports.pin)
+        return reports
 
     def remove_reports(self, clinic: str, pins: Iterable[Pin]) -> None:
         self.unchecked_clinics.add(clinic)
         for pin in self.pins_by_clinic[clinic].intersection(pins):
-            self.pins_by_clinic[clinic].remove(pin)
-            table = self._get_table(pin)
-            del table[pin][clinic]
-            if not table[pin]:
-                del table[pin]
-                self.access_keys.pop(pin, None)
-                self.sizes.pop(pin, None)
+            self._remove_report(clinic, pin)
 
     def forget_clinic(self, clinic: str) -> None:
         self.remove_reports(clinic, self.pins_by_clinic[clinic])
+        self._discarding.pop(clinic, None)
 
-    def get_reports(self, pin: Pin) -> dict[str, float]:
-        return self._get_table(pin).get(pin, {})
+    def discard_copy(self, clinic: str, expert: int, digest: str) -> None:
+        """`clinic` must not be a holder of record of the blob."""
+        pins = [pin for pin in self._version_pins[expert, digest] if clinic in self._versions[expert][pin]]
+        for pin in pins:
+            self._remove_report(clinic, pin)
+        self._discarding[clinic].update(pins)
+        self._outbox.send_message(clinic, Discard(pins))
+
+    def handle_discarded(self, clinic: str, pins: Iterable[Pin]) -> None:
+        self._discarding[clinic].difference_update(pins)
+
+    def get_reports(self, pin: Pin) -> Reports:
+        return self._get_table(pin).get(pin) or Reports(pin)
 
     def list_contribution_holders(self, pin: Pin) -> list[str]:
         """Return the live inbound peers, other than the author, that hold the contribution."""
-        members = self._fleet.members
-        return [
-            name
-            for name in self.get_reports(pin)
-            if name != pin.clinic and members[name].is_live and members[name].peer
-        ]
+        members, holders = self._fleet.members, []
+        for name in self._contributions[pin.expert].get(pin, ()):
+            if (member := members[name]).peer and member.is_live and name != pin.clinic:
+                holders.append(name)
+        return holders
 
     def find_digest_holders(self, expert: int, digest: str) -> set[str]:
         """Return the clinics, live or not, that reported a version's blob with this digest."""
-        return {
-            name
-            for pin, reports in self._versions[expert].items()
-            if pin.digest == digest
-            for name in reports
-        }
+        reports = map(self._versions[expert].__getitem__, self._version_pins.get((expert, digest), ()))
+        return set[str]().union(*reports)
 
     def find_version_holders(self, expert: int, digest: str, remainder_digest: str | None) -> set[str]:
         holders = self.find_digest_holders(expert, digest)
         return holders & self.find_digest_holders(expert, remainder_digest) if remainder_digest else holders
 
-    def list_head_holders(self, expert: int, head: Version) -> list[str]:
-        """Return the live inbound peers that could merge on `head`, its holders of record first."""
-        names = self.find_version_holders(expert, head.digest, head.remainder_digest)
-        members = self._fleet.members
-        live = [name for name in names if members[name].is_live and members[name].peer]
-        return sorted(live, key=lambda name: (name not in head.holders, name))
-
     def release_changed_pins(self) -> None:
-        for expert in sorted(self.changed_experts):
-            self.release_obsolete_pins(expert)
+        self.release_obsolete_pins(*sorted(self.changed_experts))
         self.changed_experts.clear()
 
-    def release_obsolete_pins(self, expert: int) -> None:
+    def release_obsolete_pins(self, *experts: int) -> None:
         released: dict[str, list[Pin]] = defaultdict(list)
+        for expert in experts:
+            self._remove_obsolete_pins(expert, released)
+        for clinic, pins in released.items():
+            self.pins_by_clinic[clinic].difference_update(pins)
+            self._outbox.send_message(clinic, Release(pins))
+
+    def _remove_obsolete_pins(self, expert: int, released: dict[str, list[Pin]]) -> None:
         retained = self._list_retained_digests(expert)
-        in_use = set().union(*(digests for other, digests in self.spare_inputs.values() if other == expert))
+        in_use = set().union(*(digests for other, digests in self.inputs_in_use.values() if other == expert))
+        for inputs in self._state.get_remainders(expert).list_inputs():
+            in_use.update([pending.record.digest for pending in inputs.contributions.values()])
         for table in (self._contributions[expert], self._versions[expert]):
             candidates = [
                 pin
@@ -112,19 +134,27 @@ class Holdings:
                 if pin.digest not in in_use and (pin.clinic or pin.digest not in retained)
             ]
             for pin in filter(self._is_obsolete, candidates):
-                self.access_keys.pop(pin, None)
-                self.sizes.pop(pin, None)
-                for clinic in table.pop(pin):
-                    self.pins_by_clinic[clinic].remove(pin)
+                for clinic in self._remove_pin(pin):
                     released[clinic].append(pin)
         for clinic, pin in self._list_duplicate_pins(expert):
-            self.pins_by_clinic[clinic].remove(pin)
-            del self._versions[expert][pin][clinic]
-            if not self._versions[expert][pin]:
-                del self._versions[expert][pin]
+            self._remove_report(clinic, pin)
             released[clinic].append(pin)
-        for clinic, pins in released.items():
-            self._outbox.send_message(clinic, Release(pins))
+
+    def _remove_report(self, clinic: str, pin: Pin) -> None:
+        self.pins_by_clinic[clinic].remove(pin)
+        reports = self._get_table(pin)[pin]
+        del reports[clinic]
+        if not reports:
+            self._remove_pin(pin)
+
+    def _remove_pin(self, pin: Pin) -> dict[str, float]:
+        """Return its reports."""
+        if not pin.clinic:
+            pins = self._version_pins[pin.expert, pin.digest]
+            pins.remove(pin)
+            if not pins:
+                del self._version_pins[pin.expert, pin.digest]
+        return self._get_table(pin).pop(pin)
 
     def _list_duplicate_pins(self, expert: int) -> list[tuple[str, Pin]]:
         """A digest that recurs in every merge, such as an all-zero remainder, needs only its newest pin."""
@@ -138,13 +168,15 @@ class Holdings:
         return duplicates
 
     def _may_commit(self, pin: Pin) -> bool:
-        """Whether a version's pin may still become part of a head, as far as this coordinator knows."""
+        """Whether a version's pin may still become part of a record, as far as this coordinator knows."""
         state = self._state
         if pin.base_version > state.last_numbers[pin.expert] or pin.lineage >= state.next_lineage:
             return True
+        if pin.lineage == REMAINDER_LINEAGE:
+            return state.get_remainders(pin.expert).find_inputs(pin.base_version) is not None
         return pin.lineage in state.lineages and state.get_head(pin.lineage).number <= pin.base_version
 
-    def _get_table(self, pin: Pin) -> dict[Pin, dict[str, float]]:
+    def _get_table(self, pin: Pin) -> dict[Pin, Reports]:
         return (self._contributions if pin.clinic else self._versions)[pin.expert]
 
     def _is_obsolete(self, pin: Pin) -> bool:
@@ -153,13 +185,18 @@ class Holdings:
             if state.is_identity_used(pin.clinic, pin.expert, pin.base_version) is False:
                 return False
             pending = state.find_pending(pin.clinic, pin.expert, pin.base_version)
+            if pending is None and (remainders := state.remainders.get(pin.expert)):
+                pending = remainders.find_contribution(
+                    format_contribution_id(pin.clinic, pin.expert, pin.base_version)
+                )
             return pending is None or pending.record.digest != pin.digest
         return not self._may_commit(pin) and pin.digest not in self._list_retained_digests(pin.expert)
 
     def _list_retained_digests(self, expert: int) -> set[str | None]:
-        state, digests = self._state, set[str | None](self._state.releases.versions.get(expert, ()))
+        state, digests = self._state, set[str | None](self._state.get_remainders(expert).blobs)
+        for released in state.releases.versions.get(expert, {}).values():
+            digests |= {released.blob_digest, released.remainder_digest}
         for lineage in state.list_lineages(expert):
-            digests.add(state.get_head(lineage).remainder_digest)
             for version in state.list_retained_versions(lineage):
-                digests |= {version.digest, version.step_digest}
+                digests |= {version.blob_digest, version.step_digest, version.remainder_digest}
         return digests

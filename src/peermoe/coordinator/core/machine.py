@@ -3,13 +3,14 @@
 from collections.abc import Iterable, Sequence
 
 from peermoe.config import RoundConfig
-from peermoe.coordinator.core import events, operations, releases, rollbacks
+from peermoe.coordinator.core import events, operations, promotions, releases, rollbacks
 from peermoe.coordinator.core.cohorts import describe_cohorts
 from peermoe.coordinator.core.context import Context
 from peermoe.coordinator.core.fleet import Member
 from peermoe.coordinator.core.repair import Repairer
 from peermoe.coordinator.core.saves import SaveTracker
 from peermoe.coordinator.core.scheduler import Scheduler
+from peermoe.coordinator.core.surplus import SurplusCollector
 from peermoe.coordinator.core.views import CoreView
 from peermoe.durations import POLL_S, STALL_S
 from peermoe.errors import RefusalError
@@ -21,6 +22,11 @@ from peermoe.model.protocol import SHARED
 from peermoe.model.registry import describe_spec_mismatch
 from peermoe.protocol import control
 from peermoe.protocol.reports import RoundResult
+
+# Holders batch their reports for this long, which bounds the frames per second at any fleet size.
+_MIN_REPORT_DELAY_S, _REPORT_DELAY_S_PER_CLINIC = 0.015, 0.00003
+# Twice the CPU time that a clinic costs in a whole round.
+_ANSWER_DELAY_S_PER_CLINIC = 0.004
 
 
 class CoordinatorMachine:
@@ -38,11 +44,14 @@ class CoordinatorMachine:
         self._context = Context(state, now)
         self._state = state
         self._fleet = self._context.fleet
+        self._minimum_clinic_count = config.minimum_clinics
         self._scheduler = Scheduler(self._context, config, matcher, wall_clock_offset)
         self._repairer = Repairer(self._context)
+        self._surplus = SurplusCollector(self._context, self._repairer)
         self._effects: list[events.Effect] = []
-        self._saves = SaveTracker(self._context, self._effects.append, self._handle_settled_contribution)
+        self._saves = SaveTracker(self._context, self._effects.append, self._handle_decided_contribution)
         self._repaired_at = now
+        self._has_lost_holder = False
         self._shared_weights: events.SharedWeightsComputed | None = None
         self._is_deciding_cohorts = False
         self._closed_round: RoundResult | None = None
@@ -54,9 +63,7 @@ class CoordinatorMachine:
         self._set_time(now)
         match event:
             case events.MessagesReceived(clinic, messages):
-                self._set_liveness(clinic, True)
-                for message in messages:
-                    self._handle_message(clinic, message)
+                self._handle_messages(clinic, messages)
             case events.Flush():
                 self._flush_output()
             case events.Tick():
@@ -71,6 +78,8 @@ class CoordinatorMachine:
                 self._saves.handle_history(event)
             case events.CohortsDecided(changes):
                 self._closed_round, self._is_deciding_cohorts = self._scheduler.close_round(changes), False
+            case events.ByteLimitsChanged(standby_count, experts_per_round):
+                self.view.standby_count, self._scheduler.experts_per_round = standby_count, experts_per_round
             case events.SharedSampleSized(size):
                 self._scheduler.shared_sample_size = size
             case events.SharedWeightsComputed():
@@ -95,26 +104,33 @@ class CoordinatorMachine:
         return effects
 
     def _set_time(self, now: float) -> None:
-        # The driver ticks many times a second, so a gap is a pause of this process, and no clinic's fault.
+        # The driver ticks many times a second, so a gap above `STALL_S` is a pause of this process.
         if now - self._fleet.now > STALL_S:
             self._scheduler.postpone_deadlines(now - self._fleet.now)
         self._fleet.now = now
 
     def _flush_output(self) -> None:
         self._commit_shared_weights()
+        if self._has_lost_holder and self._scheduler.round:
+            for author, expert in self._scheduler.round.reassign_holders():
+                self._saves.replace_holders(author, expert)
+        self._has_lost_holder = False
         self._scheduler.advance_round()
-        # No round waits for the release of pins, so it is deferred until no merge is in flight.
-        if not self._scheduler.merges.list_merging_lineages():
+        is_merging = bool(self._scheduler.merges.list_merging_lineages())
+        # No round waits for the release of pins, so it is deferred until the merges are served.
+        if not is_merging and self._scheduler.get_phase() != "serving":
             self._context.holdings.release_changed_pins()
         if self._fleet.now - self._repaired_at >= POLL_S:
             self._repaired_at = self._fleet.now
             self._repairer.repair_holdings(self._scheduler.merges.list_merging_lineages())
+            self._surplus.release_surplus(self._scheduler.attempts.list_experts())
             for member in self._fleet.members.values():
-                if member.is_leaving and not operations.has_obligations(
+                if member.is_leaving and not operations.has_pending_work(
                     self._context, self._repairer, member.name
                 ):
                     self._revoke_node(member.name, "left")
-        self._context.heads.flush_heads()
+        current = self._scheduler.round
+        self._context.heads.flush_heads(current.filter_merged if current else set)
         self._effects.append(events.Commit(self._context.outbox.take_output(), self._closed_round))
         self._closed_round = None
         if self._scheduler.match_reports is not None and not self._is_deciding_cohorts:
@@ -140,10 +156,14 @@ class CoordinatorMachine:
                         context.outbox.append_record(record)
             case events.PauseRequested(is_paused):
                 releases.set_training_paused(context, is_paused)
+            case events.RoundRequested(number):
+                self._scheduler.request_round(number)
             case events.ReleaseRequested(name):
                 releases.create_release(context, name, self._scheduler.get_wall_time())
             case events.ReleaseDeletionRequested(name):
                 releases.delete_release(context, name)
+            case events.PromotionRequested(name, clinics):
+                promotions.promote_release(context, name, clinics)
             case events.RollbackRequested(target, delay_s):
                 if isinstance(target, int):
                     versions = rollbacks.roll_back_model(context, self._repairer, target)
@@ -168,6 +188,7 @@ class CoordinatorMachine:
         context = self._context
         context.outbox.discard_messages(name)
         context.holdings.forget_clinic(name)
+        self._scheduler.moves.forget_downloads(name)
         is_new_process = (
             hello.joined_sequence is None or hello.joined_sequence != self._state.joined_sequences.get(name)
         )
@@ -177,15 +198,17 @@ class CoordinatorMachine:
         member = self._fleet.connect_member(name, hello)
         context.placement.join_group(name, SHARED)
         state = self._state
-        min_versions = {
-            expert: state.get_head(state.get_lineage(name, expert)).number for expert in state.versions
-        }
+        # The first clinics to join keep their session, and with it this Welcome, once the others have.
+        clinic_count = max(len(state.keys["clinic"]), self._minimum_clinic_count)
         welcome = control.Welcome(
             state.joined_sequences[name],
-            min_versions,
+            state.list_head_numbers(name),
             sorted(state.revoked_keys),
-            self.view.get_budget().idle_probe_s,
+            self.view.get_byte_limits().idle_probe_s,
             sorted(state.followed.get(name, ())),
+            promotions.describe_approval(state, name),
+            max(_MIN_REPORT_DELAY_S, _REPORT_DELAY_S_PER_CLINIC * clinic_count),
+            _ANSWER_DELAY_S_PER_CLINIC * clinic_count,
         )
         context.outbox.send_message(name, welcome)
         self._set_liveness(name, True, is_new_process=is_new_process)
@@ -199,7 +222,7 @@ class CoordinatorMachine:
             self._set_liveness(name, False)
             member.is_connected, self._fleet.last_disconnected_at = False, self._fleet.now
             self._saves.forget_clinic(name)
-            self._scheduler.merges.forget_clinic(name)
+            self._scheduler.attempts.forget_clinic(name)
 
     def _set_liveness(self, name: str, is_live: bool, *, is_new_process: bool = False) -> None:
         """The clinic's lease expired, or was renewed."""
@@ -214,36 +237,46 @@ class CoordinatorMachine:
             self._context.placement.add_peer(name)
             if self._scheduler.round:
                 self._scheduler.round.handle_return(name, absence_s, is_new_process)
-            for pin in list(self._context.holdings.pins_by_clinic[name]):
-                self._saves.try_save(pin)
+            holdings = self._context.holdings
+            for pin in list(holdings.pins_by_clinic[name]):
+                self._saves.try_save(holdings.get_reports(pin))
         else:
             self._fleet.absent_names.add(name)
-            if member.peer and self._scheduler.round:
-                for author, expert in self._scheduler.round.list_assigned_authors(name):
-                    self._saves.replace_holders(author, expert)
+            self._has_lost_holder |= member.peer is not None
 
-    def _handle_message(self, name: str, message: control.ClinicMessage) -> None:
-        member, current = self._fleet.members[name], self._scheduler.round
-        if not member.is_connected:
-            return
-        match message:
-            case control.Held():
-                self._check_experts([message.pin.expert])
+    def _handle_messages(self, name: str, messages: Iterable[control.ClinicMessage]) -> None:
+        member = self._fleet.members[name]
+        if not member.is_live:
+            self._set_liveness(name, True)
+        # Nine in ten messages are of these two types, and each class pattern takes about 0.2 us to fail.
+        for message in messages if member.is_connected else ():
+            if type(message) is control.Held:
                 self._handle_held(name, message)
+            elif type(message) is control.Declare:
+                self._handle_declare(member, message)
+            else:
+                self._handle_message(member, message)
+
+    def _handle_declare(self, member: Member, message: control.Declare) -> None:
+        expert, current = message.declaration.expert, self._scheduler.round
+        if expert not in member.followed:
+            self._check_experts([expert], allows_shared=False)
+            self._context.heads.follow_experts(member, member.followed | {expert})
+        if current and not message.needs_holders:
+            current.handle_declaration(member.name, expert)
+        self._saves.handle_declare(member.name, message)
+
+    def _handle_message(self, member: Member, message: control.ClinicMessage) -> None:
+        name, current = member.name, self._scheduler.round
+        match message:
             case control.Served():
                 self._check_experts(message.versions)
                 member.served_versions.update(message.versions)
                 self._scheduler.handle_served(name, message)
-            case control.Declare():
-                expert = message.declaration.expert
-                self._check_experts([expert], allows_shared=False)
-                if expert not in member.followed:
-                    self._context.heads.follow_experts(member, member.followed | {expert})
-                if current and not message.needs_holders:
-                    current.handle_declaration(name)
-                self._saves.handle_declare(name, message)
             case control.Intent():
                 self._handle_intent(member, message)
+            case control.Prefetched():
+                self._scheduler.moves.handle_prefetched(name, message)
             case control.Finished():
                 self._scheduler.handle_finished(name, message)
             case control.SharedOffer() | control.Withdraw(expert=protocol.SHARED):
@@ -264,10 +297,16 @@ class CoordinatorMachine:
                     member, self._state.round_number, "corrupt_blob", str(message.pins[:1])
                 )
                 self._context.holdings.remove_reports(name, message.pins)
+            case control.Discarded():
+                self._context.holdings.handle_discarded(name, message.pins)
             case control.Problem():
                 self._fleet.record_problem(member, self._state.round_number, message.code, message.message)
             case control.Health():
                 member.health = message
+            case control.AdoptPromotion():
+                promotions.adopt_promotion(self._context, name, message)
+            case control.ApprovedServed():
+                member.served_promotion = message.promotion
             case control.Leave():
                 member.is_leaving = True
                 self._context.holdings.unchecked_clinics.add(name)
@@ -307,13 +346,15 @@ class CoordinatorMachine:
             member.is_leaving, member.usage, member.example_counts = False, {}, {}
 
     def _check_experts(self, experts: Iterable[int], *, allows_shared: bool = True) -> None:
+        versions = self._state.versions
         for expert in experts:
-            if expert not in self._state.versions or (expert < 0 and not allows_shared):
+            if expert not in versions or (expert < 0 and not allows_shared):
                 raise RefusalError("unknown_expert", f"expert {expert} does not exist")
 
     def _handle_held(self, name: str, held: control.Held) -> None:
-        self._context.holdings.add_report(name, held.pin, held.norm, held.access_key, held.size)
-        self._saves.try_save(held.pin)
+        if held.pin.expert not in self._state.versions:
+            self._check_experts([held.pin.expert])
+        self._saves.handle_held(name, held)
 
     def _handle_intent(self, member: Member, intent: control.Intent) -> None:
         self._check_experts(
@@ -331,9 +372,9 @@ class CoordinatorMachine:
         self._context.heads.send_pending(member.name)
         current.handle_intent(member, intent)
 
-    def _handle_settled_contribution(self, clinic: str, message: control.Declare, is_saved: bool) -> None:
+    def _handle_decided_contribution(self, clinic: str, message: control.Declare, is_saved: bool) -> None:
         if is_saved:
             member = self._fleet.members[clinic]
             member.saved_round, member.is_stalled = self._state.round_number, False
         if self._scheduler.round:
-            self._scheduler.round.handle_settled_contribution(clinic, message, is_saved)
+            self._scheduler.round.handle_decided_contribution(clinic, message, is_saved)

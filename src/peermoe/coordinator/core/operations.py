@@ -31,7 +31,7 @@ def commit_revocation(context: Context, record: NodeRevoked) -> None:
         context.outbox.send_message(clinic, KeysRevoked(record.keys))
 
 
-def has_obligations(context: Context, repairer: Repairer, clinic: str) -> bool:
+def has_pending_work(context: Context, repairer: Repairer, clinic: str) -> bool:
     """Whether the clinic is still needed as a holder, or is the author of an unmerged contribution."""
     return repairer.replicas.is_needed(clinic) or any(
         pending.record.clinic == clinic

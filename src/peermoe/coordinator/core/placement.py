@@ -1,19 +1,20 @@
-"""Chooses holders and roots by bandwidth and CPU load.
+"""Chooses holders and roots by bandwidth, CPU load and measured speed.
 
-The members of a lineage form groups. A group uploads to one pair of holders, which sums it. The pair is
-stable, so a round needs no connection that the previous round did not have. The first group's
-holders are the lineage's roots, so they have the parent and its remainder. See journal/placement.md.
+The members of a lineage form groups, and each group uploads to its own holders. These are stable, so a round
+needs no connection that the previous round did not have. The first group's three holders are the lineage's
+roots, so they have its contributions, the parent and its remainder. See journal/placement.md.
 """
 
 import heapq
 import math
 import zlib
 from collections import defaultdict
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Iterator
 from dataclasses import dataclass, field
 from hashlib import blake2s
-from itertools import chain
+from itertools import chain, takewhile
 
+from peermoe.blobs.plan import MAX_SMALL_CONTRIBUTION_BYTES, ROOT_COUNT
 from peermoe.blobs.update_codec import UpdateCodec
 from peermoe.config import BYTES_PER_MEGABIT
 from peermoe.coordinator.core.fleet import Fleet
@@ -24,48 +25,54 @@ from peermoe.transport.endpoint import Peer
 _MIN_GROUP_SIZE, _MAX_GROUP_SIZE = 24, 128
 # A group is at most so large that the fastest holder receives its contributions in this many seconds.
 _MAX_GROUP_TRANSFER_S = 0.2
-# Two holders and two spares: three remain when one of them is the author.
+# The holders and their substitutes: three remain when one of them is the author.
 _CANDIDATE_COUNT = 4
 # A new holder costs its group new connections and a remainder, so only a much lower cost justifies one.
 _REPLACEMENT_COST_RATIO = 1.5
-_MAX_SPARE_COST_RATIO = 4
-# The least uplink of a spare root, as a share of the fastest link. If a spare replaces a failed root, it
-# uploads the step, which a slower uplink would delay.
-_MIN_SPARE_UPLINK_SHARE = 0.1
-# Loads relative to that of a holder of a typical group. A spare root runs at a lower priority, and a holder
-# of the shared parts computes no sum.
-_SPARE_LOAD_SHARE, _SHARED_LOAD = 0.5, 0.25
-# Loads are multiples of this, which float additions represent exactly.
+_SLOW_COST_RATIO, _EXCESS_TRAINING_RATIO = 20, 2
+# Loads are multiples of this, which float additions represent exactly. A substitute has one unit, so that
+# the groups choose different ones.
 _LOAD_UNIT = 1 / 16
-# A holder's CPU time, as passes over an expert: one for each contribution, and more for the merge.
-_PASS_BYTES_PER_S, _MERGE_PASS_COUNT = 5e9, 40
-# Partial sums arrive after the seal, when every other merge on the core would delay them.
-_PARTIAL_SUM_PASS_COUNT = 40
-# Receiving and storing a contribution takes as long as a pass over this many bytes.
-_CONTRIBUTION_OVERHEAD_BYTES = 5e6
-
-
-def _hash_name(name: str) -> int:
-    return zlib.crc32(name.encode())
+_MAX_IDLE_LOAD = 3 * _LOAD_UNIT
+# Relative to the load of a holder of a typical group. A holder of the shared parts computes no sum.
+_SHARED_LOAD = 0.25
+# A holder's CPU time to receive, store and sum one contribution: a fixed part, and one for its bytes.
+_CONTRIBUTION_CPU_S, _CONTRIBUTION_BYTES_PER_S = 0.0018, 4e8
+# The same for a merge, whose second part is for the expert's weights.
+_MERGE_CPU_S, _WEIGHT_BYTES_PER_S = 0.025, 2.5e8
+_PARTIAL_SUM_CPU_S = 0.03
+# Training, downloads and predictions take the rest of a holder's core.
+_CORE_SHARE = 0.5
+_GATEWAY_HOP_S = 0.1
+# Every commit waits for the witnesses, whose work grows with the fleet.
+_WITNESS_COST_S_PER_CLINIC = 0.002
+# Two roots serve one relay for every eight clinics.
+_STEP_COPIES_PER_CLINIC = 1 / 16
 
 
 @dataclass(slots=True, eq=False)
 class _Group:
     index: int
     load: float
+    holder_count: int
+    # The holders, and then their substitutes.
     candidates: list[str] = field(default_factory=list)
-    # The candidates as peers, with each of the first two in front. Empty if outdated.
+    # The candidates as peers, with each holder that receives uploads in front. Empty if outdated.
     rankings: tuple[list[Peer], ...] = ()
-    # The third root, in a lineage's first group.
-    spare: str | None = None
     member_count: int = 0
     # The members that contribute in this round, and the number expected to.
     active: set[str] = field(default_factory=set)
     size: int = 0
+    previous_active: set[str] = field(default_factory=set)
+    # The holders to which its members have been asked to connect.
+    announced: set[str] = field(default_factory=set)
+
+    @property
+    def holders(self) -> list[str]:
+        return self.candidates[: self.holder_count]
 
     def get_loads(self) -> dict[str, float]:
-        spare_loads = {self.spare: _SPARE_LOAD_SHARE * self.load} if self.spare else {}
-        return dict.fromkeys(self.candidates[:2], self.load) | spare_loads
+        return dict.fromkeys(self.candidates, _LOAD_UNIT) | dict.fromkeys(self.holders, self.load)
 
 
 class Placement:
@@ -73,12 +80,16 @@ class Placement:
         self._fleet = fleet
         self._state = state
         self._codec = codec
-        # peer -> its work as a holder and spare root, in typical groups
+        self._copy_count = ROOT_COUNT if codec.typical_size <= MAX_SMALL_CONTRIBUTION_BYTES else 2
+        # peer -> its work as a holder, in typical groups
         self.loads: dict[str, float] = defaultdict(float)
         self._groups: dict[int, list[_Group]] = defaultdict(list)
         self._memberships: dict[tuple[str, int], _Group] = {}
         self._heap: list[tuple[float, bytes, str]] = []
         self._peers: dict[str, Peer] = {}
+        # The codec's size is an upper bound, which each round's mean replaces.
+        self._contribution_size: float = codec.typical_size
+        self._merged_bytes = self._merged_count = 0
         self._estimate_group_cost()
 
     def add_peer(self, name: str) -> None:
@@ -90,19 +101,29 @@ class Placement:
                 for group in (group for groups in self._groups.values() for group in groups):
                     group.rankings = ()
 
-    def list_loaded_peers(self) -> list[str]:
-        return [name for name, load in self.loads.items() if load]
+    def list_loaded_peers(self, *, includes_substitutes: bool = True) -> list[str]:
+        if includes_substitutes:
+            return [name for name, load in self.loads.items() if load]
+        return [name for group in chain.from_iterable(self._groups.values()) for name in group.holders]
 
-    def start_round(self) -> None:
+    def record_sizes(self, sizes: Collection[int]) -> None:
+        self._merged_bytes += sum(sizes)
+        self._merged_count += len(sizes)
+
+    def rebalance_groups(self) -> None:
+        """Call after a round, whose contributors give each group its size."""
         self._estimate_group_cost()
         for lineage, groups in self._groups.items():
-            # Every clinic downloads the shared parts in every round.
             for group in groups if lineage != SHARED else ():
-                group.size, group.active = len(group.active), set()
+                group.size, group.previous_active, group.active = len(group.active), group.active, set()
                 self._update_load(group, 0 if group.index else len(groups) - 1)
+        members = self._fleet.members
+        peers = sorted(
+            filter(self._fleet.can_hold, self._peers), key=lambda name: -members[name].bandwidth_mbps
+        )
         # A large group is the first to get a fast peer that has become free.
         for group in sorted(chain.from_iterable(self._groups.values()), key=lambda group: -group.load):
-            self._replace_slow_holder(group)
+            self._replace_slow_holder(group, peers)
 
     def choose_peers(self, count: int, excluded: Collection[str]) -> list[str]:
         """Return up to `count` peers that can hold, by the time that one more group would take them."""
@@ -126,14 +147,15 @@ class Placement:
     def rank_holders(self, clinic: str, lineage: int) -> list[Peer]:
         """Add the clinic to a group of the lineage, and return the holders for its contribution.
 
-        Half of a group uploads to each of its two holders. The list is shared, and must not be changed.
+        Each holder is first for an equal part of the group. The list is shared, and must not be changed.
         """
         group = self.join_group(clinic, lineage)
         candidates = self._refresh_candidates(group)
         if not group.rankings:
             peers = self._fleet.list_peers(candidates)
-            group.rankings = peers, [*peers[1::-1], *peers[2:]]
-        peers = group.rankings[_hash_name(clinic) % 2]
+            first, substitutes = peers[: self._copy_count], peers[self._copy_count :]
+            group.rankings = tuple(first[i:] + first[:i] + substitutes for i in range(self._copy_count))
+        peers = group.rankings[zlib.crc32(clinic.encode()) % self._copy_count]
         return [peer for peer in peers if peer.name != clinic] if clinic in candidates else peers
 
     def join_group(self, clinic: str, lineage: int) -> _Group:
@@ -141,9 +163,9 @@ class Placement:
         group = self._memberships.get((clinic, lineage))
         if group is None:
             groups = self._groups[lineage]
-            limit = _MIN_GROUP_SIZE if lineage == SHARED else self._group_size_limit
+            limit = math.inf if lineage == SHARED else self._group_size_limit
             group = next((group for group in groups if group.size < limit), None) or self._add_group(lineage)
-            group.size += 1
+            group.size += lineage != SHARED
             group.member_count += 1
             self._memberships[clinic, lineage] = group
         group.active.add(clinic)
@@ -156,56 +178,46 @@ class Placement:
             while groups and not groups[-1].member_count:
                 self._change_loads(groups.pop().get_loads(), {})
 
-    def get_group_holders(self, clinic: str, lineage: int) -> tuple[bool, tuple[str, ...]]:
-        """Return whether the clinic uploads to the roots, and its group's holders as last assigned."""
-        group = self._memberships.get((clinic, lineage))
-        return (group.index == 0, tuple(group.candidates[:2])) if group else (False, ())
-
-    def count_contributors(self, lineage: int) -> int:
-        return sum(len(group.active) for group in self._groups[lineage])
-
     def list_first_holders(self, lineage: int) -> list[str]:
-        groups = self._groups[lineage]
-        return self._refresh_candidates(groups[0])[:2] if groups else []
-
-    def choose_roots(self, lineage: int, parent_holders: Sequence[str]) -> list[str]:
-        """Return two roots, and a spare if one is fast enough.
-
-        The spare covers the failure of a root without a timeout, and leaves a third copy of the head.
-        """
+        """Return the lineage's roots, or the holders of the shared parts."""
         group = self._groups[lineage][0] if self._groups[lineage] else self._add_group(lineage)
-        roots = self._refresh_candidates(group)[:2]
-        if len(roots) < 2:
-            return roots
-        limit_s = _MAX_SPARE_COST_RATIO * max(map(self._estimate_spare_cost_s, roots))
+        self._refresh_candidates(group)
+        return group.holders
 
-        def is_suitable(name: str) -> bool:
-            return (
-                name not in roots
-                and self._fleet.can_hold(name)
-                and self._estimate_spare_cost_s(name) <= limit_s
-            )
+    def iterate_candidates(self) -> Iterator[tuple[int, list[list[str]]]]:
+        """Yield each lineage with the holders and substitutes of each of its groups."""
+        for lineage, groups in self._groups.items():
+            if groups:
+                yield lineage, list(map(self._refresh_candidates, groups))
 
-        # Any other peer has to download the parent's remainder.
-        spare = next(filter(is_suitable, filter(None, (group.spare, *parent_holders))), None)
-        spare = spare or min(filter(is_suitable, self._peers), key=self._rank_spare, default=None)
-        if spare != group.spare:
-            self._set_candidates(group, roots, spare)
-        return [*roots, spare] if spare else roots
+    def take_new_holders(self) -> Iterator[tuple[str, set[str]]]:
+        """Yield the last round's authors, each with the holders that its group got since the last call."""
+        for group in chain.from_iterable(self._groups.values()):
+            new_names, group.announced = set(group.holders) - group.announced, set(group.holders)
+            yield from ((author, new_names) for author in sorted(group.previous_active) if new_names)
 
     def _estimate_group_cost(self) -> None:
         spec, members = self._state.genesis.model, self._fleet.members
-        contribution_megabits = self._codec.typical_size / BYTES_PER_MEGABIT
+        if self._merged_bytes:
+            self._contribution_size = self._merged_bytes / self._merged_count
+        self._merged_bytes = self._merged_count = 0
+        contribution_megabits = self._contribution_size / BYTES_PER_MEGABIT
         self._best_mbps = max((members[name].bandwidth_mbps for name in self._peers), default=0)
         limit = int(_MAX_GROUP_TRANSFER_S * self._best_mbps / contribution_megabits)
         self._group_size_limit = min(max(limit, _MIN_GROUP_SIZE), _MAX_GROUP_SIZE)
         cohort_size = len(members) * spec.experts_per_round / spec.expert_count
         self._typical_group_size = group_size = min(max(cohort_size, 1), self._group_size_limit)
-        file_size = self._codec.layout.file_size
-        pass_bytes = (group_size + _MERGE_PASS_COUNT) * file_size + group_size * _CONTRIBUTION_OVERHEAD_BYTES
-        self._group_cpu_s = pass_bytes / _PASS_BYTES_PER_S
+        self._group_cpu_s = self._estimate_cpu_s(group_size)
+        # A peer whose cost changed between two rebuilds would leave the heap.
+        hosts = (name for name, member in members.items() if member.health and member.health.witness)
+        self._witness_costs_s = dict.fromkeys(hosts, _WITNESS_COST_S_PER_CLINIC * len(members))
+        self._step_megabits = _STEP_COPIES_PER_CLINIC * len(members) * contribution_megabits
         self._group_megabits = group_size * contribution_megabits
         self._rebuild_heap()
+
+    def _estimate_cpu_s(self, group_size: float) -> float:
+        contribution_s = _CONTRIBUTION_CPU_S + self._contribution_size / _CONTRIBUTION_BYTES_PER_S
+        return group_size * contribution_s + _MERGE_CPU_S + self._codec.layout.file_size / _WEIGHT_BYTES_PER_S
 
     def _rebuild_heap(self) -> None:
         members = self._fleet.members
@@ -213,8 +225,17 @@ class Placement:
 
     def _estimate_cost_s(self, name: str, size_share: float, total_load: float) -> float:
         """Return when a peer with `total_load` has merged `size_share` x a typical group."""
-        link_s = self._group_megabits / self._fleet.members[name].bandwidth_mbps
-        return total_load * max(self._group_cpu_s, link_s) + size_share * link_s
+        member = self._fleet.members[name]
+        # A holder sends the other copies of its part of the uploads.
+        sent_share = 1 - 1 / self._copy_count
+        link_s = self._group_megabits * max(sent_share / member.uplink_mbps, 1 / member.downlink_mbps)
+        # Training shares the core, and every lineage of a late author waits for it.
+        cost_s = _EXCESS_TRAINING_RATIO * member.excess_training_s
+        cost_s += total_load * max(self._group_cpu_s / _CORE_SHARE, link_s) + size_share * link_s
+        cost_s += self._witness_costs_s.get(name, 0.0)
+        # A root sends the step to the relays, through a gateway if that is faster.
+        cost_s += min(self._step_megabits / member.uplink_mbps, _GATEWAY_HOP_S)
+        return cost_s * _SLOW_COST_RATIO if member.is_slow else cost_s
 
     def _rank_peer(self, name: str) -> tuple[float, bytes, str]:
         cost_s = self._estimate_cost_s(name, 1, self.loads[name] + 1)
@@ -222,44 +243,38 @@ class Placement:
         # with the load, or two peers would share all their groups, and forward them over one connection.
         return cost_s, blake2s(f"{name}/{self.loads[name]:g}".encode()).digest(), name
 
-    def _rank_spare(self, name: str) -> tuple[bool, float]:
-        is_slow = self._fleet.members[name].uplink_mbps < _MIN_SPARE_UPLINK_SHARE * self._best_mbps
-        return is_slow, self._estimate_spare_cost_s(name)
-
-    def _estimate_spare_cost_s(self, name: str) -> float:
-        """A spare root uploads only when it stands in for another, and then only the step."""
-        link_s = self._group_megabits / self._fleet.members[name].downlink_mbps
-        return (self.loads[name] + 1) * max(self._group_cpu_s, link_s)
-
     def _add_group(self, lineage: int) -> _Group:
         groups = self._groups[lineage]
-        groups.append(group := _Group(len(groups), _SHARED_LOAD if lineage == SHARED else 1))
+        if lineage == SHARED:
+            group = _Group(len(groups), _SHARED_LOAD, 2)
+        else:
+            group = _Group(len(groups), 1, self._copy_count if groups else ROOT_COUNT)
+        groups.append(group)
         if len(groups) == 1 and lineage != SHARED and (best := self.choose_peers(1, ())):
             # After a restart or a takeover, the previous roots have the remainder and the connections.
             limit_s = _REPLACEMENT_COST_RATIO * self._rank_peer(best[0])[0]
             holders = filter(self._fleet.can_hold, self._state.get_head(lineage).holders)
             self._set_candidates(
-                group, [name for name in holders if self._rank_peer(name)[0] <= limit_s][:2], None
+                group, [name for name in holders if self._rank_peer(name)[0] <= limit_s][:ROOT_COUNT]
             )
         return group
 
     def _update_load(self, group: _Group, partial_sum_count: int) -> None:
         previous = group.get_loads()
-        pass_count = group.size + _MERGE_PASS_COUNT + _PARTIAL_SUM_PASS_COUNT * partial_sum_count
-        load = pass_count / (self._typical_group_size + _MERGE_PASS_COUNT)
+        load = (self._estimate_cpu_s(group.size) + partial_sum_count * _PARTIAL_SUM_CPU_S) / self._group_cpu_s
         group.load = _LOAD_UNIT * math.ceil(load / _LOAD_UNIT)
         self._change_loads(previous, group.get_loads())
 
-    def _replace_slow_holder(self, group: _Group) -> None:
-        """Replace at most one holder in a round, so that the other still has the remainder."""
-        holders = group.candidates[:2]
+    def _replace_slow_holder(self, group: _Group, peers_by_bandwidth: list[str]) -> None:
+        """Replace at most one holder in a round, so that the others still have the remainder."""
+        holders = group.holders
         size_share, members = max(group.size / self._typical_group_size, group.load), self._fleet.members
         alternatives = self.choose_peers(_CANDIDATE_COUNT, holders)
         # The ranking is for a typical group, and a larger one may need a faster peer than its first entries.
-        if size_share > 1 and any(members[name].bandwidth_mbps < self._best_mbps for name in holders):
-            alternatives = [
-                name for name in self._peers if name not in holders and self._fleet.can_hold(name)
-            ]
+        slowest_mbps = min((members[name].bandwidth_mbps for name in holders), default=math.inf)
+        if size_share > 1 and slowest_mbps < self._best_mbps:
+            faster = takewhile(lambda name: members[name].bandwidth_mbps > slowest_mbps, peers_by_bandwidth)
+            alternatives += [name for name in faster if name not in holders]
         costs_s = {name: self._estimate_cost_s(name, size_share, self.loads[name]) for name in holders}
         for name in alternatives:
             costs_s[name] = self._estimate_cost_s(name, size_share, self.loads[name] + group.load)
@@ -267,27 +282,25 @@ class Placement:
         best = min((name for name in costs_s if name not in holders), key=costs_s.__getitem__, default=None)
         if not (slowest and best):
             return
-        # A large group moves to a much faster link for any gain. The way back needs the full ratio.
+        # A large group moves to a much faster link for any gain. A move back needs the full ratio.
         speedup = members[best].bandwidth_mbps / members[slowest].bandwidth_mbps
         is_upgrade = min(size_share, speedup) > _REPLACEMENT_COST_RATIO
+        # So does a group that shares its holder, to an idle peer.
+        is_upgrade |= self.loads[best] <= _MAX_IDLE_LOAD < self.loads[slowest] - group.load
         if costs_s[slowest] > (1 if is_upgrade else _REPLACEMENT_COST_RATIO) * costs_s[best]:
-            self._set_candidates(group, [best if name == slowest else name for name in holders], group.spare)
+            self._set_candidates(group, [best if name == slowest else name for name in holders])
 
     def _refresh_candidates(self, group: _Group) -> list[str]:
-        can_hold = self._fleet.can_hold
-        if len(group.candidates) < _CANDIDATE_COUNT or not all(map(can_hold, group.candidates)):
-            # A lost holder is replaced by the least loaded peer, which is rarely the old spare.
-            kept = list(filter(can_hold, group.candidates[:2]))
-            self._set_candidates(group, kept, group.spare if group.spare and can_hold(group.spare) else None)
+        fleet, candidates = self._fleet, group.candidates
+        if len(candidates) < _CANDIDATE_COUNT or not fleet.can_hold(*candidates):
+            # A substitute replaces a lost holder, because uploads have already turned to it.
+            kept = (name for name in candidates if name in group.holders or not fleet.members[name].is_slow)
+            self._set_candidates(group, list(filter(fleet.can_hold, kept)))
         return group.candidates
 
-    def _set_candidates(self, group: _Group, holders: list[str], spare: str | None) -> None:
-        """Complete `holders` to a pair and its substitutes."""
+    def _set_candidates(self, group: _Group, names: list[str]) -> None:
         previous = group.get_loads()
-        holders = holders + self.choose_peers(2 - len(holders), holders)
-        group.spare = None if spare in holders else spare
-        candidates = [*holders, *filter(None, [group.spare])]
-        group.candidates = candidates + self.choose_peers(_CANDIDATE_COUNT - len(candidates), candidates)
+        group.candidates = names + self.choose_peers(_CANDIDATE_COUNT - len(names), names)
         group.rankings = ()
         self._change_loads(previous, group.get_loads())
 

@@ -1,13 +1,16 @@
-"""Gives each clinic a home relay, through which it downloads every expert.
+"""Gives each clinic one relay, through which it downloads every expert.
 
 A clinic then needs one connection for the whole model, and a version's holders send it to the relays only.
+Its hedged requests go to a backup relay, which is a top relay, so that they form no cycle.
 """
 
 import heapq
 import zlib
 from collections import Counter
+from functools import lru_cache
 from hashlib import blake2s
 
+from peermoe.config import BYTES_PER_MEGABIT
 from peermoe.coordinator.core.fleet import Fleet, Member
 from peermoe.coordinator.core.outbox import Outbox
 from peermoe.protocol.control import Relays
@@ -17,33 +20,59 @@ _CLINICS_PER_RELAY = 8
 _MIN_RELAY_COUNT = 2
 # Further relays download through these, which bounds the uploads of a version's holders.
 _MAX_TOP_RELAY_COUNT = 128
-# With fewer, a gateway spares the holders one upload at most, and costs a hop.
+# With fewer, a gateway saves the holders one upload at most, and costs a hop.
 _MIN_RELAYS_FOR_GATEWAY = 3
+# No gateway is used if a holder uploads a step of the highest rank to all top relays within this time.
+_MAX_DIRECT_UPLOAD_S = 0.15
 # A move costs a connection, so a relay keeps its clinics up to this multiple of its fair share.
 _LOAD_TOLERANCE = 1.25
+# Bounds the server bytes of a repeated head, and the requests of one download attempt.
+_MAX_FALLBACK_RELAY_COUNT = 3
 
 
 class RelayTree:
-    def __init__(self, outbox: Outbox, fleet: Fleet) -> None:
+    def __init__(self, outbox: Outbox, fleet: Fleet, typical_step_size: int) -> None:
+        self.typical_step_size = typical_step_size
         self.relays: set[str] = set()
         self._outbox = outbox
         self._fleet = fleet
         self._top: list[Member] = []
         self._parents: dict[str, str] = {}
+        self._backups: dict[str, str] = {}
         self._sent: dict[str, Relays] = {}
+        self._fallback_offsets: Counter[str] = Counter()
 
     def send_relays(self, clinic: str) -> None:
         """Repeat the path for a new session. A clinic without one downloads from the holders."""
         if clinic in self._sent:
             self._outbox.send_message(clinic, self._sent[clinic])
 
+    def list_top_relays(self) -> set[str]:
+        return {relay.name for relay in self._top}
+
     def choose_gateway(self, lineage: int, holder_mbps: float) -> Peer | None:
         """Return a top relay that is much faster than a version's holders, the same one in each round."""
         faster = [relay for relay in self._top if relay.is_live and relay.uplink_mbps >= 2 * holder_mbps]
-        if not faster or len(self._top) < _MIN_RELAYS_FOR_GATEWAY:
+        is_fast_enough = (
+            len(self._top) * self.typical_step_size <= _MAX_DIRECT_UPLOAD_S * holder_mbps * BYTES_PER_MEGABIT
+        )
+        if not faster or is_fast_enough or len(self._top) < _MIN_RELAYS_FOR_GATEWAY:
             return None
         fastest = (relay for relay in faster if 2 * relay.uplink_mbps > faster[0].uplink_mbps)
-        return max(fastest, key=lambda relay: blake2s(f"{lineage}/{relay.name}".encode()).digest()).peer
+        return max(fastest, key=lambda relay: _rank_gateway(lineage, relay.name)).peer
+
+    def choose_fallback_relays(self, clinic: str) -> list[Peer]:
+        """Return live relays that may have downloaded a version before its holders failed, others each time.
+
+        The list is empty unless `clinic` is a relay, because every other clinic retries through its relay.
+        """
+        if clinic not in self.relays:
+            return []
+        names = sorted(self.relays - {clinic}, key=lambda name: (name < clinic, name))
+        names = list(filter(self._fleet.is_live, names))
+        offset = self._fallback_offsets[clinic] % max(len(names), 1)
+        self._fallback_offsets[clinic] += _MAX_FALLBACK_RELAY_COUNT
+        return self._fleet.list_peers((names[offset:] + names[:offset])[:_MAX_FALLBACK_RELAY_COUNT])
 
     def is_outdated(self) -> bool:
         return len(self._sent) < len(self._fleet.members) or not all(map(self._fleet.is_live, self.relays))
@@ -54,7 +83,7 @@ class RelayTree:
         candidates = sorted(
             (member for member in members.values() if member.is_live and member.peer),
             key=lambda member: (
-                member.is_leaving,
+                member.is_leaving or member.is_slow,
                 -member.uplink_mbps,
                 member.name not in self.relays,
                 zlib.crc32(member.name.encode()),
@@ -69,12 +98,11 @@ class RelayTree:
         previous, self._parents = self._parents, {}
         self._attach_clinics([member.name for member in lower], top, previous)
         self._attach_clinics([name for name in members if name not in self.relays], relays, previous)
-        paths = {name: self._build_path(name) for name in self.relays}
-        messages = {name: Relays(tuple(self._fleet.list_peers(path)), False) for name, path in paths.items()}
+        paths = {name: tuple(self._fleet.list_peers(self._build_path(name))) for name in self.relays}
+        self._assign_backups()
         for name, member in members.items():
-            message = messages.get(self._parents.get(name, ""), Relays((), False))
-            if name in self.relays:
-                message = Relays(message.path, True)
+            backup = members[self._backups[name]].peer if name in self._backups else None
+            message = Relays(paths.get(self._parents.get(name, ""), ()), name in self.relays, backup)
             if self._sent.get(name) != message:
                 self._sent[name] = message
                 if member.is_connected:
@@ -84,16 +112,32 @@ class RelayTree:
         return [relay, self._parents[relay]] if relay in self._parents else [relay]
 
     def _attach_clinics(self, names: list[str], relays: list[Member], previous: dict[str, str]) -> None:
-        shares, loads, orphans = Counter(_assign_relays(relays, Counter(), len(names))), Counter[str](), []
+        shares, loads = Counter(_assign_relays(relays, Counter(), len(names))), Counter[str]()
         available = {member.name for member in relays}
-        for name in names:
-            parent = previous.get(name, "")
-            if parent in available and loads[parent] < max(1, _LOAD_TOLERANCE * shares[parent]):
-                self._parents[name] = parent
-                loads[parent] += 1
-            else:
-                orphans.append(name)
-        self._parents.update(zip(orphans, _assign_relays(relays, loads, len(orphans)), strict=False))
+        # A clinic is already connected to its previous relay and to its backup.
+        for preferred in (previous, self._backups):
+            for name in names:
+                parent = preferred.get(name, "")
+                if parent in available and loads[parent] < max(1, _LOAD_TOLERANCE * shares[parent]):
+                    self._parents[name] = parent
+                    loads[parent] += 1
+            names = [name for name in names if name not in self._parents]
+        self._parents.update(zip(names, _assign_relays(relays, loads, len(names)), strict=False))
+
+    def _assign_backups(self) -> None:
+        """A clinic keeps its backup while that is a top relay. A faster relay is drawn more often."""
+        top_names, previous, self._backups = self.list_top_relays(), self._backups, {}
+        slots = [*sorted(top_names), *_assign_relays(self._top, Counter(), len(self._top) * 2)]
+        for name, parent in self._parents.items() if len(top_names) > 1 else ():
+            backup, index = previous.get(name, ""), zlib.crc32(name.encode())
+            while backup == parent or backup not in top_names:
+                backup, index = slots[index % len(slots)], index + 1
+            self._backups[name] = backup
+
+
+@lru_cache(maxsize=1 << 16)
+def _rank_gateway(lineage: int, name: str) -> bytes:
+    return blake2s(f"{lineage}/{name}".encode()).digest()
 
 
 def _assign_relays(relays: list[Member], loads: Counter[str], count: int) -> list[str]:

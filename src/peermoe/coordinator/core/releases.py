@@ -58,6 +58,8 @@ def create_release(context: Context, name: str, wall_time: float) -> None:
 
 def delete_release(context: Context, name: str) -> None:
     release = get_release(context.state, name)
+    if context.state.is_promoted(name):
+        raise RefusalError("release_promoted", f"release {name!r} is promoted; promote another one first")
     context.outbox.append_record(ReleaseDeleted(name=name))
     for expert in {item.expert for item in release.lineages}:
         context.holdings.release_obsolete_pins(expert)
@@ -77,7 +79,9 @@ def rotate_checkpoints(context: Context, wall_time: float, retention_days: int) 
             name=name, round=context.state.round_number, created_at=wall_time, is_daily=True
         )
         context.outbox.append_record(record)
-    daily_names = [name for name, release in releases.items() if release.is_daily]
+    daily_names = [
+        name for name, release in releases.items() if release.is_daily and not context.state.is_promoted(name)
+    ]
     # Today's checkpoint is kept besides those of `retention_days` earlier days.
     for name in daily_names[: -retention_days - 1] if retention_days else daily_names:
         delete_release(context, name)

@@ -1,17 +1,25 @@
-"""Restores two holders of every unmerged contribution and every version that a rollback may restore."""
+"""Restores two holders of every contribution, version and remainder that the ledger obliges peers to hold."""
 
 import math
-from collections.abc import Collection, Sequence
+from collections import Counter
+from collections.abc import Collection
 from typing import NamedTuple
 
 from peermoe.blobs.store import Pin
 from peermoe.coordinator.core.context import Context
-from peermoe.coordinator.core.replicas import ReplicaIndex
+from peermoe.coordinator.core.replicas import Deficit, PublicSubject, ReplicaIndex, list_digests
 from peermoe.coordinator.core.saves import get_pending_pin
 from peermoe.durations import POLL_S
-from peermoe.ledger.records import HoldersChanged, ReleaseHoldersChanged
+from peermoe.ledger.pending import Pending
+from peermoe.ledger.records import (
+    HoldersChanged,
+    ReleaseHoldersChanged,
+    RemainderHoldersChanged,
+    RemainderLost,
+)
 from peermoe.ledger.releases import ReleasedVersion
-from peermoe.ledger.state import Pending, Version
+from peermoe.ledger.remainders import HeldBlob
+from peermoe.ledger.state import Version
 from peermoe.protocol.control import Replicate
 
 # How long a holder may be absent before repair replaces it. Most contributions are merged within this time,
@@ -20,6 +28,12 @@ _GRACE_S = 8.0
 # A request is repeated after half the grace period, and the delay doubles up to this many times.
 _MAX_BACKOFF_COUNT = 7
 _MAX_SILENT_HOLDERS = 2
+# While a holder is only silent, a source starts one more copy a second for each such period of the absence.
+_PACING_PERIOD_S = 2 * _GRACE_S
+# Until then, an absent author or third holder may return with a copy of a blob that both holders have lost.
+_MAX_LOST_ROUND_COUNT = 8
+# Rounds may be seconds apart, so a clinic whose holdings are unknown in this epoch is awaited for this long.
+_MAX_UNREPORTED_S = 8 * 3600.0
 
 
 class _Request(NamedTuple):
@@ -37,9 +51,14 @@ class Repairer:
         self._return_count = 0
         # Keyed by the first pin of a repair.
         self._requests: dict[Pin, _Request] = {}
+        # By source, in the current pass.
+        self._request_counts: Counter[str] = Counter()
+        # (expert, contribution id or digest) -> the round since which no clinic has reported that blob
+        self._lost_rounds: dict[tuple[int, str], int] = {}
 
     def repair_holdings(self, merging_lineages: Collection[int]) -> None:
         deficits = self.replicas.list_deficits()
+        self._request_counts.clear()
         if self._return_count != self.replicas.return_count:
             # A peer that has returned may be the missing source or target.
             self._return_count, next_at = self.replicas.return_count, self._fleet.now + _GRACE_S / 2
@@ -49,24 +68,50 @@ class Repairer:
             }
         for lineage, subject, _, _ in deficits:
             if isinstance(subject, Pending):
-                self._repair_contribution(subject)
-            elif isinstance(subject, ReleasedVersion) or subject is not self._state.get_head(lineage):
+                self._repair_contribution(lineage, subject)
+            elif not isinstance(subject, Version) or subject is not self._state.get_head(lineage):
                 self._repair_earlier_version(lineage, subject)
             elif lineage not in merging_lineages:
                 self._repair_head(lineage, subject)
         oldest = self._fleet.now - _GRACE_S
         self._requests = {pin: request for pin, request in self._requests.items() if request.next_at > oldest}
+        self._record_lost_remainders(deficits)
+
+    def _record_lost_remainders(self, deficits: list[Deficit]) -> None:
+        """A remainder that can never be computed or added would pin its other blobs forever."""
+        previous_rounds, self._lost_rounds, state = self._lost_rounds, {}, self._state
+        for lineage, subject, is_lost, _ in deficits:
+            if not (is_lost and isinstance(subject, Pending | HeldBlob)):
+                continue
+            expert, digest = state.lineages[lineage].expert, list_digests(subject)[0]
+            # Contributions with equal digests have separate pins and holders.
+            blob_id = subject.record.contribution_id if isinstance(subject, Pending) else digest
+            lost_round = previous_rounds.get((expert, blob_id), state.round_number)
+            self._lost_rounds[expert, blob_id] = lost_round
+            if state.round_number - lost_round < _MAX_LOST_ROUND_COUNT or self._awaits_reports():
+                continue
+            for remainder_id, remainder in list(state.get_remainders(expert).by_id.items()):
+                if remainder.needs_blob(blob_id):
+                    self._context.outbox.append_record(
+                        RemainderLost(expert=expert, remainder_id=remainder_id, digest=digest)
+                    )
+                    self._context.holdings.changed_experts.add(expert)
+
+    def _awaits_reports(self) -> bool:
+        is_expired = self._fleet.now - self._fleet.started_at >= _MAX_UNREPORTED_S
+        return not (is_expired or self._fleet.members.keys() >= self._state.joined_sequences.keys())
 
     def gather_holders(
-        self, lineage: int, version: Version | ReleasedVersion, digests: Sequence[str]
+        self, lineage: int, version: PublicSubject, max_request_count: float = math.inf
     ) -> tuple[str, ...] | None:
         """Return two live holders of a version's blobs, or request copies and return None."""
         expert, holdings = self._state.lineages[lineage].expert, self._context.holdings
+        digests = list(filter(None, (version.blob_digest, self.replicas.find_remainder(lineage, version))))
         confirmed = set.intersection(*(holdings.find_digest_holders(expert, digest) for digest in digests))
         ordered = sorted(confirmed, key=lambda name: (name not in version.holders, name))
         sources = list(filter(self._fleet.is_live, ordered))
-        if not sources and len(digests) == 1:
-            is_initial = version.digest == self._state.genesis.initial_digests[expert]
+        if not sources and len(digests) == 1 and not isinstance(version, HeldBlob):
+            is_initial = version.blob_digest == self._state.genesis.initial_digests[expert]
             sources = [
                 member.name
                 for member in self._fleet.list_live_members()
@@ -75,7 +120,9 @@ class Repairer:
             ]
         head_number = self._state.get_head(lineage).number
         pins = [Pin(expert, head_number, digest, lineage=lineage) for digest in digests]
-        return self._replicate_pins(pins, list(filter(self.replicas.is_eligible, ordered)), sources)
+        return self._replicate_pins(
+            pins, list(filter(self.replicas.is_eligible, ordered)), sources, max_request_count
+        )
 
     def _may_return(self, holder: str, confirmed: Collection[str], grace_s: float) -> bool:
         """Whether repair should still wait for the holder, rather than replace it."""
@@ -90,45 +137,55 @@ class Repairer:
         # No merge can start while both holders of a head are away, so a head gets a shorter grace period.
         if head.holders and all(self._may_return(name, confirmed, POLL_S) for name in head.holders):
             return
-        is_remainder_lost = (
-            head.remainder_digest is not None
-            and not confirmed
-            and all(self.replicas.has_reported(holder) for holder in head.holders)
-        )
-        remainder = [head.remainder_digest] if head.remainder_digest and not is_remainder_lost else []
-        if holders := self.gather_holders(lineage, head, [head.digest, *remainder]):
-            self._record_holders(lineage, head, holders, is_remainder_lost)
+        is_remainder_lost = self.replicas.find_remainder(lineage, head) != head.remainder_digest
+        if holders := self.gather_holders(lineage, head):
+            self.record_holders(lineage, head, holders, is_remainder_lost)
 
-    def _repair_earlier_version(self, lineage: int, version: Version | ReleasedVersion) -> None:
-        # Where merges follow each other within the grace period, the version is about to leave the retention
-        # window, and copying eight versions for every paused holder would compete with those merges.
-        head_time = self.replicas.head_times.get(lineage, -math.inf)
-        is_expiring = isinstance(version, Version) and self._fleet.now - head_time < _GRACE_S
-        grace_s, confirmed = (
-            math.inf if is_expiring else _GRACE_S,
-            self.replicas.find_reporters(lineage, version),
-        )
-        if sum(self._may_return(name, confirmed, grace_s) for name in version.holders) >= 2:
+    def _is_expiring(self, lineage: int, subject: PublicSubject) -> bool:
+        """Whether merges that follow each other within the grace period will soon make `subject` obsolete."""
+        state, now, head_times = self._state, self._fleet.now, self.replicas.head_times
+
+        def is_idle(lineage: int) -> bool:
+            return now - head_times.get(lineage, -math.inf) >= _GRACE_S
+
+        if not isinstance(subject, HeldBlob):
+            return isinstance(subject, Version) and not is_idle(lineage)
+        expert = state.lineages[lineage].expert
+        lasting: list[Version | ReleasedVersion] = list(state.releases.versions.get(expert, {}).values())
+        for idle_lineage in filter(is_idle, state.list_lineages(expert)):
+            lasting += state.list_retained_versions(idle_lineage)
+        remainders = (state.remainders[expert].by_id[key] for item in lasting for key in item.remainder_ids)
+        return not any(subject.digest in remainder.list_digests() for remainder in remainders)
+
+    def _repair_earlier_version(self, lineage: int, version: PublicSubject) -> None:
+        confirmed = self.replicas.find_reporters(lineage, version)
+        if sum(self._may_return(name, confirmed, _GRACE_S) for name in version.holders) >= 2:
             return
-        if holders := self.gather_holders(lineage, version, [version.digest]):
+        intact = [name for name in version.holders if self._may_return(name, confirmed, math.inf)]
+        # Copying eight expiring versions for every paused holder would compete with the merges.
+        if len(intact) >= 2 and self._is_expiring(lineage, version):
+            return
+        # Both copies still exist, and most pauses end before a holder's versions could all be copied.
+        absence_s = max(map(self._fleet.get_absence_s, intact)) if len(intact) >= 2 else math.inf
+        if holders := self.gather_holders(lineage, version, absence_s / _PACING_PERIOD_S):
             # A silent holder stays on record, so that the next pause needs neither a copy nor a record.
-            silent = [
-                name
-                for name in version.holders
-                if name not in holders and self._may_return(name, confirmed, math.inf)
-            ]
-            self._record_holders(lineage, version, (*holders, *silent[:_MAX_SILENT_HOLDERS]), False)
+            silent = [name for name in intact if name not in holders]
+            self.record_holders(lineage, version, (*holders, *silent[:_MAX_SILENT_HOLDERS]), False)
 
-    def _record_holders(
+    def record_holders(
         self,
         lineage: int,
-        version: Version | ReleasedVersion,
+        version: PublicSubject,
         holders: tuple[str, ...],
         is_remainder_lost: bool,
     ) -> None:
         expert, outbox = self._state.lineages[lineage].expert, self._context.outbox
         if isinstance(version, ReleasedVersion):
             outbox.append_record(ReleaseHoldersChanged(expert=expert, digest=version.digest, holders=holders))
+        elif isinstance(version, HeldBlob):
+            outbox.append_record(
+                RemainderHoldersChanged(expert=expert, digest=version.digest, holders=holders)
+            )
         else:
             outbox.append_record(
                 HoldersChanged(
@@ -141,19 +198,19 @@ class Repairer:
                 )
             )
 
-    def _repair_contribution(self, pending: Pending) -> None:
+    def _repair_contribution(self, lineage: int, pending: Pending) -> None:
         record, pin = pending.record, get_pending_pin(pending)
         confirmed = self._context.holdings.get_reports(pin)
         if all(self._may_return(name, confirmed, _GRACE_S) for name in pending.holders):
             return
         eligible = [name for name in confirmed if name != record.clinic and self.replicas.is_eligible(name)]
-        # The author's uplink is the last resort.
+        # The author is the last source, because its uplink may be slow.
         sources = sorted(filter(self._fleet.is_live, confirmed), key=lambda name: name == record.clinic)
         if holders := self._replicate_pins([pin], eligible, sources):
             self._context.outbox.append_record(
                 HoldersChanged(
                     expert=record.expert,
-                    lineage=record.lineage,
+                    lineage=lineage,
                     digest=record.digest,
                     holders=holders,
                     contribution_id=record.contribution_id,
@@ -161,7 +218,7 @@ class Repairer:
             )
 
     def _replicate_pins(
-        self, pins: list[Pin], holders: list[str], sources: list[str]
+        self, pins: list[Pin], holders: list[str], sources: list[str], max_request_count: float = math.inf
     ) -> tuple[str, ...] | None:
         if len(holders) >= 2:
             self._requests.pop(pins[0], None)
@@ -169,6 +226,9 @@ class Repairer:
         next_at, request_count, backoff_count = self._requests.get(pins[0], _Request())
         if sources and self._fleet.now >= next_at:
             source = sources[request_count % len(sources)]
+            if self._request_counts[source] >= max_request_count:
+                return None
+            self._request_counts[source] += 1
             # A rotating choice spreads the repairs of one failure, and avoids a target that keeps failing.
             names = self._context.placement.choose_peers(8, {source, pins[0].clinic, *holders})
             best_mbps = max((self._fleet.members[name].bandwidth_mbps for name in names), default=0.0)

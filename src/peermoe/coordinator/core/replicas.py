@@ -6,10 +6,13 @@ from typing import NamedTuple
 from peermoe.coordinator.core.context import Context
 from peermoe.coordinator.core.saves import get_pending_pin
 from peermoe.ledger import records
+from peermoe.ledger.pending import Pending
 from peermoe.ledger.releases import ReleasedVersion
-from peermoe.ledger.state import Pending, Version
+from peermoe.ledger.remainders import HeldBlob
+from peermoe.ledger.state import Version
 
-Subject = Pending | Version | ReleasedVersion
+PublicSubject = Version | ReleasedVersion | HeldBlob
+Subject = Pending | PublicSubject
 
 # Records after which a subject may have another lineage, or holders that no record has named for it.
 _STRUCTURAL_RECORDS = (
@@ -22,12 +25,13 @@ _STRUCTURAL_RECORDS = (
 
 
 class Deficit(NamedTuple):
-    # For a released version, its expert's root lineage.
+    # For a released version or an input of a deferred remainder, its expert's root lineage.
     lineage: int
     subject: Subject
-    name: str
     # An earlier version without any copy. It is no longer a rollback target, and nothing waits for it.
     is_lost: bool
+    # Whether a holder's report can change it. Any other change needs a record or a change of liveness.
+    depends_on_reports: bool
 
 
 class ReplicaIndex:
@@ -46,6 +50,8 @@ class ReplicaIndex:
         # Every holder of record, and those that have ceased to be one since the last scan.
         self._holders: set[str] = set()
         self._scanned_sequence = 0
+        # Those with a record, other than a save, since the deficits were last listed.
+        self._changed_experts: set[int | None] = set()
         self._needs_scan = True
         context.outbox.on_record = self._handle_record
 
@@ -54,24 +60,32 @@ class ReplicaIndex:
         holdings = self._context.holdings
         unchecked, holdings.unchecked_clinics = holdings.unchecked_clinics, set()
         self.return_count += any(map(self.is_eligible, unchecked))
+        experts, self._changed_experts = self._changed_experts, set()
+        changed = {lineage for lineage, chain in self._state.lineages.items() if chain.expert in experts}
         if (
             self._needs_scan
             or not unchecked.isdisjoint(self._holders)
-            or any(map(self._has_changed_lineage, self._deficits))
+            or any(self._has_changed_lineage(item) for item in self._deficits if item.lineage in changed)
         ):
             self._needs_scan, self._scanned_sequence = False, self._state.sequence
             self._deficits = list(self._scan_ledger(unchecked))
         else:
-            self._deficits = [
-                item._replace(is_lost=self._is_lost(item.lineage, item.subject)) if item.is_lost else item
+            if unchecked:
+                # An author or a third holder may have lost the last copy.
+                changed = set(self._state.lineages)
+            updated = [
+                self._update_deficit(item) if item.depends_on_reports or item.lineage in changed else item
                 for item in self._deficits
-                if self._is_required(item.lineage, item.subject)
-                and not self._is_replicated(item.lineage, item.subject)
             ]
+            self._deficits = list(filter(None, updated))
         return self._deficits
 
     def list_under_replicated(self) -> list[str]:
-        return [deficit.name for deficit in self.list_deficits() if not deficit.is_lost]
+        deficits = self.list_deficits()
+        return [self._describe_subject(item.lineage, item.subject) for item in deficits if not item.is_lost]
+
+    def count_under_replicated(self) -> int:
+        return sum(not deficit.is_lost for deficit in self.list_deficits())
 
     def list_holders(self) -> set[str]:
         """Return every holder of record that counts as live."""
@@ -95,54 +109,89 @@ class ReplicaIndex:
         holdings = self._context.holdings
         if isinstance(subject, Pending):
             return holdings.get_reports(get_pending_pin(subject))
-        head = self._state.get_head(lineage)
-        remainder_digest = head.remainder_digest if subject is head else None
+        is_head = subject is self._state.get_head(lineage)
+        # A head's lost remainder stays a deficit until repair has recorded the loss.
+        remainder_digest = subject.remainder_digest if is_head else self.find_remainder(lineage, subject)
         return holdings.find_version_holders(
-            self._state.lineages[lineage].expert, subject.digest, remainder_digest
+            self._state.lineages[lineage].expert, subject.blob_digest, remainder_digest
         )
 
+    def find_remainder(self, lineage: int, version: PublicSubject) -> str | None:
+        """Return the digest of the version's remainder, unless every copy is known to be destroyed."""
+        expert, digest = self._state.lineages[lineage].expert, version.remainder_digest
+        is_lost = all(map(self.has_reported, version.holders)) and not (
+            self._context.holdings.find_version_holders(expert, version.blob_digest, digest)
+        )
+        return None if is_lost else digest
+
+    def iterate_public_subjects(self, experts: Collection[int]) -> Iterator[tuple[int, PublicSubject]]:
+        state, is_seeded = self._state, self._state.genesis.model.seeded
+        chains = {lineage: chain for lineage, chain in state.lineages.items() if chain.expert in experts}
+        # Lineages share the versions from before their split. One that is a head must be repaired as a head.
+        owners = {(chain.expert, chain.ancestry[-1]): lineage for lineage, chain in chains.items()}
+        for lineage, chain in chains.items():
+            for version in self._list_held_versions(lineage):
+                if owners.setdefault((chain.expert, version.number), lineage) == lineage:
+                    yield lineage, version
+        for expert in experts:
+            yield from (
+                (expert, blob) for blob in state.get_remainders(expert).blobs.values() if blob.holders
+            )
+            released = state.releases.versions.get(expert, {}).values()
+            yield from ((expert, version) for version in released if version.number or not is_seeded)
+
     def _handle_record(self, record: records.Record) -> None:
+        if type(record) is records.ContributionSaved:
+            # Its holders are live, but one may be leaving.
+            for name in record.holders:
+                self._holders.add(name)
+                self._needs_scan = self._needs_scan or not self.is_eligible(name)
+            return
         holders = getattr(record, "holders", ())
         self._holders.update(holders)
+        self._changed_experts.add(getattr(record, "expert", None))
         if isinstance(record, records.VersionCommitted | records.VersionRolledBack):
             self.head_times[record.lineage] = self._fleet.now
         elif isinstance(record, records.LineageClosed):
             self.head_times.pop(record.lineage, None)
-        # A save may name a holder that is leaving, and a move one that is silent.
+        # A move may name a holder that is silent.
         is_deficient = holders and sum(map(self.is_eligible, holders)) < 2
+        if isinstance(record, records.VersionCommitted) and self._deficits:
+            # A deferred remainder takes over the parent's blobs, and with them their deficits.
+            self._needs_scan |= record.defers_remainder or record.defers_parent_remainder
         self._needs_scan |= bool(is_deficient) or isinstance(record, _STRUCTURAL_RECORDS)
 
     def _scan_ledger(self, unchecked: set[str]) -> Iterator[Deficit]:
         trusted = set(filter(self.is_eligible, self._fleet.members.keys() - unchecked))
-        # By digest, because a release copies the holders of a head.
-        deficient_digests = {_get_digest(deficit.subject) for deficit in self._deficits}
+        # By digest, because a release or a deferred remainder copies the holders of a head.
+        deficient_digests = {digest for item in self._deficits for digest in list_digests(item.subject)}
         self._holders = set()
         for lineage, subject in self._iterate_subjects():
             self._holders.update(subject.holders)
             is_trusted = subject.holders and trusted.issuperset(subject.holders)
-            if is_trusted and _get_digest(subject) not in deficient_digests:
+            if is_trusted and (not deficient_digests or deficient_digests.isdisjoint(list_digests(subject))):
                 continue
-            if not self._is_replicated(lineage, subject):
-                yield Deficit(
-                    lineage,
-                    subject,
-                    self._describe_subject(lineage, subject),
-                    self._is_lost(lineage, subject),
-                )
+            if deficit := self._find_deficit(lineage, subject):
+                yield deficit
+
+    def _update_deficit(self, deficit: Deficit) -> Deficit | None:
+        is_required = self._is_required(deficit.lineage, deficit.subject)
+        return self._find_deficit(deficit.lineage, deficit.subject) if is_required else None
+
+    def _find_deficit(self, lineage: int, subject: Subject) -> Deficit | None:
+        eligible = set(filter(self.is_eligible, subject.holders))
+        if len(eligible) >= 2 and len(eligible.intersection(self.find_reporters(lineage, subject))) >= 2:
+            return None
+        is_lost = self._is_lost(lineage, subject)
+        return Deficit(lineage, subject, is_lost, is_lost or len(eligible) >= 2)
 
     def _iterate_subjects(self) -> Iterator[tuple[int, Subject]]:
-        state = self._state
-        # Lineages share the versions from before their split. One that is a head must be repaired as a head.
-        owners = {(chain.expert, chain.ancestry[-1]): lineage for lineage, chain in state.lineages.items()}
-        for lineage, chain in state.lineages.items():
-            for pending in chain.pending.values():
-                yield lineage, pending
-            for version in self._list_held_versions(lineage):
-                if owners.setdefault((chain.expert, version.number), lineage) == lineage:
-                    yield lineage, version
-        is_seeded = state.genesis.model.seeded
-        for expert, versions in state.releases.versions.items():
-            yield from ((expert, version) for version in versions.values() if version.number or not is_seeded)
+        for lineage, chain in self._state.lineages.items():
+            yield from ((lineage, pending) for pending in chain.pending.values())
+        for expert, remainders in self._state.remainders.items():
+            for inputs in remainders.list_inputs():
+                yield from ((expert, pending) for pending in inputs.contributions.values())
+        yield from self.iterate_public_subjects(self._state.versions)
 
     def _list_held_versions(self, lineage: int) -> list[Version]:
         """Newest first. Every clinic can compute version 0 of a seeded model."""
@@ -150,12 +199,20 @@ class ReplicaIndex:
         return [version for version in reversed(versions) if version.number or not is_seeded]
 
     def _is_required(self, lineage: int, subject: Subject) -> bool:
-        """Whether a scanned subject is still unmerged, or retained on `lineage`."""
+        """Whether a scanned subject must still be held."""
+        remainders = self._state.get_remainders(self._state.lineages[lineage].expert)
         if isinstance(subject, Pending):
-            return subject.record.contribution_id in self._state.lineages[lineage].pending
+            merged = remainders.find_contribution(subject.record.contribution_id)
+            return self._is_unmerged(lineage, subject) or merged is not None
+        if isinstance(subject, HeldBlob):
+            return remainders.blobs.get(subject.digest) is subject
         return isinstance(subject, ReleasedVersion) or subject is self._state.find_retained_version(
             lineage, subject.number
         )
+
+    def _is_unmerged(self, lineage: int, subject: Subject) -> bool:
+        pending = self._state.lineages[lineage].pending
+        return isinstance(subject, Pending) and subject.record.contribution_id in pending
 
     def _has_changed_lineage(self, deficit: Deficit) -> bool:
         """Whether the version has left its lineage's retention window, but may be in another's."""
@@ -166,22 +223,19 @@ class ReplicaIndex:
         )
         return is_known and not self._is_required(deficit.lineage, subject)
 
-    def _is_replicated(self, lineage: int, subject: Subject) -> bool:
-        eligible = set(filter(self.is_eligible, subject.holders))
-        return len(eligible) >= 2 and len(eligible.intersection(self.find_reporters(lineage, subject))) >= 2
-
     def _is_lost(self, lineage: int, subject: Subject) -> bool:
-        if isinstance(subject, Pending) or subject is self._state.get_head(lineage):
+        if self._is_unmerged(lineage, subject) or subject is self._state.get_head(lineage):
             return False
         return all(map(self.has_reported, subject.holders)) and not self.find_reporters(lineage, subject)
 
     def _describe_subject(self, lineage: int, subject: Subject) -> str:
         if isinstance(subject, Pending):
             return subject.record.contribution_id
-        return (
-            f"expert {records.format_expert(self._state.lineages[lineage].expert)}, version {subject.number}"
-        )
+        name = f"blob {subject.digest[:12]}" if isinstance(subject, HeldBlob) else f"version {subject.number}"
+        return f"expert {records.format_expert(self._state.lineages[lineage].expert)}, {name}"
 
 
-def _get_digest(subject: Subject) -> str:
-    return subject.record.digest if isinstance(subject, Pending) else subject.digest
+def list_digests(subject: Subject) -> list[str]:
+    if isinstance(subject, Pending):
+        return [subject.record.digest]
+    return list(filter(None, (subject.blob_digest, subject.remainder_digest)))

@@ -5,12 +5,14 @@ together with the reverted parts. Both functions return None while they have to 
 """
 
 from collections.abc import Mapping, Sequence
+from functools import partial
 
+from peermoe.coordinator.core.cohorts import move_clinics
 from peermoe.coordinator.core.context import Context
 from peermoe.coordinator.core.releases import get_release
 from peermoe.coordinator.core.repair import Repairer
 from peermoe.errors import RefusalError
-from peermoe.ledger.records import ClinicsMoved, LineageClosed, LineageSplit, VersionRolledBack, format_expert
+from peermoe.ledger.records import LineageClosed, LineageSplit, VersionRolledBack, format_expert
 from peermoe.ledger.releases import ReleasedLineage, ReleasedVersion
 from peermoe.ledger.state import LedgerState, Version
 from peermoe.model.protocol import FROZEN
@@ -23,6 +25,12 @@ def roll_back_model(
     state = context.state
     if not 0 <= round_number <= state.round_number:
         raise RefusalError("bad_request", f"round {round_number} is not between 0 and {state.round_number}")
+    if round_number < state.min_rollback_round:
+        raise RefusalError(
+            "outside_retention",
+            f"a rollback to a release has changed the cohorts since round {round_number}; `peermoe release` "
+            "lists the checkpoints that can be restored",
+        )
     targets = {}
     for lineage, chain in state.lineages.items():
         retained = state.list_retained_versions(lineage)
@@ -36,13 +44,13 @@ def roll_back_model(
             )
         if chain.expert != FROZEN:
             targets[lineage] = target
-    holders = {
-        lineage: repairer.gather_holders(lineage, target, [target.digest]) or ()
-        for lineage, target in targets.items()
-    }
+    holders = {lineage: repairer.gather_holders(lineage, target) or () for lineage, target in targets.items()}
     if not all(holders.values()):
         return None
-    records = [_restore_version(context, lineage, targets[lineage], holders[lineage]) for lineage in targets]
+    records = [
+        _restore_version(context, repairer, lineage, targets[lineage], holders[lineage])
+        for lineage in targets
+    ]
     return _publish_versions(context, records)
 
 
@@ -54,8 +62,7 @@ def roll_back_to_release(context: Context, repairer: Repairer, name: str) -> lis
     items = [item for item in items if item.lineage in state.lineages or members[item.lineage]]
     targets = {item.lineage: state.releases.versions[item.expert][item.digest] for item in items}
     holders = {
-        item.lineage: repairer.gather_holders(item.expert, targets[item.lineage], [item.digest]) or ()
-        for item in items
+        item.lineage: repairer.gather_holders(item.expert, targets[item.lineage]) or () for item in items
     }
     later = {key: chain.expert for key, chain in state.lineages.items() if key >= 0 and key not in targets}
     has_moves = any(
@@ -63,8 +70,12 @@ def roll_back_to_release(context: Context, repairer: Repairer, name: str) -> lis
         for item in items
         for clinic in members[item.lineage]
     )
-    if not all(holders.values()) or (state.is_round_open and (has_moves or later)):
+    changes_cohorts = has_moves or bool(later)
+    if not all(holders.values()) or (state.is_round_open and changes_cohorts):
         return None
+    restore_version = partial(
+        _restore_version, context, repairer, release=name, changes_cohorts=changes_cohorts
+    )
     records = []
     for item in items:
         expert, lineage = item.expert, item.lineage
@@ -72,16 +83,14 @@ def roll_back_to_release(context: Context, repairer: Repairer, name: str) -> lis
             lineage = state.next_lineage
             split = LineageSplit(expert=expert, lineage=lineage, source=expert, round=state.round_number)
             context.outbox.append_record(split)
-        records.append(_restore_version(context, lineage, targets[item.lineage], holders[item.lineage], name))
+        records.append(restore_version(lineage, targets[item.lineage], holders[item.lineage]))
         if moved := [
             clinic for clinic in members[item.lineage] if state.get_lineage(clinic, expert) != lineage
         ]:
-            for clinic in moved:
-                context.placement.leave_group(clinic, state.get_lineage(clinic, expert))
-            context.outbox.append_record(ClinicsMoved(expert=expert, lineage=lineage, clinics=tuple(moved)))
+            move_clinics(context, expert, lineage, moved)
     for lineage, expert in later.items():
         # Only a rollback can retire the contributions that would keep this lineage open.
-        records.append(_restore_version(context, lineage, targets[expert], holders[expert], name))
+        records.append(restore_version(lineage, targets[expert], holders[expert]))
         context.outbox.append_record(LineageClosed(expert=expert, lineage=lineage))
     return _publish_versions(context, records)
 
@@ -100,12 +109,15 @@ def _list_members(state: LedgerState, items: Sequence[ReleasedLineage]) -> Mappi
 
 def _restore_version(
     context: Context,
+    repairer: Repairer,
     lineage: int,
     target: Version | ReleasedVersion,
     holders: tuple[str, ...],
     release: str | None = None,
+    changes_cohorts: bool = False,
 ) -> VersionRolledBack:
     state, chain = context.state, context.state.lineages[lineage]
+    remainder_digest = repairer.replicas.find_remainder(lineage, target)
     record = VersionRolledBack(
         expert=chain.expert,
         lineage=lineage,
@@ -117,6 +129,13 @@ def _restore_version(
         holders=holders,
         retired_contributions=tuple(chain.pending),
         release=release,
+        remainder_digest=remainder_digest,
+        remainder_size=target.remainder_size if remainder_digest else 0,
+        package_digest=target.package_digest,
+        package_size=target.package_size,
+        remainder_ids=target.remainder_ids,
+        changes_cohorts=changes_cohorts,
+        is_after_round=not state.is_round_open,
     )
     context.outbox.append_record(record)
     return record

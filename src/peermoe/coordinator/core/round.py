@@ -1,38 +1,49 @@
 """One round: who is awaited, when each lineage seals, and when each clinic is done."""
 
 import enum
-from collections.abc import Iterable, Mapping, Sequence
+import math
+from collections.abc import Iterable
 from dataclasses import dataclass, field
 
+from peermoe.blobs.plan import ROOT_COUNT
 from peermoe.config import BYTES_PER_MEGABIT
 from peermoe.coordinator.core.context import Context
 from peermoe.coordinator.core.fleet import Member
 from peermoe.coordinator.core.merges import MergeOutcome, MergeTracker
-from peermoe.coordinator.core.stragglers import StragglerTimer
+from peermoe.coordinator.core.stragglers import StragglerTimer, list_overdue_members, update_speeds
 from peermoe.durations import STALL_S
 from peermoe.ledger.records import RoundOpened, format_contribution_id, format_expert
 from peermoe.protocol.control import Assignment, Declare, Intent, Withdraw
 from peermoe.protocol.reports import ClinicResult, LineageResult, RoundResult
 from peermoe.transport.endpoint import Peer
 
-_LAST_MEMBER_SHARE = 0.15
+# A clinic that has missed this many seals is not awaited until it finishes in time again.
+_MAX_MISSED_ROUND_COUNT = 2
+_MAX_TRAINING_S = 1800.0
+_MIN_CLINICS_PER_RETURNED = 300
 # An absent clinic's examples are expected for this many rounds after its last Intent.
 _EXPECTED_ROUND_COUNT = 2
 # A self-reported example count can withhold at most this many times the mean saved count.
 _MAX_ABSENT_COUNT_RATIO = 10
+# The share is above a third, so that a failure of that many clinics is still noticed at once.
+_MIN_UNPROBED_COUNT, _MIN_UNPROBED_SHARE, _UNPROBED_S_PER_CLINIC = 200, 0.4, 0.002
 
 
 class _Stage(enum.Enum):
     COLLECTING = enum.auto()
     MERGING = enum.auto()
-    SETTLED = enum.auto()
+    FINISHED = enum.auto()
+
+
+# Reading an enumeration's member costs several times as much as reading a global.
+_COLLECTING, _MERGING, _FINISHED = _Stage
 
 
 @dataclass(slots=True)
 class _LineageRound:
     expert: int
     result: LineageResult
-    stage: _Stage = _Stage.COLLECTING
+    stage: _Stage = _COLLECTING
     weights: dict[str, int] = field(default_factory=dict)
     unsaved: set[str] = field(default_factory=set)
     # contribution id -> its author, for this round's work on an older base
@@ -43,11 +54,13 @@ class _LineageRound:
 class _Participant:
     result: ClinicResult = field(default_factory=ClinicResult)
     experts: set[int] = field(default_factory=set)
+    # Experts whose contribution is not declared yet, and those whose contribution is not saved yet.
+    untrained: set[int] = field(default_factory=set)
     unsaved: set[int] = field(default_factory=set)
-    # Experts whose lineage has not settled, or whose merge the clinic does not serve yet.
+    # Experts whose lineage has not finished, or whose merge the clinic does not serve yet.
     unserved: set[int] = field(default_factory=set)
     # expert -> the candidates that were assigned to hold its contribution
-    holders: Mapping[int, Sequence[Peer]] = field(default_factory=dict)
+    holders: dict[int, list[Peer]] = field(default_factory=dict)
 
 
 class Round:
@@ -58,7 +71,7 @@ class Round:
         record: RoundOpened,
         opened_at: float,
         deadline_s: float,
-        next_round_at: float,
+        is_last: bool,
     ) -> None:
         self.number = record.round
         self.record = record
@@ -66,20 +79,28 @@ class Round:
         # A round that a restarted coordinator resumes gets its full time again.
         self.seal_deadline = context.fleet.now + deadline_s
         self.merge_deadline = self.seal_deadline + deadline_s / 2
-        self.has_all_intents = False
+        self.phase_started_at = context.fleet.now
+        self.has_all_intents = self.is_extended = False
         self.participants: dict[str, _Participant] = {}
         self._context = context
         self._state = context.state
         self._fleet = context.fleet
         self._merges = merges
         self._awaiting_intent = set(self._fleet.members)
-        self._late = {member.name for member in self._fleet.members.values() if member.is_stalled}
+        self._late = {
+            member.name
+            for member in self._fleet.members.values()
+            if member.is_stalled or (member.missed_round_count >= _MAX_MISSED_ROUND_COUNT and not is_last)
+        }
+        # Clinics whose times in this round include an outage.
+        self._interrupted: set[str] = set()
         # Clinics with a contribution that is neither saved nor withdrawn, and those with none left.
         self._saving: set[str] = set()
         self._saved: set[str] = set()
-        self._next_round_at = next_round_at
-        self._saving_timer = StragglerTimer(self._fleet.now, next_round_at)
-        self._serving_timer = StragglerTimer(self._fleet.now, next_round_at)
+        # No later round trains, so this one waits for stragglers until its deadline.
+        self._is_last = is_last
+        self._saving_timer = self.create_timer()
+        self._serving_timer = self.create_timer()
         self._contribution_megabits = context.codec.typical_size / BYTES_PER_MEGABIT
         self._awaiting_served: set[str] = set()
         # Clinics that will not serve this round's merges.
@@ -90,17 +111,16 @@ class Round:
                 result = LineageResult(expert=format_expert(chain.expert), lineage=lineage)
                 self._lineages[lineage] = entry = _LineageRound(chain.expert, result)
                 if chain.merged_round == self.number:
-                    entry.stage, result.version = _Stage.SETTLED, self._state.get_head(lineage).number
+                    entry.stage, result.version = _FINISHED, self._state.get_head(lineage).number
 
     @property
     def elapsed_s(self) -> float:
-        return round(self._fleet.now - self.opened_at, 3)
+        # `round` with digits converts to decimal, which takes several times as long.
+        return round(1000 * (self._fleet.now - self.opened_at)) / 1000
 
     def get_phase(self) -> str:
         stages = {entry.stage for entry in self._lineages.values()}
-        return (
-            "saving" if _Stage.COLLECTING in stages else "merging" if _Stage.MERGING in stages else "serving"
-        )
+        return "saving" if _COLLECTING in stages else "merging" if _MERGING in stages else "serving"
 
     def is_awaited(self, clinic: str) -> bool:
         return self._fleet.members[clinic].is_live and clinic not in self._late
@@ -108,42 +128,85 @@ class Round:
     def list_awaited_clinics(self, clinics: set[str]) -> set[str]:
         return clinics - self._late - self._fleet.absent_names
 
-    def list_assigned_authors(self, holder: str) -> Iterable[tuple[str, int]]:
-        """Return each (clinic, expert) whose unsaved contribution has `holder` among its candidates."""
-        peer = self._fleet.members[holder].peer
-        return [
-            (clinic, expert)
-            for clinic in sorted(self._saving)
-            for expert in self.participants[clinic].unsaved
-            if peer in self.participants[clinic].holders.get(expert, ())
-        ]
+    def reassign_holders(self) -> list[tuple[str, int]]:
+        """Replace the absent holders of unsaved contributions, and return each one's clinic and expert."""
+        absent, reassigned = self._fleet.absent_names, []
+        for clinic in sorted(self._saving - absent):
+            participant = self.participants[clinic]
+            replacements = {
+                expert: self._context.placement.rank_holders(clinic, self._state.get_lineage(clinic, expert))
+                for expert in participant.unsaved
+                if any(peer.name in absent for peer in participant.holders.get(expert, ())[:ROOT_COUNT])
+            }
+            if replacements:
+                participant.holders = participant.holders | replacements
+                self._context.outbox.send_message(clinic, Assignment(self.number, participant.holders))
+                reassigned += [(clinic, expert) for expert in replacements]
+        return reassigned
 
     def postpone_deadlines(self, delay_s: float) -> None:
         self.seal_deadline += delay_s
         self.merge_deadline += delay_s
-        self._saving_timer = StragglerTimer(self._fleet.now, self._next_round_at)
-        self._serving_timer = StragglerTimer(self._fleet.now, self._next_round_at)
+        self._saving_timer = self.create_timer()
+        self._serving_timer = self.create_timer()
 
-    def create_closing_timer(self) -> StragglerTimer:
-        return StragglerTimer(self._fleet.now, self._next_round_at)
+    def extend_deadlines(self, delay_s: float) -> None:
+        """Call at the seal deadline. While most clinics still train, none of them is a straggler."""
+        untrained = {name for name in self._saving if self.participants[name].untrained}
+        training_count = len(self.list_awaited_clinics(self._awaiting_intent | untrained))
+        if 2 * training_count > len(self._fleet.list_live_members()) and self.elapsed_s < _MAX_TRAINING_S:
+            self.seal_deadline += delay_s
+            self.merge_deadline += delay_s
+            self.is_extended = True
+
+    def create_timer(self) -> StragglerTimer:
+        return StragglerTimer(-math.inf if self._is_last else self._fleet.now)
 
     def list_blocking_clinics(self) -> set[str]:
-        """Return the clinics for which a lineage, or the round, is about to wait."""
-        blocking = set() if self.has_all_intents else set(self._awaiting_intent)
-        for entry in self._lineages.values():
-            is_nearly_saved = len(entry.unsaved) <= _LAST_MEMBER_SHARE * len(entry.weights) + 3
-            if entry.stage == _Stage.COLLECTING and is_nearly_saved:
-                blocking |= entry.unsaved
-        return blocking | self._awaiting_served if self.get_phase() == "serving" else blocking
+        """Return the clinics for which the round waits, and that take longer than in the last round."""
+        if (phase := self.get_phase()) == "merging":
+            return set()
+        if phase == "serving":
+            return set() if self.are_most_working(len(self._awaiting_served)) else set(self._awaiting_served)
+        if self.are_most_saving():
+            return set() if self.are_most_working(len(self._awaiting_intent)) else set(self._awaiting_intent)
+        members, elapsed_s = self._fleet.members, self.elapsed_s
+        return self._awaiting_intent.union(
+            name for name in self._saving if members[name].trained_s < elapsed_s
+        )
+
+    def are_most_saving(self) -> bool:
+        return self.are_most_working(len(self._awaiting_intent) + len(self._saving))
+
+    def are_most_working(self, awaited_count: int) -> bool:
+        """Whether a phase has just begun in a large fleet. Probes would then only delay it."""
+        member_count = len(self._fleet.members)
+        return (
+            awaited_count > max(_MIN_UNPROBED_COUNT, _MIN_UNPROBED_SHARE * member_count)
+            and self._fleet.now - self.phase_started_at < _UNPROBED_S_PER_CLINIC * member_count
+        )
+
+    def list_stragglers(self) -> set[str]:
+        """Return the last tenth of the clinics, while their grace period delays the seals."""
+        is_running = self._fleet.now < self._saving_timer.deadline < math.inf
+        return self.list_awaited_clinics(self._saving | self._awaiting_intent) if is_running else set()
+
+    def filter_merged(self, clinics: set[str]) -> set[str]:
+        """Return those whose lineages have all finished."""
+        return clinics.difference(
+            *(entry.weights for entry in self._lineages.values() if entry.stage is not _FINISHED)
+        )
 
     def has_unsaved_work(self, clinic: str) -> bool:
         return clinic in self._saving or clinic not in self.participants
 
     def handle_return(self, clinic: str, absence_s: float, is_new_process: bool) -> None:
-        # A clinic that returns after a longer absence is no longer awaited: its remaining uploads would hold
-        # up every lineage that it belongs to. Its work enters the next merge.
+        # A clinic that returns after a longer absence is no longer awaited: its remaining uploads would
+        # delay every lineage that it belongs to. Its work enters the next merge.
         if absence_s > STALL_S or (is_new_process and self.has_all_intents):
             self._late.add(clinic)
+        if absence_s > STALL_S or is_new_process:
+            self._interrupted.add(clinic)
 
     def handle_intent(self, member: Member, intent: Intent) -> None:
         clinic = member.name
@@ -155,41 +218,48 @@ class Round:
                 clinic, participant, self._lineages[self._state.get_lineage(clinic, expert)]
             )
             self._not_serving.add(clinic)
-        holders = {}
+        state, rank_holders = self._state, self._context.placement.rank_holders
+        holders, entries, unsaved = {}, [], []
         for expert, example_count in intent.example_counts.items():
-            lineage = self._state.get_lineage(clinic, expert)
-            entry = self._lineages[lineage]
-            is_used = self._state.is_identity_used(clinic, expert, self._state.get_head(lineage).number)
-            # What comes too late for this round's merge enters the next.
-            if not (is_used or self._is_merged(clinic, lineage)):
-                holders[expert] = self._context.placement.rank_holders(clinic, lineage)
-            if entry.stage == _Stage.COLLECTING and not is_used:
-                entry.unsaved.add(clinic)
-                participant.unsaved.add(expert)
-                self._saving.add(clinic)
+            lineage = state.get_lineage(clinic, expert)
+            entries.append(entry := self._lineages[lineage])
             entry.weights[clinic] = example_count
-            self._add_expert(clinic, participant, entry)
+            if clinic in state.get_head(lineage).authors:
+                continue
+            unsaved.append(expert)
+            if entry.stage is _COLLECTING:
+                entry.unsaved.add(clinic)
+            # What comes too late for this round's merge enters the next.
+            if entry.stage is _COLLECTING or not self._is_merged(clinic, lineage):
+                holders[expert] = rank_holders(clinic, lineage)
+        if unsaved:
+            participant.untrained.update(unsaved)
+            participant.unsaved.update(unsaved)
+            self._saving.add(clinic)
+        self._add_experts(clinic, participant, entries)
         participant.holders = holders
         self._context.outbox.send_message(clinic, Assignment(self.number, holders))
 
-    def handle_settled_contribution(self, clinic: str, message: Declare, is_saved: bool) -> None:
+    def handle_decided_contribution(self, clinic: str, message: Declare, is_saved: bool) -> None:
         expert, base_version = message.declaration.expert, message.declaration.base_version
         lineage = self._state.get_lineage(clinic, expert)
-        entry, participant = self._lineages[lineage], self.participants.get(clinic)
-        # Late work for an earlier round does not stand in for this round's contribution.
-        if participant and (
-            message.round == self.number
-            or self._state.is_identity_used(clinic, expert, self._state.get_head(lineage).number)
-        ):
+        entry, participant, head = (
+            self._lineages[lineage],
+            self.participants.get(clinic),
+            self._state.get_head(lineage),
+        )
+        # Late work for an earlier round does not replace this round's contribution.
+        if participant and (message.round == self.number or clinic in head.authors):
             self._stop_awaiting_save(clinic, participant, entry)
             if is_saved:
                 participant.result.saved_s = self.elapsed_s
-                if base_version != self._state.get_head(lineage).number:
+                if base_version != head.number:
                     entry.stale_authors[format_contribution_id(clinic, expert, base_version)] = clinic
 
-    def handle_declaration(self, clinic: str) -> None:
-        if clinic in self._saving:
-            self.participants[clinic].result.trained_s = self.elapsed_s
+    def handle_declaration(self, clinic: str, expert: int) -> None:
+        if (participant := self.participants.get(clinic)) and expert in participant.untrained:
+            participant.untrained.remove(expert)
+            participant.result.trained_s = self.elapsed_s
 
     def handle_withdraw(self, clinic: str, message: Withdraw) -> None:
         participant = self.participants.get(clinic)
@@ -203,13 +273,17 @@ class Round:
 
     def handle_served(self, clinic: str, experts: Iterable[int]) -> None:
         participant = self.participants.get(clinic)
-        for expert in participant.unserved.intersection(experts) if participant else ():
+        if participant is None or not participant.unserved:
+            return
+        served_versions = self._fleet.members[clinic].served_versions
+        for expert in participant.unserved.intersection(experts):
             entry = self._lineages[self._state.get_lineage(clinic, expert)]
-            self._check_served(clinic, self.participants[clinic], entry)
+            if entry.stage is _FINISHED and served_versions.get(expert, 0) >= (entry.result.version or 0):
+                self._mark_served(clinic, participant, expert)
 
     def handle_outcome(self, outcome: MergeOutcome) -> None:
         entry = self._lineages[outcome.lineage]
-        entry.stage, entry.result.deferral = _Stage.SETTLED, outcome.failure
+        entry.stage, entry.result.deferral = _FINISHED, outcome.failure
         if record := outcome.record:
             entry.result.version, entry.result.merged_count = record.version, len(record.contributions)
             entry.result.committed_s, entry.result.clipped = self.elapsed_s, outcome.clipped
@@ -222,12 +296,13 @@ class Round:
                 is_member = self._state.get_lineage(clinic, entry.expert) == outcome.lineage
                 is_following = entry.expert in self._state.followed.get(clinic, ())
                 if is_member and is_following and clinic in self.participants:
-                    self._add_expert(clinic, self.participants[clinic], entry)
-        for clinic in entry.weights:
-            self._count_inclusion(clinic, self.participants[clinic], entry)
+                    self._add_experts(clinic, self.participants[clinic], [entry])
+        self._count_inclusions(entry.weights, entry)
+        if all(other.stage is _FINISHED for other in self._lineages.values()):
+            self.phase_started_at = self._fleet.now
 
     def advance_lineages(self) -> None:
-        collecting = {key: entry for key, entry in self._lineages.items() if entry.stage == _Stage.COLLECTING}
+        collecting = {key: entry for key, entry in self._lineages.items() if entry.stage is _COLLECTING}
         if collecting:
             self._stop_awaiting_stragglers()
         is_overdue, unawaited = self._fleet.now >= self.seal_deadline, self._late | self._fleet.absent_names
@@ -255,6 +330,30 @@ class Round:
         expected = sum(len(entry.weights) for entry in self._lineages.values())
         return expected, expected - sum(len(entry.unsaved) for entry in self._lineages.values())
 
+    def record_speeds(self) -> None:
+        trained_s, untrained = {}, []
+        for member in self._fleet.list_live_members():
+            participant = self.participants.get(member.name)
+            if member.name in self._interrupted:
+                continue
+            if participant is None or participant.untrained:
+                untrained.append(member)
+            elif participant.result.trained_s is not None:
+                trained_s[member] = participant.result.trained_s
+            else:
+                member.is_slow = self.number < member.slow_until_round
+        unmeasured = self._interrupted | self._not_serving
+        served_s = {
+            self._fleet.members[name]: participant.result.done_s or self.elapsed_s
+            for name, participant in self.participants.items()
+            if participant.experts and name not in unmeasured and self._fleet.get_absence_s(name) <= STALL_S
+        }
+        committed_s = max((entry.result.committed_s or 0.0 for entry in self._lineages.values()), default=0.0)
+        overdue = list_overdue_members(served_s, committed_s)
+        for member in overdue:
+            member.missed_round_count = max(member.missed_round_count, 1)
+        update_speeds(self.number, trained_s, untrained, self.elapsed_s, overdue)
+
     def build_result(self) -> RoundResult:
         for entry in self._lineages.values():
             entry.result.expected_count = len(entry.weights)
@@ -273,13 +372,24 @@ class Round:
 
     def _awaits_norm_history(self, lineage: int) -> bool:
         return self._merges.lacks_norm_history(lineage) and any(
-            entry.stage != _Stage.SETTLED and entry.weights and not self._merges.lacks_norm_history(other)
+            entry.stage is not _FINISHED and entry.weights and not self._merges.lacks_norm_history(other)
             for other, entry in self._lineages.items()
         )
 
     def _stop_awaiting_stragglers(self) -> None:
         awaited = self.list_awaited_clinics(self._saving | self._awaiting_intent)
-        if not self._saving_timer.has_expired(self._fleet.now, len(self._saved), len(awaited)):
+        now, timer = self._fleet.now, self._saving_timer
+        if _MIN_CLINICS_PER_RETURNED * len(awaited) <= len(self._saved) and all(
+            self._fleet.members[clinic].absent_since > self.opened_at - STALL_S for clinic in awaited
+        ):
+            # These have only just returned, and catch up before they train.
+            self._late |= awaited
+            return
+        if not (
+            timer.has_expired(now, len(self._saved), len(awaited))
+            or timer.delays_too_many(now, len(awaited))
+            or (timer.deadline < math.inf and all(map(self._is_late_again, awaited)))
+        ):
             return
         for clinic in awaited:
             member = self._fleet.members[clinic]
@@ -289,46 +399,58 @@ class Round:
                 > 2 * len(member.example_counts) * self._contribution_megabits / member.uplink_mbps
             ):
                 self._late.add(clinic)
+                member.missed_round_count += 1
                 # Later rounds do not wait for it either, until it saves something.
                 member.is_stalled = member.saved_round < self.number
 
-    def _add_expert(self, clinic: str, participant: _Participant, entry: _LineageRound) -> None:
-        if entry.expert in participant.experts:
+    def _is_late_again(self, clinic: str) -> bool:
+        """Whether the clinic is still training, and has missed a timer since it last saved in time."""
+        participant = self.participants.get(clinic)
+        is_training = participant is None or bool(participant.untrained)
+        return is_training and self._fleet.members[clinic].missed_round_count > 0
+
+    def _add_experts(self, clinic: str, participant: _Participant, entries: list[_LineageRound]) -> None:
+        added = {entry.expert: entry for entry in entries if entry.expert not in participant.experts}
+        if not added:
             return
-        participant.experts.add(entry.expert)
-        participant.unserved.add(entry.expert)
-        participant.result.contribution_count += 1
+        participant.experts.update(added)
+        participant.unserved.update(added)
+        participant.result.contribution_count += len(added)
         participant.result.done_s = None
         self._awaiting_served.add(clinic)
-        if entry.stage == _Stage.SETTLED:
-            self._count_inclusion(clinic, participant, entry)
+        for entry in added.values():
+            if entry.stage is _FINISHED:
+                self._count_inclusions([clinic], entry)
 
     def _is_merged(self, clinic: str, lineage: int) -> bool:
         chain = self._state.lineages[lineage]
         return chain.merged_round == self.number and clinic in chain.merged_authors
 
-    def _count_inclusion(self, clinic: str, participant: _Participant, entry: _LineageRound) -> None:
-        participant.result.included_count += self._is_merged(clinic, entry.result.lineage)
-        self._discard_unsaved(clinic, participant, entry.expert)
-        self._check_served(clinic, participant, entry)
+    def _count_inclusions(self, clinics: Iterable[str], entry: _LineageRound) -> None:
+        """Call once `entry` has finished."""
+        chain, version = self._state.lineages[entry.result.lineage], entry.result.version or 0
+        merged_authors = chain.merged_authors if chain.merged_round == self.number else ()
+        for clinic in clinics:
+            participant = self.participants[clinic]
+            participant.result.included_count += clinic in merged_authors
+            if self._fleet.members[clinic].served_versions.get(entry.expert, 0) >= version:
+                self._mark_served(clinic, participant, entry.expert)
 
-    def _check_served(self, clinic: str, participant: _Participant, entry: _LineageRound) -> None:
-        served_version = self._fleet.members[clinic].served_versions.get(entry.expert, 0)
-        if entry.stage == _Stage.SETTLED and served_version >= (entry.result.version or 0):
-            participant.unserved.discard(entry.expert)
-            if not participant.unserved:
-                participant.result.done_s = self.elapsed_s
-                self._awaiting_served.discard(clinic)
+    def _mark_served(self, clinic: str, participant: _Participant, expert: int) -> None:
+        participant.unserved.discard(expert)
+        if not participant.unserved:
+            participant.result.done_s = self.elapsed_s
+            self._awaiting_served.discard(clinic)
 
     def _stop_awaiting_save(self, clinic: str, participant: _Participant, entry: _LineageRound) -> None:
         entry.unsaved.discard(clinic)
-        self._discard_unsaved(clinic, participant, entry.expert)
-
-    def _discard_unsaved(self, clinic: str, participant: _Participant, expert: int) -> None:
-        participant.unsaved.discard(expert)
+        participant.untrained.discard(entry.expert)
+        participant.unsaved.discard(entry.expert)
         if not participant.unsaved and clinic in self._saving:
             self._saving.remove(clinic)
             self._saved.add(clinic)
+            if self._fleet.now < self._saving_timer.deadline:
+                self._fleet.members[clinic].missed_round_count = 0
 
     def _seal_lineage(self, lineage: int, entry: _LineageRound) -> None:
         pending = self._state.lineages[lineage].pending
@@ -337,7 +459,7 @@ class Round:
                 MergeOutcome(lineage, failure="no contribution was saved" if entry.weights else None)
             )
             return
-        entry.stage, entry.result.sealed_s = _Stage.MERGING, self.elapsed_s
+        entry.stage, entry.result.sealed_s = _MERGING, self.elapsed_s
         self._merges.start_merge(lineage, self._compute_saved_share(lineage, entry))
 
     def _compute_saved_share(self, lineage: int, entry: _LineageRound) -> float:

@@ -9,15 +9,17 @@ from typing import NamedTuple
 from peermoe.blobs.store import Pin
 from peermoe.coordinator.core.context import Context
 from peermoe.coordinator.core.events import HistoryRead, ReadHistory
+from peermoe.coordinator.core.holdings import Reports
 from peermoe.errors import RefusalError
+from peermoe.ledger.pending import Pending
 from peermoe.ledger.records import (
     ContributionRefused,
     ContributionSaved,
     format_contribution_id,
     format_delta_key,
 )
-from peermoe.ledger.state import Pending, RuleViolationError
-from peermoe.protocol.control import Declaration, Declare, Holders, Receipt, Refusal
+from peermoe.ledger.state import RuleViolationError
+from peermoe.protocol.control import Declaration, Declare, Held, Holders, Receipt, Refusal
 
 
 class _WaitingDeclaration(NamedTuple):
@@ -49,32 +51,41 @@ class SaveTracker:
         self,
         context: Context,
         read_history: Callable[[ReadHistory], None],
-        on_settled: Callable[[str, Declare, bool], None],
+        on_decided: Callable[[str, Declare, bool], None],
     ) -> None:
-        """`on_settled(clinic, message, is_saved)` follows each save or refusal."""
+        """`on_decided(clinic, message, is_saved)` follows each save or refusal."""
         self._context = context
         self._state = context.state
+        self._holdings = context.holdings
         self._read_history = read_history
         self._request_ids = itertools.count()
         self._waiting: dict[int, tuple[ReadHistory, _WaitingDeclaration]] = {}
         # The history reads of the declaration that `handle_history` is checking again.
         self._answers: dict[str, tuple[ReadHistory, HistoryRead]] = {}
-        self._on_settled = on_settled
+        self._on_decided = on_decided
         self._declarations: dict[str, dict[Pin, Declare]] = defaultdict(dict)
 
     def handle_declare(self, clinic: str, message: Declare) -> None:
         declaration = message.declaration
         pin = declaration.get_pin(clinic)
-        if self._answer_if_settled(pin, message):
+        if self._answer_if_decided(pin, message):
             return
         if message.is_fsynced:
-            self._declarations[clinic][pin] = message
-            self._context.holdings.add_report(clinic, pin, 0.0)
-            self.try_save(pin)
-            if pin not in self._declarations[clinic]:
+            reports, declarations = self._holdings.add_report(clinic, pin, 0.0), self._declarations[clinic]
+            pin = reports.pin if reports else pin
+            declarations[pin] = message
+            # A save needs two holders besides the author.
+            if reports and len(reports) > 2:
+                self._save_contribution(reports, message)
+            if pin not in declarations:
                 return
         if message.needs_holders:
             self._send_holders(pin, declaration)
+
+    def handle_held(self, clinic: str, held: Held) -> None:
+        reports = self._holdings.add_report(clinic, held.pin, held.norm, held.access_key, held.size)
+        if reports and len(reports) >= 2:
+            self.try_save(reports)
 
     def replace_holders(self, clinic: str, expert: int) -> None:
         """A holder has failed, perhaps between its answer to the author and its report."""
@@ -92,20 +103,20 @@ class SaveTracker:
             request, declaration = waiting
             self._answers = declaration.answers | {request.key: (request, answer)}
             try:
-                self._answer_if_settled(declaration.pin, declaration.message)
+                self._answer_if_decided(declaration.pin, declaration.message)
             finally:
                 self._answers = {}
 
-    def try_save(self, pin: Pin) -> None:
-        message = self._declarations[pin.clinic].get(pin) if pin.clinic in self._declarations else None
-        if message is None:
-            return
-        declaration, reports = message.declaration, self._context.holdings.get_reports(pin)
-        if len(reports) - (pin.clinic in reports) < 2:
-            return
-        holders = tuple(self._context.holdings.list_contribution_holders(pin)[:2])
+    def try_save(self, reports: Reports) -> None:
+        declarations = self._declarations.get(reports.pin.clinic)
+        if declarations and (message := declarations.get(reports.pin)):
+            self._save_contribution(reports, message)
+
+    def _save_contribution(self, reports: Reports, message: Declare) -> None:
+        pin, declaration = reports.pin, message.declaration
+        holders = tuple(self._holdings.list_contribution_holders(pin)[:2])
         # The ledger's own rules repeat every check that applies to a trainer's contribution.
-        if len(holders) < 2 or (declaration.is_external and self._answer_if_settled(pin, message)):
+        if len(holders) < 2 or (declaration.is_external and self._answer_if_decided(pin, message)):
             return
         record = ContributionSaved(
             contribution_id=format_contribution_id(pin.clinic, pin.expert, pin.base_version),
@@ -123,7 +134,7 @@ class SaveTracker:
         try:
             sequence = self._context.outbox.append_record(record)
         except RuleViolationError:
-            if not self._answer_if_settled(pin, message):
+            if not self._answer_if_decided(pin, message):
                 raise
         else:
             self._send_receipt(pin, message, sequence, record, record.is_external)
@@ -137,7 +148,7 @@ class SaveTracker:
         candidates = dict.fromkeys([*holding[:1], *ranked, *fleet.list_peers(others)])
         self._context.outbox.send_message(pin.clinic, Holders(declaration, list(candidates)))
 
-    def _answer_if_settled(self, pin: Pin, message: Declare) -> bool:
+    def _answer_if_decided(self, pin: Pin, message: Declare) -> bool:
         """Send the receipt or the refusal if the ledger decides the declaration, now or from its history."""
         declaration, state = message.declaration, self._state
         try:
@@ -194,7 +205,7 @@ class SaveTracker:
             del self._declarations[pin.clinic][pin]
         self._context.outbox.require_commit()
         self._context.outbox.send_message(pin.clinic, refusal)
-        self._on_settled(pin.clinic, message, False)
+        self._on_decided(pin.clinic, message, False)
 
     def _find_same_delta(self, pin: Pin, base_digest: str) -> tuple[int, ContributionSaved] | None:
         """Return the save of this delta on these base weights, by any clinic."""
@@ -236,9 +247,9 @@ class SaveTracker:
         self, pin: Pin, message: Declare, sequence: int, record: ContributionSaved, is_awaited: bool
     ) -> None:
         self._declarations[pin.clinic].pop(pin, None)
-        is_original = (record.clinic, record.base_version) == (pin.clinic, pin.base_version)
+        is_original = record.clinic == pin.clinic and record.base_version == pin.base_version
         original_id = None if is_original else record.contribution_id
         self._context.outbox.send_message(
             pin.clinic, Receipt(pin, record.holders, sequence, is_awaited, original_id)
         )
-        self._on_settled(pin.clinic, message, True)
+        self._on_decided(pin.clinic, message, True)

@@ -1,27 +1,35 @@
 """Opens and closes rounds, and collects the clinics' reports in between."""
 
-import math
+import random
+import statistics
 from collections import Counter, deque
 from collections.abc import Sequence
 from dataclasses import dataclass, field
 
 from peermoe.config import RoundConfig
-from peermoe.coordinator.budget import compute_deadline
+from peermoe.coordinator.core.attempts import AttemptRegistry
 from peermoe.coordinator.core.cohorts import apply_changes, describe_cohorts
+from peermoe.coordinator.core.connections import request_connections
 from peermoe.coordinator.core.context import Context
 from peermoe.coordinator.core.fleet import Member
 from peermoe.coordinator.core.merges import MergeOutcome, MergeTracker
+from peermoe.coordinator.core.moves import MoveTracker
 from peermoe.coordinator.core.releases import rotate_checkpoints
+from peermoe.coordinator.core.remainders import RemainderTracker
 from peermoe.coordinator.core.round import Round
 from peermoe.coordinator.core.shared_sample import choose_sample
 from peermoe.coordinator.core.stragglers import StragglerTimer
 from peermoe.durations import OPERATION_TIMEOUT_S, POLL_S
+from peermoe.errors import RefusalError
 from peermoe.ledger.records import RoundClosed, RoundOpened
 from peermoe.matching.protocol import Matcher, MatchReport, MatchRequest, Move, Split
+from peermoe.protocol.byte_limits import compute_deadline, count_round_experts
 from peermoe.protocol.control import Finished, RoundClosing, RoundOpen, Served
 from peermoe.protocol.reports import RoundResult
 
 MIN_INBOUND_CLINICS = 3
+# The default deadline is at least this multiple of the last round's median training time.
+_DEADLINE_RATIO = 3
 
 
 @dataclass
@@ -29,6 +37,7 @@ class _Closing:
     deadline: float
     timer: StragglerTimer
     unfinished: set[str]
+    precedes_idle_time: bool
     reports: dict[str, MatchReport] = field(default_factory=dict)
 
 
@@ -42,10 +51,13 @@ class Scheduler:
     def __init__(
         self, context: Context, config: RoundConfig, matcher: Matcher, wall_clock_offset: float
     ) -> None:
-        self.merges = MergeTracker(context, self._handle_outcome)
+        self.attempts = AttemptRegistry(context)
+        self.merges = MergeTracker(context, self.attempts, self._handle_outcome)
+        self.moves = MoveTracker(context)
         self.round: Round | None = None
         self.detail = ""
         self.deadline_s = compute_deadline(context.state.genesis, config, slowest_uplink_mbps=100.0)
+        self.experts_per_round = context.state.genesis.model.experts_per_round
         self.shared_sample_size: int | None = 0
         self.shared_sample: set[str] = set()
         self.unmasking_keys: dict[str, bytes] = {}
@@ -55,12 +67,17 @@ class Scheduler:
         self._fleet = context.fleet
         self._config = config
         self._matcher = matcher
+        self._remainders = RemainderTracker(context, self.attempts)
         self._wall_clock_offset = wall_clock_offset
         self._has_started = False
         self._delayed_until = self._fleet.now
         self._closing: _Closing | None = None
         self._upload_order = list(range(self._state.genesis.model.expert_count))
+        # Set while the open round is smaller than the model's.
+        self._max_expert_count: int | None = None
         self._next_open_at = self._fleet.now
+        # The operator has asked for this round, so it ignores the interval.
+        self._requested_round = 0
         # (number, opening time) of recent rounds
         self._openings: deque[tuple[int, float]] = deque(maxlen=64)
         if self._is_same_run() and self._state.round:
@@ -81,6 +98,18 @@ class Scheduler:
     def delay_rounds(self, delay_s: float) -> None:
         """Open no round for `delay_s`, while a rollback is prepared."""
         self._delayed_until = self._fleet.now + delay_s
+
+    def request_round(self, number: int) -> None:
+        """Open round `number` as soon as its predecessor has closed. A repeat has no effect."""
+        if number <= self._state.round_number:
+            return
+        if number > (next_number := self._state.round_number + 1):
+            raise RefusalError("bad_request", f"round is {number}, but the next round is {next_number}")
+        if self._state.is_paused:
+            raise RefusalError("training_stopped", "training is paused; run `peermoe resume` first")
+        if not self.has_training_left() or (self._is_same_run() and self._is_last_round()):
+            raise RefusalError("training_stopped", f"the limit of {self._config.limit} rounds is reached")
+        self._requested_round = number
 
     def finish_rollback(self) -> None:
         """Between rounds, clinics refit their personal parts now, rather than after the next round."""
@@ -105,15 +134,16 @@ class Scheduler:
         # A head must be repaired before its second holder fails too.
         holders = {name for lineage in self._state.lineages for name in self._state.get_head(lineage).holders}
         if self._closing:
-            return holders | self._closing.unfinished
+            unfinished = self._closing.unfinished
+            return holders if self.round.are_most_working(len(unfinished)) else holders | unfinished
         blocking = self.round.list_blocking_clinics()
-        if self.round.get_phase() == "serving":
+        if (phase := self.round.get_phase()) == "serving":
             blocking |= self.shared_sample
         return blocking.union(
             holders,
             self._context.heads.tree.relays,
-            self._context.placement.list_loaded_peers(),
-            self.merges.list_roots(),
+            self._context.placement.list_loaded_peers(includes_substitutes=phase == "saving"),
+            self.merges.list_awaited_clinics(),
         )
 
     def send_round_state(self, member: Member) -> None:
@@ -152,15 +182,25 @@ class Scheduler:
             self._closing.deadline += delay_s
 
     def advance_round(self) -> None:
-        self.merges.release_spare_inputs()
+        self._remainders.advance_remainders()
+        self.attempts.release_inputs()
         if self.round is None:
             self.detail = self._describe_wait()
             if not self.detail:
                 self._open_round()
+            elif self._fleet.now >= self.moves.commit_at and self.get_phase() == "waiting":
+                # A paused or finished network keeps its model.
+                apply_changes(self._context, self.moves.take_ready_moves())
         elif self._is_fleet_reconnecting(self.round):
             return
         elif self._closing is None:
             self.merges.advance_merges()
+            if (
+                self._fleet.now >= self.round.seal_deadline
+                and self.round.get_phase() == "saving"
+                and not self._config.deadline_s
+            ):
+                self.round.extend_deadlines(self.deadline_s)
             self.round.advance_lineages()
             is_shared_done = not self.shared_sample or self._fleet.now >= self.round.merge_deadline
             if is_shared_done and self.round.is_served():
@@ -174,8 +214,20 @@ class Scheduler:
 
     def close_round(self, changes: Sequence[Split | Move]) -> RoundResult:
         assert self.round
+        assert self._closing
+        if self._closing.precedes_idle_time:
+            self._remainders.schedule_remainders()
         result = self.round.build_result()
-        apply_changes(self._context, changes)
+        self.round.record_speeds()
+        reports = (self.match_reports or {}).items()
+        refitted = (clinic for clinic, report in reports if report.signatures or report.group_scores)
+        splits = self.moves.propose_changes(changes, refitted)
+        apply_changes(self._context, [*splits, *self.moves.take_ready_moves()])
+        if not self._is_last_round():
+            self.moves.request_prefetches()
+        self._context.placement.rebalance_groups()
+        self._context.heads.tree.rebuild_tree()
+        request_connections(self._context)
         self._context.outbox.append_record(RoundClosed(round=self.round.number))
         rotate_checkpoints(self._context, self.get_wall_time(), self._config.checkpoint_days)
         popularity = Counter(
@@ -188,11 +240,11 @@ class Scheduler:
         return result
 
     def _is_fleet_reconnecting(self, current: Round) -> bool:
-        """Sealing while many sessions are down for a moment would waste the round."""
+        """Sealing while many sessions are reconnecting would leave out their contributions."""
         fleet = self._fleet
-        quiet_s = fleet.now - max(fleet.last_disconnected_at, fleet.last_connected_at)
-        # After a restart, the coordinator goes on once no clinic has reconnected for this long.
-        if quiet_s >= POLL_S or fleet.now >= current.seal_deadline:
+        stable_s = fleet.now - max(fleet.last_disconnected_at, fleet.last_connected_at)
+        # After a restart, the coordinator proceeds once no clinic has reconnected for `POLL_S`.
+        if stable_s >= POLL_S or fleet.now >= current.seal_deadline:
             return False
         # The handshakes of a whole fleet take several seconds. A clinic that has been disconnected for longer
         # than two operation timeouts counts as down, not as reconnecting.
@@ -232,10 +284,12 @@ class Scheduler:
             is_due = self._fleet.now >= self._next_open_at
             if not (is_due and any(map(self.merges.list_mergeable_contributions, self._state.lineages))):
                 return f"the limit of {self._config.limit} rounds is reached"
-        elif self._fleet.now < self._next_open_at:
+        elif self._fleet.now < self._next_open_at and self._requested_round <= self._state.round_number:
             return f"the next round opens in {self._next_open_at - self._fleet.now:.0f} s"
         elif self.shared_sample_size is None:
             return "loading the shared parts"
+        elif self._remainders.is_backlog_full():
+            return "roots are computing the remainders of earlier merges"
         return ""
 
     def _describe_start_wait(self) -> str:
@@ -254,8 +308,8 @@ class Scheduler:
                 "the initial weights are not on two holders yet; a clinic that has them, "
                 "from `join --from-export` or its model's checkpoint, must be running"
             )
-        is_quiet = connected and fleet.now - fleet.last_connected_at >= POLL_S
-        if len(connected) < len(self._state.joined_sequences) and not is_quiet and not is_expired:
+        is_membership_stable = connected and fleet.now - fleet.last_connected_at >= POLL_S
+        if len(connected) < len(self._state.joined_sequences) and not is_membership_stable and not is_expired:
             return f"{len(connected)} of {len(self._state.joined_sequences)} clinics have reconnected"
         return ""
 
@@ -263,6 +317,9 @@ class Scheduler:
         live = self._fleet.list_live_members()
         slowest_mbps = min((member.uplink_mbps for member in live), default=100.0)
         self.deadline_s = compute_deadline(self._state.genesis, self._config, slowest_mbps)
+        if not self._config.deadline_s:
+            trained_s = statistics.median([member.trained_s for member in live] or [0.0])
+            self.deadline_s = max(self.deadline_s, _DEADLINE_RATIO * trained_s)
         if self._state.is_round_open and not self._is_same_run():
             self._context.outbox.append_record(RoundClosed(round=self._state.round_number))
             return
@@ -279,17 +336,14 @@ class Scheduler:
         assert record
         opened_at = min(record.opened_at - self._wall_clock_offset, self._fleet.now)
         self.round = Round(
-            self._context,
-            self.merges,
-            record,
-            opened_at,
-            self.deadline_s,
-            math.inf if self._is_last_round() else opened_at + self._config.interval_s,
+            self._context, self.merges, record, opened_at, self.deadline_s, self._is_last_round()
         )
         self._openings.append((record.round, opened_at))
         self._context.heads.tree.rebuild_tree()
-        if record.training:
-            self._context.placement.start_round()
+        if len(self._openings) == 1:
+            self._context.placement.rebalance_groups()
+        is_shrunk = self.experts_per_round < self._state.genesis.model.experts_per_round
+        self._max_expert_count = self.experts_per_round if is_shrunk else None
         sample_size = (self.shared_sample_size or 0) if record.training else 0
         self.shared_sample, self.unmasking_keys = choose_sample(live, record.round, sample_size)
         for member in self._fleet.members.values():
@@ -299,12 +353,19 @@ class Scheduler:
     def _send_round_open(self, current: Round, clinic: str) -> None:
         self._context.heads.send_pending(clinic)
         order = list(self._upload_order) if current.record.training else []
+        if order and self._max_expert_count:
+            count = count_round_experts(self._state.genesis.model, self._max_expert_count)
+            order.sort()
+            if count < len(self._fleet.members) * self._max_expert_count:
+                order = random.Random(current.number).sample(order, count)
         keys = list(self.unmasking_keys.values()) if clinic in self.shared_sample else []
-        message = RoundOpen(current.number, current.record.training, order, keys, self.deadline_s)
+        message = RoundOpen(
+            current.number, current.record.training, order, keys, self.deadline_s, self._max_expert_count
+        )
         self._context.outbox.send_message(clinic, message)
 
     def _start_closing(self, current: Round) -> None:
-        self.shared_sample = set()
+        self.shared_sample, current.phase_started_at = set(), self._fleet.now
         usage = {member.name: member.usage for member in self._fleet.list_live_members()}
         cohorts = describe_cohorts(self._state)
         requests = (
@@ -325,8 +386,11 @@ class Scheduler:
             message = RoundClosing(current.number, refreshes_all, request.signature_request, candidates)
             self._context.outbox.send_message(clinic, message)
         self._closing = _Closing(
-            self._fleet.now + self.deadline_s / 2, current.create_closing_timer(), connected
+            self._fleet.now + self.deadline_s / 2, current.create_timer(), connected, refreshes_all
         )
+        # Deferred remainders would slow down the roots' reports, so they use the idle time if there is any.
+        if not refreshes_all:
+            self._remainders.schedule_remainders()
 
     def _handle_outcome(self, outcome: MergeOutcome) -> None:
         assert self.round

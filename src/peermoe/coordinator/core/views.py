@@ -1,18 +1,22 @@
 """Everything that code outside the core may read of it."""
 
+import functools
 from collections.abc import Set
 from typing import NamedTuple
 
 from peermoe.config import RoundConfig
-from peermoe.coordinator.budget import Budget, compute_budget
 from peermoe.coordinator.core.cohorts import count_users
 from peermoe.coordinator.core.context import Context
+from peermoe.coordinator.core.promotions import describe_release
+from peermoe.coordinator.core.releases import get_release
 from peermoe.coordinator.core.replicas import ReplicaIndex
 from peermoe.coordinator.core.scheduler import Scheduler
+from peermoe.coordinator.core.stragglers import StragglerTimer
 from peermoe.errors import RefusalError
 from peermoe.ledger.records import format_expert
 from peermoe.model.protocol import SHARED
-from peermoe.protocol.control import Health, SharedHeads
+from peermoe.protocol.byte_limits import ByteLimits, compute_byte_limits
+from peermoe.protocol.control import Health, ReleaseContents, SharedHeads
 from peermoe.protocol.reports import ClinicView, CohortView, FleetView, LineageView
 
 
@@ -31,6 +35,7 @@ class RoundView(NamedTuple):
     elapsed_s: float
     seal_deadline: float
     merge_deadline: float
+    is_extended: bool
 
 
 class CoreView:
@@ -40,12 +45,15 @@ class CoreView:
         self, context: Context, config: RoundConfig, scheduler: Scheduler, replicas: ReplicaIndex
     ) -> None:
         self.state = context.state
+        self.standby_count = 0
         self._context = context
         self._fleet = context.fleet
         self._config = config
         self._scheduler = scheduler
         self._replicas = replicas
-        self._budget: tuple[tuple[int, float], Budget] | None = None
+        self._compute_limits = functools.lru_cache(4)(
+            functools.partial(compute_byte_limits, self.state.genesis)
+        )
 
     @property
     def deadline_s(self) -> float:
@@ -73,14 +81,12 @@ class CoreView:
         """Empty once the round no longer waits for the shared parts."""
         return self._scheduler.shared_sample
 
-    def get_budget(self) -> Budget:
-        key = (
-            max(len(self.state.joined_sequences), self._config.minimum_clinics),
-            self._scheduler.deadline_s,
+    def get_byte_limits(self) -> ByteLimits:
+        """Without the ledger's reserve, which `ByteBucket.get_limits` deducts."""
+        clinic_count = max(len(self.state.joined_sequences), self._config.minimum_clinics)
+        return self._compute_limits(
+            clinic_count, self._config.interval_s, self.deadline_s, self.standby_count
         )
-        if self._budget is None or self._budget[0] != key:
-            self._budget = key, compute_budget(self.state.genesis, key[0], self._config.interval_s, key[1])
-        return self._budget[1]
 
     def get_progress(self) -> Progress:
         state, scheduler = self.state, self._scheduler
@@ -97,6 +103,7 @@ class CoreView:
             current.elapsed_s,
             current.seal_deadline,
             current.merge_deadline,
+            current.is_extended,
         )
 
     def count_contributions(self) -> tuple[int, int]:
@@ -105,8 +112,10 @@ class CoreView:
 
     def count_live_clinics(self) -> tuple[int, int]:
         """Return the number of live clinics, and of those that are inbound."""
-        live = self._fleet.list_live_members()
-        return len(live), sum(member.peer is not None for member in live)
+        fleet = self._fleet
+        return len(fleet.members) - len(fleet.absent_names), len(fleet.inbound_names) - len(
+            fleet.inbound_names & fleet.absent_names
+        )
 
     def is_live(self, clinic: str) -> bool:
         return self._fleet.is_live(clinic)
@@ -119,6 +128,20 @@ class CoreView:
 
     def list_urgent_clinics(self) -> set[str]:
         return self._scheduler.list_urgent_clinics()
+
+    def list_stragglers(self) -> set[str]:
+        return self._scheduler.round.list_stragglers() if self._scheduler.round else set()
+
+    def list_needed_relays(self) -> Set[str]:
+        """Empty unless the round's merges are being served, or soon will be."""
+        current = self._scheduler.round
+        if current is None or current.are_most_saving() or self._scheduler.get_phase() == "closing":
+            return set()
+        return self._context.heads.tree.relays
+
+    def create_straggler_timer(self) -> StragglerTimer:
+        assert self._scheduler.round
+        return self._scheduler.round.create_timer()
 
     def list_unmaskers(self) -> list[str]:
         return list(self._scheduler.unmasking_keys)
@@ -135,16 +158,26 @@ class CoreView:
     def list_under_replicated(self) -> list[str]:
         return self._replicas.list_under_replicated()
 
+    def count_under_replicated(self) -> int:
+        return self._replicas.count_under_replicated()
+
     def list_holders(self) -> set[str]:
         return self._replicas.list_holders()
 
-    def list_shared_heads(self) -> SharedHeads:
+    def list_shared_heads(self, clinic: str) -> SharedHeads:
         user_counts = count_users(self._context)
         largest = (
             max(self.state.list_lineages(expert), key=user_counts.__getitem__)
             for expert in self.state.versions
         )
-        return SharedHeads([self._context.heads.describe_head(lineage) for lineage in largest])
+        heads = [self._context.heads.describe_head(lineage) for lineage in largest]
+        return SharedHeads(heads, self.state.list_head_numbers(clinic))
+
+    def check_release(self, name: str) -> None:
+        get_release(self.state, name)
+
+    def describe_release(self, name: str, clinic: str) -> ReleaseContents:
+        return describe_release(self._context, name, clinic)
 
     def describe_fleet(self) -> FleetView:
         state, user_counts = self.state, count_users(self._context)
@@ -157,7 +190,9 @@ class CoreView:
                 holders=state.get_head(lineage).holders,
                 user_count=user_counts[lineage],
                 unmerged_count=len(chain.pending),
-                oldest_retained_round=state.list_retained_versions(lineage)[0].round,
+                oldest_retained_round=max(
+                    state.list_retained_versions(lineage)[0].round, state.min_rollback_round
+                ),
             )
             for lineage, chain in state.lineages.items()
         ]
@@ -172,6 +207,19 @@ class CoreView:
         members = self._fleet.members
         return {
             name: members[name].health if name in members else None for name in self.state.joined_sequences
+        }
+
+    def count_lineage_users(self) -> dict[int, int]:
+        """Empty from the start of an epoch until its first round."""
+        return dict(count_users(self._context))
+
+    def map_absent_witness_hosts(self) -> dict[str, float]:
+        """Map each witness whose clinic is not live to the monotonic time at which that began."""
+        absent = (self._fleet.members[name] for name in self._fleet.absent_names & self._fleet.members.keys())
+        return {
+            member.health.witness: member.absent_since
+            for member in absent
+            if member.health and member.health.witness and member.name in self.state.joined_sequences
         }
 
     def describe_member(self, name: str) -> tuple[ClinicView, list[CohortView]]:
@@ -193,6 +241,14 @@ class CoreView:
         else:
             state = "unresponsive" if not member.is_live else "leaving" if member.is_leaving else "live"
         problem_round, problem = member.last_problem if member and member.last_problem else (None, None)
+        health = member.health if member else None
+        promoted, adoption = (
+            self.state.promotions.get_promotion(name),
+            self.state.promotions.adoptions.get(name),
+        )
+        served = adoption.promotion if adoption else None
+        if member and member.is_connected and member.served_promotion != served:
+            served = None
         return ClinicView(
             name=name,
             state=state,
@@ -201,7 +257,13 @@ class CoreView:
             uplink_mbps=member.uplink_mbps if member else None,
             downlink_mbps=member.downlink_mbps if member else None,
             held_blob_count=len(self._context.holdings.pins_by_clinic.get(name, ())),
+            promoted_release=promoted.release if promoted else None,
+            promoted_version=promoted.version if promoted else None,
+            served_release=served.release if served else None,
+            served_version=served.version if served else None,
             last_problem=problem,
             last_problem_round=problem_round,
-            export_problem=member.health.export_problem if member and member.health else None,
+            export_problem=health.export_problem if health else None,
+            incompatible_columns=health.incompatible_columns if health else (),
+            software_version=health.software_version if health else None,
         )

@@ -1,7 +1,9 @@
 """Tells an outage that needs an operator from an ordinary wait."""
 
-from collections.abc import Collection, Mapping
+from collections.abc import Collection, Iterable, Mapping
 
+from peermoe.ledger.recovery import count_majority
+from peermoe.protocol.control import Health
 from peermoe.protocol.reports import Status
 
 _HOLDER_COUNT = 2
@@ -12,7 +14,11 @@ def describe_witnesses(witnesses: Collection[str], hosts: Mapping[str, str]) -> 
 
 
 def describe_alarm(
-    status: Status, absent_witnesses: Collection[str], hosts: Mapping[str, str], is_committing: bool
+    status: Status,
+    absent_witnesses: Collection[str],
+    hosts: Mapping[str, str],
+    is_committing: bool,
+    live_reports: Iterable[Health],
 ) -> str:
     """Return an empty string while training can proceed. `hosts` maps a witness to its clinic."""
     if 2 * len(absent_witnesses) >= status.witness_count:
@@ -27,4 +33,29 @@ def describe_alarm(
             f"Training has stopped: saving needs {_HOLDER_COUNT} live clinics that accept connections, "
             f"and there are {status.live_inbound_count}."
         )
+    trainers = [health for health in live_reports if health.is_training]
+    if trainers and all(not health.note_count or health.export_problem == "missing" for health in trainers):
+        # A clinic keeps its notes in memory while its data directory is unreadable.
+        exception = ", except on notes read earlier" if any(health.note_count for health in trainers) else ""
+        return f"No live clinic has an export with labelled notes, so nothing trains{exception}."
     return ""
+
+
+def list_warnings(status: Status, absent_witnesses: Collection[str], hosts: Mapping[str, str]) -> list[str]:
+    warnings = []
+    tolerated_count = status.witness_count - len(absent_witnesses) - count_majority(status.witness_count)
+    if absent_witnesses and tolerated_count >= 0:
+        consequence = (
+            ""
+            if tolerated_count
+            else " One more stops training, and no coordinator can restart or take over."
+        )
+        warnings.append(
+            f"The ledger has lost {len(absent_witnesses)} of {status.witness_count} witnesses.{consequence} "
+            f"Start or reconnect {describe_witnesses(absent_witnesses, hosts)}."
+        )
+    if status.disk_fault:
+        warnings.append(f"The coordinator has a disk fault: {status.disk_fault}.")
+    if status.version_mismatch:
+        warnings.append(f"Nodes are refused because of a {status.version_mismatch}.")
+    return warnings

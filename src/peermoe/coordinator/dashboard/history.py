@@ -1,20 +1,24 @@
-"""What the dashboard remembers across restarts of the coordinator. It may be lost at any time."""
+"""What the dashboard remembers across restarts and takeovers. It may be lost at any time."""
 
 import logging
 import statistics
-from collections.abc import Collection
+from collections.abc import Collection, Iterable
 from pathlib import Path
 from typing import Final, Literal
 
 import msgspec
 
-from peermoe.coordinator.dashboard.overview import RoundSummary, summarise_round
+from peermoe.coordinator.dashboard.overview import Event, RoundSummary, summarise_round
+from peermoe.errors import InputError
+from peermoe.ledger import records
 from peermoe.protocol.control import Health
 from peermoe.protocol.reports import RoundResult
+from peermoe.storage.json_files import read_json_file
 
 logger = logging.getLogger(__name__)
 
 ROUND_COUNT: Final = 64
+_EVENT_COUNT: Final = 20
 
 
 class ClinicHistory(msgspec.Struct, kw_only=True, gc=False):
@@ -25,13 +29,75 @@ class ClinicHistory(msgspec.Struct, kw_only=True, gc=False):
     contribution_round: int | None = None
     contribution_count: int = 0
     included_count: int = 0
-    total_included_count: int = 0
 
 
 class History(msgspec.Struct, kw_only=True):
     format_version: Literal[1] = 1
     rounds: list[RoundSummary] = []
     clinics: dict[str, ClinicHistory] = {}
+    # lineage -> the clinics that used it in the last round
+    user_counts: dict[int, int] = {}
+    # The remaining fields are derived from the ledger's records up to this sequence.
+    sequence: int = 0
+    ledger_round: int = 0
+    # clinic -> how many of its contributions have been merged
+    merged_counts: dict[str, int] = {}
+    events: list[Event] = []
+    rollback_round: int | None = None
+
+    @property
+    def last_round(self) -> int:
+        return self.rounds[-1].round if self.rounds else 0
+
+    def predates_rollback(self, round_number: int | None) -> bool:
+        """Whether an accuracy of `round_number` may be that of a model which a rollback has replaced."""
+        return (
+            round_number is not None
+            and self.rollback_round is not None
+            and round_number <= self.rollback_round
+        )
+
+    def map_witness_hosts(self) -> dict[str, str]:
+        reports = ((name, clinic.health) for name, clinic in self.clinics.items())
+        return {health.witness: name for name, health in reports if health and health.witness}
+
+    def add_records(self, numbered: Iterable[tuple[int, records.Record]]) -> None:
+        """Records that do not directly follow `sequence` are skipped."""
+        for sequence, record in numbered:
+            if sequence != self.sequence + 1:
+                continue
+            self.sequence = sequence
+            match record:
+                case records.ContributionSaved():
+                    pass
+                case records.VersionCommitted():
+                    for contribution in record.contributions:
+                        name = contribution.contribution_id.rsplit(":", 2)[0]
+                        self.merged_counts[name] = self.merged_counts.get(name, 0) + 1
+                case records.RoundOpened():
+                    self.ledger_round = record.round
+                case records.VersionRolledBack():
+                    self.rollback_round = self.ledger_round
+                    self._add_event(
+                        f"Rolled back to release {record.release}" if record.release else "Rolled back"
+                    )
+                case records.TrainingPaused():
+                    self._add_event("Training paused")
+                case records.TrainingResumed():
+                    self._add_event("Training resumed")
+                case records.ReleaseCreated(is_daily=False):
+                    self._add_event(f"Release {record.name} created")
+                case records.ReleasePromoted():
+                    names = ", ".join(record.clinics[:3]) or "all clinics"
+                    others = f" and {len(record.clinics) - 3} more" if record.clinics[3:] else ""
+                    self._add_event(f"Release {record.name} promoted to {names}{others}")
+                case records.EpochStarted() if self.ledger_round:
+                    self._add_event(f"Epoch {record.epoch} started, after a restart or a takeover")
+
+    def _add_event(self, description: str) -> None:
+        # A rollback has one record for each lineage.
+        if (event := Event(self.ledger_round, description)) not in self.events[-1:]:
+            self.events = [*self.events[1 - _EVENT_COUNT :], event]
 
     def get_clinic(self, name: str) -> ClinicHistory:
         return self.clinics.get(name) or self.clinics.setdefault(name, ClinicHistory())
@@ -48,22 +114,27 @@ class History(msgspec.Struct, kw_only=True):
                     outcome.contribution_count,
                 )
                 clinic.included_count = outcome.included_count
-                clinic.total_included_count += outcome.included_count
         self.clinics = {name: clinic for name, clinic in self.clinics.items() if name in members}
-        accuracies = [clinic.accuracy for clinic in self.clinics.values() if clinic.accuracy is not None]
+        accuracies = [
+            clinic.accuracy
+            for clinic in self.clinics.values()
+            if clinic.accuracy is not None
+            and self.predates_rollback(clinic.accuracy_round) == self.predates_rollback(result.round)
+        ]
         summary = summarise_round(result)
         summary.accuracy = statistics.fmean(accuracies) if accuracies else None
         summary.accuracy_clinic_count = len(accuracies)
+        self.append_summaries([summary])
+
+    def append_summaries(self, summaries: list[RoundSummary]) -> None:
+        *earlier, last = (self.rounds + summaries)[-ROUND_COUNT:]
         # The page shows only the last round's notices.
-        earlier = [msgspec.structs.replace(item, notices=[]) for item in self.rounds[1 - ROUND_COUNT :]]
-        self.rounds = [*earlier, summary]
+        self.rounds = [*(msgspec.structs.replace(item, notices=[]) for item in earlier), last]
 
 
 def load_history(path: Path) -> History:
     try:
-        return msgspec.json.decode(path.read_bytes(), type=History)
-    except FileNotFoundError:
-        return History()
-    except (OSError, msgspec.MsgspecError) as error:
-        logger.warning("the dashboard starts without its history, because %s is unreadable: %s", path, error)
+        return read_json_file(path, History, "it will be replaced") if path.exists() else History()
+    except InputError as error:
+        logger.warning("the dashboard starts without its history: %s", error)
         return History()

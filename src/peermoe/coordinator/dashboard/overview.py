@@ -6,9 +6,10 @@ from typing import Final
 import msgspec
 import numpy as np
 
-from peermoe.protocol.reports import ClinicView, FleetView, RoundResult, Status
+from peermoe.coordinator.dashboard.links import DashboardLink
+from peermoe.protocol.reports import ClinicView, LineageView, RoundResult, Status
 
-_MAX_LISTED_COUNT: Final = 50
+MAX_LISTED_COUNT: Final = 50
 
 
 class RoundSummary(msgspec.Struct, kw_only=True):
@@ -37,16 +38,31 @@ class ExpertSummary(msgspec.Struct, kw_only=True):
     unmerged_count: int
 
 
+class Event(msgspec.Struct):
+    round: int
+    description: str
+
+
 class Overview(msgspec.Struct, kw_only=True):
     """GET /v1/overview"""
 
     status: Status
     # Why training has stopped; empty otherwise.
     alarm: str
+    warnings: list[str]
+    # If false, another coordinator may have taken over, and the figures may be ahead of the ledger.
+    has_quorum: bool
+    # Whether this process was a standby before it became active.
+    has_taken_over: bool
+    other_coordinators: list[DashboardLink]
+    # Pauses, releases, rollbacks and epochs, oldest first.
+    events: list[Event]
+    # Whether a rollback has followed the last round's measurement.
+    is_accuracy_outdated: bool
     rounds: list[RoundSummary]
     experts: list[ExpertSummary]
     live_clinics: list[str]
-    # The clinics that are not live have a bad export, or had a problem in this round or the last.
+    # The clinics that are not live, have a bad export or column, or had a problem in this round or the last.
     flagged_clinics: list[ClinicView]
     under_replicated: list[str]
     problem_counts: dict[str, int]
@@ -78,42 +94,20 @@ def summarise_round(result: RoundResult) -> RoundSummary:
         measured_clinic_count=sum(clinic.accuracy is not None for clinic in clinics),
         server_bytes=result.server_bytes,
         peer_bytes=sum(clinic.upload_bytes for clinic in clinics),
-        notices=notices[:_MAX_LISTED_COUNT],
+        notices=notices[:MAX_LISTED_COUNT],
     )
 
 
-def _drop_past_problem(clinic: ClinicView, round_number: int) -> ClinicView:
-    """`export_problem` says whether an export is still bad."""
-    if clinic.last_problem is None or clinic.last_problem_round is None:
-        return clinic
-    is_past = clinic.last_problem_round < round_number - 1 or clinic.last_problem.startswith("bad_export")
-    return msgspec.structs.replace(clinic, last_problem=None, last_problem_round=None) if is_past else clinic
-
-
-def build_overview(status: Status, rounds: list[RoundSummary], fleet: FleetView, alarm: str) -> Overview:
-    clinics = [_drop_past_problem(clinic, status.round) for clinic in fleet.clinics]
+def summarise_experts(all_lineages: list[LineageView]) -> list[ExpertSummary]:
     lineages_by_expert = defaultdict(list)
-    for lineage in fleet.lineages:
+    for lineage in all_lineages:
         lineages_by_expert[lineage.expert].append(lineage)
-    return Overview(
-        status=status,
-        alarm=alarm,
-        rounds=rounds,
-        experts=[
-            ExpertSummary(
-                expert=expert,
-                version=max(lineage.version for lineage in lineages),
-                cohort_sizes=sorted((lineage.user_count for lineage in lineages), reverse=True),
-                unmerged_count=sum(lineage.unmerged_count for lineage in lineages),
-            )
-            for expert, lineages in lineages_by_expert.items()
-        ],
-        live_clinics=[clinic.name for clinic in fleet.clinics if clinic.state == "live"],
-        flagged_clinics=[
-            clinic
-            for clinic in clinics
-            if clinic.state != "live" or clinic.last_problem or clinic.export_problem
-        ],
-        under_replicated=fleet.under_replicated[:_MAX_LISTED_COUNT],
-        problem_counts=fleet.problem_counts,
-    )
+    return [
+        ExpertSummary(
+            expert=expert,
+            version=max(lineage.version for lineage in lineages),
+            cohort_sizes=sorted((lineage.user_count for lineage in lineages), reverse=True),
+            unmerged_count=sum(lineage.unmerged_count for lineage in lineages),
+        )
+        for expert, lineages in lineages_by_expert.items()
+    ]

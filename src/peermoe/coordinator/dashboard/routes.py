@@ -1,30 +1,25 @@
 """Serves the dashboard's static files, which are public, and its data, which needs a token."""
 
-import asyncio
-import contextlib
-import logging
 import time
-from collections.abc import Collection, Iterable
 from importlib.resources import files
-from pathlib import Path
-from typing import Final, Protocol
+from typing import Final
 
 import msgspec
 from aiohttp import web
 
-from peermoe.coordinator.dashboard.alarms import describe_alarm, describe_witnesses
-from peermoe.coordinator.dashboard.history import ClinicHistory, load_history
-from peermoe.coordinator.dashboard.overview import Overview, build_overview
+from peermoe.coordinator.dashboard.alarms import describe_alarm, describe_witnesses, list_warnings
+from peermoe.coordinator.dashboard.history import ClinicHistory
+from peermoe.coordinator.dashboard.mirror import HistoryMirror
+from peermoe.coordinator.dashboard.overview import MAX_LISTED_COUNT, Overview, summarise_experts
+from peermoe.coordinator.dashboard.recorder import HistoryRecorder
+from peermoe.coordinator.monitor import Monitor
 from peermoe.durations import POLL_S
-from peermoe.errors import InputError, RefusalError
+from peermoe.errors import RefusalError
+from peermoe.http_api.content import create_json_response
+from peermoe.http_api.operations import Operation
+from peermoe.http_api.tokens import Scope
 from peermoe.protocol.control import Health
-from peermoe.protocol.reports import ClinicView, CohortView, FleetView, RoundResult, Status
-from peermoe.storage.files import replace_file
-from peermoe.transport.api_content import create_json_response
-from peermoe.transport.api_operations import Operation
-from peermoe.transport.api_tokens import Scope
-
-logger = logging.getLogger(__name__)
+from peermoe.protocol.reports import ClinicView, CohortView, FleetView, Status
 
 # request path -> file name and content type
 _STATIC_FILES: Final = {
@@ -32,15 +27,11 @@ _STATIC_FILES: Final = {
     "/dashboard.css": ("dashboard.css", "text/css"),
     **{
         f"/{name}.js": (f"{name}.js", "text/javascript")
-        for name in ("dashboard", "charts", "clinics", "formats")
+        for name in ("dashboard", "charts", "clinics", "elements", "failover", "formats")
     },
 }
-_STATIC_HEADERS: Final = {
-    # Clinics write their own problem messages, so the page may run and load nothing but these files.
-    "Content-Security-Policy": "default-src 'self'; img-src data:; frame-ancestors 'none'",
-    "X-Content-Type-Options": "nosniff",
-    "Cache-Control": "no-cache",
-}
+# Clinics write their own problem messages, so the page may run and load nothing but these files.
+_CONTENT_POLICY: Final = "default-src 'self'; img-src data:; frame-ancestors 'none'; connect-src 'self'"
 
 
 class ClinicDetails(msgspec.Struct, kw_only=True):
@@ -49,10 +40,12 @@ class ClinicDetails(msgspec.Struct, kw_only=True):
     clinic: ClinicView
     accuracy: float | None
     accuracy_round: int | None
+    is_accuracy_outdated: bool
     contribution_round: int | None
     contribution_count: int
     included_count: int
-    total_included_count: int
+    # None while this coordinator has not read the ledger's whole history.
+    total_included_count: int | None
     cohorts: list[CohortView]
     note_count: int | None
     export_age_s: float | None
@@ -60,94 +53,86 @@ class ClinicDetails(msgspec.Struct, kw_only=True):
     witness: str | None
 
 
-class Source(Protocol):
-    """The `build_` methods and `list_health` raise RefusalError while this coordinator is not active."""
-
-    def list_results(self) -> Iterable[RoundResult]: ...
-
-    def list_health(self) -> dict[str, Health | None]:
-        """Return every member's latest report in this epoch."""
-
-    def list_absent_witnesses(self) -> Collection[str]: ...
-
-    def is_committing(self) -> bool: ...
-
-    def build_status(self) -> Status: ...
-
-    async def build_fleet(self, timeout_s: float) -> FleetView: ...
-
-    def build_clinic(self, name: str) -> tuple[ClinicView, list[CohortView]]: ...
-
-
 class Dashboard:
-    def __init__(self, source: Source, state_directory: Path) -> None:
-        self._source = source
-        self._path = state_directory / "dashboard.json"
-        self._history = load_history(self._path)
-        self._is_saved = True
+    def __init__(self, monitor: Monitor, recorder: HistoryRecorder, mirror: HistoryMirror) -> None:
+        self._monitor = monitor
+        self._recorder = recorder
+        self._history = recorder.history
+        self._mirror = mirror
 
     def list_routes(self) -> list[web.RouteDef]:
         return [
             web.get("/v1/overview", self._get_overview),
             web.get("/v1/clinics/{name}", self._get_clinic),
-            *(web.get(path, _get_static_file) for path in _STATIC_FILES),
+            *(web.get(path, self._get_static_file) for path in _STATIC_FILES),
         ]
 
-    async def record_history(self) -> None:
-        """Runs whether or not a browser is open."""
-        while True:
-            await asyncio.sleep(POLL_S)
-            with contextlib.suppress(RefusalError):
-                self._update_history()
-            if not self._is_saved:
-                self._is_saved = True
-                try:
-                    await asyncio.to_thread(replace_file, self._path, msgspec.json.encode(self._history))
-                except InputError as error:
-                    logger.warning("the dashboard's history is not saved: %s", error)
+    def add_alarms(self, status: Status, fleet: FleetView) -> None:
+        """Set `fleet.alarm` and `fleet.warnings`."""
+        monitor, reports = self._monitor, self._recorder.update_history()
+        absent, hosts = monitor.list_absent_witnesses(), self._history.map_witness_hosts()
+        live_reports = (reports.get(clinic.name) for clinic in fleet.clinics if clinic.state == "live")
+        fleet.alarm = describe_alarm(
+            status, absent, hosts, monitor.is_committing(), filter(None, live_reports)
+        )
+        fleet.warnings = list_warnings(status, absent, hosts)
 
-    def _update_history(self) -> None:
-        history, reports = self._history, self._source.list_health()
-        for name, health in reports.items():
-            if health and history.get_clinic(name).health != health:
-                history.get_clinic(name).health, self._is_saved = health, False
-        for result in self._source.list_results():
-            if result.training and not (history.rounds and result.round <= history.rounds[-1].round):
-                history.add_round(result, reports)
-                self._is_saved = False
-
-    def _map_witness_hosts(self) -> dict[str, str]:
-        reports = ((name, clinic.health) for name, clinic in self._history.clinics.items())
-        return {health.witness: name for name, health in reports if health and health.witness}
+    async def _build_overview(self) -> Overview:
+        monitor, history = self._monitor, self._history
+        monitor.poll_witnesses()
+        fleet, status = await monitor.build_fleet(POLL_S / 2), monitor.build_status()
+        self.add_alarms(status, fleet)
+        if not any(lineage.user_count for lineage in fleet.lineages):
+            # A new epoch learns the clinics' experts in its first round.
+            for lineage in fleet.lineages:
+                lineage.user_count = history.user_counts.get(lineage.lineage, 0)
+        clinics = [clinic.drop_past_problem(status.round) for clinic in fleet.clinics]
+        return Overview(
+            status=status,
+            alarm=fleet.alarm,
+            warnings=fleet.warnings,
+            has_quorum=monitor.is_committing()
+            and 2 * len(monitor.list_absent_witnesses()) < status.witness_count,
+            has_taken_over=monitor.has_taken_over(),
+            other_coordinators=self._mirror.list_links(),
+            events=history.events,
+            is_accuracy_outdated=any(history.predates_rollback(last.round) for last in history.rounds[-1:]),
+            rounds=history.rounds,
+            experts=summarise_experts(fleet.lineages),
+            live_clinics=[clinic.name for clinic in clinics if clinic.state == "live"],
+            flagged_clinics=[clinic for clinic in clinics if clinic.needs_attention],
+            under_replicated=fleet.under_replicated[:MAX_LISTED_COUNT],
+            problem_counts=fleet.problem_counts,
+        )
 
     @Operation("What the dashboard shows", (Scope.MONITOR,), Overview, is_polled=True)
     async def _get_overview(self, _: web.Request) -> web.Response:
-        source = self._source
         try:
-            self._update_history()
+            return create_json_response(await self._build_overview())
         except RefusalError as error:
-            if error.code == "standby" or not (absent := source.list_absent_witnesses()):
-                raise
-            hosts = describe_witnesses(absent, self._map_witness_hosts())
-            raise RefusalError(
-                error.code, f"Training has stopped: {error}. Start or reconnect {hosts}."
-            ) from None
-        fleet, status = await source.build_fleet(POLL_S / 2), source.build_status()
-        alarm = describe_alarm(
-            status, source.list_absent_witnesses(), self._map_witness_hosts(), source.is_committing()
-        )
-        return create_json_response(build_overview(status, self._history.rounds, fleet, alarm))
+            message = str(error)
+            if error.code != "standby" and (absent := self._monitor.list_absent_witnesses()):
+                hosts = describe_witnesses(absent, self._history.map_witness_hosts())
+                message = f"Training has stopped: {error}. Start or reconnect {hosts}."
+            links = self._mirror.list_links()
+            return create_json_response(
+                {"error": error.code, "message": message, "other_coordinators": links}, 503
+            )
 
     @Operation("One clinic's state, work and exports", (Scope.MONITOR,), ClinicDetails, is_polled=True)
     async def _get_clinic(self, request: web.Request) -> web.Response:
-        view, cohorts = self._source.build_clinic(request.match_info["name"])
-        self._update_history()
+        view, cohorts = self._monitor.build_clinic(request.match_info["name"])
+        self._recorder.update_history()
         fields = msgspec.structs.asdict(self._history.clinics.get(view.name) or ClinicHistory())
         health: Health | None = fields.pop("health")
         exported_at = health.exported_at if health else None
         details = ClinicDetails(
             **fields,
-            clinic=view,
+            clinic=view.drop_past_problem(self._history.ledger_round),
+            is_accuracy_outdated=self._history.predates_rollback(fields["accuracy_round"]),
+            total_included_count=self._history.merged_counts.get(view.name, 0)
+            if self._recorder.is_current
+            else None,
             cohorts=cohorts,
             note_count=health.note_count if health else None,
             export_age_s=exported_at and max(0.0, time.time() - exported_at),
@@ -156,9 +141,14 @@ class Dashboard:
         )
         return create_json_response(details)
 
-
-@Operation("A file of the dashboard", None, "text/*", is_polled=True)
-async def _get_static_file(request: web.Request) -> web.Response:
-    name, content_type = _STATIC_FILES[request.path]
-    body = files(__package__).joinpath("static", name).read_bytes()
-    return web.Response(body=body, content_type=content_type, charset="utf-8", headers=_STATIC_HEADERS)
+    @Operation("A file of the dashboard", None, "text/*", is_polled=True)
+    async def _get_static_file(self, request: web.Request) -> web.Response:
+        name, content_type = _STATIC_FILES[request.path]
+        body = files(__package__).joinpath("static", name).read_bytes()
+        probe_urls = [f"{link.url}readyz" for link in self._mirror.list_links()]
+        headers = {
+            "Content-Security-Policy": " ".join([_CONTENT_POLICY, *probe_urls]),
+            "X-Content-Type-Options": "nosniff",
+            "Cache-Control": "no-cache",
+        }
+        return web.Response(body=body, content_type=content_type, charset="utf-8", headers=headers)

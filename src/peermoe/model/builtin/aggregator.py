@@ -7,13 +7,13 @@ from typing import Final
 import numpy as np
 from numpy.typing import NDArray
 
-from peermoe.model.builtin import gate, measurements
-from peermoe.model.builtin.label_order import measure_label_order
+from peermoe.model.builtin import column_statistics, gate
+from peermoe.model.builtin.label_order import NOISY_LOG_PRIOR_SCALE, measure_label_order
 from peermoe.model.builtin.new_topics import add_topics, find_new_words
 from peermoe.model.builtin.notes import TUNING_UPDATE_COUNT
 from peermoe.model.builtin.randomness import create_generator
-from peermoe.model.builtin.spec import Options, read_options
-from peermoe.model.builtin.statistics import get_update_shapes
+from peermoe.model.builtin.spec import GENERAL_EXPERT, Options, read_options
+from peermoe.model.builtin.statistics import BATCH_TENSORS, MAX_VALIDATION_NOTE_COUNT, get_update_shapes
 from peermoe.model.protocol import ModelSpec, Shapes, Tensors, UpdateSummary, Vector
 
 # A sample this many times larger than the first one refits the gate and restarts the schedule.
@@ -22,6 +22,8 @@ _RESTART_GROWTH: Final = 4.0
 _CLIP_RATIO: Final = 3.0
 # The same for the norm, per note, of a statistic. Honest clinics differ more in those.
 _STATISTIC_CLIP_RATIO: Final = 10.0
+# A sum over a batch keeps weight 1 up to this multiple, which covers long notes among short complaints.
+_BATCH_OUTLIER_RATIO: Final = 50.0
 _MAX_COUNT_RATIO: Final = 20.0
 # No mean per note, of a calibration scalar, is larger in an honest update.
 _MAX_MEAN: Final = 20.0
@@ -29,7 +31,10 @@ _LOG_PRIOR_SCALE_RANGE: Final = (-2.3, 4.0)
 _LOG_PRIOR_STEP_RANGE: Final = (-0.3, 0.3)
 # Accuracy peaks with logits about this much larger than calibrated ones.
 _TARGET_OVERCONFIDENCE: Final = 0.12
-# A smaller network starts with stronger priors, so that it does not overfit before they have settled.
+# Added to that target per unit of log scale above `NOISY_LOG_PRIOR_SCALE`. Such priors barely change the
+# overconfidence, so the sampling error of a few validation notes would raise them until the model underfits.
+_TARGET_OVERCONFIDENCE_SLOPE: Final = 0.15
+# A smaller network starts with stronger priors, so that it does not overfit before they converge.
 _NEUTRAL_NOTE_COUNT: Final = 4000
 _INITIAL_LOG_PRIOR_SCALE_RANGE: Final = (-1.0, 1.5)
 # Added to the validation loss's curvature, so that a few notes move the priors little.
@@ -39,15 +44,23 @@ _MAX_EXCESS_OVERCONFIDENCE: Final = 1.0
 _NOISE_MARGIN: Final = 2.5
 # A term's step is averaged over the clinics that have it, up to this factor.
 _MAX_RARE_TERM_SCALE: Final = 6.0
+# A clinic counts as half present for a term that it is expected to have this many times. A larger value
+# scales up common terms too, and the shared layer oscillates when all clinics are small.
+_PRESENCE_COUNT: Final = 3.0
 _MOMENTUM: Final = 0.7
 _PRIOR_RATE: Final = 2.0
+# Once tuned, a prior scale above 1 falls with this power of the network's note count.
+_PRIOR_GROWTH_POWER: Final = 2.0
 
 
 class _Sample:
     """The clear parts of one round's updates. Note counts are capped, because they are self-reported."""
 
-    def __init__(self, summaries: Sequence[UpdateSummary]) -> None:
+    def __init__(self, summaries: Sequence[UpdateSummary], options: Options) -> None:
         self._summaries = summaries
+        self._max_row_count = options.max_training_note_count + MAX_VALIDATION_NOTE_COUNT
+        # The notes in each clinic's `BATCH_TENSORS`.
+        self.row_counts = self.get_scalars("row_count").clip(1, self._max_row_count)
         self.reported_counts = np.array([float(summary.example_count) for summary in summaries])
         counts = np.minimum(self.reported_counts, _MAX_COUNT_RATIO * np.median(self.reported_counts))
         self.note_count = float(counts.sum())
@@ -61,6 +74,18 @@ class _Sample:
 
     def get_norms(self, name: str) -> NDArray[np.float64]:
         return np.array([summary.norms[name] for summary in self._summaries])
+
+    def weigh_batch_sums(self, name: str) -> NDArray[np.float64]:
+        """Return 1 for every clinic but an outlier, which is scaled to the median norm per note."""
+        # Tensors that count more rows than the clinic has declared are first scaled back to those.
+        scales = self.row_counts / np.maximum(self.get_norms("row_count"), self.row_counts)
+        norms = scales * self.get_norms(name)
+        median = float(np.quantile(norms / self.row_counts, 0.5, method="lower")) + 1e-12
+        limits = np.minimum(
+            _BATCH_OUTLIER_RATIO * self.row_counts, _STATISTIC_CLIP_RATIO * self._max_row_count
+        )
+        factors = np.where(norms > median * limits, median * self.row_counts / np.maximum(norms, median), 1.0)
+        return np.asarray(scales * factors, np.float64)
 
 
 def _compute_clip_factors(norms: NDArray[np.float64], max_ratio: float) -> NDArray[np.float64]:
@@ -83,12 +108,16 @@ class BuiltinAggregator:
     def weigh_updates(
         self, round_number: int, shared: Tensors, summaries: Sequence[UpdateSummary]
     ) -> dict[str, NDArray[np.float64]]:
-        sample = _Sample(summaries)
+        sample = _Sample(summaries, self._options)
         weights = {}
         for name in self.get_update_shapes(shared):
             norms = sample.get_norms(name)
-            if name in ("linear", "presence"):
+            if name == "linear":
                 weights[name] = sample.shares * _compute_clip_factors(norms, _CLIP_RATIO)
+            elif name.startswith(column_statistics.TENSOR_PREFIX):
+                weights[name] = column_statistics.weigh_tensor(name, norms)
+            elif name in BATCH_TENSORS:
+                weights[name] = sample.weigh_batch_sums(name)
             else:
                 factors = _compute_clip_factors(norms / sample.reported_counts, _STATISTIC_CLIP_RATIO)
                 weights[name] = sample.sum_weights * factors
@@ -97,17 +126,16 @@ class BuiltinAggregator:
     def apply_sums(
         self, round_number: int, shared: Tensors, summaries: Sequence[UpdateSummary], sums: Tensors
     ) -> Tensors:
-        sample = _Sample(summaries)
+        sample = _Sample(summaries, self._options)
         update_count = float(shared["update_count"][0])
         gate_tensors = self._update_gate(round_number, shared, sums)
         result: dict[str, np.ndarray] = {**shared, **gate_tensors}
-        if "column_counts" in sums:
-            result |= measurements.fit_quantiles(shared, sums)
+        result |= column_statistics.fit_columns(shared, sums)
         if "linear" in sums:
             result["linear"] = shared["linear"] + self._compute_step(sample, sums)
         for name in ("linear_frequencies", "expert_frequencies", "note_counts"):
             estimate = np.maximum(sums[name], 0) / np.float32(
-                1 if name == "note_counts" else sample.note_count
+                1 if name == "note_counts" else sample.row_counts.sum()
             )
             result[name] = shared[name] + (estimate - shared[name]) / np.float32(min(update_count + 1, 4))
 
@@ -118,18 +146,29 @@ class BuiltinAggregator:
         elif "prototypes" in gate_tensors:
             # A new topic is learned with steps that are not annealed.
             update_count = min(update_count, TUNING_UPDATE_COUNT)
+        log_prior_scale = self._adapt_prior_scale(shared, sample)
+        if update_count >= TUNING_UPDATE_COUNT and log_prior_scale > 0:
+            # A small network then has too few validation notes to detect that its priors are too strong.
+            previous, current = (max(float(t["note_counts"][GENERAL_EXPERT]), 1) for t in (shared, result))
+            log_prior_scale -= _PRIOR_GROWTH_POWER * math.log(current / previous)
+            log_prior_scale = min(max(log_prior_scale, 0), _LOG_PRIOR_SCALE_RANGE[1])
         scalars = {
             "update_count": update_count + 1,
             "start_note_count": start_note_count,
-            "log_prior_scale": self._adapt_prior_scale(shared, sample),
+            "log_prior_scale": log_prior_scale,
             "label_order": measure_label_order(sums) if "label_counts" in sums else shared["label_order"][0],
         }
         return result | {name: np.array([value], np.float32) for name, value in scalars.items()}
 
     def _compute_step(self, sample: _Sample, sums: Tensors) -> Vector:
-        # A term is averaged over the clinics that have it. A plain mean would dilute rare terms.
+        # A term is averaged over the clinics that are expected to have it. A plain mean would dilute rare
+        # terms, and a sum of the shares of those that do have it would identify them.
+        counts = np.outer(
+            sample.row_counts / sample.row_counts.sum(), np.maximum(sums["linear_frequencies"], 0)
+        )
+        presence = (sample.shares @ (counts / (counts + _PRESENCE_COUNT))).astype(np.float32)
         max_scale = min(_MAX_RARE_TERM_SCALE, 1 / float(np.linalg.norm(sample.shares)))
-        mean = sums["linear"] / np.maximum(sums["presence"], 1 / max_scale)
+        mean: Vector = sums["linear"] / np.maximum(presence, 1 / max_scale)
         self._velocity = _MOMENTUM * self._velocity + mean
         return mean + np.float32(_MOMENTUM) * self._velocity
 
@@ -147,7 +186,9 @@ class BuiltinAggregator:
         ratios = slopes / (curvatures + _CALIBRATION_DAMPING / 4)
         is_typical = ratios <= np.median(ratios) + _MAX_EXCESS_OVERCONFIDENCE
         slope, curvature = float(slopes[is_typical].sum()), float(curvatures[is_typical].sum())
-        excess = (slope - _TARGET_OVERCONFIDENCE * curvature) / (curvature + _CALIBRATION_DAMPING)
+        noise_excess = max(log_scale - NOISY_LOG_PRIOR_SCALE, 0)
+        target = _TARGET_OVERCONFIDENCE + _TARGET_OVERCONFIDENCE_SLOPE * noise_excess
+        excess = (slope - target * curvature) / (curvature + _CALIBRATION_DAMPING)
         if shared["update_count"][0] >= TUNING_UPDATE_COUNT:
             # The few notes that remain are the same in every round, so their noise would add up.
             margin = _NOISE_MARGIN / math.sqrt(curvature + _CALIBRATION_DAMPING)

@@ -4,21 +4,25 @@ The two frequency tables hash terms independently, so they form a count-min sket
 estimate exceeds what collisions give a random word. See journal/abstention.md.
 """
 
+import functools
 import math
+import re
+import zlib
+from collections.abc import Sequence
 from typing import Final
 
 import numpy as np
 from numpy.typing import NDArray
 
-from peermoe.model.builtin.features import Features, compute_buckets, extract_features
+from peermoe.model.builtin.emergency_terms import find_emergency_terms, get_term_hashes
+from peermoe.model.builtin.features import Features, Hashes, combine_hashes, compute_buckets, extract_features
 from peermoe.model.builtin.spec import GENERAL_EXPERT, Options
-from peermoe.model.protocol import Tensors
+from peermoe.model.columns import Note, join_words
+from peermoe.model.ignored import UntrainedWords
+from peermoe.model.protocol import Tensors, Vector
+from peermoe.text.vocabulary import FUNCTION_WORDS, WordKind, find_word_kind
 
-# Any English text has these words, so finding them in the network's notes is no evidence of familiarity.
-_FUNCTION_WORDS: Final = """a about after all am an and any are as at back be been before but by can could did
-do does for from get had has have how i if in is it me my need new no not of on one or our out should so still
-that the there this to up was we were what when where which why will with would you your"""
-_FUNCTION_HASHES: Final = np.unique(extract_features([_FUNCTION_WORDS], Options()).words.hashes)
+_FUNCTION_HASHES: Final = np.unique(extract_features([" ".join(FUNCTION_WORDS)], Options()).words.hashes)
 # The share of random words that collisions may make known.
 _COLLISION_RATE: Final = 0.035
 # The share of a foreign text's words that are assumed to be known anyway.
@@ -29,6 +33,19 @@ _UNKNOWN_RATE_RANGE: Final = (0.17, 0.5)
 _FALSE_ALARM_RATE: Final = 0.01
 # A note of a third of the mean length, at three terms a word, must still pass.
 _TERMS_PER_SHORT_NOTE_WORD: Final = 9
+# The share of notes with an untrained clinical term, per rare term in a note; measured on real complaints.
+_UNTRAINED_SHARE_PER_RARE_TERM: Final = 0.1
+# In fewer notes, an emergency term has too little weight to outweigh a mild complaint beside it.
+_MIN_EMERGENCY_NOTE_COUNT: Final = 4
+# Shorter clinical words are mostly parts of the body and qualifiers, not complaints or diagnoses.
+_TERM_PATTERN: Final = re.compile(r"[a-z]{6,40}")
+
+
+@functools.lru_cache(maxsize=2048)
+def _hash_clinical_term(word: str) -> int | None:
+    if find_word_kind(word) != WordKind.CLINICAL:
+        return None
+    return int(combine_hashes(np.array([zlib.crc32(word.encode())], np.uint32), np.uint32(0))[0])
 
 
 class FamiliarityTest:
@@ -36,30 +53,65 @@ class FamiliarityTest:
 
     def __init__(self, shared: Tensors) -> None:
         self._tables = shared["linear_frequencies"], shared["expert_frequencies"]
+        self._term_frequencies: dict[str, np.float32] = {}
         # The estimate is the minimum of four buckets: two tables, for the word and for its stem.
         self._min_frequency = min(
             float(np.quantile(table[1:], 1 - _COLLISION_RATE**0.25)) for table in self._tables
         )
+        note_count = max(float(shared["note_counts"][GENERAL_EXPERT]), 1)
+        self._min_emergency_frequency = max(
+            self._min_frequency, (_MIN_EMERGENCY_NOTE_COUNT - 0.5) / note_count
+        )
         # Good-Turing: terms seen once are about as frequent as terms never seen.
-        single_frequency = 1.5 / max(float(shared["note_counts"][GENERAL_EXPERT]), 1)
+        single_frequency = 1.5 / note_count
         frequencies = self._tables[0][1:]
         term_count = max(float(frequencies.sum()), 1e-9)
         rare_count = float(frequencies[frequencies <= self._min_frequency + single_frequency].sum())
         unknown_rate = float(np.clip(rare_count / term_count, *_UNKNOWN_RATE_RANGE))
         self._known_score = math.log((1 - unknown_rate) / _FOREIGN_KNOWN_RATE)
         self._unknown_score = math.log(unknown_rate / (1 - _FOREIGN_KNOWN_RATE))
-        # Short complaints often consist of new words only, and still deserve the prior.
+        self._zero_frequency = single_frequency / 10
+        # Terms of one note are not sent without `reveal_single_note_terms`, so those of two count too.
+        new_term_count = float(frequencies[frequencies <= 2 * single_frequency].sum())
+        self._are_new_words_rare = new_term_count * _UNTRAINED_SHARE_PER_RARE_TERM < _FALSE_ALARM_RATE
+        # Short complaints often consist of new words only, and are answered from the prior.
         self._requires_known_word = (
             unknown_rate ** (term_count / _TERMS_PER_SHORT_NOTE_WORD) < _FALSE_ALARM_RATE
         )
 
+    def _estimate_frequencies(self, terms: Hashes) -> Vector:
+        first, second = (
+            table[compute_buckets(terms, len(table), shift)]
+            for table, shift in zip(self._tables, (0, 16), strict=True)
+        )
+        return np.minimum(first, second)
+
+    def find_untrained_words(self, features: Features, notes: Sequence[Note]) -> UntrainedWords:
+        """Find the affirmed clinical terms whose word and stem are both untrained, and rare emergencies."""
+        is_untrained = np.maximum(*self._estimate_frequencies(features.word_terms).T) < self._zero_frequency
+        # A gate hash equals the term, but for its lowest bit, only for an affirmed word.
+        is_untrained &= features.words.hashes == features.word_terms[:, 0] | 1
+        untrained_terms = set(features.word_terms[is_untrained, 0].tolist())
+        rows = {}
+        for row in np.flatnonzero(np.logical_or.reduceat(is_untrained, features.words.offsets[:-1])).tolist():
+            start, stop = features.words.offsets[row : row + 2]
+            terms = untrained_terms.intersection(features.word_terms[start:stop, 0].tolist())
+            candidates = dict.fromkeys(_TERM_PATTERN.findall(join_words(notes[row]).lower()))
+            if words := [word for word in candidates if _hash_clinical_term(word) in terms]:
+                rows[row] = words
+        # In a small network, too many notes have an untrained term to abstain on each.
+        unsafe_rows = set(rows if self._are_new_words_rare else ())
+        for row, term in find_emergency_terms(features):
+            if term not in self._term_frequencies:
+                # Neither a collision nor another word with the same stem makes an emergency term known.
+                self._term_frequencies[term] = self._estimate_frequencies(get_term_hashes(term)).min()
+            if self._term_frequencies[term] <= self._min_emergency_frequency:
+                rows[row] = list(dict.fromkeys([*rows.get(row, ()), term]))
+                unsafe_rows.add(row)
+        return UntrainedWords(rows, unsafe_rows)
+
     def detect_unfamiliar_texts(self, features: Features) -> NDArray[np.bool_]:
-        estimates = np.minimum(
-            *(
-                table[compute_buckets(features.word_terms, len(table), shift)]
-                for table, shift in zip(self._tables, (0, 16), strict=True)
-            )
-        ).min(axis=1)
+        estimates = np.minimum(*self._estimate_frequencies(features.word_terms).T)
         hashes, starts = features.words.hashes, features.words.offsets[:-1]
         is_unknown = (estimates <= self._min_frequency) & (hashes != 0)
         positions = np.searchsorted(_FUNCTION_HASHES, hashes)

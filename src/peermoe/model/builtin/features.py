@@ -4,33 +4,47 @@ import re
 import zlib
 from collections.abc import Sequence
 from dataclasses import dataclass
+from itertools import compress
 from typing import Final
 
 import numpy as np
 from numpy.typing import NDArray
 
+from peermoe.model.builtin.negation import (
+    AMBIGUOUS,
+    CUES,
+    NEGATED,
+    SIGN_INITIALS,
+    SIGN_PATTERN,
+    compute_polarities,
+    replace_symbols,
+)
 from peermoe.model.builtin.spec import Options
+from peermoe.progress import ProgressCallback, ignore_progress
 
 Indices = NDArray[np.intp]
 Hashes = NDArray[np.uint32]
 
 # 0xFF never occurs in UTF-8, so no text can contain the separator.
 _SEPARATOR: Final = b"\xff"
-_TOKEN_PATTERN: Final = re.compile(rb"[a-z\x80-\xfe][a-z\x80-\xfe']*|\d{1,9}(?:\.\d{1,3})?|[.,;|?!\n\xff]")
-_NEGATION_CUES: Final = (b"no", b"not", b"denies", b"denied", b"without", b"neg", b"negative", b"nil")
-_NEGATION_SCOPE: Final = 4
+_TOKEN_PATTERN: Final = re.compile(
+    rb"[a-z\x80-\xfe][a-z\x80-\xfe']*|\d{1,9}(?:\.\d{1,3})?|[.,;|?!\n\xff]|" + SIGN_PATTERN
+)
 _STEM_LENGTH: Final = 4
+# Bounds the memory of the token list, and the time between progress reports.
+_CHUNK_CHARACTER_COUNT: Final = 30_000
 # Relative bin widths. The finest separates 37.0 from 38.6, and the coarsest 60 from 82.
 _BIN_WIDTHS: Final = np.array([0.04, 0.11, 0.3])
 _BIN_OFFSETS: Final = np.array([0.0, 0.5, 0.25])
 _MULTIPLIER: Final = np.uint32(0x9E3779B1)
 
-_WORD, _NUMBER, _PUNCTUATION, _START = range(4)
+_WORD, _NUMBER, _PUNCTUATION, _START, _SIGN = range(5)
 _KINDS: Final = np.full(256, _WORD, np.uint8)
 _KINDS[list(b"0123456789")] = _NUMBER
 _KINDS[list(b".,;|?!\n")] = _PUNCTUATION
 _KINDS[_SEPARATOR[0]] = _START
-_CUE_HASHES: Final = np.array([zlib.crc32(cue) for cue in _NEGATION_CUES], np.uint32)
+_KINDS[list(SIGN_INITIALS)] = _SIGN
+_CUE_HASHES: Final = np.array(sorted(map(zlib.crc32, CUES)), np.uint32)
 
 
 @dataclass(frozen=True)
@@ -48,10 +62,14 @@ class HashRows:
     def lengths(self) -> Indices:
         return self.offsets[1:] - self.offsets[:-1]
 
-    def select_rows(self, rows: Indices) -> "HashRows":
+    def locate_rows(self, rows: Indices) -> tuple[Indices, Indices]:
+        """Return the positions of the hashes of `rows`, and the offset of each row among those."""
         lengths = self.lengths[rows]
         offsets = compute_offsets(lengths)
-        positions = np.arange(offsets[-1]) + np.repeat(self.offsets[rows] - offsets[:-1], lengths)
+        return np.arange(offsets[-1]) + np.repeat(self.offsets[rows] - offsets[:-1], lengths), offsets
+
+    def select_rows(self, rows: Indices) -> "HashRows":
+        positions, offsets = self.locate_rows(rows)
         return HashRows(self.hashes[positions], offsets)
 
     def slice_rows(self, start: int, stop: int) -> "HashRows":
@@ -71,6 +89,12 @@ class Features:
     is_phrase_start: NDArray[np.bool_]
     # The terms of each word and of its stem, of shape (words, 2).
     word_terms: Hashes
+
+    def select_rows(self, rows: Indices) -> "Features":
+        positions, offsets = self.words.locate_rows(rows)
+        words = HashRows(self.words.hashes[positions], offsets)
+        word_terms = self.word_terms.take(positions, axis=0)
+        return Features(self.terms.select_rows(rows), words, self.is_phrase_start[positions], word_terms)
 
 
 def compute_buckets(hashes: Hashes, bucket_count: int, shift: int = 0) -> Indices:
@@ -96,9 +120,39 @@ def normalise_rows(matrix: NDArray[np.float32]) -> NDArray[np.float32]:
     return matrix
 
 
-def extract_features(texts: Sequence[str], options: Options) -> Features:
-    # Chunks bound the memory of the token list.
-    chunks = [_extract_chunk(texts[start : start + 256], options) for start in range(0, len(texts), 256)]
+def extract_features(
+    texts: Sequence[str], options: Options, on_progress: ProgressCallback = ignore_progress
+) -> Features:
+    chunks, start, character_count = [], 0, 0
+    for stop, text in enumerate(texts, 1):
+        character_count += len(text) + 1
+        if character_count >= _CHUNK_CHARACTER_COUNT or stop == len(texts):
+            chunks.append(_extract_chunk(texts[start:stop], options))
+            start, character_count = stop, 0
+            on_progress("extracting features", stop, len(texts))
+    return _concatenate_features(chunks)
+
+
+class FeatureCache:
+    """Extracts features only from the texts that the previous call did not have."""
+
+    def __init__(self, options: Options) -> None:
+        self._options = options
+        self._rows: dict[str, int] = {}
+        self._features = extract_features([], options)
+
+    def extract_features(self, texts: Sequence[str], on_progress: ProgressCallback) -> Features:
+        new_texts = [text for text in dict.fromkeys(texts) if text not in self._rows]
+        features = _concatenate_features(
+            [self._features, extract_features(new_texts, self._options, on_progress)]
+        )
+        rows = self._rows | {text: row for row, text in enumerate(new_texts, self._features.terms.row_count)}
+        self._features = features.select_rows(np.array([rows[text] for text in texts], np.intp))
+        self._rows = {text: row for row, text in enumerate(texts)}
+        return self._features
+
+
+def _concatenate_features(chunks: Sequence[Features]) -> Features:
     return Features(
         _concatenate_rows([chunk.terms for chunk in chunks]),
         _concatenate_rows([chunk.words for chunk in chunks]),
@@ -124,19 +178,20 @@ def combine_hashes(first: Hashes, second: Hashes | np.uint32) -> Hashes:
 
 
 def _extract_chunk(texts: Sequence[str], options: Options) -> Features:
-    encoded = (text.casefold().encode(errors="replace") for text in texts)
+    encoded = (replace_symbols(text.casefold()).encode(errors="replace") for text in texts)
     tokens = _TOKEN_PATTERN.findall(_SEPARATOR + _SEPARATOR.join(encoded))
     hashes = np.fromiter(map(zlib.crc32, tokens), np.uint32, len(tokens))
     kinds = _KINDS[np.frombuffer(bytes([token[0] for token in tokens]), np.uint8)]
-    positions = np.arange(len(tokens))
-    is_start = kinds == _START
-    is_word = kinds == _WORD if options.numbers else kinds <= _NUMBER
-
-    is_negated = np.zeros(len(tokens), bool)
+    polarities = np.zeros(len(tokens), np.uint8)
     if options.negation:
-        is_cue = (hashes[:, None] == _CUE_HASHES).any(axis=1)
-        boundaries = np.maximum.accumulate(positions * (is_cue | (kinds != _WORD)))
-        is_negated = is_cue[boundaries] & (positions - boundaries <= _NEGATION_SCOPE)
+        is_cue = _CUE_HASHES.take(np.searchsorted(_CUE_HASHES, hashes), mode="clip") == hashes
+        polarities = np.frombuffer(compute_polarities(tokens, np.flatnonzero(is_cue).tolist()), np.uint8)
+    if not (is_kept := kinds != _SIGN).all():
+        tokens = list(compress(tokens, is_kept.tolist()))
+        hashes, kinds, polarities = hashes[is_kept], kinds[is_kept], polarities[is_kept]
+    positions = np.arange(len(tokens))
+    is_start, is_negated = kinds == _START, polarities == NEGATED
+    is_word = kinds == _WORD if options.numbers else kinds <= _NUMBER
 
     # One row per token, with zero in the columns that do not apply to it.
     terms = np.zeros((len(tokens), len(_BIN_WIDTHS) + 1), np.uint32)
@@ -151,6 +206,8 @@ def _extract_chunk(texts: Sequence[str], options: Options) -> Features:
         terms[:, 2] = stems * is_word
     if options.bigrams:
         terms[1:, 1] = combine_hashes(stems[:-1], stems[1:]) * (is_word[:-1] & is_word[1:])
+    if options.negation:
+        terms[:, 3] = combine_hashes(hashes, np.uint32(4)) * (is_word & (polarities == AMBIGUOUS))
     if options.numbers:
         rows = np.flatnonzero(kinds == _NUMBER)
         values = np.array([float(tokens[row]) for row in rows.tolist()])

@@ -8,7 +8,7 @@ from typing import Final
 
 import numpy as np
 
-from peermoe.model.builtin.features import Features, HashRows, Indices, normalise_rows
+from peermoe.model.builtin.features import HashRows, Indices, normalise_rows
 from peermoe.model.builtin.randomness import create_uniform_array
 from peermoe.model.builtin.solver import SparseDesign
 from peermoe.model.builtin.spec import EXPERT_COUNT
@@ -67,11 +67,10 @@ def sum_by_route(values: Vector, routes: Indices) -> Vector:
     return sums
 
 
-def sum_word_contexts(features: Features, labels: Indices, shared: Tensors) -> Vector:
+def sum_word_contexts(words: HashRows, phrase_starts: Indices, labels: Indices, shared: Tensors) -> Vector:
     """Return the sum of each word's contexts in one clinic's notes."""
     dimension, bucket_count = shared["word_vectors"].shape
-    notes = _create_word_design(features.words, bucket_count)
-    phrase_starts = np.flatnonzero(features.is_phrase_start)
+    notes = _create_word_design(words, bucket_count)
     phrases = SparseDesign(notes.columns, np.append(phrase_starts, len(notes.columns)), notes.column_count)
     note_indices = np.searchsorted(notes.offsets, phrase_starts, side="right") - 1
     counts = notes.count_columns()

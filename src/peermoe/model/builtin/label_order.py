@@ -15,7 +15,7 @@ _MIN_VARIANCE: Final = 0.003
 # With noisy labels, complaints also differ in how widely their labels spread.
 _NOISY_VARIANCE: Final = 0.04
 # Priors are this strong when the labels are about as much noise as signal.
-_NOISY_LOG_PRIOR_SCALE: Final = 1.5
+NOISY_LOG_PRIOR_SCALE: Final = 1.5
 # Added to each label's share, so that the noise of a rare label is not magnified.
 _SHARE_FLOOR: Final = 0.05
 _POWER: Final = 10
@@ -23,7 +23,7 @@ _POWER: Final = 10
 
 @functools.lru_cache(maxsize=1)
 def get_label_basis(label_count: int) -> Vector:
-    """Return orthonormal columns over the labels: a straight line, then faster waves.
+    """Return orthonormal columns over the labels: a straight line, then cosines of rising frequency.
 
     The constant is left out, since it does not change a softmax.
     """
@@ -39,14 +39,21 @@ def is_ordered(shared: Tensors) -> bool:
 
 def get_noise_level(shared: Tensors) -> float:
     """Return from 0 to 1 how noisy the labels are, judged by the priors that validation notes have chosen."""
-    return 1 / (1 + math.exp(_NOISY_LOG_PRIOR_SCALE - shared["log_prior_scale"][0]))
+    return 1 / (1 + math.exp(NOISY_LOG_PRIOR_SCALE - shared["log_prior_scale"][0]))
 
 
 def get_label_variances(shared: Tensors) -> Vector:
     """Return the relative prior variance of a term's effect along the leading columns of the label basis."""
     variance = max(1 - float(shared["label_order"][0]), _NOISY_VARIANCE * get_noise_level(shared) ** 3)
-    wave_count = len(shared["linear"]) - 2 if variance >= _MIN_VARIANCE else 0
-    return np.array([1, *[variance] * wave_count], np.float32)
+    cosine_count = len(shared["linear"]) - 2 if variance >= _MIN_VARIANCE else 0
+    return np.array([1, *[variance] * cosine_count], np.float32)
+
+
+def compute_scaled_basis(shared: Tensors) -> Vector:
+    """Return the leading columns of the label basis, each scaled by its prior's standard deviation."""
+    variances = get_label_variances(shared)
+    basis: Vector = get_label_basis(len(shared["linear"]))[:, : len(variances)] * np.sqrt(variances)
+    return basis
 
 
 def sum_label_associations(design: SparseDesign, labels: Indices, label_count: int) -> Tensors:

@@ -12,14 +12,19 @@ from typing import Final
 import numpy as np
 from numpy.typing import NDArray
 
-from peermoe.model.builtin.features import HashRows, Indices, compute_offsets
+from peermoe.model.builtin.features import HashRows, Indices
 from peermoe.model.builtin.label_order import (
     get_label_basis,
     get_label_variances,
     get_noise_level,
     is_ordered,
 )
-from peermoe.model.builtin.layers import create_expert_design, create_shared_design
+from peermoe.model.builtin.layers import (
+    GENERAL_LAYER,
+    SHARED_LAYER,
+    create_expert_design,
+    create_shared_design,
+)
 from peermoe.model.builtin.notes import TUNING_UPDATE_COUNT
 from peermoe.model.builtin.solver import (
     BlockDesign,
@@ -28,7 +33,8 @@ from peermoe.model.builtin.solver import (
     compute_probabilities,
     solve_logistic,
 )
-from peermoe.model.builtin.spec import EXPERT_COUNT, GENERAL_EXPERT, Options
+from peermoe.model.builtin.spec import EXPERT_COUNT, GENERAL_EXPERT, INITIAL_SCALE, Options
+from peermoe.model.builtin.two_note_rule import find_repeated_terms
 from peermoe.model.protocol import SHARED, Tensors, Vector
 
 # The proximal term's multiple of the prior. It bounds the decay, which merges and momentum scale up, and it
@@ -56,7 +62,7 @@ _BIAS_PRECISION: Final = 0.5
 # Merges double a step and momentum adds to it. A full step on a common term would then oscillate.
 _DAMPING: Final = 0.7
 # A round sees a sample of the clinics and of their experts. Shorter steps average that noise once the priors
-# have settled.
+# have converged.
 _ANNEALING_POWER: Final = 1.5
 _MIN_ANNEALING: Final = 0.3
 # The share of a term's prior variance that follows its squared weight: in its own layer, and for a routed
@@ -97,7 +103,9 @@ def compute_linear_deltas(
     """
     layers = {SHARED: shared["linear"], **experts}
     starts = np.cumsum([0, *(layer.shape[1] for layer in layers.values())])
-    design, used = compact_design(_create_joint_design(batch, list(layers), starts, general.shape[1]))
+    design, used = compact_design(
+        _create_joint_design(batch, list(layers), starts, general.shape[1], options)
+    )
     bounds = np.searchsorted(used, starts)
     expert_frequencies = _expand_frequencies(shared["expert_frequencies"], general.shape[1])
     # Under noisy labels a weight's size says little about its term. With unordered labels, relevance cost
@@ -110,6 +118,8 @@ def compute_linear_deltas(
         prior, proximal = _compute_precisions(expert, frequencies, shared, options)
         # Prior and proximal term combine into one quadratic, centred on the decayed weights.
         deltas[expert] = weights * (-prior / (prior + proximal))
+        # The decay of the initial noise would make a large layer's delta dense.
+        deltas[expert] *= np.abs(weights) > INITIAL_SCALE
         if expert in (SHARED, GENERAL_EXPERT):
             relevance = _compute_relevance(weights, frequencies, trust * _OWN_RELEVANCE)
         else:
@@ -153,7 +163,7 @@ def _solve_step(
     probabilities = compute_probabilities(batch.logits)
     label_variances = np.square(basis.T) @ probabilities - np.square(basis.T @ probabilities)
     curvatures = np.maximum(label_variances, 0).mean(axis=1, keepdims=True)
-    counts = design.count_columns()
+    square_sums = design.estimate_square_sums()
     solution = solve_logistic(
         joint,
         batch.logits,
@@ -165,7 +175,7 @@ def _solve_step(
             ]
         ),
         joint.join_blocks(
-            [curvatures[: len(variances)] * counts, curvatures[len(variances) :] * counts[is_bias]]
+            [curvatures[: len(variances)] * square_sums, curvatures[len(variances) :] * square_sums[is_bias]]
         ),
         _ITERATION_COUNT,
     )
@@ -176,7 +186,7 @@ def _solve_step(
 
 
 def _create_joint_design(
-    batch: TrainingBatch, experts: list[int], starts: Indices, expert_bucket_count: int
+    batch: TrainingBatch, experts: list[int], starts: Indices, expert_bucket_count: int, options: Options
 ) -> SparseDesign:
     """`starts` has the first column of each of `experts`, of which the first is `SHARED`, and the total."""
     expert_starts = np.full(EXPERT_COUNT, -1)
@@ -185,15 +195,17 @@ def _create_joint_design(
     note_starts[:, 1] = expert_starts[GENERAL_EXPERT]
     note_starts[:, 2] = np.where(batch.routes == GENERAL_EXPERT, -1, expert_starts[batch.routes])
     note_starts[batch.is_held_out, 1:] = -1
-    lengths = batch.terms.lengths
-    columns = np.repeat(note_starts, lengths, axis=0)
+    columns = np.repeat(note_starts, batch.terms.lengths, axis=0)
     is_trained = columns >= 0
+    first_layer = GENERAL_LAYER if options.reveal_single_note_terms else SHARED_LAYER
+    is_trained[~find_repeated_terms(batch.terms), first_layer:] = False
     expert_columns = create_expert_design(batch.terms, expert_bucket_count).columns
     columns[:, 0] = create_shared_design(batch.terms, int(starts[1])).columns
     columns[:, 1] += expert_columns
     columns[:, 2] += expert_columns
-    offsets = compute_offsets(lengths * (note_starts >= 0).sum(axis=1))
-    return SparseDesign(columns[is_trained], offsets, int(starts[-1]))
+    entries = np.flatnonzero(is_trained)
+    offsets = np.searchsorted(entries, columns.shape[1] * batch.terms.offsets)
+    return SparseDesign(columns.take(entries), offsets, int(starts[-1]))
 
 
 def _expand_frequencies(frequencies: Vector, bucket_count: int) -> Vector:

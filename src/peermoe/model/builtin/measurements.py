@@ -1,83 +1,267 @@
 """Terms for the numeric columns of a note, such as vital signs.
 
-A value has one term for each network-wide quantile that lies between it and the median. A typical value has
-none, and an extreme one shares the terms of milder ones, so few notes suffice to learn a U-shaped effect.
+A value has one term for each network-wide quantile that lies between it and the median, and one for each
+clinical threshold that it has passed. A typical value has none, and an extreme one shares the terms of milder
+ones, so few notes suffice to learn a U-shaped effect. A note with any critical vital sign has one more term,
+which all columns share, so that a rare kind of abnormality is learned from the others too.
 """
 
-import re
+import functools
+import logging
 import zlib
-from collections.abc import Sequence
-from typing import Final
+from bisect import bisect_left, bisect_right
+from collections import Counter
+from collections.abc import Mapping, Sequence
+from typing import Final, NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
+from peermoe.model.builtin import column_statistics
+from peermoe.model.builtin.column_statistics import FITTED, LOCATED, MEDIAN_INDEX, REFITTING, UNFITTED
 from peermoe.model.builtin.features import HashRows, combine_hashes, compute_offsets
 from peermoe.model.builtin.spec import QUANTILES
-from peermoe.model.columns import ABSENT, split_columns
+from peermoe.model.columns import Cell, Note
+from peermoe.model.columns.quantities import PAIN, identify_column
+from peermoe.model.columns.record import INCOMPATIBLE_UNIT, UNFITTED_COLUMN, UNREADABLE_VALUE
 from peermoe.model.protocol import Tensors, Vector
 
-_DIRECTIONS: Final = np.where(np.array(QUANTILES) < 0.5, -1, 1)
-# A decimal comma and a unit are accepted: "37,5", "98%", "72 bpm", "7/10".
-_NUMBER_PATTERN: Final = re.compile(r"[<>~]? ?([+-]?\d{1,15}(?:[.,]\d{1,15})?)(?: ?[%°]?[^\W\d]{0,5}|/10)")
-# Marks an empty cell among the values. NaN marks a cell that is absent or not a number.
-_NOT_RECORDED: Final = np.inf
+logger = logging.getLogger(__name__)
+
+# row -> the column and the reason of each cell whose value has no effect
+IgnoredCells = Mapping[int, Sequence[tuple[str, str]]]
+
 _MIN_VALUE_COUNT: Final = 5
+# Medians that differ by less are in the same unit, however narrow their distributions are.
+_MIN_UNIT_RATIO: Final = 1.5
+_CRITICAL_HASH: Final = zlib.crc32(b"critical vital sign")
 
 
-def split_measurements(notes: Sequence[str], columns: Sequence[str]) -> tuple[Sequence[str], Vector]:
-    """Return each note's text, which includes its categories, and its values on an asinh scale."""
-    values = np.full((len(notes), len(columns[1:])), np.nan, np.float32)
-    if not columns[1:]:
-        return notes, values
-    texts = []
-    for note, row in zip(notes, values, strict=True):
-        text, cells = split_columns(columns, note)
-        for index, cell in enumerate(cells):
-            if cell is ABSENT:
-                continue
-            if not cell:
-                row[index] = _NOT_RECORDED
-            elif match := _NUMBER_PATTERN.fullmatch(cell):
-                row[index] = float(match[1].replace(",", "."))
-            else:
-                text += f" | {columns[index + 1]} {cell}"
-        texts.append(text)
-    # The scale keeps columns of any magnitude within the 16 bits of a masked update.
-    return texts, np.arcsinh(values)
+class LocalColumn(NamedTuple):
+    """How a clinic's own notes fill a column whose cells do not determine their unit."""
+
+    unit: str
+    is_compatible: bool
 
 
-def sum_quantiles(values: Vector) -> Tensors:
-    """Return one clinic's number of values in each column, and its quantiles times that number."""
-    counts = np.isfinite(values).sum(axis=0, dtype=np.float32)
-    counts[counts < _MIN_VALUE_COUNT] = 0
-    sums = np.zeros((len(counts), len(QUANTILES)), np.float32)
-    for index in np.flatnonzero(counts):
-        column = values[:, index]
-        sums[index] = counts[index] * np.quantile(column[np.isfinite(column)], QUANTILES)
-    return {"column_counts": counts, "column_quantiles": sums}
+def _hash_terms(kind: bytes, start: int, count: int) -> list[int]:
+    hashes = combine_hashes(np.arange(start, start + count, dtype=np.uint32), np.uint32(zlib.crc32(kind)))
+    return list(hashes.tolist())
 
 
-def fit_quantiles(shared: Tensors, sums: Tensors) -> Tensors:
-    """A column's quantiles are fixed when it first has values, because weights depend on them."""
-    counts = np.maximum(sums["column_counts"], 0)
-    is_new = (shared["column_counts"] == 0) & (counts >= 1)
-    means = sums["column_quantiles"] / np.maximum(counts, 1)[:, None]
+class _Scale:
+    """One column under one version of its statistics. Bounds are in the base unit of its quantity."""
+
+    def __init__(self, index: int, name: str, state: float, quantiles: Vector) -> None:
+        column, bounds = identify_column(name), np.sinh(quantiles.astype(np.float64)).tolist()
+        self.index, self.state, self.quantity = index, state, column.quantity
+        self.is_fitted = state not in (UNFITTED, LOCATED)
+        self.unit = column.infer_unit(bounds[MEDIAN_INDEX])
+        self._bounds = list(map(self.unit.convert_to_base, bounds))
+        *self._hashes, self.empty_hash = _hash_terms(b"column", index * (len(bounds) + 1), len(bounds) + 1)
+        quantity = self.quantity if state in (REFITTING, FITTED) else None
+        self._low, self._high = (quantity.low_thresholds, quantity.high_thresholds) if quantity else ((), ())
+        self._critical = quantity.critical_thresholds if quantity else (-np.inf, np.inf)
+        self._low_hashes = _hash_terms(b"low", index << 8, len(self._low))
+        self._high_hashes = _hash_terms(b"high", index << 8, len(self._high))
+        # A threshold replaces a quantile in the abnormal range, and inherits the weights of its term.
+        lower, upper = range(MEDIAN_INDEX - 1, -1, -1), range(MEDIAN_INDEX + 1, len(bounds))
+        for hashes, positions in (
+            (self._low_hashes, [i for i in lower if self._low and self._bounds[i] < self._low[-1]]),
+            (self._high_hashes, [i for i in upper if self._high and self._bounds[i] > self._high[0]]),
+        ):
+            for level, position in enumerate(positions[: len(hashes)]):
+                hashes[level], self._hashes[position] = self._hashes[position], 0
+
+    def is_converted(self, cell: Cell) -> bool:
+        return bool(self.quantity and cell.unit)
+
+    def convert_value(self, cell: Cell) -> float:
+        """A number without a unit is in the network's."""
+        assert cell.value is not None
+        return self.unit.convert_to_base(cell.value) if self.quantity and not cell.unit else cell.value
+
+    def is_critical(self, value: float) -> bool:
+        return not self._critical[0] <= value < self._critical[1]
+
+    def list_terms(self, value: float) -> list[int]:
+        start = bisect_right(self._bounds, value, 0, MEDIAN_INDEX)
+        return [
+            *filter(None, self._hashes[start : bisect_left(self._bounds, value, MEDIAN_INDEX)]),
+            *self._low_hashes[: len(self._low) - bisect_right(self._low, value)],
+            *self._high_hashes[: bisect_right(self._high, value)],
+        ]
+
+    def is_compatible(self, quantiles: NDArray[np.float64]) -> bool:
+        """Whether values with these `quantiles` can be in the network's unit."""
+        own, network = quantiles[MEDIAN_INDEX], self._bounds[MEDIAN_INDEX]
+        # A vote locates the median to within half a bin.
+        tolerance = 0.13 * self.unit.factor * (self.state == LOCATED)
+        return bool(
+            self.state == UNFITTED
+            or self._bounds[0] - tolerance <= own <= self._bounds[-1] + tolerance
+            or quantiles[0] <= network <= quantiles[-1]
+            or abs(own - network) < (_MIN_UNIT_RATIO - 1) * min(abs(own), abs(network))
+        )
+
+
+@functools.lru_cache(maxsize=8)
+def _create_scales(columns: tuple[str, ...], states: bytes, quantiles: bytes) -> dict[str, _Scale]:
+    rows = np.frombuffer(quantiles, np.float32).reshape(len(columns), -1)
     return {
-        "column_counts": np.where(is_new, counts, shared["column_counts"]),
-        "column_quantiles": np.where(is_new[:, None], means, shared["column_quantiles"]),
+        name: _Scale(index, name, state, rows[index])
+        for index, (name, state) in enumerate(zip(columns, memoryview(states).cast("f"), strict=True))
     }
 
 
-def add_measurement_terms(terms: HashRows, values: Vector, shared: Tensors) -> HashRows:
-    if not values.size:
-        return terms
-    is_known = np.isfinite(values) & (shared["column_counts"] > 0)
-    is_beyond = (values[:, :, None] - shared["column_quantiles"]) * _DIRECTIONS > 0
-    is_term = np.dstack([is_beyond & is_known[:, :, None], values == _NOT_RECORDED]).reshape(len(values), -1)
-    indices = np.nonzero(is_term)[1].astype(np.uint32)
-    hashes = combine_hashes(indices, np.uint32(zlib.crc32(b"column")))
-    counts = is_term.sum(axis=1)
-    return HashRows(
-        np.insert(terms.hashes, np.repeat(terms.offsets[1:], counts), hashes),
-        compute_offsets(terms.lengths + counts),
-    )
+class Measurements:
+    """The cells of some notes. Each distinct cell is converted once."""
+
+    def __init__(self, notes: Sequence[Note], columns: Sequence[str]) -> None:
+        self._columns = tuple(columns[1:])
+        self.is_measured = np.zeros(len(notes), bool)
+        self._cells: list[Cell] = []
+        self._checked: tuple[dict[str, _Scale], dict[str, LocalColumn]] = {}, {}
+        if not self._columns:
+            return
+        rows = [() if isinstance(note, str) else note.cells for note in notes]
+        indices: dict[Cell, int] = {}
+        self._cell_indices = np.fromiter(
+            (indices.setdefault(cell, len(indices)) for row in rows for cell in row), np.int32
+        )
+        self._offsets = compute_offsets(np.fromiter(map(len, rows), np.intp, len(rows)))
+        self._cells = list(indices)
+        self.is_measured = self._sum_by_note([cell.value is not None for cell in self._cells]) > 0
+
+    def add_terms(
+        self, terms: HashRows, shared: Tensors, local_columns: Mapping[str, LocalColumn]
+    ) -> tuple[HashRows, IgnoredCells]:
+        if not self._cells:
+            return terms, {}
+        scales, hashes, lengths, reasons = self._get_scales(shared), list[int](), [], {}
+        is_critical = [False] * len(self._cells)
+        for index, cell in enumerate(self._cells):
+            scale, start = scales[cell.column], len(hashes)
+            if not cell.text and not cell.problem:
+                hashes.append(scale.empty_hash)
+            elif reason := _find_problem(cell, scale, local_columns.get(cell.column)):
+                reasons[index] = cell.column, reason
+            elif cell.value is not None:
+                hashes += scale.list_terms(value := scale.convert_value(cell))
+                is_critical[index] = scale.is_critical(value)
+            lengths.append(len(hashes) - start)
+        cell_terms = HashRows(np.array(hashes, np.uint32), compute_offsets(np.array(lengths)))
+        added = cell_terms.select_rows(self._cell_indices.astype(np.intp)).hashes
+        counts = self._sum_by_note(lengths)
+        if any(is_critical):
+            has_critical_value = self._sum_by_note(is_critical) > 0
+            added = np.insert(added, counts.cumsum()[has_critical_value], _CRITICAL_HASH)
+            counts += has_critical_value
+        return HashRows(
+            np.insert(terms.hashes, np.repeat(terms.offsets[1:], counts), added),
+            compute_offsets(terms.lengths + counts),
+        ), self._group_by_note(reasons)
+
+    def check_columns(self, shared: Tensors) -> dict[str, LocalColumn]:
+        """Compare the values whose unit is not known with the network's, column by column."""
+        scales, checked = self._get_scales(shared), self._checked
+        if not self._cells or checked[0] is scales:
+            return checked[1]
+        local_columns = {}
+        for name, scale in scales.items():
+            counts = {c: count for c, count in self._value_counts[name].items() if not scale.is_converted(c)}
+            if sum(counts.values()) >= _MIN_VALUE_COUNT:
+                units = Counter[str]()
+                for cell, count in counts.items():
+                    units[cell.unit] += count * bool(cell.unit)
+                unit = units.most_common(1)[0][0]
+                counts = {cell: count for cell, count in counts.items() if cell.unit in ("", unit)}
+                local_columns[name] = LocalColumn(
+                    unit, scale.is_compatible(_compute_quantiles(counts, scale))
+                )
+        for name in [name for name, local in local_columns.items() if not local.is_compatible]:
+            logger.warning(
+                "column %r is not used, because its values are on another scale than the network's "
+                "(median %.3g); convert them, or write their unit in each cell",
+                name,
+                np.sinh(shared["column_quantiles"][scales[name].index, MEDIAN_INDEX]),
+            )
+        self._checked = scales, local_columns
+        return local_columns
+
+    def build_statistics(self, shared: Tensors) -> dict[str, Vector]:
+        """Return this clinic's terms of the sums that `column_statistics` fits."""
+        shapes = column_statistics.get_update_shapes(shared)
+        if not shapes:
+            return {}
+        tensors: dict[str, Vector] = {}
+        local_columns = self.check_columns(shared)
+        for name, scale in self._get_scales(shared).items():
+            local = local_columns.get(name)
+            counts = {
+                c: n for c, n in self._value_counts[name].items() if not _has_other_unit(c, scale, local)
+            }
+            if (value_count := sum(counts.values())) >= _MIN_VALUE_COUNT:
+                quantiles = np.array(
+                    list(map(scale.unit.convert_from_base, _compute_quantiles(counts, scale)))
+                )
+                is_compatible = not local or local.is_compatible
+                if scale.state == UNFITTED:
+                    # A vital sign's unit is always known, so its fit does not wait for a vote.
+                    is_compatible = scale.quantity is not None and scale.quantity.has_known_scale
+                tensors |= column_statistics.build_tensors(
+                    scale.index, quantiles, value_count, is_compatible, shared
+                )
+        return {name: tensors.get(name, np.zeros(shape, np.float32)) for name, shape in shapes.items()}
+
+    @functools.cached_property
+    def _value_counts(self) -> dict[str, dict[Cell, int]]:
+        counts: dict[str, dict[Cell, int]] = {name: {} for name in self._columns}
+        totals = np.bincount(self._cell_indices).tolist()
+        for cell, count in zip(self._cells, totals, strict=True):
+            if cell.value is not None:
+                counts[cell.column][cell] = count
+        return counts
+
+    def _get_scales(self, shared: Tensors) -> dict[str, _Scale]:
+        if not self._columns:
+            return {}
+        return _create_scales(
+            self._columns, shared["column_counts"].tobytes(), shared["column_quantiles"].tobytes()
+        )
+
+    def _sum_by_note(self, cell_values: Sequence[int]) -> NDArray[np.intp]:
+        sums = compute_offsets(np.array(cell_values, np.intp)[self._cell_indices])[self._offsets]
+        return sums[1:] - sums[:-1]
+
+    def _group_by_note(self, reasons: Mapping[int, tuple[str, str]]) -> IgnoredCells:
+        ignored: dict[int, list[tuple[str, str]]] = {}
+        if reasons:
+            positions = np.flatnonzero(np.isin(self._cell_indices, list(reasons)))
+            rows = np.searchsorted(self._offsets, positions, "right") - 1
+            for row, index in zip(rows.tolist(), self._cell_indices[positions].tolist(), strict=True):
+                ignored.setdefault(row, []).append(reasons[index])
+        return ignored
+
+
+def _compute_quantiles(counts: Mapping[Cell, int], scale: _Scale) -> NDArray[np.float64]:
+    values = np.repeat(list(map(scale.convert_value, counts)), list(counts.values()))
+    return np.asarray(np.quantile(values, QUANTILES))
+
+
+def _has_other_unit(cell: Cell, scale: _Scale, local: LocalColumn | None) -> bool:
+    return bool(not scale.quantity and cell.unit and local and local.unit not in ("", cell.unit))
+
+
+def _find_problem(cell: Cell, scale: _Scale, local: LocalColumn | None) -> str | None:
+    if cell.value is None:
+        # Words are a category, unless they stand for a measurement. Pain is often rated in words.
+        is_measurement = scale.quantity not in (None, PAIN) or any(map(str.isdigit, cell.words))
+        return cell.problem or (UNREADABLE_VALUE if scale.is_fitted and is_measurement else None)
+    if (
+        local
+        and not scale.is_converted(cell)
+        and (not local.is_compatible or _has_other_unit(cell, scale, local))
+    ):
+        return INCOMPATIBLE_UNIT
+    return None if scale.is_fitted else UNFITTED_COLUMN

@@ -13,6 +13,7 @@ from peermoe.model.protocol import SHARED, Model, ModelSpec, Tensors, Trainer
 @dataclass(frozen=True)
 class BuiltinModel:
     spec: ModelSpec
+    reads_records = True
 
     def create_initial_weights(self, expert: int) -> Tensors:
         if expert == SHARED:

@@ -50,12 +50,14 @@ def add_topics(shared: Tensors, context_sums: Vector, word_counts: Vector) -> di
     ]
     directions, masses = normalise_rows(vectors.T[buckets]), (word_counts * lengths)[buckets]
     prototypes, experts, is_free = shared["prototypes"].copy(), [], np.ones(len(buckets), bool)
-    for expert in [e for e in np.argsort(shared["note_counts"]) if e != GENERAL_EXPERT][:_MAX_TOPIC_COUNT]:
+    # `word_counts` covers a sample of a large clinic's notes.
+    note_counts = shared["note_counts"] * word_counts[0] / max(shared["note_counts"][GENERAL_EXPERT], 1)
+    for expert in [e for e in np.argsort(note_counts) if e != GENERAL_EXPERT][:_MAX_TOPIC_COUNT]:
         if not is_free.any():
             break
         neighbours = (directions @ directions.T >= _MIN_TOPIC_COSINE) & is_free & is_free[:, None]
         members = neighbours[(neighbours @ masses).argmax()]
-        if word_counts[buckets[members]].sum() <= shared["note_counts"][expert]:
+        if word_counts[buckets[members]].sum() <= note_counts[expert]:
             break
         prototypes[expert] = normalise_rows(((masses * members) @ directions)[None])[0]
         experts.append(expert)

@@ -1,7 +1,7 @@
 """Featurised notes: a batch to predict, and a clinic's training notes with their split."""
 
 import zlib
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
 from functools import cached_property
 from typing import Final
@@ -11,17 +11,22 @@ from numpy.typing import NDArray
 
 from peermoe.model.builtin import gate
 from peermoe.model.builtin.features import Features, HashRows, Indices, extract_features
-from peermoe.model.builtin.measurements import add_measurement_terms, split_measurements
+from peermoe.model.builtin.measurements import IgnoredCells, LocalColumn, Measurements
 from peermoe.model.builtin.spec import EXPERT_COUNT, GENERAL_EXPERT, Options
-from peermoe.model.protocol import Tensors, Vector
+from peermoe.model.columns import Note, get_text, join_words
+from peermoe.model.protocol import Tensors
+from peermoe.model.sampling import NoteSample
 
 # Validation notes train nothing, and tune the priors. A small network needs a large share of its notes for
-# that, so it sets them aside only while the priors settle.
+# that, so it withholds them only until the priors converge.
 _VALIDATION_FRACTION_RANGE: Final = (0.02, 0.2)
 _TARGET_VALIDATION_NOTE_COUNT: Final = 300
 TUNING_UPDATE_COUNT: Final = 16
 _MAX_EXCESS_AGREEMENT: Final = 0.15
-_GATE_TENSORS: Final = ("prototypes", "word_vectors", "column_quantiles")
+# A batch's time and memory grow with its terms. A note of 330 words has this many.
+_MAX_MEAN_TERM_COUNT: Final = 1000
+_MIN_TERM_LIMIT: Final = 750_000
+_GATE_TENSORS: Final = ("prototypes", "word_vectors", "column_quantiles", "column_counts")
 
 
 @dataclass(frozen=True)
@@ -29,7 +34,9 @@ class RoutedNotes:
     """Notes under one version of the gate and of the columns' quantiles."""
 
     features: Features
-    measurements: Vector
+    # Whether each note has a numeric value.
+    is_measured: NDArray[np.bool_]
+    ignored_cells: IgnoredCells
     # The terms of the text and of the measurements.
     terms: HashRows
     routes: Indices
@@ -46,19 +53,26 @@ class RoutedNotes:
 
 
 class Texts:
-    def __init__(self, texts: Sequence[str], columns: Sequence[str], options: Options) -> None:
+    def __init__(
+        self,
+        texts: Sequence[Note],
+        columns: Sequence[str],
+        options: Options,
+        features: Features | None = None,
+    ) -> None:
         self.count = len(texts)
-        free_texts, self.measurements = split_measurements(texts, columns)
-        self.features = extract_features(free_texts, options)
+        self.measurements = Measurements(texts, columns)
+        self.features = features or extract_features(list(map(join_words, texts)), options)
         self._has_second_routes = options.routed_expert_count == 2
 
-    def route_notes(self, shared: Tensors) -> RoutedNotes:
-        terms = add_measurement_terms(self.features.terms, self.measurements, shared)
+    def route_notes(self, shared: Tensors, local_columns: Mapping[str, LocalColumn] = {}) -> RoutedNotes:
+        terms, ignored_cells = self.measurements.add_terms(self.features.terms, shared, local_columns)
         words = self.features.words
         second_routes = gate.find_second_routes(words, shared) if self._has_second_routes else None
         return RoutedNotes(
             self.features,
-            self.measurements,
+            self.measurements.is_measured,
+            ignored_cells,
             terms,
             gate.route_notes(words, shared),
             second_routes=second_routes,
@@ -66,20 +80,25 @@ class Texts:
 
 
 class Notes(Texts):
+    """A row is an index into the sample. Counts of routes estimate those of all the clinic's notes."""
+
     def __init__(
-        self, texts: Sequence[str], label_indices: Sequence[int], columns: Sequence[str], options: Options
+        self, sample: NoteSample, columns: Sequence[str], options: Options, features: Features
     ) -> None:
-        super().__init__(texts, columns, options)
-        self.labels = np.array(label_indices, np.intp)
+        super().__init__(sample.texts, columns, options, features)
+        self.labels = sample.labels
+        self.is_uniform = sample.is_uniform
+        self.total_count = sample.total_count
         # A checksum keeps a note on its side of the split when other notes are appended. The index
         # spreads repeated texts over both sides.
         checksums = [
-            zlib.crc32(text.encode(errors="replace") or b" ", index) for index, text in enumerate(texts)
+            zlib.crc32(get_text(text).encode(errors="replace") or b" ", index)
+            for index, text in zip(sample.rows.tolist(), sample.texts, strict=True)
         ]
         self._draws = np.array(checksums) / 2**32
         # Held-out notes train no expert, and confirm splits.
         self.is_held_out = self._draws < options.held_out_fraction
-        self.is_chronological = not _detect_sorted_labels(self.labels)
+        self.is_chronological = not _detect_sorted_labels(sample.labels, sample.next_labels)
         self._cached: tuple[Tensors, int, RoutedNotes] | None = None
 
     def get_routed(self, shared: Tensors) -> RoutedNotes:
@@ -89,13 +108,34 @@ class Notes(Texts):
             for name in _GATE_TENSORS:
                 checksum = zlib.crc32(shared[name].tobytes(), checksum) if name in shared else checksum
             is_current = self._cached is not None and self._cached[1] == checksum
-            routed = self._cached[2] if self._cached and is_current else self.route_notes(shared)
+            routed = (
+                self._cached[2]
+                if self._cached and is_current
+                else self.route_notes(shared, self.measurements.check_columns(shared))
+            )
             self._cached = shared, checksum, routed
         return self._cached[2]
 
-    def select_sample(self, max_count: int) -> Indices:
-        """Return the same rows in every round: the latest, if the order is one in time."""
-        return (np.arange(self.count) if self.is_chronological else np.argsort(self._draws))[-max_count:]
+    def limit_batch(self, rows: Indices, max_count: int) -> Indices:
+        """Return the first `max_count` of `rows`, or fewer if they are long notes."""
+        rows = rows[:max_count]
+        term_counts = self.features.terms.lengths[rows].cumsum()
+        return rows[
+            : np.searchsorted(term_counts, max(max_count * _MAX_MEAN_TERM_COUNT, _MIN_TERM_LIMIT)) + 1
+        ]
+
+    def select_personal_rows(self, max_count: int) -> Indices:
+        """Return the held-out rows, and `max_count` others: the latest, if the order is one in time."""
+        shuffled = np.argsort(self._draws * self.is_uniform)[::-1]
+        rows = self.limit_batch(np.arange(self.count)[::-1] if self.is_chronological else shuffled, max_count)
+        if self.count < self.total_count:
+            # A sample has too few held-out notes to represent a long history.
+            rows = np.append(rows, self.limit_batch(shuffled[self.is_uniform[shuffled]], 2 * max_count))
+        return np.union1d(rows, np.flatnonzero(self.is_held_out))
+
+    def estimate_route_counts(self, shared: Tensors, is_counted: NDArray[np.bool_] | bool = True) -> Indices:
+        counts = count_routes(self.get_routed(shared).routes[self.is_uniform & is_counted])
+        return np.asarray(np.rint(counts * (self.total_count / max(self.is_uniform.sum(), 1))), np.intp)
 
     def get_validation_mask(self, shared: Tensors) -> NDArray[np.bool_]:
         fraction, max_fraction = _VALIDATION_FRACTION_RANGE
@@ -107,13 +147,13 @@ class Notes(Texts):
     def count_training_notes(self, shared: Tensors) -> Indices:
         """Return how many notes train each expert."""
         is_excluded = self.is_held_out | self.get_validation_mask(shared)
-        return count_routes(self.get_routed(shared).routes[~is_excluded])
+        return self.estimate_route_counts(shared, ~is_excluded)
 
 
-def _detect_sorted_labels(labels: Indices) -> bool:
+def _detect_sorted_labels(labels: Indices, next_labels: Indices) -> bool:
     """In an export sorted by label or by complaint, neighbours agree far more often than by chance."""
     chance = float(np.square(np.bincount(labels) / max(len(labels), 1)).sum())
-    agreement = np.count_nonzero(labels[1:] == labels[:-1]) / max(len(labels) - 1, 1)
+    agreement = np.count_nonzero(labels[: len(next_labels)] == next_labels) / max(len(next_labels), 1)
     return bool(agreement > chance + _MAX_EXCESS_AGREEMENT * (1 - chance))
 
 

@@ -16,7 +16,7 @@ _GOLDEN_RATIO: Final = 0.6180339887
 def compute_inclusion_probabilities(
     note_counts: Indices, network_note_counts: Vector, min_note_count: int, max_expert_count: int
 ) -> NDArray[np.float64]:
-    """Return each expert's probability of being trained. Dividing by its popularity feeds rare experts."""
+    """Return each expert's probability of being trained. Dividing by its popularity favours rare experts."""
     is_eligible = (note_counts >= min_note_count) & (max_expert_count > 0)
     if is_eligible.sum() <= max_expert_count:
         return is_eligible.astype(np.float64)
@@ -31,7 +31,7 @@ def compute_inclusion_probabilities(
 
 
 def sample_experts(probabilities: NDArray[np.float64], phase: float, round_number: int) -> list[int]:
-    """Systematic sampling, with a start that moves so that every expert's turns are evenly spaced."""
+    """Systematic sampling, with a start that moves so that every expert's rounds are evenly spaced."""
     start = (phase + round_number * _GOLDEN_RATIO) % 1
     # Rounding keeps the sum of the probabilities from exceeding the limit on experts.
     bounds = np.append(0, np.cumsum(probabilities)).round(9)

@@ -14,6 +14,10 @@ from peermoe.model.protocol import Vector
 
 # The line search trusts its quadratic model up to this root-mean-square change of a logit.
 _MAX_LOGIT_STEP: Final = 1.5
+# Up to here, one call for all labels is faster than one for each.
+_MAX_GATHERED_COLUMN_COUNT: Final = 512
+# A note of 110 words has this many entries in three layers.
+_MAX_SHORT_ROW_LENGTH: Final = 1000
 
 
 class Design(Protocol):
@@ -34,6 +38,11 @@ class SparseDesign:
 
     def multiply_weights(self, weights: Vector) -> Vector:
         logits = np.empty((len(weights), len(self.offsets) - 1), np.float32)
+        if len(self.columns) <= _MAX_GATHERED_COLUMN_COUNT:
+            np.add.reduceat(
+                weights.take(self.columns, axis=1, mode="clip"), self.offsets[:-1], axis=1, out=logits
+            )
+            return logits
         for label_weights, label_logits in zip(weights, logits, strict=True):
             np.add.reduceat(
                 label_weights.take(self.columns, mode="clip"), self.offsets[:-1], out=label_logits
@@ -49,6 +58,16 @@ class SparseDesign:
 
     def count_columns(self) -> Vector:
         return np.bincount(self.columns, minlength=self.column_count).astype(np.float32)
+
+    def estimate_square_sums(self) -> Vector:
+        """Return each column's squared norm. Short rows repeat few columns, so counts approximate it."""
+        if len(self.columns) <= _MAX_SHORT_ROW_LENGTH * (len(self.offsets) - 1):
+            return self.count_columns()
+        square_sums = np.zeros(self.column_count, np.float32)
+        for row in np.split(self.columns, self.offsets[1:-1]):
+            columns, counts = np.unique(row.astype(np.int32), return_counts=True)
+            square_sums[columns] += np.square(counts)
+        return square_sums
 
 
 @dataclass(frozen=True)
@@ -102,6 +121,11 @@ def compute_residuals(probabilities: Vector, labels: Indices) -> Vector:
     return residuals
 
 
+def compute_curvature(probabilities: Vector, change: Vector) -> float:
+    """Return the second derivative of the summed loss along `change` of the logits."""
+    return float((probabilities * np.square(change - (probabilities * change).sum(axis=0))).sum())
+
+
 def compute_losses(logits: Vector, labels: Indices) -> Vector:
     centred = logits - logits.max(axis=0)
     losses: Vector = np.log(np.exp(centred).sum(axis=0)) - centred[labels, np.arange(len(labels))]
@@ -128,8 +152,9 @@ def solve_logistic(
     direction = -preconditioned
     for iteration in range(1, iteration_count + 1):
         change = design.multiply_weights(direction)
-        variances = (probabilities * np.square(change - (probabilities * change).sum(axis=0))).sum()
-        curvature = float(variances) + float(np.vdot(direction * precisions, direction))
+        curvature = compute_curvature(probabilities, change) + float(
+            np.vdot(direction * precisions, direction)
+        )
         if not curvature > 1e-20:
             break
         limit = _MAX_LOGIT_STEP / max(float(np.sqrt(np.square(change).mean())), 1e-20)

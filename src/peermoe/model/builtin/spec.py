@@ -54,6 +54,10 @@ class Options(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=T
     # Held-out notes train no expert.
     held_out_fraction: Annotated[float, msgspec.Meta(ge=0, lt=1)] = 0.03
     sample_size: Count = 256
+    # With True, the masked shared update is exempt from the two-note rule, which gains up to 3 points with
+    # 6 clinics. It is off, because comparing the sums of rounds with and without a clinic then reveals the
+    # words of its single notes. Set it only for notes that are not private. See journal/sum-attribution.md.
+    reveal_single_note_terms: bool = False
     personalise: bool = True
 
 
@@ -70,9 +74,14 @@ def parse_options(values: Mapping[str, object], options_type: type[OptionsT]) ->
         ) from None
 
 
+def parse_stored_options(spec: ModelSpec, options_type: type[OptionsT]) -> OptionsT:
+    """Ignores stored options that have since been removed."""
+    fields = options_type.__struct_fields__
+    return parse_options({k: v for k, v in spec.options.items() if k in fields}, options_type)
+
+
 def read_options(spec: ModelSpec) -> Options:
-    """Ignores stored options that have since become constants."""
-    return parse_options({k: v for k, v in spec.options.items() if k in Options.__struct_fields__}, Options)
+    return parse_stored_options(spec, Options)
 
 
 def compute_shared_shapes(

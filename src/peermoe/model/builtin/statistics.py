@@ -4,18 +4,31 @@ from typing import Final
 
 import numpy as np
 
-from peermoe.model.builtin import gate, layers, measurements
-from peermoe.model.builtin.features import Indices
+from peermoe.model.builtin import column_statistics, gate, layers
+from peermoe.model.builtin.features import HashRows, Indices
 from peermoe.model.builtin.label_order import sum_label_associations
-from peermoe.model.builtin.notes import Notes, count_routes
+from peermoe.model.builtin.notes import Notes
 from peermoe.model.builtin.solver import compute_losses, compute_probabilities, compute_residuals
+from peermoe.model.builtin.spec import Options
+from peermoe.model.builtin.two_note_rule import find_repeated_terms, select_terms
 from peermoe.model.protocol import Shapes, Tensors, Vector
 
 # Shared updates that fit the gate: one for the word vectors, then k-means steps.
 GATE_UPDATE_COUNT: Final = 4
-# A clinic counts as half present for a term that it has this many times. A larger value scales up
-# common terms too, and the shared layer oscillates when all clinics are small. See journal/quality-tuning.md.
-_PRESENCE_COUNT: Final = 2.0
+MAX_VALIDATION_NOTE_COUNT: Final = 200
+# These are sums over the notes of one round, whose number is bounded, so all clinics can have equal weight.
+# Most have elements that stem from one note, and a clinic's own weight would identify it there.
+BATCH_TENSORS: Final = frozenset(
+    (
+        "linear_frequencies",
+        "expert_frequencies",
+        "word_counts",
+        "word_vectors",
+        "cell_sums",
+        "label_counts",
+        "label_associations",
+    )
+)
 _MIN_CONSTANT_NOTE_COUNT: Final = 15
 _CONSTANT_SHARE: Final = 0.97
 _MIN_CONSTANT_AGREEMENT: Final = 0.8
@@ -28,49 +41,61 @@ def get_update_shapes(shared: Tensors) -> Shapes:
     """Return the tensors that a shared update has, given the version that it is based on."""
     update_count, label_count = shared["update_count"][0], len(shared["linear"])
     names = ["linear_frequencies", "expert_frequencies", "note_counts"]
-    shapes: Shapes = {"word_counts": shared["word_vectors"].shape[1:]}
+    shapes: Shapes = {"row_count": (1,), "word_counts": shared["word_vectors"].shape[1:]}
     # Word vectors and a delta together would exceed the byte allowance of a network of three clinics.
     if update_count == 0 or ("has_new_words" in shared and shared["has_new_words"][0]):
         names.append("word_vectors")
     else:
-        shapes |= {"linear": shared["linear"].shape, "presence": shared["linear_frequencies"].shape}
+        shapes["linear"] = shared["linear"].shape
     if update_count < GATE_UPDATE_COUNT:
         shapes |= {"label_counts": (label_count,), "label_associations": (label_count, label_count)}
     if 0 < update_count < GATE_UPDATE_COUNT:
         shapes["cell_sums"] = (gate.CELL_COUNT, len(shared["word_vectors"]))
-    if "column_counts" in shared and not shared["column_counts"].all():
-        names += ["column_counts", "column_quantiles"]
+    shapes |= column_statistics.get_update_shapes(shared)
     return shapes | {name: shared[name].shape for name in names}
 
 
-def build_update(notes: Notes, shared: Tensors, delta: Vector, weight: float) -> dict[str, Vector]:
-    """Return the tensors of a shared update. Sums over notes are scaled by `weight`."""
-    shapes, routed = get_update_shapes(shared), notes.get_routed(shared)
-    design = layers.create_shared_design(routed.terms, *shapes["linear_frequencies"])
-    counts = design.count_columns()
-    sums = {
-        "linear_frequencies": counts,
+def build_update(
+    notes: Notes, rows: Indices, shared: Tensors, delta: Vector, weight: float, options: Options
+) -> dict[str, Vector]:
+    """Return the tensors of a shared update. `rows` are the round's notes, in ascending order.
+
+    `weight` scales only the sums that are not indexed by a term or a word.
+    """
+    shapes, routed, labels = get_update_shapes(shared), notes.get_routed(shared), notes.labels[rows]
+    terms, words = routed.terms.select_rows(rows), notes.features.words.select_rows(rows)
+    is_word_shared = np.ones(len(words.hashes), bool)
+    if not options.reveal_single_note_terms:
+        is_word_shared = find_repeated_terms(words)
+        terms, words = select_terms(terms, find_repeated_terms(terms)), select_terms(words, is_word_shared)
+    design = layers.create_shared_design(terms, *shapes["linear_frequencies"])
+    tensors = {
+        "row_count": np.array([len(rows)], np.float32),
+        "linear_frequencies": design.count_columns(),
         "expert_frequencies": layers.create_expert_design(
-            routed.terms, *shapes["expert_frequencies"]
+            terms, *shapes["expert_frequencies"]
         ).count_columns(),
-        "word_counts": gate.count_words(notes.features.words, shared),
-        "note_counts": count_routes(routed.routes).astype(np.float32),
+        "word_counts": gate.count_words(words, shared),
     }
-    if "label_counts" in shapes:
-        sums |= sum_label_associations(design, notes.labels, len(shared["linear"]))
-    if "word_vectors" in shapes:
-        sums["word_vectors"] = gate.sum_word_contexts(notes.features, notes.labels, shared)
-    if "cell_sums" in shapes:
-        sums["cell_sums"] = gate.sum_by_cell(notes.features.words, shared)
-    if "column_counts" in shapes:
-        sums |= measurements.sum_quantiles(notes.measurements)
-    tensors = {name: np.float32(weight) * values for name, values in sums.items()}
     if "linear" in shapes:
-        tensors |= {"linear": delta, "presence": counts / (counts + np.float32(_PRESENCE_COUNT))}
-    return tensors
+        tensors["linear"] = delta
+    if "word_vectors" in shapes:
+        phrases = HashRows(
+            notes.features.is_phrase_start.cumsum(dtype=np.uint32), notes.features.words.offsets
+        )
+        phrase_numbers = phrases.select_rows(rows).hashes[is_word_shared]
+        phrase_starts = np.flatnonzero(np.diff(phrase_numbers, prepend=0))
+        tensors["word_vectors"] = gate.sum_word_contexts(words, phrase_starts, labels, shared)
+    if "cell_sums" in shapes:
+        tensors["cell_sums"] = gate.sum_by_cell(words, shared)
+    sums = {"note_counts": notes.estimate_route_counts(shared).astype(np.float32)}
+    if "label_counts" in shapes:
+        sums |= sum_label_associations(design, labels, len(shared["linear"]))
+    tensors |= notes.measurements.build_statistics(shared)
+    return tensors | {name: np.float32(weight) * values for name, values in sums.items()}
 
 
-def detect_broken_labels(logits: Vector, labels: Indices) -> bool:
+def detect_uninformative_labels(logits: Vector, labels: Indices) -> bool:
     """Test whether `labels` are constant against the model, or mostly better explained as uniform draws."""
     counts = np.bincount(labels, minlength=len(logits))
     is_constant = len(labels) >= _MIN_CONSTANT_NOTE_COUNT and counts.max() >= _CONSTANT_SHARE * len(labels)

@@ -7,18 +7,29 @@ import numpy as np
 from numpy.typing import NDArray
 
 from peermoe.errors import InputError
-from peermoe.model.builtin import gate, layers, personal, selection
+from peermoe.model.builtin import gate, layers, personal, personal_terms, selection
 from peermoe.model.builtin.familiarity import FamiliarityTest
-from peermoe.model.builtin.features import Indices
-from peermoe.model.builtin.label_order import get_label_basis, get_label_variances, is_ordered
+from peermoe.model.builtin.features import FeatureCache, Indices
+from peermoe.model.builtin.label_order import (
+    compute_scaled_basis,
+    is_ordered,
+)
 from peermoe.model.builtin.layers import GENERAL_LAYER, ROUTED_LAYER
 from peermoe.model.builtin.local_update import TrainingBatch, compute_linear_deltas
+from peermoe.model.builtin.measurements import LocalColumn
 from peermoe.model.builtin.notes import Notes, RoutedNotes, Texts, count_routes
 from peermoe.model.builtin.randomness import create_generator
 from peermoe.model.builtin.solver import compute_losses, compute_probabilities, compute_residuals
 from peermoe.model.builtin.spec import EXPERT_COUNT, GENERAL_EXPERT, INITIAL_SCALE, Options, read_options
-from peermoe.model.builtin.statistics import build_update, detect_broken_labels, measure_calibration
+from peermoe.model.builtin.statistics import (
+    MAX_VALIDATION_NOTE_COUNT,
+    build_update,
+    detect_uninformative_labels,
+    measure_calibration,
+)
+from peermoe.model.columns import Note, join_words
 from peermoe.model.factors import Factors
+from peermoe.model.ignored import UntrainedWords
 from peermoe.model.prediction import EMPTY_TEXT, UNFAMILIAR_TEXT, UNTRAINED_MODEL
 from peermoe.model.protocol import (
     SHARED,
@@ -32,31 +43,57 @@ from peermoe.model.protocol import (
     Tensors,
     Vector,
 )
+from peermoe.model.sampling import NoteSample, SamplingTrainer, draw_sample
+from peermoe.progress import ProgressCallback, ignore_progress
 
-_MAX_VALIDATION_NOTE_COUNT: Final = 200
 # The weight, in merges, of a clinic whose labels look unrelated to its notes.
-_BROKEN_LABEL_WEIGHT: Final = 0.03
+_UNINFORMATIVE_LABEL_WEIGHT: Final = 0.03
+# A signature's precision saturates near 20 notes, for each of 63 experts.
+_MIN_SIGNATURE_BATCH_LENGTH: Final = 1500
+# A personal tensor is named this, then the unit, a line break and the column. It holds `is_compatible`.
+_COLUMN_PREFIX: Final = "column."
 
 
 class _Solution(NamedTuple):
     round_number: int
     batch: TrainingBatch
     deltas: dict[int, Vector]
+    validation_rows: Indices
     calibration: dict[str, float]
 
 
-class BuiltinTrainer:
+class BuiltinTrainer(SamplingTrainer):
     def __init__(self, spec: ModelSpec, clinic: str, options: Options | None = None) -> None:
         self._spec = spec
         self._options = options or read_options(spec)
         self._columns = spec.columns or ()
         self._clinic = clinic
         self._offsets = np.zeros((EXPERT_COUNT, len(spec.labels)), np.float32)
+        self._term_weights: Vector | None = None
         self._familiarity: tuple[Tensors, FamiliarityTest] | None = None
+        # They are exported with the personal parts, for a trainer that has no notes to derive them from.
+        self._local_columns: Mapping[str, LocalColumn] = {}
+        self._feature_cache = FeatureCache(self._options)
+        self.batch_length = self._options.max_training_note_count
         self.set_notes([], [])
 
-    def set_notes(self, texts: Sequence[str], label_indices: Sequence[int]) -> None:
-        self._notes = Notes(texts, label_indices, self._columns, self._options)
+    def set_notes(self, texts: Sequence[Note], label_indices: Sequence[int]) -> None:
+        self.adopt_sample(
+            self.prepare_sample(draw_sample(texts, label_indices, self.batch_length), ignore_progress)
+        )
+
+    def prepare_sample(self, sample: NoteSample, on_progress: ProgressCallback) -> Notes:
+        features = self._feature_cache.extract_features(list(map(join_words, sample.texts)), on_progress)
+        return Notes(sample, self._columns, self._options, features)
+
+    def precompute_round(
+        self, notes: Notes, round_number: int, shared: Tensors, load_expert: ExpertLoader
+    ) -> Iterator[None]:
+        notes.get_routed(shared)
+        yield
+
+    def adopt_sample(self, notes: Notes) -> None:
+        self._notes = notes
         # Earlier notes follow a practice that the clinic has since changed.
         self._first_current_row = 0
         # The last joint solution, for `train_shared`.
@@ -65,10 +102,18 @@ class BuiltinTrainer:
         self._held_out_state: tuple[Indices, Vector] | None = None
 
     def count_usage(self, shared: Tensors) -> dict[int, int]:
-        return _filter_counts(count_routes(self._notes.get_routed(shared).routes), 1)
+        sampled_counts = count_routes(self._notes.get_routed(shared).routes)
+        return _filter_counts(np.maximum(self._notes.estimate_route_counts(shared), sampled_counts), 1)
+
+    def list_incompatible_columns(self, shared: Tensors) -> list[str]:
+        columns = self._notes.measurements.check_columns(shared)
+        return [name for name, column in columns.items() if not column.is_compatible]
 
     def select_experts(self, round_number: int, shared: Tensors) -> dict[int, int]:
-        counts, probabilities = self._count_examples(shared)
+        return self._select_experts(self._notes, round_number, shared)
+
+    def _select_experts(self, notes: Notes, round_number: int, shared: Tensors) -> dict[int, int]:
+        counts, probabilities = self._count_examples(notes, shared)
         phase = self._create_generator(0, "experts").random()
         return {e: int(counts[e]) for e in selection.sample_experts(probabilities, phase, round_number)}
 
@@ -78,7 +123,7 @@ class BuiltinTrainer:
         if not experts or self._notes.get_validation_mask(shared).all():
             return
         self._solution = solution = self._solve_round(round_number, shared, experts, load_expert)
-        counts, _ = self._count_examples(shared)
+        counts, _ = self._count_examples(self._notes, shared)
         for expert in experts:
             delta: dict[str, Vector | Factors] = {"linear": solution.deltas.pop(expert)}
             delta |= self._compute_other_deltas(solution.batch, expert, shared, load_expert(expert))
@@ -92,11 +137,11 @@ class BuiltinTrainer:
         solution = self._solution
         if solution is None or solution.round_number != round_number:
             solution = self._solve_round(round_number, shared, (), load_expert)
-        weight = solution.batch.weight
+        weight, rows = solution.batch.weight, np.union1d(solution.batch.rows, solution.validation_rows)
         return SharedUpdate(
-            build_update(self._notes, shared, solution.deltas[SHARED], weight),
-            max(1, round(weight * self._notes.count)),
-            {name: weight * value for name, value in solution.calibration.items()},
+            build_update(self._notes, rows, shared, solution.deltas[SHARED], weight, self._options),
+            max(1, round(weight * self._notes.total_count)),
+            {name: weight * value for name, value in solution.calibration.items()} | {"row_count": len(rows)},
         )
 
     def personalise_model(self, round_number: int, shared: Tensors, load_expert: ExpertLoader) -> None:
@@ -104,9 +149,8 @@ class BuiltinTrainer:
         notes = self._notes
         if not notes.count:
             return
-        rows = np.union1d(
-            notes.select_sample(self._options.max_training_note_count), np.flatnonzero(notes.is_held_out)
-        )
+        self._update_local_columns(shared)
+        rows = notes.select_personal_rows(self.batch_length)
         routes, is_held_out = notes.get_routed(shared).routes[rows], notes.is_held_out[rows]
         logits = self._compute_training_logits(rows, shared, load_expert)
         self._held_out_state = routes[is_held_out], logits[:, :, is_held_out]
@@ -117,6 +161,19 @@ class BuiltinTrainer:
             self._offsets = personal.fit_offsets(
                 logits[:, start:], labels[start:], routes[start:], is_ordered(shared)
             )
+            logits = personal.apply_offsets(logits[:, start:], routes[start:], self._offsets)
+            self._fit_personal_weights(rows[start:], logits, shared, len(rows) < notes.total_count)
+
+    def _fit_personal_weights(self, rows: Indices, logits: Vector, shared: Tensors, is_sample: bool) -> None:
+        # In a sample of the notes, a repeated term can look like a single note's.
+        if is_sample or not personal_terms.is_applicable(shared):
+            self._term_weights = None
+        else:
+            terms = self._notes.get_routed(shared).terms.select_rows(rows)
+            self._term_weights = personal_terms.fit_weights(terms, logits, self._notes.labels[rows])
+
+    def _apply_personal_weights(self, batch: RoutedNotes, logits: Vector) -> Vector:
+        return personal_terms.apply_weights(batch.terms, logits, self._term_weights)
 
     def compute_signatures(self, shared: Tensors, load_expert: ExpertLoader) -> dict[int, Signature]:
         """Residuals leave out the routed experts, so that they are comparable between cohorts.
@@ -125,17 +182,19 @@ class BuiltinTrainer:
         expert has no signature and is never split, so that an exported model has no cohort's bias.
         """
         notes, routed = self._notes, self._notes.get_routed(shared)
-        rows = np.flatnonzero(~notes.is_held_out & (np.arange(notes.count) >= self._first_current_row))
+        rows = notes.select_personal_rows(max(self.batch_length, _MIN_SIGNATURE_BATCH_LENGTH))
+        rows = rows[~notes.is_held_out[rows] & (rows >= self._first_current_row)]
         if not len(rows):
             return {}
         routes = routed.routes[rows]
-        logits = layers.compute_shared_logits(routed.terms, shared)[:, rows]
+        logits = layers.compute_shared_logits(routed.terms.select_rows(rows), shared)
         logits += self._compute_expert_logits(rows, shared, load_expert(GENERAL_EXPERT))
-        variances = get_label_variances(shared)
-        basis = get_label_basis(len(logits))[:, : len(variances)] * np.sqrt(variances)
+        basis = compute_scaled_basis(shared)
         residuals = compute_residuals(compute_probabilities(logits), notes.labels[rows]).T @ basis
         residuals = gate.sum_by_route(residuals, routes)
-        proxies = gate.sum_by_route(gate.compute_gate_inputs(notes.features.words, shared)[rows], routes)
+        proxies = gate.sum_by_route(
+            gate.compute_gate_inputs(notes.features.words.select_rows(rows), shared), routes
+        )
         counts = _filter_counts(count_routes(routes), 1)
         return {
             expert: Signature(
@@ -161,14 +220,22 @@ class BuiltinTrainer:
         logits += self._compute_expert_logits(rows, shared, weights)
         return HeldOutScore(len(rows), float(compute_losses(logits, self._notes.labels[rows]).sum()))
 
-    def route_texts(self, texts: Sequence[str], shared: Tensors) -> RoutedBatch:
-        return Texts(texts, self._columns, self._options).route_notes(shared)
+    def route_texts(self, texts: Sequence[Note], shared: Tensors) -> RoutedBatch:
+        return Texts(texts, self._columns, self._options).route_notes(
+            shared, self._update_local_columns(shared)
+        )
+
+    def _update_local_columns(self, shared: Tensors) -> Mapping[str, LocalColumn]:
+        if self._notes.count:
+            self._local_columns = self._notes.measurements.check_columns(shared)
+        return self._local_columns
 
     def predict_batch(self, batch: RoutedBatch, shared: Tensors, experts: Mapping[int, Tensors]) -> Vector:
         assert isinstance(batch, RoutedNotes)
         if not batch.terms.row_count:
             return np.zeros((0, len(self._spec.labels)), np.float32)
         logits = self._compute_batch_logits(batch, shared, experts.__getitem__).sum(axis=0)
+        logits = self._apply_personal_weights(batch, logits)
         return compute_probabilities(personal.apply_offsets(logits, batch.routes, self._offsets)).T
 
     def find_abstain_reasons(
@@ -177,16 +244,14 @@ class BuiltinTrainer:
         assert isinstance(batch, RoutedNotes)
         if not batch.terms.row_count:
             return []
-        # Every row has the bias term. A measurement is a basis for an answer, whatever the text is.
-        is_measured = np.isfinite(batch.measurements).any(axis=1)
+        # Every row has the bias term. Measurements without any text are a basis for an answer.
+        is_measured, has_words = batch.is_measured, batch.features.words.lengths > 1
         is_empty = (batch.features.terms.lengths == 1) & ~is_measured
         if shared["linear_frequencies"].any():
-            cached = self._familiarity
-            if cached is None or cached[0] is not shared:
-                cached = self._familiarity = shared, FamiliarityTest(shared)
             reason, is_refused = (
                 UNFAMILIAR_TEXT,
-                cached[1].detect_unfamiliar_texts(batch.features) & ~is_measured,
+                self._get_familiarity(shared).detect_unfamiliar_texts(batch.features)
+                & (has_words | ~is_measured),
             )
         else:
             # Without a shared update there is no gate, and only API contributions can have trained expert 0.
@@ -197,14 +262,42 @@ class BuiltinTrainer:
             for empty, refused in zip(is_empty.tolist(), is_refused.tolist(), strict=True)
         ]
 
+    def find_untrained_words(
+        self, batch: RoutedBatch, texts: Sequence[Note], shared: Tensors
+    ) -> UntrainedWords:
+        assert isinstance(batch, RoutedNotes)
+        if not (batch.terms.row_count and shared["linear_frequencies"].any()):
+            return UntrainedWords()
+        return self._get_familiarity(shared).find_untrained_words(batch.features, texts)
+
+    def _get_familiarity(self, shared: Tensors) -> FamiliarityTest:
+        cached = self._familiarity
+        if cached is None or cached[0] is not shared:
+            cached = self._familiarity = shared, FamiliarityTest(shared)
+        return cached[1]
+
     def export_personal(self) -> Tensors:
-        return {"offsets": self._offsets}
+        columns = {
+            f"{_COLUMN_PREFIX}{column.unit}\n{name}": np.array([column.is_compatible], np.float32)
+            for name, column in self._local_columns.items()
+        }
+        terms = {} if self._term_weights is None else {"terms": self._term_weights}
+        return {"offsets": self._offsets, **terms, **columns}
 
     def import_personal(self, tensors: Tensors) -> None:
-        shapes = {name: tensor.shape for name, tensor in tensors.items()}
-        if shapes and shapes != {"offsets": self._offsets.shape}:
-            raise InputError(f"the personal tensors are {shapes}, expected offsets {self._offsets.shape}")
-        self._offsets = np.array(tensors["offsets"], np.float32) if shapes else np.zeros_like(self._offsets)
+        shapes, columns = {}, {}
+        for name, tensor in tensors.items():
+            if name.startswith(_COLUMN_PREFIX):
+                unit, _, column = name.removeprefix(_COLUMN_PREFIX).partition("\n")
+                columns[column] = LocalColumn(unit, bool(tensor.any()))
+            else:
+                shapes[name] = tensor.shape
+        expected = {"offsets": self._offsets.shape, "terms": (personal_terms.BUCKET_COUNT,)}
+        if not shapes.items() <= expected.items():
+            raise InputError(f"the personal tensors are {shapes}, expected a subset of {expected}")
+        self._local_columns = columns
+        self._offsets = np.array(tensors.get("offsets", np.zeros_like(self._offsets)), np.float32)
+        self._term_weights = np.array(tensors["terms"], np.float32) if "terms" in tensors else None
 
     # A model with further expert tensors overrides the next four methods.
 
@@ -234,34 +327,40 @@ class BuiltinTrainer:
     def _create_generator(self, round_number: int, purpose: str) -> np.random.Generator:
         return create_generator(self._spec.seed, self._clinic, round_number, purpose)
 
-    def _count_examples(self, shared: Tensors) -> tuple[Indices, NDArray[np.float64]]:
+    def _count_examples(self, notes: Notes, shared: Tensors) -> tuple[Indices, NDArray[np.float64]]:
         """Return each expert's example count and its probability of being selected.
 
         A large clinic trains each expert in few rounds. Its counts are scaled up by the inverse probability's
         square root, a compromise between its notes' fair weight and the noise of one round.
         """
-        counts = self._notes.count_training_notes(shared)
+        counts = notes.count_training_notes(shared)
         probabilities = selection.compute_inclusion_probabilities(
             counts, shared["note_counts"], self._options.min_note_count, self._spec.experts_per_round
         )
         scales = np.sqrt(np.where(probabilities > 0, probabilities, 1))
         return np.rint(counts / scales).astype(np.intp), probabilities
 
+    def _select_batch(self, notes: Notes, round_number: int, shared: Tensors) -> tuple[Indices, Indices]:
+        """Return the round's training rows and validation rows."""
+        is_validation = notes.get_validation_mask(shared)
+        rows = np.flatnonzero(notes.is_uniform & ~is_validation)
+        rows = notes.limit_batch(
+            self._create_generator(round_number, "rows").permutation(rows), self.batch_length
+        )
+        return rows, np.flatnonzero(is_validation)[-MAX_VALIDATION_NOTE_COUNT:]
+
     def _solve_round(
         self, round_number: int, shared: Tensors, experts: Sequence[int], load_expert: ExpertLoader
     ) -> _Solution:
         notes, routed = self._notes, self._notes.get_routed(shared)
-        is_validation = notes.get_validation_mask(shared)
-        rows = self._create_generator(round_number, "rows").permutation(np.flatnonzero(~is_validation))
-        rows = rows[: self._options.max_training_note_count]
-        validation_rows = np.flatnonzero(is_validation)[-_MAX_VALIDATION_NOTE_COUNT:]
+        rows, validation_rows = self._select_batch(notes, round_number, shared)
         logits, validation_logits = np.split(
             self._compute_training_logits(np.append(rows, validation_rows), shared, load_expert),
             [len(rows)],
             axis=2,
         )
         # The routed experts are left out, since a cohort of clinics with random labels memorises them.
-        is_broken = detect_broken_labels(logits[:ROUTED_LAYER].sum(axis=0), notes.labels[rows])
+        is_uninformative = detect_uninformative_labels(logits[:ROUTED_LAYER].sum(axis=0), notes.labels[rows])
         batch = TrainingBatch(
             rows,
             routed.terms.select_rows(rows),
@@ -269,14 +368,23 @@ class BuiltinTrainer:
             routed.routes[rows],
             notes.is_held_out[rows],
             logits.sum(axis=0),
-            _BROKEN_LABEL_WEIGHT if is_broken else 1.0,
+            _UNINFORMATIVE_LABEL_WEIGHT if is_uninformative else 1.0,
         )
         linear_layers = {expert: load_expert(expert)["linear"] for expert in experts}
         general = load_expert(GENERAL_EXPERT)["linear"]
+        deltas = compute_linear_deltas(batch, shared, linear_layers, general, self._options)
+        available_count = notes.estimate_route_counts(shared, ~notes.get_validation_mask(shared))[
+            GENERAL_EXPERT
+        ]
+        if len(rows) < (full_length := min(self.batch_length, available_count)):
+            # Long notes make a small batch, and a full step would overfit it.
+            for delta in deltas.values():
+                delta *= np.float32(np.sqrt(len(rows) / full_length))
         return _Solution(
             round_number,
             batch,
-            compute_linear_deltas(batch, shared, linear_layers, general, self._options),
+            deltas,
+            validation_rows,
             measure_calibration(validation_logits.sum(axis=0), notes.labels[validation_rows]),
         )
 

@@ -6,8 +6,13 @@ from typing import Final
 import numpy as np
 
 from peermoe.model.builtin.features import Indices
-from peermoe.model.builtin.solver import compute_probabilities, compute_residuals, solve_logistic
-from peermoe.model.factors import Factors
+from peermoe.model.builtin.solver import (
+    compute_curvature,
+    compute_probabilities,
+    compute_residuals,
+    solve_logistic,
+)
+from peermoe.model.factors import FactoredMatrix, Factors, iterate_products
 from peermoe.model.protocol import Tensors, Vector
 
 # Hidden units per product. For few notes, small blocks use a BLAS kernel that does not repack the weights.
@@ -27,16 +32,15 @@ def compute_dense_logits(inputs: Vector, weights: Tensors) -> Vector:
     """Return logits of shape (labels, notes)."""
     hidden, output = weights["hidden"], weights["output"]
     logits = np.zeros((len(output), len(inputs)), np.float32)
-    unit_count = _SMALL_BLOCK_LENGTH if len(inputs) <= _MAX_SMALL_NOTE_COUNT else _LARGE_BLOCK_LENGTH
-    columns = np.ascontiguousarray(inputs.T)
-    for start in range(0, len(hidden), unit_count):
-        activations = hidden[start : start + unit_count] @ columns
-        logits += output[:, start : start + unit_count] @ np.maximum(activations, 0, out=activations)
+    small_length = len(hidden) if isinstance(hidden, FactoredMatrix) else _SMALL_BLOCK_LENGTH
+    unit_count = small_length if len(inputs) <= _MAX_SMALL_NOTE_COUNT else _LARGE_BLOCK_LENGTH
+    for units, activations in iterate_products(hidden, np.ascontiguousarray(inputs.T), unit_count):
+        logits += output[:, units] @ np.maximum(activations, 0, out=activations)
     return logits * _get_scale(weights)
 
 
 @dataclass(frozen=True)
-class _DenseDesign:
+class DenseDesign:
     # (units, notes)
     activations: Vector
     # (labels, directions)
@@ -55,8 +59,17 @@ def create_zero_deltas(weights: Tensors) -> dict[str, Vector | Factors]:
     return {"hidden": hidden, "output": np.zeros_like(weights["output"])}
 
 
+def compute_activations(inputs: Vector, weights: Tensors) -> Vector:
+    """Return the hidden layer's output, of shape (units, notes)."""
+    activations = np.empty((len(weights["hidden"]), len(inputs)), np.float32)
+    for units, products in iterate_products(weights["hidden"], inputs.T, _LARGE_BLOCK_LENGTH):
+        np.maximum(products, 0, out=activations[units])
+    return activations
+
+
 def compute_dense_deltas(
     inputs: Vector,
+    activations: Vector,
     labels: Indices,
     logits: Vector,
     weights: Tensors,
@@ -67,17 +80,15 @@ def compute_dense_deltas(
     """Solve a proximal step on the output layer, then take one gradient step on the hidden layer.
 
     `prior` and `proximal` are precisions per note. The output moves along the columns of `basis`, of shape
-    (labels, directions). `logits` is updated.
+    (labels, directions). `logits` is updated, and `activations` overwritten.
     """
     scale, output = _get_scale(weights), weights["output"]
-    activations = weights["hidden"] @ inputs.T
-    np.maximum(activations, 0, out=activations)
     # Prior and proximal term combine into one quadratic, centred on the decayed weights.
     decay = np.float32(prior / (3 * prior + proximal))
     logits -= decay * scale * (output @ activations)
     precision = np.float32(len(labels) * (3 * prior + proximal))
     step = basis @ solve_logistic(
-        _DenseDesign(activations, basis * scale), logits, labels, precision, np.float32(0), _ITERATION_COUNT
+        DenseDesign(activations, basis * scale), logits, labels, precision, np.float32(0), _ITERATION_COUNT
     )
     output_delta = step - decay * output
 
@@ -92,7 +103,7 @@ def compute_dense_deltas(
     squared_norm = float(np.vdot(changes, gradients))
     changes *= is_active
     change = scale * (output @ changes)
-    curvature = float((probabilities * np.square(change - (probabilities * change).sum(axis=0))).sum())
+    curvature = compute_curvature(probabilities, change)
     hidden_precision = (
         _HIDDEN_PROXIMAL / len(logits) * float(precision) * float(scale**2 * np.vdot(output, output)) / 2
     )

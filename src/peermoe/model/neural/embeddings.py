@@ -1,26 +1,18 @@
-"""Embeds notes, and caches the embeddings of a clinic's training notes on its disk."""
+"""Embeds requests and training notes, and encodes each training note once."""
 
-import contextlib
-import logging
 import re
-from collections.abc import Sequence
-from pathlib import Path
+from collections.abc import Callable, Sequence
 from typing import Final
 
 import numpy as np
-import safetensors
-import safetensors.numpy
 from blake3 import blake3
 
-from peermoe.errors import InputError
+from peermoe.model.neural.embedding_cache import KEY_BYTES, EmbeddingCache
 from peermoe.model.neural.encoder import Embeddings, Encoder
-from peermoe.storage.files import replace_file
-
-logger = logging.getLogger(__name__)
+from peermoe.progress import ProgressCallback, ignore_progress
 
 # Part of every key. It changes with `_prepare_text` and with the pooling.
 _FORMAT_VERSION: Final = 1
-_KEY_LENGTH: Final = 16
 _DIGIT_PATTERN: Final = re.compile(r"\d")
 
 
@@ -30,55 +22,54 @@ def _prepare_text(text: str) -> str:
 
 
 class Embedder:
-    def __init__(self, encoder: Encoder, digest: str, dimension: int, cache_file: Path | None) -> None:
+    def __init__(
+        self, encoder: Encoder, digest: str, dimension: int, open_cache: Callable[[], EmbeddingCache | None]
+    ) -> None:
+        """Only training notes call `open_cache`."""
         self._encoder = encoder
         self._key_prefix = f"{_FORMAT_VERSION} {digest} "
         self._dimension = dimension
-        self._cache_file = cache_file
+        self._open_cache = open_cache
+        # Those of the last training notes.
+        self._keys: dict[str, bytes] = {}
+        self._rows: dict[bytes, Embeddings] = {}
 
     def embed_requests(self, texts: Sequence[str]) -> Embeddings:
         """Nothing about a prediction request reaches the disk."""
         return self._stack_rows([self._encoder.encode_cached_text(_prepare_text(text)) for text in texts])
 
-    def embed_notes(self, texts: Sequence[str]) -> Embeddings:
-        """Afterwards the cache holds exactly these notes."""
+    def embed_notes(
+        self, texts: Sequence[str], is_complete: bool = True, on_progress: ProgressCallback = ignore_progress
+    ) -> Embeddings:
+        """With `is_complete`, the clinic has no other notes, and the cache drops those of deleted ones."""
         if not texts:
             return self._stack_rows([])
-        prepared = list(map(_prepare_text, texts))
-        keys = [blake3((self._key_prefix + text).encode()).digest(_KEY_LENGTH) for text in prepared]
-        cached = self._read_cache()
-        rows = {
-            key: cached[key] if key in cached else self._encoder.encode_text(text)
-            for key, text in dict(zip(keys, prepared, strict=True)).items()
-        }
-        if rows.keys() != cached.keys():
-            self._write_cache(rows)
-        return self._stack_rows([rows[key] for key in keys])
+        cache, keys = self._open_cache(), dict[str, bytes]()
+        for index, text in enumerate(texts):
+            if not (key := self._keys.get(text)):
+                key = blake3((self._key_prefix + _prepare_text(text)).encode()).digest(KEY_BYTES)
+                on_progress("hashing notes", index, len(texts))
+            keys[text] = key
+        rows = {key: self._rows[key] for key in keys.values() if key in self._rows}
+        if cache:
+            stored = cache.read_values(set(keys.values()) - rows.keys())
+            rows |= {key: np.frombuffer(value, np.float16) for key, value in stored.items()}
+        missing = {key: text for text, key in keys.items() if key not in rows}
+        for index, (key, text) in enumerate(missing.items()):
+            on_progress("encoding notes", index, len(missing))
+            rows[key] = self._encoder.encode_text(_prepare_text(text))
+            if cache:
+                cache.append_value(key, rows[key].tobytes())
+        if cache:
+            if is_complete:
+                cache.retain_keys(rows)
+            # An evicted segment may have held notes that are still in use.
+            for key in rows:
+                if key not in cache and not cache.append_value(key, rows[key].tobytes()):
+                    break
+        embeddings = self._stack_rows([rows[keys[text]] for text in texts])
+        self._keys, self._rows = keys, dict(zip(map(keys.__getitem__, texts), embeddings, strict=True))
+        return embeddings
 
     def _stack_rows(self, rows: Sequence[Embeddings]) -> Embeddings:
         return np.array(rows, np.float16).reshape(len(rows), self._dimension)
-
-    def _read_cache(self) -> dict[bytes, Embeddings]:
-        if self._cache_file:
-            # A missing or damaged cache costs only time.
-            with contextlib.suppress(OSError, KeyError, safetensors.SafetensorError):
-                tensors = safetensors.numpy.load_file(self._cache_file)
-                if tensors["checksum"].tobytes() == _compute_checksum(tensors["keys"], tensors["embeddings"]):
-                    return dict(zip(map(bytes, tensors["keys"]), tensors["embeddings"], strict=True))
-        return {}
-
-    def _write_cache(self, rows: dict[bytes, Embeddings]) -> None:
-        if not self._cache_file:
-            return
-        keys = np.frombuffer(b"".join(rows), np.uint8).reshape(-1, _KEY_LENGTH)
-        embeddings = self._stack_rows(list(rows.values()))
-        checksum = np.frombuffer(_compute_checksum(keys, embeddings), np.uint8)
-        content = safetensors.numpy.save({"keys": keys, "embeddings": embeddings, "checksum": checksum})
-        try:
-            replace_file(self._cache_file, content)
-        except InputError as error:
-            logger.warning("cannot write the embedding cache, so a restart will encode again: %s", error)
-
-
-def _compute_checksum(keys: np.ndarray, embeddings: np.ndarray) -> bytes:
-    return blake3(keys.tobytes()).update(embeddings.tobytes()).digest()

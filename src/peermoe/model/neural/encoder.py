@@ -1,5 +1,6 @@
 """The frozen sentence encoder: an ONNX transformer and its tokenizer, from the model hub or a directory."""
 
+import contextlib
 import functools
 import importlib.util
 import os
@@ -14,6 +15,9 @@ from blake3 import blake3
 from numpy.typing import NDArray
 
 from peermoe.errors import InputError
+
+# onnxruntime and the hub client report to their vendors by default. They read these variables when they load.
+os.environ.update(ORT_DISABLE_TELEMETRY="1", HF_HUB_DISABLE_TELEMETRY="1")
 
 Embeddings = NDArray[np.float16]
 
@@ -37,10 +41,13 @@ class EncoderFiles:
     # The hub's commit, or "" for a directory.
     revision: str = ""
 
+    def compute_digest(self) -> str:
+        parts = (blake3().update_mmap(path).digest() for path in (self.model, self.tokenizer))
+        return blake3(b"".join(parts)).hexdigest()
+
     def check_digest(self, expected_digest: str) -> str:
         """Return the digest of both files. Raises InputError if `expected_digest` is given and differs."""
-        parts = (blake3().update_mmap(path).digest() for path in (self.model, self.tokenizer))
-        digest = blake3(b"".join(parts)).hexdigest()
+        digest = self.compute_digest()
         if expected_digest not in ("", digest):
             raise InputError(
                 f"the encoder {self.model} with {self.tokenizer.name} has the digest {digest}, "
@@ -49,7 +56,7 @@ class EncoderFiles:
         return digest
 
 
-def find_encoder_files(source: str, revision: str = "") -> EncoderFiles:
+def find_encoder_files(source: str, revision: str = "", digest: str = "") -> EncoderFiles:
     """`source` is a directory or a hub name. A hub `revision` that is already cached needs no network."""
     if missing := [
         m for m in ("huggingface_hub", "onnxruntime", "tokenizers") if not importlib.util.find_spec(m)
@@ -61,7 +68,8 @@ def find_encoder_files(source: str, revision: str = "") -> EncoderFiles:
             raise InputError(
                 f"the encoder {source!r} is neither a directory nor a hub name such as owner/model"
             )
-        return _download_files(source, revision or (_DEFAULT_REVISION if source == DEFAULT_ENCODER else ""))
+        revision = revision or (_DEFAULT_REVISION if source == DEFAULT_ENCODER else "")
+        return _find_cached_files(source, revision, digest) or _download_files(source, revision)
     model = next((directory / name for name in _MODEL_FILES if (directory / name).is_file()), None)
     if model is None or not (directory / _TOKENIZER_FILE).is_file():
         raise InputError(
@@ -70,10 +78,23 @@ def find_encoder_files(source: str, revision: str = "") -> EncoderFiles:
     return EncoderFiles(model, directory / _TOKENIZER_FILE)
 
 
+def _find_cached_files(name: str, revision: str, digest: str) -> EncoderFiles | None:
+    """`digest` identifies the model file, so the hub need not say whether it has a preferred one."""
+    from huggingface_hub import try_to_load_from_cache
+
+    if revision and digest:
+        tokenizer = try_to_load_from_cache(name, _TOKENIZER_FILE, revision=revision)
+        for file_name in _MODEL_FILES:
+            model = try_to_load_from_cache(name, file_name, revision=revision)
+            if isinstance(model, str) and isinstance(tokenizer, str):
+                files = EncoderFiles(Path(model), Path(tokenizer), revision)
+                if files.compute_digest() == digest:
+                    return files
+    return None
+
+
 def _download_files(name: str, revision: str) -> EncoderFiles:
-    # The client reads this when it loads.
-    os.environ.setdefault("HF_HUB_DISABLE_TELEMETRY", "1")
-    from huggingface_hub import errors, hf_hub_download, try_to_load_from_cache
+    from huggingface_hub import _CACHED_NO_EXIST, errors, hf_hub_download, try_to_load_from_cache
 
     def fetch_file(file_name: str) -> Path:
         """Even for a cached file, `hf_hub_download` may contact the hub."""
@@ -85,15 +106,17 @@ def _download_files(name: str, revision: str) -> EncoderFiles:
         tokenizer = fetch_file(_TOKENIZER_FILE)
         revision = tokenizer.parent.name
         for file_name in _MODEL_FILES:
-            try:
-                return EncoderFiles(fetch_file(file_name), tokenizer, revision)
-            except errors.RemoteEntryNotFoundError:
-                continue
+            if try_to_load_from_cache(name, file_name, revision=revision) is not _CACHED_NO_EXIST:
+                with contextlib.suppress(errors.RemoteEntryNotFoundError):
+                    return EncoderFiles(fetch_file(file_name), tokenizer, revision)
     except Exception as error:
+        # The HTTP client's messages quote a proxy URL that it cannot parse, with the password.
+        cause = getattr(error, "strerror", None) or type(error).__name__
         raise InputError(
-            f"cannot download the encoder {name!r} ({type(error).__name__}: {error}); without access to the "
-            "model hub, copy its files to a directory and name that as the encoder"
-        ) from error
+            f"cannot download the encoder {name!r} ({cause}); check its name, and that a password in "
+            "HTTPS_PROXY is percent-encoded. Without access to the model hub, copy its files to a directory "
+            "and name that as the encoder"
+        ) from None
     raise InputError(f"the encoder {name!r} has none of {', '.join(_MODEL_FILES)}")
 
 
@@ -141,6 +164,7 @@ def _create_runtime(files: EncoderFiles) -> tuple[Any, Any]:
     import onnxruntime  # type: ignore[import-untyped]
     import tokenizers
 
+    # For a program that loaded onnxruntime before this module set ORT_DISABLE_TELEMETRY.
     onnxruntime.disable_telemetry_events()
     tokenizer = tokenizers.Tokenizer.from_file(files.tokenizer)
     tokenizer.padding, tokenizer.truncation = None, tokenizers.Truncation(_MAX_TOKEN_COUNT)

@@ -17,7 +17,7 @@ from peermoe.model.neural.encoder import Embeddings
 from peermoe.model.protocol import Shapes, Tensors, Vector
 
 # Up to this shared update the word gate alone assigns notes to centroids, since its prototypes still move.
-_TAUGHT_UPDATE_COUNT: Final = 5
+_WARMUP_UPDATE_COUNT: Final = 5
 # After this one the axes and the mean are fixed, because the experts' inputs depend on them.
 _FITTING_UPDATE_COUNT: Final = 12
 # Of the word gate's cosines, relative to the centroids'.
@@ -38,7 +38,7 @@ def is_unchanged(previous: Tensors, shared: Tensors) -> bool:
 
 
 def _uses_centroids(shared: Tensors) -> bool:
-    return bool(shared["update_count"][0] >= _TAUGHT_UPDATE_COUNT)
+    return bool(shared["update_count"][0] >= _WARMUP_UPDATE_COUNT)
 
 
 def _shrink_axes(embeddings: Embeddings | Vector, shared: Tensors, exponent: float) -> Vector:

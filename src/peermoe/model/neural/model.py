@@ -1,11 +1,17 @@
 """Initial weights and trainers of the neural model."""
 
+import math
+from functools import cached_property
 from pathlib import Path
+from typing import Any
 
 import numpy as np
+from numpy.typing import NDArray
 
-from peermoe.model.builtin.randomness import create_uniform_array
-from peermoe.model.builtin.spec import INITIAL_SCALE
+from peermoe.model.builtin.randomness import CODE_SCALE, create_uniform_array, create_uniform_codes
+from peermoe.model.builtin.spec import GENERAL_EXPERT, INITIAL_SCALE
+from peermoe.model.factors import FactoredMatrix
+from peermoe.model.neural.embedding_cache import EmbeddingCache
 from peermoe.model.neural.embeddings import Embedder
 from peermoe.model.neural.encoder import Encoder, find_encoder_files
 from peermoe.model.neural.spec import read_options
@@ -14,6 +20,8 @@ from peermoe.model.protocol import SHARED, ModelSpec, Tensors, Trainer
 
 
 class NeuralModel:
+    reads_records = True
+
     def __init__(
         self, spec: ModelSpec, encoder_directory: Path | None = None, cache_directory: Path | None = None
     ) -> None:
@@ -21,23 +29,51 @@ class NeuralModel:
         self.spec = spec
         options = read_options(spec)
         source = str(encoder_directory.absolute()) if encoder_directory else options.encoder
-        files = find_encoder_files(source, options.encoder_revision)
+        files = find_encoder_files(source, options.encoder_revision, options.encoder_digest)
         self._digest = files.check_digest(options.encoder_digest)
         self._encoder = Encoder(files)
         self._cache_directory = cache_directory
+        self._has_shared_codes = options.shared_initial_codes
+        self._dimension = spec.expert_shapes["hidden"][1]
+
+    @cached_property
+    def _cache(self) -> EmbeddingCache | None:
+        value_bytes = np.dtype(np.float16).itemsize * self._dimension
+        return EmbeddingCache(self._cache_directory, value_bytes) if self._cache_directory else None
+
+    @cached_property
+    def _general_codes(self) -> NDArray[np.int8]:
+        """The general expert's flat initial codes, and one more for each expert."""
+        length = math.prod(self.spec.expert_shapes["hidden"]) + self.spec.expert_count
+        return create_uniform_codes((length,), self.spec.seed, GENERAL_EXPERT, "hidden")
 
     def create_initial_weights(self, expert: int) -> Tensors:
         if expert == SHARED:
             return {name: np.zeros(shape, np.float32) for name, shape in self.spec.shared_shapes.items()}
-        shapes, seed = self.spec.expert_shapes, self.spec.seed
+        tensors = self.view_initial_weights(expert)
+        tensors["hidden"].write_initial_rows(hidden := np.empty(tensors["hidden"].shape, np.float32))
+        return tensors | {"hidden": hidden}
+
+    def view_initial_weights(self, expert: int) -> dict[str, Any]:
+        """Return version 0 with `hidden` as a FactoredMatrix, which every method of the trainer accepts."""
+        shapes, seed, dimension = self.spec.expert_shapes, self.spec.seed, self._dimension
+
+        def create_codes(start: int, stop: int) -> NDArray[np.int8]:
+            shape = stop - start, dimension
+            if expert == GENERAL_EXPERT or self._has_shared_codes:
+                # The shift pairs each code with another input, so the experts' units are uncorrelated.
+                return self._general_codes[expert:][start * dimension : stop * dimension].reshape(shape)
+            return create_uniform_codes(shape, seed, expert, "hidden", offset=start * dimension)
+
         return {
             "linear": create_uniform_array(shapes["linear"], seed, expert, "linear")
             * np.float32(INITIAL_SCALE),
-            "hidden": create_uniform_array(shapes["hidden"], seed, expert, "hidden"),
+            "hidden": FactoredMatrix(shapes["hidden"], create_codes, CODE_SCALE),
             "output": np.zeros(shapes["output"], np.float32),
         }
 
     def create_trainer(self, clinic: str) -> Trainer:
-        cache_file = self._cache_directory and self._cache_directory / f"{clinic}.safetensors"
-        embedder = Embedder(self._encoder, self._digest, self.spec.expert_shapes["hidden"][1], cache_file)
+        # Loads the encoder now, so that a node that reports readiness no longer depends on its files.
+        self._encoder.measure_dimension()
+        embedder = Embedder(self._encoder, self._digest, self._dimension, lambda: self._cache)
         return NeuralTrainer(self.spec, clinic, embedder)

@@ -4,21 +4,31 @@ import dataclasses
 import re
 import weakref
 import zlib
-from collections.abc import Sequence
-from typing import Final, NamedTuple
+from collections.abc import Iterator, Mapping, Sequence
+from typing import Any, Final, NamedTuple
 
 import numpy as np
+from blake3 import blake3
+from numpy.typing import NDArray
 
-from peermoe.model.builtin.features import HashRows, Indices
+from peermoe.model.builtin.features import Features, HashRows, Indices
 from peermoe.model.builtin.notes import Notes, RoutedNotes, Texts
 from peermoe.model.builtin.spec import Options
+from peermoe.model.builtin.two_note_rule import find_repeated_terms
+from peermoe.model.columns import Note, Record
 from peermoe.model.neural import gate
-from peermoe.model.neural.dense import compute_dense_logits
+from peermoe.model.neural.dense import compute_activations, compute_dense_logits
 from peermoe.model.neural.encoder import Embeddings
-from peermoe.model.protocol import Tensors, Vector
+from peermoe.model.protocol import ExpertLoader, Tensors, Vector
+from peermoe.model.sampling import NoteSample
 
-# It ends at a clause's punctuation or at the first structured column.
-_FIRST_PHRASE_PATTERN: Final = re.compile(r"^(?:[^.,;|?!\x1f]|[.,](?=\d))*")
+# One hash per embedding.
+Keys = NDArray[np.int64]
+
+# 40 MB, which is 770 notes with 20 MB experts.
+_MAX_ACTIVATION_COUNT: Final = 10_000_000
+# It ends at a clause's punctuation.
+_FIRST_PHRASE_PATTERN: Final = re.compile(r"^(?:[^.,;|?!]|[.,](?=\d))*")
 
 
 @dataclasses.dataclass(frozen=True)
@@ -30,15 +40,62 @@ class EmbeddedNotes(RoutedNotes):
 def route_embedded_notes(routed: RoutedNotes, embeddings: Embeddings, shared: Tensors) -> EmbeddedNotes:
     inputs = gate.compute_inputs(embeddings, shared)
     routes = gate.route_notes(routed.features.words, embeddings, shared)
-    return EmbeddedNotes(routed.features, routed.measurements, routed.terms, routes, inputs)
+    return EmbeddedNotes(
+        routed.features, routed.is_measured, routed.ignored_cells, routed.terms, routes, inputs
+    )
+
+
+def remove_first_phrase(note: Note) -> Note:
+    if isinstance(note, str):
+        return _FIRST_PHRASE_PATTERN.sub("", note)
+    return Record(_FIRST_PHRASE_PATTERN.sub("", note.text), note.cells)
 
 
 class _DenseLogits(NamedTuple):
-    hidden: weakref.ref[Vector]
+    owner: weakref.ref[Any]
     checksum: int
     # Sorted.
-    rows: Indices
-    # Of shape (labels, rows).
+    keys: Keys
+    # Of shape (labels, keys).
+    values: Vector
+
+
+class DenseLogitCache:
+    """A pass over an expert's weights is a round's main cost, so each embedding takes one per version."""
+
+    def __init__(self) -> None:
+        self._shared: Tensors | None = None
+        # By the identity of the owner.
+        self._entries: dict[int, _DenseLogits] = {}
+
+    def get_logits(self, notes: "NeuralNotes", rows: Indices, shared: Tensors, weights: Tensors) -> Vector:
+        if self._shared is not shared and not (self._shared and gate.is_unchanged(self._shared, shared)):
+            self._entries = {}
+        self._shared, output = shared, weights["output"]
+        # A served version is one mapping whose values are reloaded. A dict supports no weak reference.
+        owner = weights["hidden"] if isinstance(weights, dict) else weights
+        # A caller may update the weights in place. Every trained step changes every row.
+        checksum = zlib.crc32(output[0].data)
+        cached = self._entries.get(id(owner))
+        if cached is None or cached.owner() is not owner or cached.checksum != checksum:
+            self._entries = {key: entry for key, entry in self._entries.items() if entry.owner() is not None}
+            cached = _DenseLogits(weakref.ref(owner), checksum, notes.keys[:0], output[:, :0].copy())
+        keys = notes.keys[rows]
+        if len(missing := rows[cached.keys.searchsorted(keys) == cached.keys.searchsorted(keys, "right")]):
+            keys, positions = np.unique(notes.keys[missing], return_index=True)
+            values = compute_dense_logits(notes.get_routed(shared).inputs[missing[positions]], weights)
+            # An expert that is never merged would otherwise collect the logits of every past sample.
+            is_kept = np.isin(cached.keys, notes.keys) if len(cached.keys) > 2 * notes.count else slice(None)
+            order = np.argsort(keys := np.append(cached.keys[is_kept], keys))
+            values = np.hstack([cached.values[:, is_kept], values])
+            cached = cached._replace(keys=keys[order], values=values[:, order])
+        self._entries[id(owner)] = cached
+        return cached.values[:, np.searchsorted(cached.keys, notes.keys[rows])]
+
+
+class _Activations(NamedTuple):
+    weights: Tensors
+    inputs: Vector
     values: Vector
 
 
@@ -47,46 +104,62 @@ class _Routing(NamedTuple):
     by_words: RoutedNotes
     notes: EmbeddedNotes
     shortened_terms: HashRows
-    # By the identity of the version's hidden layer.
-    dense_logits: dict[int, _DenseLogits]
 
 
 class NeuralNotes(Notes):
     def __init__(
         self,
-        texts: Sequence[str],
-        label_indices: Sequence[int],
+        sample: NoteSample,
         columns: Sequence[str],
         options: Options,
+        features: Features,
+        shortened: Texts,
         embeddings: Embeddings,
+        logit_cache: DenseLogitCache,
     ) -> None:
-        super().__init__(texts, label_indices, columns, options)
+        """`shortened` has the notes without their first phrase."""
+        super().__init__(sample, columns, options, features)
         self.embeddings = embeddings
-        self._shortened = Texts([_FIRST_PHRASE_PATTERN.sub("", text) for text in texts], columns, options)
+        self.keys = np.frombuffer(b"".join([blake3(row.tobytes()).digest(8) for row in embeddings]), np.int64)
+        self._logit_cache = logit_cache
+        self._activations: dict[int, _Activations] = {}
+        # An embedding reveals its words, so under the two-note rule such a note trains no dense network.
+        words = self.features.words
+        self.has_unique_word = np.logical_or.reduceat(~find_repeated_terms(words), words.offsets[:-1])
+        self._shortened = shortened
         # Every row has the bias term.
         has_text = self._shortened.features.terms.lengths > 1
-        self.is_single_phrase = ~has_text & ~np.isfinite(self.measurements).any(axis=1)
+        self.is_single_phrase = ~has_text & ~self.measurements.is_measured
         self._routing: _Routing | None = None
 
     def get_routed(self, shared: Tensors) -> EmbeddedNotes:
         return self._get_routing(shared).notes
 
     def get_dense_logits(self, rows: Indices, shared: Tensors, weights: Tensors) -> Vector:
-        """A pass over an expert's weights is the main cost of a round, so each note takes one per version."""
-        routing, hidden, output = self._get_routing(shared), weights["hidden"], weights["output"]
-        # A served version's buffer can be updated in place. Every trained step changes every row.
-        checksum = zlib.crc32(output[0].data)
-        cached = routing.dense_logits.get(id(hidden))
-        if cached is None or cached.hidden() is not hidden or cached.checksum != checksum:
-            for key in [key for key, entry in routing.dense_logits.items() if entry.hidden() is None]:
-                del routing.dense_logits[key]
-            cached = _DenseLogits(weakref.ref(hidden), checksum, rows[:0], output[:, :0].copy())
-        if len(missing := np.setdiff1d(rows, cached.rows)):
-            values = np.hstack([cached.values, compute_dense_logits(routing.notes.inputs[missing], weights)])
-            order = np.argsort(known_rows := np.append(cached.rows, missing))
-            cached = cached._replace(rows=known_rows[order], values=values[:, order])
-        routing.dense_logits[id(hidden)] = cached
-        return cached.values[:, np.searchsorted(cached.rows, rows)]
+        return self._logit_cache.get_logits(self, rows, shared, weights)
+
+    def precompute_activations(
+        self, inputs: Mapping[int, Vector], load_expert: ExpertLoader
+    ) -> Iterator[None]:
+        """Yield after each expert of `inputs`."""
+        self._activations = {expert: entry for expert, entry in self._activations.items() if expert in inputs}
+        value_count = 0
+        for expert, expert_inputs in inputs.items():
+            weights = load_expert(expert)
+            if (
+                value_count := value_count + len(expert_inputs) * len(weights["hidden"])
+            ) > _MAX_ACTIVATION_COUNT:
+                self._activations.pop(expert, None)
+                continue
+            values = self.take_activations(expert, expert_inputs, weights)
+            self._activations[expert] = _Activations(weights, expert_inputs, values)
+            yield
+
+    def take_activations(self, expert: int, inputs: Vector, weights: Tensors) -> Vector:
+        """The caller may overwrite the result."""
+        entry = self._activations.pop(expert, None)
+        is_valid = entry and entry.weights is weights and np.array_equal(entry.inputs, inputs)
+        return entry.values if entry and is_valid else compute_activations(inputs, weights)
 
     def get_shortened_terms(self, shared: Tensors) -> HashRows:
         """Return each note's terms without those of its first phrase."""
@@ -100,5 +173,6 @@ class NeuralNotes(Notes):
             self._routing = routing._replace(shared=shared)
             return self._routing
         notes = route_embedded_notes(by_words, self.embeddings, shared)
-        self._routing = _Routing(shared, by_words, notes, self._shortened.route_notes(shared).terms, {})
+        shortened = self._shortened.route_notes(shared, self.measurements.check_columns(shared))
+        self._routing = _Routing(shared, by_words, notes, shortened.terms)
         return self._routing

@@ -31,10 +31,12 @@ class Options(builtin.Options, frozen=True, kw_only=True):
     max_training_note_count: builtin.Count = 512
     # With False, the dense tensors keep their initial values. It exists to measure what they gain.
     train_dense: bool = True
+    # Whether the initial hidden layers are shifted views of one sequence. Release 0.1.0 stored no value.
+    shared_initial_codes: bool = False
 
 
 def read_options(spec: ModelSpec) -> Options:
-    return builtin.parse_options(spec.options, Options)
+    return builtin.parse_stored_options(spec, Options)
 
 
 def create_spec(
@@ -46,7 +48,7 @@ def create_spec(
 ) -> ModelSpec:
     """Needs the encoder, to pin its digest and to measure its dimension."""
     expert_bytes = DEFAULT_EXPERT_BYTES if expert_bytes is None else expert_bytes
-    parsed = builtin.parse_options(options or {}, Options)
+    parsed = builtin.parse_options({"shared_initial_codes": True, **(options or {})}, Options)
     if "routed_precision" not in (options or {}):
         # With many labels, a routed linear layer memorises which of them its few notes had, and then
         # overrules the general network on a note that the gate sends to a neighbouring expert.
@@ -55,7 +57,7 @@ def create_spec(
     linear_options = {name: getattr(parsed, name) for name in builtin.Options.__struct_fields__}
     spec = builtin.create_spec(labels, None, seed, linear_options, columns)
 
-    files = find_encoder_files(parsed.encoder, parsed.encoder_revision)
+    files = find_encoder_files(parsed.encoder, parsed.encoder_revision, parsed.encoder_digest)
     digest = files.check_digest(parsed.encoder_digest)
     dimension = Encoder(files).measure_dimension()
     source = parsed.encoder if files.revision else str(Path(parsed.encoder).resolve())

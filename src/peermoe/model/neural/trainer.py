@@ -5,24 +5,36 @@ from typing import Final
 
 import numpy as np
 
-from peermoe.model.builtin.features import Indices
-from peermoe.model.builtin.label_order import get_label_basis, get_label_variances
+from peermoe.errors import InputError
+from peermoe.model.builtin.features import FeatureCache, Indices
+from peermoe.model.builtin.label_order import compute_scaled_basis
 from peermoe.model.builtin.layers import GENERAL_LAYER, ROUTED_LAYER, compute_layer_logits
 from peermoe.model.builtin.local_update import TrainingBatch, compute_prior_scale
-from peermoe.model.builtin.measurements import split_measurements
-from peermoe.model.builtin.notes import RoutedNotes, Texts
+from peermoe.model.builtin.notes import Notes, RoutedNotes, Texts
 from peermoe.model.builtin.spec import GENERAL_EXPERT
 from peermoe.model.builtin.trainer import BuiltinTrainer, _Solution
+from peermoe.model.columns import Note, join_words
 from peermoe.model.factors import Factors
-from peermoe.model.neural import gate
+from peermoe.model.ignored import UntrainedWords
+from peermoe.model.neural import gate, personal_head
 from peermoe.model.neural.dense import compute_dense_deltas, compute_dense_logits, create_zero_deltas
 from peermoe.model.neural.embeddings import Embedder
-from peermoe.model.neural.notes import EmbeddedNotes, NeuralNotes, route_embedded_notes
+from peermoe.model.neural.notes import (
+    DenseLogitCache,
+    EmbeddedNotes,
+    NeuralNotes,
+    remove_first_phrase,
+    route_embedded_notes,
+)
 from peermoe.model.neural.spec import read_options
 from peermoe.model.protocol import SHARED, ExpertLoader, ModelSpec, RoutedBatch, SharedUpdate, Tensors, Vector
+from peermoe.model.sampling import NoteSample
+from peermoe.progress import ProgressCallback
 
 # For each expert and round. The step's time and memory grow with it.
 _MAX_DENSE_NOTE_COUNT: Final = 192
+# In notes. A round that opens waits for one step.
+_PRECOMPUTE_STEP_LENGTH: Final = 256
 # Of the Gaussian prior on an output layer.
 _PRIOR_PRECISION: Final = 0.02
 # Precisions of the proximal term, per note. The general expert's is divided by the squared label count: with
@@ -42,17 +54,59 @@ def _iterate_readers(routes: Indices) -> Iterator[tuple[int, int, Indices]]:
 
 class NeuralTrainer(BuiltinTrainer):
     _notes: NeuralNotes
+    # Encoding a part takes 3 s, or 15 s with long notes.
+    urgent_part_count = 1
 
     def __init__(self, spec: ModelSpec, clinic: str, embedder: Embedder) -> None:
         self._embedder = embedder
         self._is_dense_trained = read_options(spec).train_dense
+        self._shortened_feature_cache = FeatureCache(read_options(spec))
+        self._logit_cache = DenseLogitCache()
+        self._head: Vector | None = None
         super().__init__(spec, clinic)
 
-    def set_notes(self, texts: Sequence[str], label_indices: Sequence[int]) -> None:
-        embeddings = self._embedder.embed_notes(split_measurements(texts, self._columns)[0])
-        # This discards the state that depends on the old notes.
-        super().set_notes([], [])
-        self._notes = NeuralNotes(texts, label_indices, self._columns, self._options, embeddings)
+    def prepare_sample(self, sample: NoteSample, on_progress: ProgressCallback) -> NeuralNotes:
+        texts, shortened = list(map(join_words, sample.texts)), list(map(remove_first_phrase, sample.texts))
+        shortened_features = self._shortened_feature_cache.extract_features(
+            list(map(join_words, shortened)), on_progress
+        )
+        return NeuralNotes(
+            sample,
+            self._columns,
+            self._options,
+            self._feature_cache.extract_features(texts, on_progress),
+            Texts(shortened, self._columns, self._options, shortened_features),
+            self._embedder.embed_notes(texts, sample.is_complete, on_progress),
+            self._logit_cache,
+        )
+
+    def precompute_round(
+        self, notes: Notes, round_number: int, shared: Tensors, load_expert: ExpertLoader
+    ) -> Iterator[None]:
+        assert isinstance(notes, NeuralNotes)
+        yield from super().precompute_round(notes, round_number, shared, load_expert)
+        batch_rows, validation_rows = self._select_batch(notes, round_number, shared)
+        rows, routed = np.append(batch_rows, validation_rows), notes.get_routed(shared)
+        for _, expert, positions in _iterate_readers(routed.routes[rows]):
+            for start in range(0, len(positions), _PRECOMPUTE_STEP_LENGTH):
+                step_rows = rows[positions[start : start + _PRECOMPUTE_STEP_LENGTH]]
+                notes.get_dense_logits(step_rows, shared, load_expert(expert))
+                yield
+        inputs = {
+            expert: routed.inputs[batch_rows[positions]]
+            for expert in self._select_experts(notes, round_number, shared)
+            if len(positions := self._select_dense_positions(notes, batch_rows, expert, shared))
+        }
+        yield from notes.precompute_activations(inputs, load_expert)
+
+    def _select_dense_positions(
+        self, notes: NeuralNotes, rows: Indices, expert: int, shared: Tensors
+    ) -> Indices:
+        """Return the positions in `rows` of the notes that train the dense network of `expert`."""
+        is_trained = ~(notes.is_held_out[rows] | notes.has_unique_word[rows])
+        is_trained &= (notes.get_routed(shared).routes[rows] == expert) | (expert == GENERAL_EXPERT)
+        is_trained &= self._is_dense_trained and gate.is_centred(shared)
+        return np.flatnonzero(is_trained)[:_MAX_DENSE_NOTE_COUNT]
 
     def train_shared(
         self, round_number: int, shared: Tensors, load_expert: ExpertLoader
@@ -66,10 +120,41 @@ class NeuralTrainer(BuiltinTrainer):
         tensors = {**update.tensors, **{name: weight * values for name, values in sums.items()}}
         return SharedUpdate(tensors, update.example_count, update.scalars)
 
-    def route_texts(self, texts: Sequence[str], shared: Tensors) -> RoutedBatch:
-        embeddings = self._embedder.embed_requests(split_measurements(texts, self._columns)[0])
-        by_words = Texts(texts, self._columns, self._options).route_notes(shared)
+    def route_texts(self, texts: Sequence[Note], shared: Tensors) -> RoutedBatch:
+        embeddings = self._embedder.embed_requests(list(map(join_words, texts)))
+        by_words = Texts(texts, self._columns, self._options).route_notes(
+            shared, self._update_local_columns(shared)
+        )
         return route_embedded_notes(by_words, embeddings, shared)
+
+    def find_untrained_words(
+        self, batch: RoutedBatch, texts: Sequence[Note], shared: Tensors
+    ) -> UntrainedWords:
+        """The pretrained encoder reads every word."""
+        return UntrainedWords()
+
+    def export_personal(self) -> Tensors:
+        return {**super().export_personal(), **({} if self._head is None else {"head": self._head})}
+
+    def import_personal(self, tensors: Tensors) -> None:
+        head, shape = tensors.get("head"), (len(self._spec.labels), self._spec.expert_shapes["hidden"][1])
+        if head is not None and head.shape != shape:
+            raise InputError(f"the personal tensor 'head' has shape {head.shape}, expected {shape}")
+        super().import_personal({name: tensor for name, tensor in tensors.items() if name != "head"})
+        self._head = None if head is None else np.array(head, np.float32)
+
+    def _fit_personal_weights(self, rows: Indices, logits: Vector, shared: Tensors, is_sample: bool) -> None:
+        super()._fit_personal_weights(rows, logits, shared, is_sample)
+        if personal_head.is_applicable(shared):
+            inputs = self._notes.get_routed(shared).inputs[rows]
+            self._head = personal_head.fit_weights(inputs, logits, self._notes.labels[rows])
+        else:
+            self._head = None
+
+    def _apply_personal_weights(self, batch: RoutedNotes, logits: Vector) -> Vector:
+        assert isinstance(batch, EmbeddedNotes)
+        logits, head = super()._apply_personal_weights(batch, logits), self._head
+        return logits if head is None else logits + head @ batch.inputs.T
 
     def _solve_round(
         self, round_number: int, shared: Tensors, experts: Sequence[int], load_expert: ExpertLoader
@@ -125,8 +210,8 @@ class NeuralTrainer(BuiltinTrainer):
     def _compute_other_deltas(
         self, batch: TrainingBatch, expert: int, shared: Tensors, weights: Tensors
     ) -> Mapping[str, Vector | Factors]:
-        positions = np.flatnonzero(batch.get_expert_mask(expert))[:_MAX_DENSE_NOTE_COUNT]
-        if not (self._is_dense_trained and len(positions) and gate.is_centred(shared)):
+        positions = self._select_dense_positions(self._notes, batch.rows, expert, shared)
+        if not len(positions):
             return create_zero_deltas(weights)
         rows, logits = batch.rows[positions], batch.logits[:, positions]
         if expert == GENERAL_EXPERT:
@@ -134,13 +219,15 @@ class NeuralTrainer(BuiltinTrainer):
             # Otherwise the terms memorise each note before it has learned from it.
             is_alone = self._notes.is_single_phrase[rows]
             logits[:, is_alone] = self._notes.get_dense_logits(rows[is_alone], shared, weights)
-        initial_logits, variances = logits.copy(), get_label_variances(shared)
+        initial_logits = logits.copy()
+        inputs = self._notes.get_routed(shared).inputs[rows]
         deltas = compute_dense_deltas(
-            self._notes.get_routed(shared).inputs[rows],
+            inputs,
+            self._notes.take_activations(expert, inputs, weights),
             batch.labels[positions],
             logits,
             weights,
-            get_label_basis(len(logits))[:, : len(variances)] * np.sqrt(variances),
+            compute_scaled_basis(shared),
             _PRIOR_PRECISION * compute_prior_scale(expert, shared),
             _GENERAL_PROXIMAL / len(logits) ** 2
             if expert == GENERAL_EXPERT

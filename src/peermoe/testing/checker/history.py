@@ -59,6 +59,8 @@ class Tracer(msgspec.Struct, frozen=True):
     slot: int
     amplitude: float
     is_malformed: bool = False
+    # With faint noise outside the slots, no encoding can make it smaller than a dense contribution.
+    is_dense: bool = False
 
     @property
     def identity(self) -> tuple[str, int, int]:
@@ -82,6 +84,14 @@ class WeightSample(Event):
     expert: int
     version: int
     element_count: int
+    values: bytes
+
+
+class TrainingSample(Event):
+    """The traced rows of one served version of the traced model, as little-endian float32."""
+
+    expert: int
+    version: int
     values: bytes
 
 
@@ -112,7 +122,9 @@ class TrafficSample(Event):
     record_count: int
     full_model_exchange_bytes: int
     metered_bytes: int
+    # The outside counts just before and just after the meter was read.
     outside_bytes: int | None = None
+    later_outside_bytes: int | None = None
 
 
 class Delivery(Event):
@@ -137,6 +149,7 @@ AnyEvent = (
     | Prediction
     | Submission
     | WeightSample
+    | TrainingSample
     | LedgerPage
     | HoldingProbe
     | TrafficSample

@@ -1,7 +1,9 @@
 """An independent model of the ledger, which reports each record that breaks a documented rule."""
 
 from collections import defaultdict, deque
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
+from itertools import takewhile
 
 from peermoe.testing.checker.history import Record
 from peermoe.testing.checker.report import Report
@@ -9,6 +11,8 @@ from peermoe.testing.checker.report import Report
 SHARED = -1
 _NAMED_EXPERTS = {"shared": SHARED, "frozen": -2}
 MAX_MERGES_BEHIND = 8
+# A merge that was planned before a remainder was saved, or while its holders were away, need not add it.
+MAX_SKIPPING_MERGES = 3
 
 
 @dataclass
@@ -22,6 +26,16 @@ class Version:
     restored: "Version | None" = field(default=None, repr=False)  # set by a rollback
     coefficients: dict[str, float] = field(default_factory=dict)
     is_remainder_lost: bool = False  # no holder of its carried rounding error was left
+    # The deferred remainders that its weights lack, and those that its merge has added.
+    remainder_ids: frozenset[str] = frozenset()
+    added_remainder_ids: frozenset[str] = frozenset()
+
+    def iterate_ancestry(self) -> Iterator["Version"]:
+        """Yield this version and those whose changes it has, newest first."""
+        version: Version | None = self
+        while version:
+            yield version
+            version = version.restored or version.parent
 
 
 @dataclass
@@ -66,6 +80,9 @@ class LedgerModel:
         self.open_round: Record | None = None
         # By expert: the norms of the latest contributions of trainers.
         self.trainer_norms: dict[int, deque[float]] = defaultdict(lambda: deque(maxlen=15))
+        # By (expert, remainder id): the sequences of the records that deferred and saved it.
+        self.deferred_remainders: dict[tuple[int, str], int] = {}
+        self.saved_remainders: dict[tuple[int, str], int] = {}
         self._round = 0
         self._assignments: dict[tuple[str, int], int] = {}  # the lineage by clinic and expert, once moved
         self._split_sources: dict[tuple[int, int], int] = {}
@@ -78,6 +95,25 @@ class LedgerModel:
         heads = self.heads[expert].items()
         return [head for lineage, head in heads if (expert, lineage) not in self.closed_lineages]
 
+    def list_overdue_remainders(
+        self, cutoff_sequence: int, since_sequence: int = 0
+    ) -> list[tuple[Version, str]]:
+        """Return each open head's remainders, deferred up to `cutoff_sequence`, that are unsaved or skipped.
+
+        Only merges after `since_sequence` count as skipping one.
+        """
+        overdue = []
+        for head in (head for expert in self.heads for head in self.get_open_heads(expert)):
+            for key in ((head.expert, remainder_id) for remainder_id in sorted(head.remainder_ids)):
+                first_sequence = max(since_sequence, self.saved_remainders.get(key, 0))
+                later = takewhile(lambda item: item.sequence > first_sequence, head.iterate_ancestry())  # noqa: B023
+                is_skipped = sum(bool(item.coefficients) for item in later) > MAX_SKIPPING_MERGES
+                if self.deferred_remainders[key] <= cutoff_sequence and (
+                    is_skipped or key not in self.saved_remainders
+                ):
+                    overdue.append((head, key[1]))
+        return overdue
+
     def get_lineage(self, clinic: str, expert: int) -> int:
         return self._assignments.get((clinic, expert), expert)
 
@@ -85,7 +121,7 @@ class LedgerModel:
         previous_sequence = self.last_sequence
         self.records.append(record)
         if len(self.records) > 1 and record["sequence"] != previous_sequence + 1:
-            self._reject("ledger sequence_gap", f"follows record {previous_sequence}")
+            self._reject_record("ledger sequence_gap", f"follows record {previous_sequence}")
         match record["type"]:
             case "network_created":
                 self._create_network(record)
@@ -97,6 +133,10 @@ class LedgerModel:
                 self._roll_back_version(record)
             case "holders_changed":
                 self._change_holders(record)
+            case "remainder_saved":
+                self._save_remainder(record)
+            case "remainder_lost":
+                self._reject_record("P1 remainder_lost", f"drops the remainder {record['remainder_id']}")
             case "lineage_split":
                 self._split_sources[get_expert(record), record["lineage"]] = record["source"]
             case "lineage_closed":
@@ -108,7 +148,9 @@ class LedgerModel:
                 self._assignments.update(moves)
             case "round_opened":
                 if self.open_round or record["round"] != self._round + 1:
-                    self._reject("ledger round_order", f"opens round {record['round']} after {self._round}")
+                    self._reject_record(
+                        "ledger round_order", f"opens round {record['round']} after {self._round}"
+                    )
                 self.open_round, self._round = record, record["round"]
             case "round_closed":
                 self.open_round = None
@@ -116,7 +158,7 @@ class LedgerModel:
             self.unmerged.pop(contribution_id, None)
             self._release_claim(contribution_id)
 
-    def _reject(self, rule: str, reason: str) -> None:
+    def _reject_record(self, rule: str, reason: str) -> None:
         self.report.add_violation(rule, f"record {self.last_sequence} ({self.records[-1]['type']}) {reason}")
 
     def _create_network(self, record: Record) -> None:
@@ -135,7 +177,7 @@ class LedgerModel:
 
     def _open_claim(self, key: str | tuple[int, int], record: Record, author: str | None = None) -> None:
         if len(set(record["holders"]) - {author}) < 2:
-            self._reject("P1 too_few_holders", f"has holders {record['holders']} and author {author}")
+            self._reject_record("P1 too_few_holders", f"has holders {record['holders']} and author {author}")
         self._release_claim(key)
         claim = Claim(record["sequence"], record["digest"], record["holders"])
         self.claims[claim.sequence] = self.open_claims[key] = claim
@@ -162,9 +204,11 @@ class LedgerModel:
     def _save_contribution(self, record: Record) -> None:
         contribution_id, identity = record["contribution_id"], get_identity(record)
         if identity in self.identities or contribution_id in self.contributions:
-            self._reject("P2 saved_twice", f"repeats identity {identity} or id {contribution_id}")
+            self._reject_record("P2 saved_twice", f"repeats identity {identity} or id {contribution_id}")
         if record["lineage"] != (lineage := self.get_lineage(record["clinic"], get_expert(record))):
-            self._reject("P4 wrong_lineage", f"is on lineage {record['lineage']}; its author is on {lineage}")
+            self._reject_record(
+                "P4 wrong_lineage", f"is on lineage {record['lineage']}; its author is on {lineage}"
+            )
         self._check_base(get_expert(record), record["lineage"], record["base_version"])
         contribution = Contribution(record)
         self.contributions[contribution_id] = self.unmerged[contribution_id] = contribution
@@ -175,25 +219,27 @@ class LedgerModel:
 
     def _check_base(self, expert: int, lineage: int, base_version: int) -> None:
         if (expert, lineage) in self.closed_lineages:
-            self._reject("P4 closed_lineage", f"saves on closed lineage {lineage}")
+            self._reject_record("P4 closed_lineage", f"saves on closed lineage {lineage}")
         version, merge_count = self.heads[expert].get(lineage), 0
         while version and version.number > base_version and not version.restored:
             merge_count += bool(version.coefficients)
             version = version.parent
         if version is None or version.number != base_version:
-            self._reject("P4 invalid_base", f"has base {base_version}, not valid on lineage {lineage}")
+            self._reject_record("P4 invalid_base", f"has base {base_version}, not valid on lineage {lineage}")
         elif merge_count > MAX_MERGES_BEHIND:
-            self._reject("P4 stale_base", f"has base {base_version}, {merge_count} merges behind")
+            self._reject_record("P4 stale_base", f"has base {base_version}, {merge_count} merges behind")
 
     def _append_version(self, record: Record) -> Version:
         expert, number, lineage = get_expert(record), record["version"], record["lineage"]
         versions, heads = self.versions[expert], self.heads[expert]
         if number <= (highest := next(reversed(versions))):
-            self._reject("P2 version_not_rising", f"numbers expert {expert} {number} after {highest}")
+            self._reject_record("P2 version_not_rising", f"numbers expert {expert} {number} after {highest}")
         head = heads.get(lineage)
         expected_parent = head or heads.get(self._split_sources.get((expert, lineage), int(lineage)))
         if expected_parent is None or expected_parent.number != record["parent_version"]:
-            self._reject("P4 fork", f"has parent {record['parent_version']}; the head is {expected_parent}")
+            self._reject_record(
+                "P4 fork", f"has parent {record['parent_version']}; the head is {expected_parent}"
+            )
         parent = versions.get(record["parent_version"])
         version = Version(expert, number, lineage, record["digest"], record["sequence"], parent)
         versions[number] = heads[lineage] = version
@@ -210,22 +256,47 @@ class LedgerModel:
         version = self._append_version(record)
         for entry in record["contributions"]:
             self._merge_contribution(version, entry["contribution_id"], entry["coefficient"])
+        self._defer_remainders(version, record)
         is_empty = not record["contributions"] and version.expert != SHARED
         if is_empty and version.parent and version.digest != version.parent.digest:
-            self._reject("P2 unexplained_change", "lists no contribution but changes the digest")
+            self._reject_record("P2 unexplained_change", "lists no contribution but changes the digest")
+
+    def _defer_remainders(self, version: Version, record: Record) -> None:
+        inherited_ids = version.parent.remainder_ids if version.parent else frozenset()
+        version.added_remainder_ids = frozenset(added_ids := record.get("added_remainder_ids", ()))
+        if len(version.added_remainder_ids & inherited_ids) < len(added_ids):
+            self._reject_record(
+                "P2 remainder_added_twice", f"adds {added_ids}; its parent lacks {set(inherited_ids)}"
+            )
+        version.remainder_ids = inherited_ids - version.added_remainder_ids
+        for field_name, suffix in (("defers_remainder", ""), ("defers_parent_remainder", "-parent")):
+            if record.get(field_name):
+                key = version.expert, f"{version.number}{suffix}"
+                version.remainder_ids |= {key[1]}
+                self.deferred_remainders[key] = version.sequence
+                if suffix:
+                    self.saved_remainders[key] = version.sequence
+
+    def _save_remainder(self, record: Record) -> None:
+        key = get_expert(record), str(record["version"])
+        if key in self.saved_remainders or key not in self.deferred_remainders:
+            self._reject_record("P2 saved_twice", f"saves the remainder {key}, which is not awaited")
+        if len(set(record["holders"])) < 2:
+            self._reject_record("P1 too_few_holders", f"has holders {record['holders']}")
+        self.saved_remainders[key] = record["sequence"]
 
     def _merge_contribution(self, version: Version, contribution_id: str, coefficient: float) -> None:
         if not 0 < coefficient <= 1:
-            self._reject("P2 coefficient_range", f"gives {contribution_id} coefficient {coefficient}")
+            self._reject_record("P2 coefficient_range", f"gives {contribution_id} coefficient {coefficient}")
         version.coefficients[contribution_id] = coefficient
         contribution = self.unmerged.pop(contribution_id, None)
         if contribution is None:
             rule = "P2 merged_twice" if contribution_id in self.contributions else "P1 merged_unsaved"
-            self._reject(rule, f"lists {contribution_id}, which is not saved and unmerged")
+            self._reject_record(rule, f"lists {contribution_id}, which is not saved and unmerged")
             return
         saved = contribution.record
         if (saved["expert"], saved["lineage"]) != (version.expert, version.lineage):
-            self._reject("P4 wrong_lineage", f"lists {contribution_id} of lineage {saved['lineage']}")
+            self._reject_record("P4 wrong_lineage", f"lists {contribution_id} of lineage {saved['lineage']}")
         contribution.merged_version = version
         self._release_claim(contribution_id)
 
@@ -233,4 +304,16 @@ class LedgerModel:
         version = self._append_version(record)
         version.restored = self.versions[version.expert].get(record["restored_version"])
         if version.restored is None or version.restored.digest != version.digest:
-            self._reject("P4 rollback_digest", f"lacks the digest of version {record['restored_version']}")
+            self._reject_record(
+                "P4 rollback_digest", f"lacks the digest of version {record['restored_version']}"
+            )
+        else:
+            version.remainder_ids = version.restored.remainder_ids
+
+
+def replay_records(records: Iterable[Record]) -> LedgerModel:
+    """The result's `report` has the violations."""
+    ledger = LedgerModel(Report())
+    for record in records:
+        ledger.apply_record(record)
+    return ledger

@@ -9,7 +9,7 @@ from typing import BinaryIO
 import msgspec
 from blake3 import blake3
 
-from peermoe.testing.checker import history, tracers
+from peermoe.testing.checker import history, tracers, training_tracers
 from peermoe.testing.checker.client import ApiClient, Cluster, Response
 from peermoe.testing.checker.ledger_model import LedgerModel
 from peermoe.testing.checker.report import Report
@@ -37,7 +37,7 @@ class Recorder:
     def write_event(self, event: history.Event) -> None:
         history.write_event(self._file, event)
 
-    async def _ask_coordinator(self, path: str, timeout_s: float) -> Response:
+    async def _query_coordinator(self, path: str, timeout_s: float) -> Response:
         """After a failure, the next request goes to the next standby."""
         server = self.coordinator
         # A frozen coordinator must not hide its successor for long.
@@ -52,7 +52,7 @@ class Recorder:
         known = self.ledger.records
         after = known[start_index - 1]["sequence"] if start_index else 0
         path = f"/v1/ledger?after={after}"
-        response = await self._ask_coordinator(path, TRANSFER_TIMEOUT_S)
+        response = await self._query_coordinator(path, TRANSFER_TIMEOUT_S)
         if response.status != 200:
             return None
         records = response.decode_json()["records"]
@@ -104,9 +104,12 @@ class Recorder:
             self.shapes[expert], values = tracers.extract_slots(body)
             element_count = tracers.count_elements(self.shapes[expert])
             self.write_event(history.WeightSample(expert, version, element_count, values))
+            if self.ledger.records[0]["model"]["name"] == training_tracers.MODEL_NAME:
+                rows = training_tracers.extract_traced_rows(body)
+                self.write_event(history.TrainingSample(expert, version, rows))
 
     async def predict_text(self, clinic: str, text: str, min_versions: dict[int, int]) -> history.Prediction:
-        body = {"texts": [text], "min_versions": min_versions}
+        body = {"texts": [text], "min_versions": min_versions, "channel": "latest"}
         response = await self.client.send_request(
             self.clinics[clinic], "/v1/predict", READ_TIMEOUT_S, json=body
         )
@@ -146,17 +149,19 @@ class Recorder:
             self.write_event(history.HoldingProbe(clinic, response.end_s, listed, missing))
 
     async def sample_traffic(self, get_outside_bytes: Callable[[], int] | None) -> None:
-        async def read_status() -> history.Record | None:
-            response = await self._ask_coordinator("/v1/status?confirm=false", READ_TIMEOUT_S)
+        async def read_status(has_exact_bytes: bool = False) -> history.Record | None:
+            path = f"/v1/status?confirm=false&exact_bytes={int(has_exact_bytes)}"
+            response = await self._query_coordinator(path, READ_TIMEOUT_S)
             return response.decode_json() if response.status == 200 else None
 
-        status, outside_bytes = await read_status(), None
+        status, outside_bytes, later_outside_bytes = await read_status(), None, None
         if status and get_outside_bytes:
             # The count belongs to a round only if the same round is open before and after it.
             outside_bytes = await asyncio.to_thread(get_outside_bytes)
-            later = await read_status()
+            later = await read_status(has_exact_bytes=True)
             if later is None or (later["epoch"], later["round"]) != (status["epoch"], status["round"]):
                 return
+            status, later_outside_bytes = later, await asyncio.to_thread(get_outside_bytes)
         if status:
             sample = history.TrafficSample(
                 time_s=self.client.get_time_s(),
@@ -166,5 +171,6 @@ class Recorder:
                 full_model_exchange_bytes=status["full_model_exchange_bytes"],
                 metered_bytes=status["server_bytes"],
                 outside_bytes=outside_bytes,
+                later_outside_bytes=later_outside_bytes,
             )
             self.write_event(sample)

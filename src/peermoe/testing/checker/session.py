@@ -1,4 +1,4 @@
-"""One recording: start the clients, run them for a duration, then wait for the cluster to settle."""
+"""One recording: start the clients, run them for a duration, then run the final checks."""
 
 import asyncio
 import signal
@@ -20,7 +20,7 @@ from peermoe.testing.checker.workload import Workload
 
 POLL_INTERVAL_S = 0.1
 RETRY_INTERVAL_S = 0.5
-SETTLEMENT_CONCURRENCY = 32
+FINAL_CHECK_CONCURRENCY = 32
 DELIVERY_SAMPLE_SIZE = 64
 Step = Callable[[], Awaitable[object]]
 Item = TypeVar("Item")
@@ -50,7 +50,7 @@ async def map_concurrently(function: Callable[[Item], Awaitable[object]], items:
         for item in iterator:
             await function(item)
 
-    await asyncio.gather(*(consume_items() for _ in range(SETTLEMENT_CONCURRENCY)))
+    await asyncio.gather(*(consume_items() for _ in range(FINAL_CHECK_CONCURRENCY)))
 
 
 async def catch_up_ledger(recorder: Recorder) -> None:
@@ -60,7 +60,7 @@ async def catch_up_ledger(recorder: Recorder) -> None:
             await asyncio.sleep(POLL_INTERVAL_S)
 
 
-class Settlement:
+class FinalChecks:
     """The waits that end a recording. The rules report whatever is still outstanding after a timeout."""
 
     def __init__(self, workload: Workload) -> None:
@@ -82,6 +82,10 @@ class Settlement:
         while (open_round and self.ledger.open_round is open_round) or any(
             item.record["sequence"] <= cutoff for item in self.ledger.unmerged.values()
         ):
+            await asyncio.sleep(POLL_INTERVAL_S)
+
+    async def wait_for_remainders(self) -> None:
+        while self.ledger.list_overdue_remainders(self.footer.cutoff_sequence):
             await asyncio.sleep(POLL_INTERVAL_S)
 
     async def wait_for_delivery(self, contribution_id: str) -> None:
@@ -134,7 +138,7 @@ async def run_clients(workload: Workload, options: RecordingOptions) -> None:
         *((partial(workload.step_reader, {}), 0.02) for _ in range(options.reader_count)),
         *[(workload.step_recovery_reader, 0.02)] * options.reader_count,
         *[(workload.step_holder_probe, POLL_INTERVAL_S)] * 4,
-        *[(workload.step_contributor, 0.25)] * options.contributor_count,
+        *[(workload.step_contributor, POLL_INTERVAL_S)] * options.contributor_count,
         (workload.step_ledger_rereader, 2.0),
     ]
     stop, loop = asyncio.Event(), asyncio.get_running_loop()
@@ -152,7 +156,7 @@ async def run_workload(
     if not recorder.ledger.versions:
         url = recorder.coordinator.api_url
         raise InputError(f"The coordinator at {url} served no ledger in {options.settle_timeout_s:g} s")
-    workload = Workload(recorder, options.traced_expert_count, options.seed)
+    workload = Workload(recorder, options.traced_expert_count, options.seed, options.is_counting_bytes)
     observers: list[tuple[Step, float]] = [
         (partial(catch_up_ledger, recorder), POLL_INTERVAL_S / 2),
         (partial(recorder.sample_traffic, get_outside_bytes), POLL_INTERVAL_S),
@@ -161,19 +165,20 @@ async def run_workload(
     async with asyncio.TaskGroup() as group:
         tasks = [group.create_task(repeat_step(*observer, asyncio.Event())) for observer in observers]
         await run_clients(workload, options)
-        settlement = Settlement(workload)
+        final_checks = FinalChecks(workload)
         for phase in (
-            settlement.resolve_tracers,
-            settlement.wait_for_merges,
-            settlement.check_deliveries,
-            settlement.wait_for_repair,
-            settlement.reread_ledger,
+            final_checks.resolve_tracers,
+            final_checks.wait_for_merges,
+            final_checks.check_deliveries,
+            final_checks.wait_for_repair,
+            final_checks.reread_ledger,
+            final_checks.wait_for_remainders,
         ):
             with suppress(TimeoutError):
                 await asyncio.wait_for(phase(), options.settle_timeout_s)
         for task in tasks:
             task.cancel()
-    recorder.write_event(settlement.footer)
+    recorder.write_event(final_checks.footer)
 
 
 async def record_history(cluster: Cluster, path: Path, options: RecordingOptions) -> None:

@@ -1,4 +1,4 @@
-"""Tracer deltas: a seeded pattern of +amplitude and -amplitude in one slot of an expert, zero elsewhere.
+"""Tracer deltas: a seeded pattern of +amplitude and -amplitude in one slot of an expert, zero in the others.
 
 A slot is two whole quantisation blocks, so the rounding error of other slots does not reach it.
 """
@@ -16,6 +16,8 @@ from peermoe.testing.checker.history import Tracer
 BLOCK_SIZE = 64
 SLOT_SIZE = 2 * BLOCK_SIZE
 MAX_SLOT_COUNT = 16
+# Of a dense tracer's noise to its pattern.
+_NOISE_NORM_RATIO = 2.0**-6
 Shapes = dict[str, tuple[int, ...]]
 
 
@@ -58,8 +60,14 @@ def count_elements(shapes: Shapes) -> int:
 
 def encode_tracer(tracer: Tracer, shapes: Shapes) -> bytes:
     delta = np.zeros(count_elements(shapes), np.float32)
+    slot_indices = get_slot_indices(delta.size)
+    if tracer.is_dense:
+        np.random.default_rng(tracer.seed).random(dtype=np.float32, out=delta)
+        delta -= 0.5
+        delta *= _NOISE_NORM_RATIO * tracer.amplitude * math.sqrt(12 * SLOT_SIZE / delta.size)
+        delta[slot_indices] = 0
     values = np.nan if tracer.is_malformed else tracer.amplitude * generate_signs(tracer.seed)
-    delta[get_slot_indices(delta.size)[tracer.slot]] = values
+    delta[slot_indices[tracer.slot]] = values
     tensors, offset = {}, 0
     for name, shape in sorted(shapes.items()):
         size = int(np.prod(shape))

@@ -20,10 +20,13 @@ TEXTS = (
 # Relative frequencies of the kinds of submission.
 SUBMISSION_KINDS = {"valid": 12, "replay": 3, "conflict": 1, "unknown": 1, "forked": 1, "old": 3, "nan": 1}
 UNKNOWN_VERSION = 10**9
+_AUTHOR_DRAW_COUNT = 8
 
 
 class Workload:
-    def __init__(self, recorder: Recorder, traced_expert_count: int, seed: int) -> None:
+    def __init__(
+        self, recorder: Recorder, traced_expert_count: int, seed: int, is_counting_bytes: bool
+    ) -> None:
         self.recorder = recorder
         self.ledger = recorder.ledger
         self.random = random.Random(seed)
@@ -32,6 +35,8 @@ class Workload:
         # The busiest experts have the deepest reduction trees and are the likeliest to split.
         save_counts = Counter(expert for _, expert, _ in self.ledger.identities)
         self.traced_experts = sorted(self.experts, key=lambda item: -save_counts[item])[:traced_expert_count]
+        # Dense tracers outweigh control traffic on the server. The other experts keep their small steps.
+        self._dense_experts = self.traced_experts[::2] if is_counting_bytes else []
         self.saved_tracers: dict[str, Tracer] = {}  # by contribution id
         self.unresolved_tracers: deque[Tracer] = deque()
         self._failed_clinics: deque[str] = deque()
@@ -103,7 +108,7 @@ class Workload:
         if kind in ("replay", "conflict") and self.saved_tracers:
             saved = self.random.choice(list(self.saved_tracers.values()))
             return saved if kind == "replay" else replace(saved, seed=self.random.getrandbits(62))
-        clinic, expert = self.random.choice(self.clinics), self.random.choice(self.traced_experts)
+        clinic, expert = self._choose_author()
         if expert not in self.recorder.shapes:
             return None
         read = await self.recorder.read_expert(clinic, expert)
@@ -130,7 +135,17 @@ class Workload:
             slot=self._tracer_counts[expert] % slot_count,
             amplitude=tracers.get_amplitude(self.ledger.encoding, self._get_max_tracer_norm(expert)),
             is_malformed=kind == "nan",
+            is_dense=expert in self._dense_experts,
         )
+
+    def _choose_author(self) -> tuple[str, int]:
+        """Return a clinic and an expert, if possible without a save on the head: a second one is refused."""
+        for _ in range(_AUTHOR_DRAW_COUNT):
+            clinic, expert = self.random.choice(self.clinics), self.random.choice(self.traced_experts)
+            head = self.ledger.heads[expert][self.ledger.get_lineage(clinic, expert)]
+            if (clinic, expert, head.number) not in self.ledger.identities:
+                break
+        return clinic, expert
 
     def _get_max_tracer_norm(self, expert: int) -> float:
         """A tracer that is much larger than the trainers' deltas would be clipped beyond detection."""

@@ -9,9 +9,13 @@ import aiohttp
 import msgspec
 
 from peermoe.protocol.reports import RoundResult, Status
+from peermoe.runtime.tasks import Signal, discard_futures
 from peermoe.testing.cluster.manifest import Node
 
 _STANDBY_TIMEOUT_S = 3.0
+_TAKEOVER_TIMEOUT_S = 6.0
+# A coordinator that has not answered this long after another one may be frozen.
+_ANSWER_GAP_S = 0.2
 
 
 class _RoundPage(msgspec.Struct):
@@ -45,31 +49,50 @@ class NodeClient:
     async def is_listening(self, node: Node) -> bool:
         return await self._send_request("GET", node, "/healthz") is not None
 
-    async def fetch_status(self, coordinator: Node) -> Status | None:
-        body = await self._send_request("GET", coordinator, "/v1/status?confirm=false")
+    async def fetch_status(
+        self, coordinator: Node, has_exact_bytes: bool = False, checks_leader: bool = False
+    ) -> Status | None:
+        path = f"/v1/status?confirm=false&exact_bytes={has_exact_bytes:d}&check_leader={checks_leader:d}"
+        body = await self._send_request("GET", coordinator, path)
         return msgspec.json.decode(body, type=Status) if body else None
 
-    async def find_active(self, servers: Sequence[Node]) -> tuple[Node, Status] | None:
-        """Ask all at once, because a frozen one answers only with the timeout."""
+    async def find_active(
+        self, servers: Sequence[Node], awaits_takeover: bool = False
+    ) -> tuple[Node, Status] | None:
+        """Return the coordinator with the highest epoch. A replaced one that is cut off still answers.
 
-        async def ask_server(node: Node) -> tuple[Node, Status | None]:
-            return node, await self.fetch_status(node)
+        All are asked at once, because a frozen one answers only with the timeout.
+        """
+        answered: set[str] = set()
+        active: list[tuple[Node, Status]] = []
+        changed = Signal()
 
-        calls = [asyncio.create_task(ask_server(node)) for node in servers]
-        try:
-            # Among several, one that hangs must not delay the next question to the others.
-            for call in asyncio.as_completed(calls, timeout=_STANDBY_TIMEOUT_S if len(servers) > 1 else None):
-                node, status = await call
+        async def query_server(node: Node) -> None:
+            while node.name not in answered or (awaits_takeover and not active):
+                status = await self.fetch_status(node, checks_leader=node.name in answered)
                 # A coordinator that wakes from a pause may answer before it learns of its successor.
                 if status and status.epoch >= self._epoch * (len(servers) > 1):
-                    self._epoch = status.epoch
-                    return node, status
-        except TimeoutError:
-            pass
+                    active.append((node, status))
+                answered.add(node.name)
+                changed.notify_waiters()
+                await asyncio.sleep(_ANSWER_GAP_S)
+
+        def have_all_answered() -> bool:
+            return len(answered) == len(servers)
+
+        calls = [asyncio.create_task(query_server(node)) for node in servers]
+        try:
+            if awaits_takeover:
+                await changed.wait_until(lambda: active, _TAKEOVER_TIMEOUT_S)
+            else:
+                timeout_s = _STANDBY_TIMEOUT_S if len(servers) > 1 else None
+                await changed.wait_until(lambda: active or have_all_answered(), timeout_s)
+            await changed.wait_until(have_all_answered, _ANSWER_GAP_S)
         finally:
-            for task in calls:
-                task.cancel()
-        return None
+            discard_futures(calls)
+        if found := max(active, key=lambda pair: pair[1].epoch, default=None):
+            self._epoch = found[1].epoch
+        return found
 
     async def fetch_rounds(
         self, coordinator: Node, after_round: int, wait_s: float = 0

@@ -15,6 +15,7 @@ import msgspec
 from peermoe.data.links import FAULT_TOLERANT_INBOUND_COUNT
 from peermoe.errors import InputError
 from peermoe.protocol.reports import RoundResult, Status
+from peermoe.runtime.process_settings import set_stop_handler
 from peermoe.storage.files import replace_file
 from peermoe.testing.cluster import processes
 from peermoe.testing.cluster.api import NodeClient
@@ -77,8 +78,7 @@ class _Run:
 
     async def run_until_stopped(self) -> None:
         task = asyncio.create_task(self._run_rounds())
-        for signal_number in (signal.SIGINT, signal.SIGTERM):
-            asyncio.get_running_loop().add_signal_handler(signal_number, task.cancel)
+        set_stop_handler(task.cancel)
         try:
             with suppress(asyncio.CancelledError):
                 await task

@@ -14,7 +14,8 @@ from peermoe.enrolment.genesis import ModelSettings, create_genesis, list_witnes
 from peermoe.errors import InputError
 from peermoe.ledger.records import load_genesis
 from peermoe.model.registry import describe_spec_mismatch
-from peermoe.storage.files import read_file, replace_file
+from peermoe.storage.files import replace_file
+from peermoe.storage.json_files import encode_json_file, read_json_file
 from peermoe.testing.cluster.options import ClusterOptions
 from peermoe.text.vocabulary import NO_VOCABULARY
 from peermoe.transport.tls import WITNESS_ROLE
@@ -68,14 +69,11 @@ class NetworkFiles:
 def load_network(files: NetworkFiles) -> StoredNetwork | None:
     if not files.network_file.exists():
         return None
-    try:
-        return msgspec.json.decode(read_file(files.network_file), type=StoredNetwork)
-    except msgspec.MsgspecError as error:
-        raise InputError(f"cannot load {files.network_file}: {error}") from error
+    return read_json_file(files.network_file, StoredNetwork, "restore it, or use a new --state")
 
 
 def store_network(files: NetworkFiles, network: StoredNetwork) -> None:
-    replace_file(files.network_file, msgspec.json.encode(network))
+    replace_file(files.network_file, encode_json_file(network))
 
 
 def write_vocabulary_override(files: NetworkFiles, settings: ModelSettings) -> Path | None:
@@ -118,7 +116,12 @@ def check_resumption(
         msgspec.structs.replace(settings, vocabulary=network.settings.vocabulary) != network.settings
         or settings.factory
     ):
-        difference = describe_spec_mismatch(genesis.model, settings.create_spec())
+        # The genesis record of an earlier release lacks the options that were added since.
+        spec, compared_names = settings.create_spec(), genesis.model.options.keys() | settings.options
+        if not settings.factory:
+            model_options = {name: value for name, value in spec.options.items() if name in compared_names}
+            spec = msgspec.structs.replace(spec, options=model_options)
+        difference = describe_spec_mismatch(genesis.model, spec)
         mismatch = difference and f"the model's {difference}"
     if mismatch:
         raise InputError(

@@ -52,8 +52,6 @@ class ClusterOptions:
     rounds: RoundConfig = field(default_factory=lambda: RoundConfig(interval_s=0))
     train: bool = True
     standby_count: int = 0
-    # Who enforces the rates and round trips: each node for itself, or the emulator outside the nodes.
-    shape_links: bool = False
     emulate_links: bool = False
     link_scale: float = 1.0
     server_mbps: float = 2000.0
@@ -73,13 +71,9 @@ class ClusterOptions:
     # Restricts each clinic to one core, if its machine has as many.
     pin_clinics: bool = False
 
-    def __post_init__(self) -> None:
-        if self.shape_links and self.emulate_links:
-            raise InputError("--shape-links and --emulate-links both enforce the link rates; give only one")
-
     @property
     def link_mode(self) -> LinkMode:
-        return "emulated" if self.emulate_links else "self-paced" if self.shape_links else "unshaped"
+        return "emulated" if self.emulate_links else "unshaped"
 
     @property
     def standby_names(self) -> list[str]:

@@ -37,6 +37,17 @@ def send_signal(pid: int, signal_number: int) -> None:
         os.kill(pid, signal_number)
 
 
+def list_process_tree(pid: int) -> list[int]:
+    """Return `pid` and its descendants, each parent before its children."""
+    pids = [pid]
+    for parent in pids:
+        with suppress(OSError):
+            for thread_id in os.listdir(f"/proc/{parent}/task"):
+                with suppress(OSError):
+                    pids += map(int, Path(f"/proc/{parent}/task/{thread_id}/children").read_text().split())
+    return pids
+
+
 def wait_for_exit(pids: Iterable[int], timeout_s: float) -> list[int]:
     """Return the processes that still run after `timeout_s`."""
     deadline = time.monotonic() + timeout_s
@@ -52,9 +63,10 @@ def wait_for_exit(pids: Iterable[int], timeout_s: float) -> list[int]:
 def kill_processes(pids: Iterable[int]) -> None:
     """Return once they are gone, so that their state directories and ports can be reused."""
     pids = list(pids)
+    members = [member for pid in pids for member in list_process_tree(pid)]
     for pid in pids:
         send_signal(pid, signal.SIGKILL)
-    wait_for_exit(pids, timeout_s=60)
+    wait_for_exit(members, timeout_s=60)
 
 
 def wait_for_pause(pid: int, timeout_s: float = 10) -> None:

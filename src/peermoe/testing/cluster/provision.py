@@ -14,7 +14,6 @@ from typing import Any, Final
 import msgspec
 
 from peermoe.config import ApiConfig, ClinicConfig, CoordinatorConfig, LinkConfig, NoteFormat, RoundConfig
-from peermoe.coordinator.budget import check_budget
 from peermoe.data.links import Link
 from peermoe.enrolment.authority import AUTHORITY_LIFETIME_DAYS, COORDINATOR_NAME, load_authority
 from peermoe.enrolment.config_file import write_config
@@ -22,6 +21,7 @@ from peermoe.enrolment.genesis import ModelSettings
 from peermoe.errors import InputError
 from peermoe.ledger.records import NetworkCreated, load_genesis
 from peermoe.matching import create_matcher
+from peermoe.protocol.byte_limits import check_model_size, check_reserve_sum
 from peermoe.storage.files import read_file
 from peermoe.testing.cluster import addresses, network
 from peermoe.testing.cluster.manifest import MANIFEST_NAME, Manifest, Node
@@ -76,6 +76,7 @@ class _NodeWriter:
             coordinator_addresses=[
                 self._format_peer_address(name) for name in (COORDINATOR_NAME, *self._options.standby_names)
             ],
+            round_interval_s=self._options.rounds.interval_s,
             source_host=None if self._options.emulate_links else self._addresses[clinic.name].host,
             data_directory=clinic.data_directory,
             notes=self._options.note_format,
@@ -116,12 +117,7 @@ class _NodeWriter:
             "genesis_file": self._files.genesis_file,
             "credentials": self._files.get_credentials(name),
             "api": ApiConfig(port=api_port, token_file=self._files.token_file),
-            "link": LinkConfig(
-                uplink_mbps=scaled.uplink_mbps,
-                downlink_mbps=scaled.downlink_mbps,
-                enforce=options.shape_links,
-                latency_ms=0 if options.emulate_links else delay_ms,
-            ),
+            "link": LinkConfig(uplink_mbps=scaled.uplink_mbps, downlink_mbps=scaled.downlink_mbps),
             "pid_file": options.state_directory / "run" / f"{name}.pid",
             "fault_injection": True,
             "listen_address": self._format_peer_address(name) if link.inbound else None,
@@ -190,12 +186,15 @@ def provision_cluster(options: ClusterOptions, resources: ExitStack) -> Provisio
     if (port := options.coordinator_api_port) and not addresses.is_port_free(port):
         raise InputError(f"cannot listen on --api-port {port}: the port is in use or not permitted")
 
+    is_new_network = stored is None
     stored = stored or network.create_network(files, settings, options)
     genesis = load_genesis(files.genesis_file)
     rounds = msgspec.structs.replace(
         options.rounds, run=secrets.token_hex(4), minimum_clinics=len(options.clinics)
     )
-    check_budget(genesis, len(options.clinics), rounds)
+    check_model_size(genesis, len(options.clinics), rounds)
+    if is_new_network:
+        check_reserve_sum(genesis, rounds, options.standby_count, allows_shrinking=True)
     stored.settings = settings
     stored.address_blocks = addresses.reserve_blocks(
         len(options.clinics) + 1 + options.standby_count, stored.address_blocks, resources

@@ -13,7 +13,7 @@ from peermoe.protocol.reports import ClinicResult, RoundResult
 
 _BYTES_PER_MEGABIT = 1e6 / 8
 
-LinkMode = Literal["unshaped", "self-paced", "emulated"]
+LinkMode = Literal["unshaped", "emulated"]
 
 
 class FaultEvent(msgspec.Struct, kw_only=True):

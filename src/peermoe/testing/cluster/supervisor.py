@@ -92,7 +92,8 @@ class _SupervisorProcess:
 
     def signal_node(self, name: str, signal_number: int) -> int | None:
         if pid := self.find_pid(name):
-            processes.send_signal(pid, signal_number)
+            for member in processes.list_process_tree(pid):
+                processes.send_signal(member, signal_number)
         return pid
 
     def kill_node(self, name: str) -> bool:
@@ -169,7 +170,7 @@ class Supervisor:
         return pid
 
     def signal_node(self, name: str, signal_number: int) -> int | None:
-        """Return the pid that received the signal, or None if the node is not running."""
+        """Signal all of the node's processes. Return its main pid, or None if it is not running."""
         pid: int | None = self._call_method("signal_node", name, int(signal_number))
         return pid
 

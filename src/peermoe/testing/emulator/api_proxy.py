@@ -12,9 +12,10 @@ from peermoe.testing.emulator.namespaces import set_namespace
 _BUFFER_BYTES: Final = 1 << 20
 
 
-async def _copy_stream(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+async def copy_stream(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
     with closing(writer), suppress(OSError):
-        while data := await reader.read(_BUFFER_BYTES):
+        # Under uvloop, a write to a closed transport raises RuntimeError.
+        while (data := await reader.read(_BUFFER_BYTES)) and not writer.is_closing():
             writer.write(data)
             await writer.drain()
 
@@ -28,7 +29,7 @@ async def _forward_connection(
         connection.setblocking(False)
         await asyncio.get_running_loop().sock_connect(connection, ("127.0.0.1", port))
         api_reader, api_writer = await asyncio.open_connection(sock=connection)
-        await asyncio.gather(_copy_stream(reader, api_writer), _copy_stream(api_reader, writer))
+        await asyncio.gather(copy_stream(reader, api_writer), copy_stream(api_reader, writer))
 
 
 async def serve_apis(listeners: Mapping[int, socket.socket]) -> None:

@@ -1,10 +1,8 @@
 """The emulator's process. It owns the namespaces, so nothing is left behind however it ends."""
 
 import asyncio
-import ctypes
 import math
 import os
-import resource
 import signal
 import socket
 import sys
@@ -17,13 +15,14 @@ from typing import BinaryIO, Final
 import msgspec
 
 from peermoe.errors import InputError
+from peermoe.runtime.child import bind_to_parent
 from peermoe.runtime.exit_codes import run_and_exit
+from peermoe.runtime.process_settings import raise_descriptor_limit
 from peermoe.testing.emulator.api_proxy import serve_apis
 from peermoe.testing.emulator.forwarder import Counters, Forwarder, Statistics, sum_counters
 from peermoe.testing.emulator.namespaces import Namespace, create_site, create_user_namespace
 from peermoe.testing.emulator.sites import Site, SocketAddress
 
-_PR_SET_PDEATHSIG, _PR_SET_NAME = 1, 15
 _SO_SNDBUFFORCE, _SO_RCVBUFFORCE = 32, 33
 _TUNNEL_BUFFER_BYTES: Final = 64 << 20
 _SITES_PER_FORWARDER: Final = 4
@@ -32,12 +31,6 @@ _CORES_PER_FORWARDER: Final = 4
 _MAX_FORWARDER_MBPS: Final = 500
 # A forwarder that waits for a core delays packets beyond their round trip.
 _NICENESS: Final = -15
-
-
-def _bind_to_parent(name: bytes) -> None:
-    prctl = ctypes.CDLL(None).prctl
-    prctl(_PR_SET_PDEATHSIG, ctypes.c_ulong(signal.SIGKILL))
-    prctl(_PR_SET_NAME, name)
 
 
 def _open_tunnel(address: SocketAddress) -> socket.socket:
@@ -95,7 +88,7 @@ class LinkEmulator:
 
     def _run_emulator(self, writer: BinaryIO) -> None:
         os.setsid()
-        resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
+        raise_descriptor_limit()
         try:
             listeners, reply = self._start_sites()
         except (OSError, InputError) as error:
@@ -121,7 +114,7 @@ class LinkEmulator:
         with suppress(PermissionError):
             os.setpriority(os.PRIO_PROCESS, 0, _NICENESS)
         create_user_namespace()
-        _bind_to_parent(b"peermoe-links")
+        bind_to_parent(b"peermoe-links")
         queue_counts = [len(tunnels) if site.uplink_mbps > _MAX_FORWARDER_MBPS else 1 for site in sites]
         with ThreadPoolExecutor() as executor:
             created = list(zip(sites, executor.map(create_site, sites, queue_counts), strict=True))
@@ -134,7 +127,7 @@ class LinkEmulator:
                 if len(queues) > 1 or site_index % len(tunnels) == index:
                     delays_ms[queue] = site.delay_ms
             if (pid := os.fork()) == 0:
-                _bind_to_parent(b"peermoe-delay")
+                bind_to_parent(b"peermoe-delay")
                 for listener in filter(None, listeners):
                     listener.close()
                 run_and_exit(Forwarder(delays_ms, routes, tunnel, counters).forward_packets)

@@ -1,17 +1,9 @@
-// Element builders and SVG charts. Every string becomes a text node or an attribute value, never markup.
+// SVG charts.
+
+import { createElement, fillElement } from "./elements.js";
 
 const SVG_NAMESPACE = "http://www.w3.org/2000/svg";
 const COHORT_CLASSES = ["primary", "good", "warning", "leaving", "bad"];
-
-function fillElement(element, attributes, children) {
-  for (const [name, value] of Object.entries(attributes)) element.setAttribute(name, value);
-  element.append(...children);
-  return element;
-}
-
-export function createElement(tag, attributes = {}, ...children) {
-  return fillElement(document.createElement(tag), attributes, children);
-}
 
 function createShape(tag, attributes = {}, ...children) {
   return fillElement(document.createElementNS(SVG_NAMESPACE, tag), attributes, children);

@@ -1,9 +1,9 @@
 // The clinic grid, the table of clinics that need attention, and one clinic's details.
 
-import { createElement } from "./charts.js";
+import { createElement, getElement, updateChildren } from "./elements.js";
 import { formatCount, formatOptional, formatPercent, formatSeconds, formatState } from "./formats.js";
 
-const MAX_TABLE_ROW_COUNT = 200;
+const INITIAL_ROW_LIMIT = 8;
 const DOCTOR = "Run `peermoe doctor` at the clinic";
 // state -> its cause, and what to do
 const STATE_ADVICE = {
@@ -24,16 +24,23 @@ const EXPORT_ADVICE = {
   missing: ["Its export is missing.", "Put a training export into its data directory, or correct `data_directory`."],
   empty: ["Its export is empty: it has no labelled note.", "Check the job that writes the export."],
   unreadable: ["An export is unreadable.", `${DOCTOR}; it names the file and the row.`],
-  invalid_rows: ["An export has invalid rows, which are skipped.", `${DOCTOR}; it names the rows.`],
+  invalid_rows: ["An export has invalid rows, which are skipped, or ambiguous dates.", `${DOCTOR}; it names them.`],
 };
 
-const getElement = (id) => document.getElementById(id);
-const getDisplayState = (clinic) => (clinic.state === "live" && clinic.export_problem ? "bad_export" : clinic.state);
+let rowLimit = INITIAL_ROW_LIMIT;
+
+const getDisplayState = ({ state, export_problem, incompatible_columns }) =>
+  state === "live" && (export_problem || incompatible_columns.length) ? "bad_export" : state;
 const createBadge = (state) => createElement("span", { class: `badge ${state}` }, formatState(state));
 
 function listAdvice(clinic) {
   const problem = clinic.last_problem && [`Round ${clinic.last_problem_round}: ${clinic.last_problem}`, "See the clinic's log."];
-  const pairs = [STATE_ADVICE[clinic.state], EXPORT_ADVICE[clinic.export_problem], problem].filter(Boolean);
+  const mismatch = clinic.version_mismatch && [`It is refused: ${clinic.version_mismatch}.`, "Upgrade the older of the two nodes."];
+  const columns = clinic.incompatible_columns.length && [
+    `Incompatible with the network's scale, and not used: column ${clinic.incompatible_columns.join(", ")}.`,
+    "Convert the values, or write their unit in each cell.",
+  ];
+  const pairs = [mismatch || STATE_ADVICE[clinic.state], EXPORT_ADVICE[clinic.export_problem], columns, problem].filter(Boolean);
   return [0, 1].map((index) => pairs.map((pair) => pair[index]).join(" ").trim());
 }
 
@@ -64,7 +71,8 @@ export function renderClinics({ live_clinics, flagged_clinics }) {
     const state = states.get(cell.value);
     if (cell.className !== state) Object.assign(cell, { className: state, title: `${cell.value}: ${formatState(state)}` });
   }
-  getElement("clinic-legend").replaceChildren(
+  updateChildren(
+    getElement("clinic-legend"),
     ...Object.keys(STATE_ADVICE).flatMap((state) => {
       const count = [...states.values()].filter((other) => other === state).length;
       return count ? createElement("span", { class: state }, `${formatCount(count)} ${formatState(state)}`) : [];
@@ -72,29 +80,30 @@ export function renderClinics({ live_clinics, flagged_clinics }) {
   );
 }
 
+export const raiseRowLimit = () => (rowLimit *= 4);
+
 export function renderFlagged({ flagged_clinics }) {
   const filter = getElement("filter").value.toLowerCase();
+  // A row stays once it is shown, because it may hold the focus or the selection.
+  const shownNames = new Set([...getElement("flagged").children].map((row) => row.dataset.key));
   const matches = flagged_clinics
     .filter((clinic) => [clinic.name, formatState(getDisplayState(clinic)), ...listAdvice(clinic)].join(" ").toLowerCase().includes(filter))
-    .sort((first, second) => (second.absent_s ?? 0) - (first.absent_s ?? 0));
-  const rows = matches.slice(0, MAX_TABLE_ROW_COUNT).map((clinic) => {
+    // By name, so that a change of state moves no row.
+    .sort((first, second) => first.name.localeCompare(second.name));
+  const rows = matches.filter(({ name }, index) => index < rowLimit || shownNames.has(name)).map((clinic) => {
     const cells = [
       createElement("button", { value: clinic.name, class: "link" }, clinic.name),
       createBadge(getDisplayState(clinic)),
       formatOptional(clinic.absent_s, formatSeconds),
       ...listAdvice(clinic),
     ];
-    return createElement("tr", {}, ...cells.map((cell) => createElement("td", {}, cell)));
+    return createElement("tr", { "data-key": clinic.name }, ...cells.map((cell) => createElement("td", {}, cell)));
   });
   const hiddenCount = matches.length - rows.length;
-  if (hiddenCount || !rows.length) {
-    const text = hiddenCount ? `${formatCount(hiddenCount)} more; use the filter.` : "None.";
-    rows.push(createElement("tr", {}, createElement("td", { colspan: 5, class: "muted" }, text)));
-  }
-  const body = getElement("flagged");
-  const focusedName = body.contains(document.activeElement) && document.activeElement.value;
-  body.replaceChildren(...rows);
-  [...body.querySelectorAll("button")].find(({ value }) => value === focusedName)?.focus({ preventScroll: true });
+  getElement("flagged-count").textContent = flagged_clinics.length ? `${rows.length} of ${formatCount(flagged_clinics.length)} shown` : "";
+  Object.assign(getElement("more"), { hidden: !hiddenCount, textContent: `Show more (${formatCount(hiddenCount)} hidden)` });
+  if (!rows.length) rows.push(createElement("tr", {}, createElement("td", { colspan: 5, class: "muted" }, "None.")));
+  updateChildren(getElement("flagged"), ...rows);
 }
 
 export function renderDetails(details) {
@@ -105,7 +114,8 @@ export function renderDetails(details) {
   const facts = {
     State: createBadge(getDisplayState(clinic)),
     ...(cause && { Cause: cause, "What to do": action }),
-    Accuracy: formatOptional(details.accuracy, (value) => `${formatPercent(value)} in round ${details.accuracy_round}`),
+    Accuracy: formatOptional(details.accuracy, (value) =>
+      `${formatPercent(value)} in round ${details.accuracy_round}${details.is_accuracy_outdated ? "; outdated by the rollback" : ""}`),
     Contributions: formatOptional(details.contribution_round, (round) =>
       `${details.included_count} of ${details.contribution_count} merged in round ${round}; ${formatCount(details.total_included_count)} in all`),
     Notes: formatOptional(details.note_count, formatCount),
@@ -117,7 +127,8 @@ export function renderDetails(details) {
     "Cohorts (clinics)": cohorts.map(describeCohort).join("; ") || "–",
   };
   getElement("details-name").textContent = clinic.name;
-  getElement("details-facts").replaceChildren(
+  updateChildren(
+    getElement("details-facts"),
     ...Object.entries(facts).flatMap(([term, value]) => [createElement("dt", {}, term), createElement("dd", {}, value)]),
   );
 }

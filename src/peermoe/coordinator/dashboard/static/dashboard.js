@@ -1,7 +1,9 @@
 // Polls /v1/overview and renders it.
 
-import { createCohortChart, createElement, createLineChart } from "./charts.js";
-import { moveGridFocus, renderClinics, renderDetails, renderFlagged } from "./clinics.js";
+import { createCohortChart, createLineChart } from "./charts.js";
+import { moveGridFocus, raiseRowLimit, renderClinics, renderDetails, renderFlagged } from "./clinics.js";
+import { createElement, getElement, updateChildren } from "./elements.js";
+import { probeStandbys, setFailoverMode } from "./failover.js";
 import { formatBytes, formatCount, formatOptional, formatPercent, formatSeconds, formatState } from "./formats.js";
 
 const POLL_INTERVAL_MS = 1000;
@@ -13,8 +15,6 @@ let selectedName = null;
 let staleTimer = null;
 let renderedCharts = "";
 
-const getElement = (id) => document.getElementById(id);
-
 function createTile(label, value, detail, className = "") {
   return createElement(
     "div",
@@ -25,18 +25,17 @@ function createTile(label, value, detail, className = "") {
   );
 }
 
-function renderTiles({ status, rounds }) {
+function renderTiles({ status, rounds, has_quorum, is_accuracy_outdated }) {
   const last = rounds.at(-1);
   const [savedCount, expectedCount] = [status.saved_contribution_count, status.expected_contribution_count];
-  const progress = createElement("div");
-  progress.style.width = `${expectedCount ? (100 * savedCount) / expectedCount : 0}%`;
   const roundTile = createTile(
     `Round · ${status.phase}`,
     formatCount(status.round),
-    expectedCount ? `${formatCount(savedCount)} of ${formatCount(expectedCount)} saved` : status.detail || "no saves expected",
+    expectedCount ? `${formatCount(savedCount)} of ${formatCount(expectedCount)} saved`
+      : has_quorum ? status.detail || "no saves expected" : "the ledger cannot commit",
   );
-  roundTile.append(createElement("div", { class: "meter" }, progress));
-  getElement("tiles").replaceChildren(
+  roundTile.append(createElement("progress", { value: savedCount, max: expectedCount || 1, "aria-hidden": true }));
+  const tiles = [
     roundTile,
     createTile(
       "Live clinics",
@@ -50,9 +49,11 @@ function renderTiles({ status, rounds }) {
         : "no round has closed",
     ),
     createTile(
-      "Accuracy",
+      is_accuracy_outdated ? "Accuracy · outdated" : "Accuracy · latest model",
       formatOptional(last?.accuracy, formatPercent),
-      last ? `mean of ${formatCount(last.accuracy_clinic_count)} clinics; ${formatCount(last.measured_clinic_count)} measured this round` : "",
+      is_accuracy_outdated ? `measured in round ${last.round}, before the rollback`
+        : last ? `mean of ${formatCount(last.accuracy_clinic_count)} clinics; ${formatCount(last.measured_clinic_count)} measured this round` : "",
+      is_accuracy_outdated ? "outdated" : "",
     ),
     createTile(
       "Server share",
@@ -63,9 +64,11 @@ function renderTiles({ status, rounds }) {
       "Under-replicated",
       formatCount(status.under_replicated_count),
       `${status.connected_witnesses.length} of ${status.witness_count} witnesses connected`,
-      status.under_replicated_count ? "warning" : "good",
+      status.under_replicated_count || status.connected_witnesses.length < status.witness_count ? "warning" : "good",
     ),
-  );
+  ];
+  if (!has_quorum) for (const tile of tiles) tile.append(createElement("div", { class: "badge bad" }, "unconfirmed"));
+  updateChildren(getElement("tiles"), ...tiles);
 }
 
 function renderCharts({ rounds, experts }) {
@@ -111,12 +114,36 @@ function renderNotices({ rounds, under_replicated, problem_counts }) {
     "Refusals and failures since the start": Object.entries(problem_counts).map(
       ([code, count]) => `${code}: ${formatCount(count)}`),
   };
-  getElement("notices").replaceChildren(
+  updateChildren(
+    getElement("notices"),
     ...Object.entries(lists).flatMap(([title, items]) => [
       createElement("h3", {}, title),
       createElement("ul", {}, ...(items.length ? items : ["None."]).map((item) => createElement("li", {}, item))),
     ]),
   );
+}
+
+function renderEvents({ events }) {
+  const items = events.toReversed().map(({ round, description }) => `Round ${round}: ${description}`);
+  updateChildren(getElement("events"), ...(items.length ? items : ["None."]).map((item) => createElement("li", {}, item)));
+}
+
+function renderBanners({ status, warnings, has_quorum, has_taken_over }) {
+  const notes = [
+    !has_quorum && "These figures are unconfirmed: a majority of the witnesses does not answer, and another coordinator may have taken over.",
+    status.is_paused && "Training is paused. Continue it with `peermoe resume`.",
+    has_taken_over && has_quorum && "This coordinator was a standby, and has taken over.",
+  ];
+  updateChildren(
+    getElement("banners"),
+    ...warnings.map((text) => createElement("p", { class: "warning" }, text)),
+    ...notes.filter(Boolean).map((text) => createElement("p", { class: "primary" }, text)),
+  );
+}
+
+function showOutage(label, message) {
+  showConnection(label, "bad", message);
+  setFailoverMode("unavailable");
 }
 
 function showConnection(label, className, message, isStale = className !== "good") {
@@ -125,6 +152,7 @@ function showConnection(label, className, message, isStale = className !== "good
   if (getElement("alert").textContent !== message) getElement("alert").textContent = message;
   Object.assign(getElement("alert"), { className, hidden: !message });
   getElement("fleet").classList.toggle("stale", isStale);
+  getElement("banners").hidden = isStale;
 }
 
 // A browser never sends the fragment to a server. It is removed so that it stays out of copied links.
@@ -162,7 +190,7 @@ function selectClinic(name) {
 function restartStaleTimer() {
   clearTimeout(staleTimer);
   const message = `The coordinator has not answered since ${new Date().toLocaleTimeString()}. This page is out of date.`;
-  staleTimer = setTimeout(() => showConnection("stale", "bad", message), STALE_AFTER_MS);
+  staleTimer = setTimeout(() => showOutage("stale", message), STALE_AFTER_MS);
 }
 
 async function refreshPage() {
@@ -171,9 +199,10 @@ async function refreshPage() {
   let response, content;
   try {
     [response, content] = await fetchJson("v1/overview");
-  } catch (error) {
+  } catch {
+    // A proxy's error page ends here too, because it is not JSON.
     clearTimeout(staleTimer);
-    return showConnection("offline", "bad", `The coordinator does not answer: ${error.message}`);
+    return showOutage("offline", "The coordinator does not answer. This page is out of date.");
   }
   restartStaleTimer();
   const isRefused = [401, 403].includes(response.status);
@@ -182,15 +211,19 @@ async function refreshPage() {
     getElement("fleet").hidden = true;
     return showConnection("token required", "warning", token ? "The coordinator refused this token. It needs the scope monitor." : "");
   }
-  if (!response.ok) return showConnection(formatState(content.error), "warning", content.message);
+  const mode = content.has_quorum ? "active" : content.error === "standby" ? "standby" : "unavailable";
+  setFailoverMode(mode, content.other_coordinators);
+  if (mode === "standby") return showConnection("standby", "warning", "This coordinator is a standby. Another one is active.");
+  if (!response.ok) return showConnection(formatState(content.error ?? "offline"), "warning", content.message ?? `HTTP ${response.status}`);
   // The answer has no experts while their versions wait for a commit.
   overview = { ...content, experts: content.experts.length ? content.experts : (overview?.experts ?? []) };
   const { epoch, sequence } = overview.status;
-  getElement("position").textContent = `epoch ${epoch} · ledger sequence ${formatCount(sequence)}`;
+  getElement("position").textContent = `epoch ${epoch} · ledger sequence ${formatCount(sequence)}${overview.has_quorum ? "" : " · unconfirmed"}`;
   if (overview.alarm) showConnection("training stopped", "bad", overview.alarm, false);
+  else if (overview.warnings.length) showConnection("degraded", "warning", "", false);
   else showConnection("connected", "good", "");
   getElement("fleet").hidden = false;
-  for (const render of [renderTiles, renderClinics, renderFlagged, renderNotices]) render(overview);
+  for (const render of [renderBanners, renderTiles, renderEvents, renderClinics, renderFlagged, renderNotices]) render(overview);
   const charts = JSON.stringify([overview.rounds, overview.experts, innerWidth]);
   if (charts !== renderedCharts) for (const render of [renderCharts, renderTables]) render(overview);
   renderedCharts = charts;
@@ -207,6 +240,13 @@ async function pollOverview() {
 }
 
 getElement("filter").addEventListener("input", () => renderFlagged(overview));
+getElement("more").addEventListener("click", () => {
+  const rows = getElement("flagged").children;
+  const firstAddedIndex = rows.length;
+  raiseRowLimit();
+  renderFlagged(overview);
+  rows[firstAddedIndex].querySelector("button").focus();
+});
 for (const id of ["clinics", "flagged"]) {
   getElement(id).addEventListener("click", ({ target }) => target.value && selectClinic(target.value));
 }
@@ -225,3 +265,4 @@ getElement("login").addEventListener("submit", (event) => {
   refreshPage();
 });
 pollOverview();
+setInterval(probeStandbys, POLL_INTERVAL_MS);

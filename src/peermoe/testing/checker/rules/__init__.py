@@ -8,15 +8,17 @@ from peermoe.testing.checker.history import (
     HoldingProbe,
     LedgerPage,
     Submission,
+    TrainingSample,
     WeightSample,
     select_events,
 )
 from peermoe.testing.checker.report import Report
-from peermoe.testing.checker.rules.durability import check_holdings, check_settlement
+from peermoe.testing.checker.rules.durability import check_final_state, check_holdings
 from peermoe.testing.checker.rules.ledger import replay_ledger
 from peermoe.testing.checker.rules.reads import check_reads
 from peermoe.testing.checker.rules.submissions import check_submissions
 from peermoe.testing.checker.rules.traffic import check_traffic
+from peermoe.testing.checker.rules.training import check_training
 from peermoe.testing.checker.rules.weights import check_weights
 
 DOCUMENTED_STATUSES = {NO_RESPONSE, 200, 201, 409, 422, 503}
@@ -35,6 +37,7 @@ def check_history(events: list[Event]) -> Report:
     check_submissions(submissions, ledger, timeline, report)
     check_holdings(select_events(events, HoldingProbe), ledger, timeline, report)
     check_weights(select_events(events, WeightSample), submissions, ledger, report)
+    check_training(select_events(events, TrainingSample), ledger, report)
     check_traffic(events, ledger, report)
-    check_settlement(next(iter(select_events(events, Footer)), None), ledger, report)
+    check_final_state(next(iter(select_events(events, Footer)), None), ledger, report)
     return report

@@ -30,12 +30,16 @@ def check_holdings(
             report.add_violation("P1 not_repaired", f"{clinic} still lacks the blob of record {sequence}")
 
 
-def check_settlement(footer: Footer | None, ledger: LedgerModel, report: Report) -> None:
+def check_final_state(footer: Footer | None, ledger: LedgerModel, report: Report) -> None:
     if footer is None or not footer.is_ledger_reread:
         report.add_violation("progress incomplete_history", "the ledger was not read again at the end")
         return
     if ledger.open_round and ledger.open_round["sequence"] <= footer.cutoff_sequence:
         report.add_violation("progress round_never_closed", str(ledger.open_round))
+    for head, remainder_id in ledger.list_overdue_remainders(footer.cutoff_sequence, footer.cutoff_sequence):
+        rule = "never_added" if (head.expert, remainder_id) in ledger.saved_remainders else "never_saved"
+        message = f"expert {head.expert} version {head.number} lacks the remainder {remainder_id}"
+        report.add_violation(f"progress remainder_{rule}", message)
     for contribution in ledger.contributions.values():
         record = contribution.record
         if contribution.merged_version:

@@ -1,15 +1,23 @@
 """Server bytes stay in the allowance, agree with the coordinator's meter, and contain no expert."""
 
+import math
 from itertools import groupby
 
-from peermoe.testing.checker.history import Event, Header, TrafficSample, WeightSample, select_events
+from peermoe.testing.checker.history import (
+    Event,
+    Header,
+    Submission,
+    TrafficSample,
+    WeightSample,
+    select_events,
+)
 from peermoe.testing.checker.ledger_model import SHARED, LedgerModel
 from peermoe.testing.checker.report import Report
 from peermoe.testing.checker.tracers import get_level_count
 
 ALLOWANCE_FRACTION = 0.1
 METER_TOLERANCE = 0.1
-METER_SLACK_BYTES = 256 * 1024
+METER_TOLERANCE_BYTES = 256 * 1024
 # Upper bounds on control traffic. docs/checker.md compares them with measured traffic.
 CONTROL_BYTES_PER_RECORD = 16 * 1024
 CONTROL_BYTES_PER_CLINIC_ROUND = 16 * 1024
@@ -38,27 +46,50 @@ def check_allowance(samples: list[TrafficSample], report: Report) -> None:
     report.counts["server bytes allowed in a round"] = int(allowance)
 
 
-def check_meter(first: TrafficSample, last: TrafficSample, report: Report) -> None:
+def compute_meter_error(samples: list[TrafficSample]) -> float:
+    """Return the largest difference between the meter and the outside count over any span of `samples`.
+
+    The outside count at the moment of a reading lies between the counts before and after it.
+    """
+    max_lower, min_upper = -math.inf, math.inf
+    for sample in samples:
+        if sample.outside_bytes is not None:
+            max_lower = max(max_lower, sample.outside_bytes - sample.metered_bytes)
+            later_bytes = sample.later_outside_bytes or sample.outside_bytes
+            min_upper = min(min_upper, later_bytes - sample.metered_bytes)
+    return max(max_lower - min_upper, 0)
+
+
+def check_meter(samples: list[TrafficSample], report: Report) -> None:
+    first, last = samples[0], samples[-1]
     metered, counted = last.metered_bytes - first.metered_bytes, count_bytes(first, last)
     report.counts["server bytes by the coordinator's meter"] += metered
     if first.outside_bytes is not None:
         report.counts["server bytes counted from outside"] += counted
-    if abs(counted - metered) > METER_TOLERANCE * counted + METER_SLACK_BYTES:
-        message = f"in epoch {first.epoch} the meter shows {metered} bytes and the outside count {counted}"
+    if (error_bytes := compute_meter_error(samples)) > METER_TOLERANCE * counted + METER_TOLERANCE_BYTES:
+        message = f"in epoch {first.epoch} the meter is off by {error_bytes} of {counted} bytes"
         report.add_violation("P3 meter_disagrees", message)
 
 
 def estimate_traffic(
-    first: TrafficSample, last: TrafficSample, clinic_count: int, element_count: int, ledger: LedgerModel
+    first: TrafficSample,
+    last: TrafficSample,
+    clinic_count: int,
+    element_count: int,
+    ledger: LedgerModel,
+    dense_ids: set[str],
 ) -> tuple[float, float]:
     """Return the encoded size of the saved contributions, and a bound on all legitimate server bytes."""
     records = ledger.records[first.record_count : last.record_count]
     bits = (get_level_count(ledger.encoding) or 2**31 - 1).bit_length() + 1
+    dense_size = element_count * bits / 8
     # Where sizes vary, a step is about as large as a contribution.
-    sizes = [record["step_size"] for record in records if record.get("step_size")] or [
-        element_count * bits / 8
-    ]
-    payload = sum(record["type"] == "contribution_saved" for record in records) * min(sizes)
+    min_size = min((record["step_size"] for record in records if record.get("step_size")), default=dense_size)
+    payload = sum(
+        dense_size if record["contribution_id"] in dense_ids else min_size
+        for record in records
+        if record["type"] == "contribution_saved"
+    )
     expert_count = len(ledger.versions) - 1
     shared_exchange = max(0, last.full_model_exchange_bytes - 8 * clinic_count * expert_count * element_count)
     round_count = last.round - first.round + 1
@@ -74,6 +105,10 @@ def check_traffic(events: list[Event], ledger: LedgerModel, report: Report) -> N
     samples = select_events(events, TrafficSample)
     weight_samples = select_events(events, WeightSample)
     clinic_count = select_events(events, Header)[0].clinic_count
+    submissions = select_events(events, Submission)
+    dense_ids = {
+        item.receipt.contribution_id for item in submissions if item.receipt and item.tracer.is_dense
+    }
     if samples:
         report.counts["rounds"] = samples[-1].round - samples[0].round
     for _, group in groupby(samples, lambda sample: sample.epoch):
@@ -81,10 +116,12 @@ def check_traffic(events: list[Event], ledger: LedgerModel, report: Report) -> N
         first, last = epoch_samples[0], epoch_samples[-1]
         report.counts["coordinator epochs"] += 1
         check_allowance(epoch_samples, report)
-        check_meter(first, last, report)
+        check_meter(epoch_samples, report)
         if not weight_samples:
             continue
-        payload, bound = estimate_traffic(first, last, clinic_count, weight_samples[0].element_count, ledger)
+        payload, bound = estimate_traffic(
+            first, last, clinic_count, weight_samples[0].element_count, ledger, dense_ids
+        )
         byte_count = count_bytes(first, last)
         if byte_count > bound + payload / 2 and payload > bound:
             message = (

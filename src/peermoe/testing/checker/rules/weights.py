@@ -73,6 +73,8 @@ class ExpertWeightCheck:
                 self.merged_numbers[self.rows[tracer]] = saved.merged_version.number
         # By version: a bound on the rounding error that it carries into the next step.
         self.carried_errors = {0: np.zeros_like(next(iter(samples.values())))}
+        # By remainder id: the same bound for an error that a merge has left to a later one, if it is known.
+        self.deferred_errors: dict[str, Slots | None] = {}
         self.confirmed: set[Tracer] = set()
 
     def sum_tracers(self, step: Version, shape: tuple[int, ...]) -> tuple[Slots, Slots]:
@@ -96,12 +98,19 @@ class ExpertWeightCheck:
             tolerance += FLOAT32_ROUNDING * (abs(before) + abs(after) + magnitude * len(step.coefficients))
             if self.error_ratio:
                 tolerance += INT16_ROUNDING * get_block_maxima(magnitude + carried_error)
-            if step.restored or (step.parent and step.parent.is_remainder_lost):
+            if (source := step.restored or step.parent) and source.is_remainder_lost:
                 tolerance += carried_error  # it is dropped here
+            if step.coefficients and (remainder_id := f"{step.number}-parent") in step.remainder_ids:
+                self.deferred_errors[remainder_id] = None if initial_error is None else carried_error
+                tolerance += carried_error
+            for remainder_id in (key for key in step.added_remainder_ids if key.endswith("-parent")):
+                if (added_error := self.deferred_errors.get(remainder_id)) is None:
+                    initial_error = None
+                else:
+                    tolerance += added_error
+                    carried_error = carried_error + added_error
             if step.coefficients:
                 carried_error = self.error_ratio * get_block_maxima(abs(total) + carried_error)
-            elif step.parent and step.parent.lineage != step.lineage:
-                tolerance += carried_error  # only one side of a split can inherit it
         is_exact = initial_error is not None and all(item in self.saved for item in merged_ids)
         if not is_exact:
             # The last step is bounded by the observed change, with a margin if several steps may cancel.

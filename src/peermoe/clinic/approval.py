@@ -1,0 +1,243 @@
+"""Keeps the channel `approved` at the release that the ledger has promoted for this clinic.
+
+The clinic stores the whole model, has its digest recorded in the ledger, and only then answers with it. So
+no disk, whether old, damaged or empty, can make it answer differently under the same version.
+"""
+
+import asyncio
+import logging
+from collections.abc import Callable, Mapping
+from contextlib import AbstractContextManager, nullcontext
+
+from peermoe.clinic.context import ClinicContext
+from peermoe.clinic.release_loader import ReleaseLoader
+from peermoe.clinic.training import Training
+from peermoe.data.notes import Notes
+from peermoe.durations import HTTP_TIMEOUT_S, POLL_S
+from peermoe.errors import RefusalError
+from peermoe.ledger.promotions import Adoption, Promotion
+from peermoe.model.evaluation import OutcomeCounts
+from peermoe.protocol.answers import Channel
+from peermoe.protocol.control import AdoptPromotion, Approval, ApprovedServed, EvaluateRelease, ReleaseBlob
+from peermoe.runtime.loops import run_on_loop
+from peermoe.runtime.tasks import Signal
+from peermoe.serving.release_model import ApprovedModel
+from peermoe.serving.release_store import Manifest, compute_release_key
+
+logger = logging.getLogger(__name__)
+
+# The counts of fewer test notes would reveal single notes' labels.
+_MIN_TEST_NOTE_COUNT = 5
+
+
+class ApprovedChannel:
+    """Only `select_model` may be called from another thread."""
+
+    def __init__(self, context: ClinicContext, loader: ReleaseLoader, training: Training) -> None:
+        self.served: ApprovedModel | None = None
+        # Encloses each change of `served`.
+        self.guard_switch: Callable[[], AbstractContextManager[None]] = nullcontext
+        self._clinic = context.name
+        self._link = context.link
+        self._loader = loader
+        self._store = loader.store
+        self._run_function = loader.worker.run_function
+        self._training = training
+        self._loop = asyncio.get_running_loop()
+        self._has_joined = False
+        # Whether an earlier process may have answered in this channel, which makes it the default.
+        self._was_default = False
+        self._approval: Approval | None = None
+        self.served_manifest: Manifest | None = None
+        # The promotion that is ready for its adoption, and the blobs of the last evaluated release.
+        self._prepared: tuple[Promotion, Manifest] | None = None
+        self._evaluated_blobs: Mapping[int, ReleaseBlob] = {}
+        # An adoption, and the notes that have failed to reproduce its personal parts.
+        self._failed_refit: tuple[Adoption, Notes | None] | None = None
+        self._is_damaged = self._is_update_due = False
+        # Serialises the writers of the store.
+        self._lock = asyncio.Lock()
+        self._changed = Signal()
+        context.tasks.start_service(self._follow_approvals())
+
+    @property
+    def is_default_determined(self) -> bool:
+        """Whether, from now on, this is the default channel exactly if `served` is set."""
+        return self._has_joined and (self.served is not None or not self._was_default)
+
+    def handle_approval(self, approval: Approval | None) -> None:
+        if not self._has_joined:
+            self._was_default = bool(approval and approval.adoption)
+        self._approval, self._has_joined = approval, True
+        self._report_version()
+        self._request_update()
+
+    async def select_model(self, channel: Channel | None) -> ApprovedModel | None:
+        """Return None if the latest model is to answer. Raises RefusalError."""
+        if channel == "latest":
+            return None
+        if self.served:
+            return self.served
+        if not self._has_joined:
+            raise RefusalError(
+                "catching_up", f"this clinic has not joined yet ({self._link.describe_wait()})"
+            )
+        approval = self._approval
+        if channel is None and not self._was_default:
+            return None
+        if approval is None:
+            raise RefusalError(
+                "not_promoted", "no release is promoted for this clinic; see `peermoe promote`"
+            )
+        await run_on_loop(self._loop, self._changed.wait_until(lambda: self.served, POLL_S))
+        if self.served is None:
+            raise self._create_unavailable_error(approval)
+        return self.served
+
+    def check_ready(self) -> bool:
+        """Return whether this is the default channel. Raises RefusalError if it is, and cannot answer."""
+        if self._approval and self._was_default and not self.served:
+            raise self._create_unavailable_error(self._approval)
+        return self.served is not None
+
+    async def evaluate_release(self, request: EvaluateRelease) -> OutcomeCounts:
+        """Score the model that a promotion of the release would serve."""
+        await self._training.ingestion.read_exports()
+        notes = self._training.ingestion.test_notes
+        if notes is None or len(notes.texts) < _MIN_TEST_NOTE_COUNT:
+            raise RefusalError("no_test_notes", f"test.csv has fewer than {_MIN_TEST_NOTE_COUNT} notes")
+        async with self._lock:
+            self._evaluated_blobs = blobs = await self._loader.fetch_release(request.release)
+            stored = await self._find_manifest(blobs)
+            manifest = (
+                stored if stored and self._is_in_use(stored) else await self._loader.fit_manifest(blobs)
+            )
+            await self._run_function(self._store.write_manifest, manifest)
+            await self._delete_unused_files()
+            return await self._loader.score_manifest(manifest, notes, request.urgent_indices)
+
+    def _create_unavailable_error(self, approval: Approval) -> RefusalError:
+        name = approval.promotion.release
+        if self._failed_refit and self._failed_refit[0].promotion == approval.promotion:
+            return _create_lost_error(name, self._clinic)
+        return RefusalError("catching_up", f"this clinic is still fetching release {name}")
+
+    def _report_version(self) -> None:
+        if self.served:
+            self._link.send_message(ApprovedServed(self.served.promotion))
+
+    def _request_update(self, is_damaged: bool = False) -> None:
+        self._is_update_due, self._is_damaged = True, self._is_damaged or is_damaged
+        self._changed.notify_waiters()
+
+    def _list_open_manifests(self) -> list[Manifest]:
+        return list(filter(None, (self.served_manifest, self._prepared[1] if self._prepared else None)))
+
+    def _is_in_use(self, manifest: Manifest) -> bool:
+        adoption = self._approval.adoption if self._approval else None
+        is_adopted = adoption is not None and adoption.model_digest == manifest.compute_digest()
+        return is_adopted or manifest in self._list_open_manifests()
+
+    async def _find_manifest(self, blobs: dict[int, ReleaseBlob]) -> Manifest | None:
+        key = compute_release_key(blobs)
+        found = next((m for m in self._list_open_manifests() if compute_release_key(m.blobs) == key), None)
+        found = found or await self._run_function(lambda: self._store.find_manifest(key=key))
+        # Equal weights may be stored as different blobs.
+        return found and Manifest(blobs, found.personal)
+
+    async def _follow_approvals(self) -> None:
+        retry_delay_s = POLL_S
+        while True:
+            await self._changed.wait_until(lambda: self._is_update_due and self._approval)
+            self._is_update_due = False
+            try:
+                async with self._lock:
+                    await self._update_channel()
+            except RefusalError as error:
+                if retry_delay_s == POLL_S or error.code == "approval_lost":
+                    self._link.report_problem(error.code, str(error))
+                await self._wait_for_new_approval(retry_delay_s)
+                self._is_update_due, retry_delay_s = True, min(2 * retry_delay_s, HTTP_TIMEOUT_S)
+                continue
+            retry_delay_s = POLL_S
+            # Requests that began before a switch still read the previous release.
+            if not await self._changed.wait_until(lambda: self._is_update_due, HTTP_TIMEOUT_S):
+                async with self._lock:
+                    await self._delete_unused_files()
+
+    async def _wait_for_new_approval(self, timeout_s: float) -> None:
+        approval = self._approval
+        await self._changed.wait_until(lambda: self._approval is not approval, timeout_s)
+
+    async def _update_channel(self) -> None:
+        assert self._approval
+        promotion, adoption = self._approval.promotion, self._approval.adoption
+        if adoption and (self._is_damaged or not self.served or self.served.promotion != adoption.promotion):
+            await self._serve_adoption(adoption, is_promoted=adoption.promotion == promotion)
+        if adoption is None or adoption.promotion != promotion:
+            await self._prepare_promotion(promotion)
+
+    async def _prepare_promotion(self, promotion: Promotion) -> None:
+        if self._prepared is None or self._prepared[0] != promotion:
+            blobs = await self._loader.fetch_release(promotion.release)
+            await self._training.ingestion.read_exports()
+            manifest = await self._find_manifest(blobs) or await self._loader.fit_manifest(blobs)
+            await self._run_function(self._store.write_manifest, manifest)
+            self._prepared = promotion, manifest
+        self._link.send_message(AdoptPromotion(promotion.version, self._prepared[1].compute_digest()))
+
+    async def _serve_adoption(self, adoption: Adoption, *, is_promoted: bool) -> None:
+        """A release that is no longer promoted may have been deleted, so it is not repaired."""
+
+        def handle_damage() -> None:
+            self._loop.call_soon_threadsafe(self._request_update, True)
+
+        digest = adoption.model_digest
+        manifest = next((m for m in self._list_open_manifests() if m.compute_digest() == digest), None)
+        manifest = manifest or await self._run_function(lambda: self._store.find_manifest(digest=digest))
+        model = manifest and await self._loader.open_model(manifest, handle_damage)
+        if not model and is_promoted:
+            manifest = await self._repair_manifest(adoption, manifest)
+            if not (model := await self._loader.open_model(manifest, handle_damage)):
+                raise RefusalError("corrupt_blob", "the disk has damaged a release that was just fetched")
+        if manifest and model:
+            await self._run_function(self._store.write_manifest, manifest)
+            await self._run_function(self._store.write_adoption, adoption)
+            with self.guard_switch():
+                self.served, self.served_manifest = ApprovedModel(adoption.promotion, model), manifest
+            self._is_damaged = False
+            logger.info("the channel `approved` serves %s", adoption.promotion)
+            self._report_version()
+            self._changed.notify_waiters()
+
+    async def _repair_manifest(self, adoption: Adoption, manifest: Manifest | None) -> Manifest:
+        """Fetch the blobs again, and without `manifest` repeat the fit of the personal parts."""
+        name = adoption.promotion.release
+        if manifest:
+            return Manifest(await self._loader.fetch_release(name), manifest.personal)
+        await self._training.ingestion.read_exports()
+        if (attempt := (adoption, self._training.ingestion.train_notes)) != self._failed_refit:
+            manifest = await self._loader.fit_manifest(await self._loader.fetch_release(name))
+            if manifest.compute_digest() == adoption.model_digest:
+                return manifest
+            self._failed_refit = attempt
+        raise _create_lost_error(name, self._clinic)
+
+    async def _delete_unused_files(self) -> None:
+        # Until the promoted release is served, its blobs are not all known.
+        if self._approval is None or (self.served and self.served.promotion == self._approval.promotion):
+            releases = [self._evaluated_blobs, *(manifest.blobs for manifest in self._list_open_manifests())]
+            kept_digests = {blob.blob_digest for blobs in releases for blob in blobs.values()}
+            await self._run_function(self._store.delete_other_blobs, kept_digests)
+            await self._run_function(
+                self._store.delete_old_manifests, set(map(compute_release_key, releases))
+            )
+
+
+def _create_lost_error(release: str, clinic: str) -> RefusalError:
+    return RefusalError(
+        "approval_lost",
+        f"the personal parts of release {release} were lost with the disk, and the current notes do not "
+        "reproduce them; restore the directory `releases`, or approve a new fit with "
+        f"`peermoe promote {release} --clinic {clinic}` on the coordinator",
+    )

@@ -1,0 +1,175 @@
+"""Reads and prepares new notes on a thread of their own, so that no round waits for them.
+
+See journal/large-sites.md.
+"""
+
+import asyncio
+import logging
+import time
+from collections.abc import Callable
+from functools import partial
+from typing import NamedTuple, TypeVar, cast
+
+from peermoe.clinic.context import ClinicContext
+from peermoe.clinic.health import HealthReporter
+from peermoe.data.exports import ExportDirectory, ExportSnapshot
+from peermoe.data.notes import Notes
+from peermoe.errors import RefusalError
+from peermoe.model.filtering import FilteredTrainer, PreparedNotes
+from peermoe.model.protocol import Trainer
+from peermoe.model.sampling import draw_rows, read_rows
+from peermoe.serving.prediction import redact_trainer_errors
+
+logger = logging.getLogger(__name__)
+
+T = TypeVar("T")
+
+_POLL_INTERVAL_S = 1.0
+# The trainer's. With a higher one, this thread could be descheduled for long while it holds the GIL.
+_NICENESS = 10
+# The share of the time that ingestion gets during a round. It is not zero, because rounds may have no gaps.
+_ROUND_DUTY_CYCLE = 0.1
+# With short round intervals, a sample rotates less often than once per round.
+_ROTATION_CPU_SHARE = 0.1
+_MAX_PAUSE_S = 0.5
+_LOG_INTERVAL_S = 5.0
+# The accuracy that a round reports is that of a sample of the test notes.
+_MAX_TEST_NOTE_COUNT, _MAX_TEST_CHARACTER_COUNT = 500, 1_000_000
+
+
+class LoadedNotes(NamedTuple):
+    train: PreparedNotes
+    test: Notes | None
+
+
+class IngestionProgress:
+    """Publishes the ingestion thread's progress, and throttles that thread."""
+
+    def __init__(self) -> None:
+        # Empty while there is nothing to do.
+        self.description = ""
+        self.is_throttled: Callable[[], bool] = lambda: False
+        self._logged_at = self._resumed_cpu_s = 0.0
+
+    def start_job(self) -> None:
+        self._logged_at, self._resumed_cpu_s = time.monotonic(), time.thread_time()
+
+    def report_progress(self, activity: str, completed_count: int, total_count: int) -> None:
+        self.description = f"{activity}: {min(completed_count / max(total_count, 1), 1):.0%}"
+        if time.monotonic() - self._logged_at >= _LOG_INTERVAL_S:
+            self._logged_at = time.monotonic()
+            logger.info("%s", self.description)
+        if self.is_throttled():
+            work_s = time.thread_time() - self._resumed_cpu_s
+            time.sleep(min(work_s * (1 / _ROUND_DUTY_CYCLE - 1), _MAX_PAUSE_S))
+        self._resumed_cpu_s = time.thread_time()
+
+
+class NoteIngestion:
+    def __init__(
+        self,
+        context: ClinicContext,
+        trainer: Trainer,
+        exports: ExportDirectory | None,
+        is_training: bool,
+        health: HealthReporter,
+    ) -> None:
+        # All notes of the exports, as last read.
+        self.train_notes: Notes | None = None
+        self.test_notes: Notes | None = None
+        # The latest notes that are ready for the trainer.
+        self.loaded: LoadedNotes | None = None
+        self.progress = IngestionProgress()
+        self._context = context
+        self._trainer = trainer
+        self._exports = exports
+        self._is_training = is_training
+        self._health = health
+        self._worker = context.environment.create_worker("ingestion", niceness=_NICENESS)
+
+    async def read_exports(self) -> None:
+        """Update `train_notes` and `test_notes`."""
+        exports, loop = self._exports, asyncio.get_running_loop()
+
+        def poll_notes() -> None:
+            # A change is returned once, so it must be handled even if the caller is cancelled.
+            if exports and (snapshot := exports.poll_notes(self.progress.report_progress)):
+                loop.call_soon_threadsafe(self._handle_snapshot, snapshot)
+
+        if exports:
+            await self._run_job(poll_notes)
+
+    async def load_initial_notes(self) -> None:
+        await self.read_exports()
+        await self._load_notes(0, is_urgent=True)
+
+    async def follow_exports(self, get_round_number: Callable[[], int]) -> None:
+        """Prepare the notes again when the exports change, and rotate a sample once per round."""
+        notes, rotation, next_rotation_at = self.train_notes, -1, 0.0
+        while True:
+            is_sampled = self.loaded and not self.loaded.train.is_complete
+            is_rotated = (
+                is_sampled and rotation != get_round_number() and time.monotonic() >= next_rotation_at
+            )
+            if is_rotated or notes is not self.train_notes:
+                notes, rotation = self.train_notes, get_round_number() if is_rotated else max(rotation, 0)
+                start_cpu_s = await self._worker.run_function(time.thread_time)
+                try:
+                    await self._load_notes(rotation, is_urgent=False)
+                except RefusalError as error:
+                    self._context.link.report_problem(error.code, str(error))
+                if is_rotated:
+                    cpu_s = await self._worker.run_function(time.thread_time) - start_cpu_s
+                    next_rotation_at = time.monotonic() + cpu_s / _ROTATION_CPU_SHARE
+            else:
+                await asyncio.sleep(_POLL_INTERVAL_S)
+            await self.read_exports()
+
+    async def prepare_notes(
+        self, trainer: Trainer, notes: Notes, rotation: int = 0, is_urgent: bool = True
+    ) -> PreparedNotes:
+        def prepare_on_thread() -> PreparedNotes:
+            with redact_trainer_errors():
+                return cast(FilteredTrainer, trainer).prepare_notes(
+                    notes.texts, notes.label_indices, rotation, is_urgent, self.progress.report_progress
+                )
+
+        return await self._run_job(prepare_on_thread)
+
+    async def _load_notes(self, rotation: int, is_urgent: bool) -> None:
+        train, test = self.train_notes, self.test_notes
+        if train:
+            prepared = await self.prepare_notes(self._trainer, train, rotation, is_urgent)
+            test = test and await self._run_job(partial(self._sample_test_notes, test))
+            self.loaded = LoadedNotes(prepared, test)
+
+    def _sample_test_notes(self, notes: Notes) -> Notes:
+        count = len(notes.texts)
+        rows = (
+            range(count)
+            if count <= _MAX_TEST_NOTE_COUNT
+            else draw_rows(count, _MAX_TEST_NOTE_COUNT, 0).tolist()
+        )
+        sample = read_rows(notes.texts, rows, _MAX_TEST_CHARACTER_COUNT, self.progress.report_progress)
+        return Notes(list(sample.values()), [notes.label_indices[row] for row in sample])
+
+    async def _run_job(self, function: Callable[[], T]) -> T:
+        def run_function() -> T:
+            self.progress.start_job()
+            try:
+                return function()
+            finally:
+                self.progress.description = ""
+
+        return await self._worker.run_function(run_function)
+
+    def _handle_snapshot(self, snapshot: ExportSnapshot) -> None:
+        self.train_notes, self.test_notes = snapshot.train, snapshot.test
+        self._health.handle_exports(snapshot, self._is_training)
+        logger.info("the exports have %d training notes", len(snapshot.train.texts))
+        for error in snapshot.errors:
+            # The details stay in the clinic's own log.
+            logger.warning("bad_export: %s", error)
+            self._context.link.report_problem(
+                "bad_export", "an export cannot be read; run peermoe doctor at the clinic"
+            )

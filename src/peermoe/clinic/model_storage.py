@@ -1,0 +1,72 @@
+"""What a clinic needs to read its stored weights, none of which needs a network."""
+
+import logging
+from collections.abc import Callable
+from pathlib import Path
+
+from peermoe.blobs.package import InitialTensors, PackageCodec
+from peermoe.blobs.store import compute_digest
+from peermoe.blobs.update_codec import UpdateCodec
+from peermoe.config import ClinicConfig
+from peermoe.errors import InputError
+from peermoe.ledger.records import NetworkCreated
+from peermoe.model.export import ModelFile
+from peermoe.model.layout import ModelLayout
+from peermoe.model.protocol import Tensors
+from peermoe.model.registry import load_clinic_model
+from peermoe.serving.factored import create_factored_reader
+from peermoe.serving.weights import WeightStore
+from peermoe.storage.cache import CacheDirectory
+
+logger = logging.getLogger(__name__)
+
+
+class ModelStorage:
+    def __init__(self, config: ClinicConfig, genesis: NetworkCreated) -> None:
+        self.definition = load_clinic_model(genesis.model, config)
+        self.layout = ModelLayout(genesis.model)
+        self.packages = PackageCodec(
+            UpdateCodec(genesis.model, genesis.encoding),
+            genesis.initial_digests if genesis.model.seeded else {},
+            self._create_seeded_tensors,
+        )
+        self._config = config
+        self._genesis = genesis
+        self._verified_experts: set[int] = set()
+
+    def open_weights(self, open_cache: Callable[[Path], CacheDirectory]) -> WeightStore:
+        config = self._config
+        return WeightStore(
+            self._genesis,
+            open_cache(config.state_directory / "checkpoints"),
+            config.expert_memory_mb * 1e6,
+            bool(config.listen_address),
+            self.packages,
+            self.create_initial_weights,
+            create_factored_reader(self.definition, self.packages),
+        )
+
+    def create_initial_weights(self, expert: int) -> memoryview | None:
+        path = self._config.initial_model_file
+        # The operator may delete the file once peers hold its weights.
+        if path and path.exists():
+            try:
+                tensors: Tensors | None = ModelFile(path).read_network_weights(self.definition.spec, expert)
+            except InputError as error:
+                logger.error("%s; the initial weights must come from a peer", error)
+                return None
+        else:
+            tensors = self.definition.create_initial_weights(expert)
+        weights = self.layout.get_layout(expert).build_file(tensors) if tensors is not None else None
+        is_expected = weights and compute_digest(weights) == self._genesis.initial_digests[expert]
+        return weights if is_expected else None
+
+    def _create_seeded_tensors(self, expert: int) -> InitialTensors | None:
+        """Every merge and materialisation calls this, so each expert is hashed only once."""
+        if expert in self._verified_experts:
+            view_weights = getattr(self.definition, "view_initial_weights", None)
+            return (view_weights or self.definition.create_initial_weights)(expert)
+        if not (weights := self.create_initial_weights(expert)):
+            return None
+        self._verified_experts.add(expert)
+        return self.layout.expert.view_tensors(weights)

@@ -1,0 +1,121 @@
+"""Moves a clinic's predictions to a process that shares no GIL with training and merges, and supervises it.
+
+The clinic answers itself until that process is ready, and whenever it has ended.
+"""
+
+import asyncio
+import contextlib
+import logging
+import os
+import socket
+from functools import partial
+
+from peermoe.clinic import prediction_server
+from peermoe.clinic.model_mirror import ModelPublisher, Slot
+from peermoe.clinic.model_storage import ModelStorage
+from peermoe.clinic.node import ClinicNode
+from peermoe.clinic.prediction_server import INSTALLATION_ID, READY_MESSAGE, Settings
+from peermoe.config import ClinicConfig
+from peermoe.durations import HTTP_TIMEOUT_S, MAX_SLEEP_S, POLL_S
+from peermoe.http_api.server import HttpServer
+from peermoe.ledger.records import NetworkCreated
+from peermoe.model.builtin.spec import GENERAL_EXPERT
+from peermoe.model.neural import MODEL_NAME as NEURAL_MODEL
+from peermoe.model.protocol import SHARED, Model, ModelSpec
+from peermoe.model.registry import BUILTIN_MODEL
+from peermoe.runtime.child import Child, fork_child, spawn_child
+from peermoe.runtime.process import configure_allocator
+from peermoe.runtime.shared_slots import SharedSlots
+from peermoe.serving.weights import has_small_experts
+
+logger = logging.getLogger(__name__)
+
+
+def is_small_builtin_model(config: ClinicConfig, spec: ModelSpec) -> bool:
+    return spec.name == BUILTIN_MODEL and has_small_experts(spec, config.expert_memory_mb * 1e6)
+
+
+def fork_prediction_process(
+    config: ClinicConfig, genesis: NetworkCreated
+) -> tuple[Child | None, ModelStorage | None]:
+    """Call this before the clinic has a thread, a lock or a port. The child sleeps until it is needed.
+
+    The neural model is loaded first, and returned, so that both processes share one encoder's memory.
+    """
+    is_neural = genesis.model.name == NEURAL_MODEL and config.model_factory in (None, NEURAL_MODEL)
+    is_default = is_neural or is_small_builtin_model(config, genesis.model)
+    if not (is_default if config.prediction_process is None else config.prediction_process):
+        return None, None
+    configure_allocator()
+    if storage := ModelStorage(config, genesis) if is_neural else None:
+        _preload_model(storage.definition)
+    return fork_child(partial(prediction_server.run_server, storage=storage)), storage
+
+
+def _preload_model(model: Model) -> None:
+    """One prediction loads the encoder and the initial codes, and its misspelt word the spelling index."""
+    trainer = model.create_trainer("")
+    shared, general = (model.create_initial_weights(expert) or {} for expert in (SHARED, GENERAL_EXPERT))
+    trainer.predict_batch(trainer.route_texts(["headahce"], shared), shared, {GENERAL_EXPERT: general})
+
+
+class PredictionProcess:
+    def __init__(self, node: ClinicNode, server: HttpServer, child: Child) -> None:
+        self._node = node
+        self._server = server
+        self._publisher = ModelPublisher(node)
+        self._slots: SharedSlots | None = None
+        self._counts = 0, 0
+        self._loop = asyncio.get_running_loop()
+        self._is_needed = asyncio.Event()
+        node.context.tasks.start_task(self._supervise_child(child))
+
+    def request_start(self) -> None:
+        """Any thread may call it."""
+        if (
+            not self._is_needed.is_set()
+            and self._node.model.is_caught_up
+            and self._node.approved.is_default_determined
+        ):
+            self._loop.call_soon_threadsafe(self._is_needed.set)
+
+    def read_counts(self) -> tuple[int, int]:
+        """Return the notes and the bytes of the requests that only the prediction process has seen."""
+        self._counts = (self._slots and self._slots.read_value(Slot.COUNTS)[1]) or self._counts
+        return self._counts
+
+    async def _supervise_child(self, child: Child | None) -> None:
+        await self._is_needed.wait()
+        config, context, delay_s = self._node.config, self._node.context, POLL_S
+        self._slots = slots = await self._publisher.publish_model()
+        is_inline = is_small_builtin_model(config, context.genesis.model)
+        settings = Settings(config, context.genesis, context.name, is_inline, os.getpid(), INSTALLATION_ID)
+        slots.write_value(Slot.SETTINGS, settings)
+        while True:
+            started_at = self._loop.time()
+            try:
+                exit_code = await self._run_child(child or spawn_child(prediction_server.__name__), slots)
+                logger.error("the prediction process has ended with exit code %d", exit_code)
+            except OSError as error:
+                logger.error("the prediction process cannot start: %s", error)
+            await self._server.set_accepting(True)
+            child = None
+            delay_s = POLL_S if self._loop.time() - started_at > HTTP_TIMEOUT_S else delay_s
+            await asyncio.sleep(delay_s)
+            delay_s = min(2 * delay_s, MAX_SLEEP_S)
+
+    async def _run_child(self, child: Child, slots: SharedSlots) -> int:
+        descriptors = [slots.descriptor, *(listener.fileno() for listener in self._server.listeners)]
+        try:
+            with contextlib.suppress(ConnectionError):
+                socket.send_fds(child.control, [message := b"%d" % slots.slot_count], descriptors)
+                while message:
+                    message, descriptors = await child.receive_message()
+                    if message == READY_MESSAGE:
+                        await self._server.set_accepting(False)
+                        logger.info("the prediction process %d answers the API", child.pid)
+                    for descriptor in descriptors:
+                        await self._server.serve_connection(socket.socket(fileno=descriptor))
+        finally:
+            exit_code = child.kill_process()
+        return exit_code

@@ -1,0 +1,149 @@
+"""Turns a release into this clinic's model of it: fetches the weights, and fits the personal parts."""
+
+from collections.abc import Callable, Sequence
+
+from peermoe.blobs.messages import Priority, Sources
+from peermoe.blobs.store import compute_digest
+from peermoe.clinic.context import ClinicContext
+from peermoe.clinic.request_limit import HEAD_BYTES, MESSAGE_BYTES
+from peermoe.clinic.training import Training
+from peermoe.config import ClinicConfig
+from peermoe.data.notes import Notes
+from peermoe.durations import HTTP_TIMEOUT_S, OPERATION_TIMEOUT_S
+from peermoe.errors import RefusalError
+from peermoe.model.evaluation import OutcomeCounts, count_outcomes
+from peermoe.model.personalisation import fit_personal_parts
+from peermoe.model.prediction import concatenate_predictions
+from peermoe.model.protocol import Model
+from peermoe.protocol.control import DescribeRelease, ReleaseBlob, ReleaseContents
+from peermoe.runtime.timeouts import limit_running_time
+from peermoe.serving.factored import create_factored_reader
+from peermoe.serving.prediction import redact_trainer_errors
+from peermoe.serving.release_model import ReleaseModel, ReleaseWeights
+from peermoe.serving.release_store import RELEASE_DIRECTORY_NAME, Manifest, ReleaseStore, create_manifest
+from peermoe.transport.endpoint import Peer
+
+# A release's cached experts, as a share of `expert_memory_mb`.
+_MEMORY_SHARE = 0.25
+_EVALUATION_BATCH_LENGTH = 4096
+
+
+class ReleaseLoader:
+    """Every coroutine raises RefusalError."""
+
+    def __init__(
+        self, context: ClinicContext, config: ClinicConfig, definition: Model, training: Training
+    ) -> None:
+        path = config.state_directory / RELEASE_DIRECTORY_NAME
+        self.store = ReleaseStore(path, context.environment.open_cache(path))
+        self.worker = context.environment.create_worker("releases", 1, 10)
+        self.relay_path: tuple[Peer, ...] = ()
+        self._context = context
+        self._definition = definition
+        self._training = training
+        self._memory_bytes = _MEMORY_SHARE * config.expert_memory_mb * 1e6
+
+    async def read_blob(self, digest: str) -> bytes | None:
+        """For the clinics that download through this one."""
+        if digest not in self.store.blob_digests:
+            return None
+        return await self._context.worker.run_function(self.store.read_blob, digest)
+
+    async def fetch_release(self, name: str) -> dict[int, ReleaseBlob]:
+        """Return the release's blobs, once the store has an intact copy of each."""
+        context = self._context
+        byte_count = MESSAGE_BYTES + HEAD_BYTES * len(context.genesis.initial_digests)
+        try:
+            async with limit_running_time(HTTP_TIMEOUT_S):
+                contents = await context.link.call_coordinator(
+                    DescribeRelease(name), ReleaseContents, byte_count
+                )
+        except OSError as error:
+            raise RefusalError("coordinator_unreachable", f"release {name} is not known: {error}") from error
+        for expert, blob in contents.blobs.items():
+            if (
+                expert >= 0
+                and context.genesis.model.seeded
+                and blob.digest == context.genesis.initial_digests[expert]
+            ):
+                contents.blobs[expert] = await self._store_initial_package(expert, blob)
+            elif await self.read_blob(blob.blob_digest) is None:
+                await self._fetch_blob(expert, blob, Sources(self.relay_path, contents.holders[expert]))
+        return contents.blobs
+
+    async def _store_initial_package(self, expert: int, blob: ReleaseBlob) -> ReleaseBlob:
+        """An expert that was never trained needs no copy of its weights."""
+        package = self._context.packages.create_initial_package(expert)
+        if await self.read_blob(digest := compute_digest(package)) is None:
+            await self.worker.run_function(self.store.write_blob, digest, package)
+        return ReleaseBlob(blob.version, blob.digest, digest, len(package))
+
+    async def _fetch_blob(self, expert: int, blob: ReleaseBlob, sources: Sources) -> None:
+        size = blob.package_size or self._context.layout.get_layout(expert).file_size
+        content = await self._context.exchange.fetch_blob(
+            blob.blob_digest, size, sources, Priority.BACKLOG, OPERATION_TIMEOUT_S
+        )
+        await self.worker.run_function(self.store.write_blob, blob.blob_digest, content)
+
+    async def fit_manifest(self, blobs: dict[int, ReleaseBlob]) -> Manifest:
+        """Fit the personal parts on the current notes."""
+        weights, notes = self._open_weights(blobs), self._training.ingestion.train_notes
+        texts, label_indices = (notes.texts, notes.label_indices) if notes else ((), ())
+        trainer = await self._training.run_trainer(
+            lambda: self._definition.create_trainer(self._context.name)
+        )
+        prepared = await self._training.ingestion.prepare_notes(trainer, Notes(texts, label_indices))
+
+        def fit_parts() -> Manifest:
+            personal = fit_personal_parts(
+                trainer,
+                texts,
+                label_indices,
+                weights.load_tensors,
+                self._training.is_enabled,
+                prepared.adopt_notes,
+            )
+            weights.evict_experts()
+            return create_manifest(blobs, personal)
+
+        # A model's training code may use process-wide state, such as PyTorch's random generator.
+        return await self._training.run_trainer(fit_parts)
+
+    async def open_model(self, manifest: Manifest, on_damage: Callable[[], object]) -> ReleaseModel | None:
+        """Return None unless every blob is intact."""
+        for blob in manifest.blobs.values():
+            if await self.read_blob(blob.blob_digest) is None:
+                return None
+        weights = self._open_weights(manifest.blobs)
+        weights.on_damage = on_damage
+        await self.worker.run_function(weights.preload_experts)
+        return await self.worker.run_function(self._create_model, manifest, weights)
+
+    async def score_manifest(
+        self, manifest: Manifest, notes: Notes, urgent_indices: Sequence[int]
+    ) -> OutcomeCounts:
+        def score_notes() -> OutcomeCounts:
+            weights = self._open_weights(manifest.blobs)
+            model = self._create_model(manifest, weights)
+            with redact_trainer_errors():
+                parts = [
+                    model.predict_notes(notes.texts[start : start + _EVALUATION_BATCH_LENGTH])[1]
+                    for start in range(0, len(notes.texts), _EVALUATION_BATCH_LENGTH)
+                ]
+            weights.evict_experts()
+            predictions = concatenate_predictions(parts, len(self._definition.spec.labels))
+            return count_outcomes(predictions, notes.label_indices, urgent_indices)
+
+        return await self.worker.run_function(score_notes)
+
+    def _open_weights(self, blobs: dict[int, ReleaseBlob]) -> ReleaseWeights:
+        layout, packages = self._context.layout, self._context.packages
+        read_factored = create_factored_reader(self._definition, packages)
+        return ReleaseWeights(self.store, layout, packages, read_factored, blobs, self._memory_bytes)
+
+    def _create_model(self, manifest: Manifest, weights: ReleaseWeights) -> ReleaseModel:
+        with redact_trainer_errors():
+            trainer = self._definition.create_trainer(self._context.name)
+            if personal := manifest.load_personal():
+                trainer.import_personal(personal)
+        return ReleaseModel(trainer, weights.load_tensors, weights.versions)

@@ -1,0 +1,88 @@
+"""Blocks the hosts whose reconnections exceed both the token bucket and the back-off."""
+
+import contextlib
+import logging
+import operator
+import zlib
+from collections.abc import Callable, Set
+from pathlib import Path
+
+import msgspec
+
+from peermoe.environment import Environment
+from peermoe.protocol.reconnects import ReconnectRateLimiter
+
+logger = logging.getLogger(__name__)
+
+_FILE_NAME = "hosts.v2"
+
+
+def format_unknown_name(host: str) -> str:
+    """Return the name under which the failed handshakes of `host` are counted."""
+    return f"unknown node at {host}"
+
+
+class HostAdmission:
+    """A connection has cost a handshake before its node is known, so admission is by IP address.
+
+    A file caches the counts, for a restart loop of both ends. It is ignored if zlib's checksum fails.
+    """
+
+    def __init__(
+        self,
+        limiter: ReconnectRateLimiter,
+        block_hosts: Callable[[Set[str]], None],
+        directory: Path,
+        environment: Environment,
+    ) -> None:
+        self.limiter = limiter
+        self._block_hosts = block_hosts
+        self._environment = environment
+        self._cache = environment.open_cache(directory / "reconnects")
+        self._worker = environment.create_worker("reconnects")
+        # node name -> its last IP address
+        self.hosts: dict[str, str] = {}
+        self._blocked_hosts: set[str] = set()
+        self._stored_times: dict[str, float] = {}
+        with contextlib.suppress(OSError, zlib.error, msgspec.DecodeError):
+            content = zlib.decompress(self._cache.read_file(_FILE_NAME))
+            self.hosts, stored_at, used_bursts = msgspec.msgpack.decode(
+                content, type=tuple[dict[str, str], float, dict[str, float]]
+            )
+            limiter.restore_used_bursts(used_bursts, environment.get_wall_time() - stored_at)
+        self._update_filter()
+
+    def add_bytes(self, name: str, byte_count: int) -> None:
+        # The scan of all nodes would be quadratic in a fleet's start, and matters only above the limit.
+        is_limited = self.limiter.compute_delay([name]) > 0
+        pooled_count = operator.countOf(self.hosts.values(), self.hosts[name]) if is_limited else 1
+        self.limiter.add_bytes(name, byte_count, pooled_count)
+
+    async def apply_limits(self) -> None:
+        self.limiter.remove_refilled_keys()
+        self._update_filter()
+        if self.limiter.refill_times != self._stored_times:
+            self._stored_times = dict(self.limiter.refill_times)
+            self.hosts = {
+                name: host
+                for name, host in self.hosts.items()
+                if name != format_unknown_name(host) or name in self._stored_times
+            }
+            used_bursts = self.limiter.get_used_bursts()
+            content = msgspec.msgpack.encode((self.hosts, self._environment.get_wall_time(), used_bursts))
+            with contextlib.suppress(OSError):
+                await self._worker.run_function(self._cache.write_file, _FILE_NAME, zlib.compress(content))
+
+    def _update_filter(self) -> None:
+        limiter = self.limiter
+        names_by_host: dict[str, list[str]] = {
+            self.hosts[name]: [] for name in limiter.refill_times if limiter.compute_delay([name])
+        }
+        for name, host in self.hosts.items() if names_by_host else ():
+            names_by_host.get(host, []).append(name)
+        hosts = {host for host, names in names_by_host.items() if limiter.compute_delay(names)}
+        for host in sorted(hosts - self._blocked_hosts):
+            logger.warning("%s has used up its byte allowance for reconnections, and is blocked", host)
+        if hosts != self._blocked_hosts:
+            self._blocked_hosts = hosts
+            self._block_hosts(hosts)

@@ -1,0 +1,105 @@
+"""The token bucket over every byte to and from the coordinator. No I/O."""
+
+from collections import Counter
+from collections.abc import Callable
+
+from peermoe.protocol.byte_limits import ByteLimits
+
+
+class ByteBucket:
+    """Its capacity is P3's limit. The meter drains it, and the close of a round refills it.
+
+    Commits and probes always pass. All other traffic is optional, and stops while a whole round still fits.
+    """
+
+    def __init__(
+        self, get_limits: Callable[[], ByteLimits], total_bytes: int, now: float, used_bytes: int = 0
+    ) -> None:
+        """`total_bytes` is the meter's reading, and `used_bytes` the level that earlier epochs left."""
+        self.get_limits = get_limits
+        self.used_bytes = used_bytes
+        # Of history copies that are about to start or in progress.
+        self.reserved_bytes = 0
+        self._inherited_bytes = used_bytes
+        self._total_bytes = total_bytes
+        self._refilled_at = self._read_at = now
+        self._bytes_before_round = self._carried_bytes = 0
+        self._is_round_open = False
+        self._source_bytes: Counter[str] = Counter()
+        # The part of the tokens' reserve that `used_bytes` includes, or that can no longer be spent.
+        self._released_token_bytes = 0
+
+    def record_reading(self, total_bytes: int, now: float) -> None:
+        self.spend_bytes(total_bytes - self._total_bytes)
+        self._read_at = now
+        if now - self._refilled_at > self.get_limits().period_s:
+            # No round closes during a pause or a ledger outage.
+            self._refill_tokens(0, now)
+
+    def open_round(self) -> None:
+        self.used_bytes -= self._carried_bytes
+        self._bytes_before_round, self._carried_bytes = self.used_bytes, 0
+        self._is_round_open = True
+
+    def close_round(self, now: float) -> None:
+        """The round's optional bytes stay deducted until the next opening, so that P3 holds from one
+        opening to the next as well as from one close to the next."""
+        round_bytes = self.used_bytes - self._bytes_before_round
+        self._refill_tokens(max(round_bytes - self.get_limits().round_bytes, 0), now)
+
+    def spend_bytes(self, byte_count: int, source: str = "", *, is_metered: bool = True) -> None:
+        """If `is_metered`, `byte_count` is an estimate, which the next reading replaces."""
+        self.used_bytes += byte_count
+        self._total_bytes += byte_count if is_metered else 0
+        self._source_bytes[source] += byte_count
+
+    def grant_tokens(self, byte_count: int, clinic: str, has_backlog: bool = False) -> None:
+        """A clinic with a backlog has no tokens left from before the refill, which frees their reserve."""
+        if not self._source_bytes[clinic]:
+            self._released_token_bytes += (1 + has_backlog) * self.get_limits().request_bytes
+        self.spend_bytes(byte_count, clinic)
+
+    def get_spent_bytes(self, source: str) -> int:
+        return self._source_bytes[source]
+
+    def count_optional_bytes(self) -> int:
+        """Return how many more bytes optional traffic may use. The result may be negative."""
+        limits = self.get_limits()
+        # Idle probes have a reserve, which is not needed for the idle time that has passed.
+        if self._is_round_open:
+            released_bytes = min(self._bytes_before_round, limits.idle_probe_bytes)
+        else:
+            released_bytes = int(limits.idle_probe_bytes * self._get_elapsed_share(limits.refill_interval_s))
+        # A full burst accrues nothing, and `used_bytes` includes the refills that were spent.
+        released_bytes += int(limits.burst_refill_bytes * self._get_elapsed_share(limits.period_s))
+        released_bytes += self._released_token_bytes
+        return limits.optional_bytes + released_bytes - self.used_bytes - self.reserved_bytes
+
+    def count_source_bytes(self, source: str, expected_bytes: int = 0) -> int:
+        """Return what remains for the requests of `source`, after `expected_bytes` of other traffic.
+
+        As much as it has used is withheld for the other sources, so at first it gets at most half of the
+        optional bytes. That amount and `reconnect_bytes` fall to 0 over `refill_interval_s`, because a refill
+        discards unused bytes.
+        """
+        limits, own_bytes = self.get_limits(), self._source_bytes[source]
+        elapsed_share = self._get_elapsed_share(limits.refill_interval_s)
+        withheld_bytes = int(own_bytes * (1 - elapsed_share) - limits.reconnect_bytes * elapsed_share**2)
+        shared_bytes = self.count_optional_bytes() - expected_bytes - withheld_bytes
+        # Each epoch grants the first tokens again, which must not use the reserves of the round and back-off.
+        has_first_tokens = self._inherited_bytes <= max(limits.spare_bytes - limits.backoff_bytes, 0)
+        return has_first_tokens * max(limits.request_bytes - own_bytes, 0) + max(shared_bytes, 0)
+
+    def count_reconnect_bytes(self, source: str) -> int:
+        """Reconnections take precedence over other optional traffic. One source gets at most half."""
+        return self.count_optional_bytes() + self.get_limits().reconnect_bytes - self._source_bytes[source]
+
+    def _get_elapsed_share(self, duration_s: float) -> float:
+        return min((self._read_at - self._refilled_at) / duration_s, 1)
+
+    def _refill_tokens(self, carried_bytes: int, now: float) -> None:
+        self.used_bytes = self._carried_bytes = carried_bytes
+        self._bytes_before_round, self._refilled_at = 0, now
+        self._inherited_bytes, self._is_round_open = 0, False
+        self._source_bytes.clear()
+        self._released_token_bytes = 0

@@ -1,0 +1,219 @@
+"""Keeps at least two roots working on a plan, until two of them agree on its result."""
+
+import statistics
+from collections import defaultdict, deque
+from collections.abc import Iterable, Sequence
+from functools import cache
+
+import msgspec
+
+from peermoe.blobs.plan import (
+    ROOT_COUNT,
+    BlobSource,
+    MergePlan,
+    Plan,
+    SumNode,
+    Term,
+    build_reduction,
+    compute_plan_hash,
+)
+from peermoe.config import BYTES_PER_MEGABIT
+from peermoe.coordinator.core.context import Context
+from peermoe.coordinator.core.holdings import Reports
+from peermoe.coordinator.core.saves import get_pending_pin
+from peermoe.durations import STALL_S
+from peermoe.ledger.pending import Pending
+from peermoe.protocol.control import Merge, PlanResult, StartSum
+from peermoe.transport.endpoint import Peer
+
+# The fan-in is chosen so that a tree node downloads its partial sums within this many seconds. One more tree
+# level would cost as much in round trips, encoding and TCP slow start.
+_MAX_GATHER_TIME_S = 0.8
+_MIN_FAN_IN, _MAX_FAN_IN = 3, 32
+_MAX_ROOTS = 6
+# Another root is added once a live one has reported nothing for this multiple of the expected duration.
+_TIMEOUT_RATIO = 3
+
+
+class HeldContribution(msgspec.Struct, gc=False):
+    pending: Pending
+    reports: Reports
+    holders: tuple[Peer, ...]
+
+    def create_term(self, coefficient: float) -> Term:
+        record, reports = self.pending.record, self.reports
+        return Term(
+            record.contribution_id, record.digest, reports.size, coefficient, self.holders, reports.access_key
+        )
+
+
+def list_held_contributions(context: Context, contributions: Iterable[Pending]) -> list[HeldContribution]:
+    """Return those that have a live holder."""
+    holdings, held = context.holdings, []
+    # A whole group has the same holders.
+    list_peers = cache(lambda *names: tuple(context.fleet.list_peers(sorted(names))))
+    for pending in contributions:
+        reports = holdings.get_reports(get_pending_pin(pending))
+        if names := holdings.list_contribution_holders(reports.pin):
+            held.append(HeldContribution(pending, reports, list_peers(*names[:ROOT_COUNT])))
+    return held
+
+
+def find_source(context: Context, expert: int, digest: str, size: int) -> BlobSource | None:
+    """Return None unless a live peer holds the blob, or every clinic can compute it."""
+    genesis, fleet = context.state.genesis, context.fleet
+    peers = fleet.list_peers(
+        sorted(filter(fleet.is_live, context.holdings.find_digest_holders(expert, digest)))
+    )
+    is_seeded = genesis.model.seeded and digest == genesis.initial_digests[expert]
+    return BlobSource(digest, size, tuple(peers)) if peers or is_seeded else None
+
+
+def plan_reduction(context: Context, terms: Sequence[Term], roots: Sequence[str], is_exact: bool) -> SumNode:
+    codec, members = context.codec, context.fleet.members
+    sum_size = codec.typical_sum_size if is_exact else codec.typical_approximate_sum_size
+    downlink = min(members[root].downlink_mbps for root in roots[:2]) * BYTES_PER_MEGABIT
+    fan_in = int(min(max(_MAX_GATHER_TIME_S * downlink / sum_size, _MIN_FAN_IN), _MAX_FAN_IN))
+    return build_reduction(terms, roots, fan_in, sum_size, is_exact)
+
+
+class RootTimes:
+    """What earlier plans of one kind say about the time that a root needs."""
+
+    def __init__(self) -> None:
+        self.reported_at: dict[str, float] = defaultdict(float)
+        # The measured duration over the estimated one.
+        self.slowdowns: deque[float] = deque([1.0], maxlen=15)
+
+
+class Attempt:
+    def __init__(self, context: Context, times: RootTimes, plan: Plan, roots: Sequence[str]) -> None:
+        self.plan = plan
+        self.plan_hash = compute_plan_hash(plan)
+        self.terms = plan.root.list_terms()
+        # root -> when it was given the plan
+        self.roots: dict[str, float] = {}
+        self.failed_roots: dict[str, str] = {}
+        self.results: dict[str, PlanResult] = {}
+        self._context = context
+        self._times = times
+        self._input_bytes = sum(term.size for term in self.terms) + sum(
+            source.size for source in plan.list_sources()
+        )
+        for child in plan.root.children if isinstance(plan, MergePlan) else ():
+            message = StartSum(child)
+            # Only a small sum is requested from all of its reducers at once.
+            for reducer in child.reducers[:1] if child.is_exact else child.reducers:
+                context.outbox.send_message(reducer.name, message)
+        self._add_roots(roots)
+
+    def handle_result(self, root: str, result: PlanResult) -> None:
+        self.results[root] = result
+        self._times.slowdowns.append(self._get_silence_s(root) / self._estimate_duration_s(root))
+        self._times.reported_at[root] = self._context.fleet.now
+
+    def forget_clinic(self, clinic: str) -> None:
+        """The clinic's connection ended, and with it its work and its reports."""
+        if clinic in self.roots:
+            self.results.pop(clinic, None)
+            self.failed_roots[clinic] = "it disconnected"
+
+    def find_agreement(self) -> tuple[PlanResult | None, list[str]]:
+        """Return the result that most live roots hold, and those roots."""
+        holdings, agreeing = self._context.holdings, defaultdict(list)
+        for root, result in self.results.items():
+            if self._context.fleet.is_live(root) and all(
+                root in holdings.find_digest_holders(self.plan.expert, digest)
+                for digest in result.list_digests()
+            ):
+                agreeing[result].append(root)
+        return max(agreeing.items(), key=lambda item: len(item[1]), default=(None, []))
+
+    def count_missing_roots(self, agreeing_count: int) -> int:
+        return 2 - agreeing_count - len(self.list_progressing_roots())
+
+    def add_roots(self, count: int) -> bool:
+        """Return False if no root is working, and no further one may be added."""
+        replacements = self._context.placement.choose_peers(count, self.roots)
+        if len(self.roots) < _MAX_ROOTS:
+            self._add_roots(replacements)
+        return bool(self._list_working_roots())
+
+    def describe_failures(self) -> str:
+        return "; ".join([f"{root}: {reason}" for root, reason in self.failed_roots.items()][:2])
+
+    def list_progressing_roots(self) -> list[str]:
+        return [root for root in self._list_working_roots() if not self._has_timed_out(root)]
+
+    def list_input_digests(self) -> set[str]:
+        return {term.digest for term in self.terms} | {source.digest for source in self.plan.list_sources()}
+
+    def _add_roots(self, roots: Sequence[str]) -> None:
+        message = Merge(self.plan)
+        for root in roots:
+            self.roots[root] = self._context.fleet.now
+            self._context.outbox.send_message(root, message)
+
+    def _list_working_roots(self) -> list[str]:
+        is_live = self._context.fleet.is_live
+        return [
+            root
+            for root in self.roots
+            if root not in self.results and root not in self.failed_roots and is_live(root)
+        ]
+
+    def _get_silence_s(self, root: str) -> float:
+        """A root works through its plans in turn, so a report on any of them shows progress."""
+        return self._context.fleet.now - max(self.roots[root], self._times.reported_at[root])
+
+    def _estimate_duration_s(self, root: str) -> float:
+        return self._input_bytes / BYTES_PER_MEGABIT / self._context.fleet.members[root].downlink_mbps
+
+    def _has_timed_out(self, root: str) -> bool:
+        silence_s = self._get_silence_s(root) - STALL_S
+        if silence_s <= 0:
+            return False
+        slowdown = max(statistics.median_high(self._times.slowdowns), 1.0)
+        return silence_s > _TIMEOUT_RATIO * slowdown * self._estimate_duration_s(root)
+
+
+class AttemptRegistry:
+    """Routes the roots' reports. A decided attempt stays until its third root has left a third copy."""
+
+    def __init__(self, context: Context) -> None:
+        self._context = context
+        self._attempts: dict[bytes, Attempt] = {}
+        self._decided: list[Attempt] = []
+        self._times: dict[type, RootTimes] = defaultdict(RootTimes)
+
+    def start_attempt(self, plan: Plan, roots: Sequence[str]) -> Attempt:
+        attempt = Attempt(self._context, self._times[type(plan)], plan, roots)
+        self._attempts[attempt.plan_hash] = attempt
+        return attempt
+
+    def list_experts(self) -> set[int]:
+        return {attempt.plan.expert for attempt in self._attempts.values()}
+
+    def find_attempt(self, root: str, plan_hash: bytes) -> Attempt | None:
+        attempt = self._attempts.get(plan_hash)
+        return attempt if attempt and root in attempt.roots else None
+
+    def forget_clinic(self, clinic: str) -> None:
+        for attempt in self._attempts.values():
+            attempt.forget_clinic(clinic)
+
+    def end_attempt(self, attempt: Attempt, is_decided: bool = False) -> None:
+        if is_decided and attempt.list_progressing_roots():
+            self._decided.append(attempt)
+            inputs = attempt.plan.expert, attempt.list_input_digests()
+            self._context.holdings.inputs_in_use[attempt.plan_hash] = inputs
+        else:
+            del self._attempts[attempt.plan_hash]
+
+    def release_inputs(self) -> None:
+        """Release the inputs of each decided attempt that no root is working on any longer."""
+        holdings = self._context.holdings
+        for attempt in [attempt for attempt in self._decided if not attempt.list_progressing_roots()]:
+            self._decided.remove(attempt)
+            del self._attempts[attempt.plan_hash], holdings.inputs_in_use[attempt.plan_hash]
+            holdings.changed_experts.add(attempt.plan.expert)

@@ -1,0 +1,36 @@
+"""Has peers connect between rounds, so that no handshake follows a seal. See journal/round-tail.md."""
+
+from collections import defaultdict
+from collections.abc import Iterator
+from itertools import chain
+
+from peermoe.coordinator.core.context import Context
+from peermoe.protocol.control import Connect
+
+
+def request_connections(context: Context) -> None:
+    """Each pair of live peers is asked once in their sessions."""
+    fleet, members = context.fleet, context.fleet.members
+    requests: dict[str, list[str]] = defaultdict(list)
+    for name, others in _iterate_needed_peers(context):
+        for other in sorted(others - members[name].connected_names - fleet.absent_names - {name}):
+            members[name].connected_names.add(other)
+            members[other].connected_names.add(name)
+            requests[name].append(other)
+    for name, names in requests.items():
+        context.outbox.send_message(name, Connect(fleet.list_peers(names)))
+
+
+def _iterate_needed_peers(context: Context) -> Iterator[tuple[str, set[str]]]:
+    """Substitutes are included, because they become holders and roots without notice."""
+    tree = context.heads.tree
+    relays = tree.list_top_relays()
+    for lineage, groups in context.placement.iterate_candidates():
+        for group in groups[1:]:
+            yield from ((name, set(group)) for name in group)
+        for root in groups[0]:
+            yield root, set(chain.from_iterable(groups))
+            if gateway := tree.choose_gateway(lineage, context.fleet.members[root].uplink_mbps):
+                yield root, {gateway.name}
+            yield gateway.name if gateway else root, relays
+    yield from (pair for pair in context.placement.take_new_holders() if context.fleet.is_live(pair[0]))

@@ -1,0 +1,56 @@
+"""Promotes releases, and records the model with which each clinic adopts its promotion."""
+
+from collections.abc import Sequence
+
+from peermoe.coordinator.core.context import Context
+from peermoe.coordinator.core.releases import get_release
+from peermoe.errors import RefusalError
+from peermoe.ledger.records import PromotionAdopted, ReleasePromoted
+from peermoe.ledger.state import LedgerState
+from peermoe.protocol.control import AdoptPromotion, Approval, ReleaseBlob, ReleaseContents
+
+
+def describe_approval(state: LedgerState, clinic: str) -> Approval | None:
+    promotion = state.promotions.get_promotion(clinic)
+    return Approval(promotion, state.promotions.adoptions.get(clinic)) if promotion else None
+
+
+def promote_release(context: Context, name: str, clinics: Sequence[str]) -> None:
+    """Without `clinics`, the promotion applies to all."""
+    get_release(context.state, name)
+    if unknown := sorted(set(clinics).difference(context.state.keys.get("clinic", ()))):
+        raise RefusalError("unknown_node", f"no clinic is named {unknown[0][:64]!r}")
+    record = ReleasePromoted(name=name, clinics=tuple(sorted(set(clinics))))
+    context.outbox.append_record(record)
+    for clinic in record.clinics or context.fleet.members:
+        _send_approval(context, clinic)
+
+
+def adopt_promotion(context: Context, clinic: str, message: AdoptPromotion) -> None:
+    """The first model wins. After a repeated or outdated message, the clinic has been sent its state."""
+    if context.state.promotions.find_unadopted_promotion(clinic, message.version):
+        context.outbox.append_record(
+            PromotionAdopted(clinic=clinic, version=message.version, model_digest=message.model_digest)
+        )
+        _send_approval(context, clinic)
+
+
+def describe_release(context: Context, name: str, clinic: str) -> ReleaseContents:
+    """Return the weights of the cohorts that `clinic` was in when the release was created."""
+    release = get_release(context.state, name)
+    digests = {item.expert: item.digest for item in release.lineages if item.lineage == item.expert}
+    digests |= {item.expert: item.digest for item in release.lineages if clinic in item.clinics}
+    blobs, holders = {}, {}
+    for expert, digest in sorted(digests.items()):
+        version = context.state.releases.versions[expert][digest]
+        blobs[expert] = ReleaseBlob(version.number, digest, version.package_digest, version.package_size)
+        names = sorted(
+            context.holdings.find_digest_holders(expert, version.blob_digest).union(version.holders)
+        )
+        holders[expert] = tuple(context.fleet.list_peers(filter(context.fleet.is_live, names))[:3])
+    return ReleaseContents(blobs, holders)
+
+
+def _send_approval(context: Context, clinic: str) -> None:
+    if approval := describe_approval(context.state, clinic):
+        context.outbox.send_message(clinic, approval)

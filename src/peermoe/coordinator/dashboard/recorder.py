@@ -1,0 +1,83 @@
+"""Keeps the dashboard's history current and saved, on a standby too, whether or not a browser is open."""
+
+import asyncio
+import contextlib
+import logging
+from pathlib import Path
+
+from peermoe.coordinator.archive import NumberedRecords
+from peermoe.coordinator.dashboard.history import load_history
+from peermoe.coordinator.monitor import Monitor
+from peermoe.durations import POLL_S
+from peermoe.errors import InputError, RefusalError
+from peermoe.protocol.control import Health
+from peermoe.storage.files import replace_file
+from peermoe.storage.json_files import encode_json_file
+
+logger = logging.getLogger(__name__)
+
+_MAX_DEFERRED_POLL_COUNT = 10
+
+
+class HistoryRecorder:
+    def __init__(self, monitor: Monitor, state_directory: Path) -> None:
+        self._monitor = monitor
+        self._path = state_directory / "dashboard.json"
+        self.history = load_history(self._path)
+        # None after a change of a clinic's health.
+        self._saved_round: int | None = self.history.last_round
+        self._queued: list[NumberedRecords] = []
+        self._committed_sequence = 0
+
+    @property
+    def is_current(self) -> bool:
+        return self.history.sequence >= self._committed_sequence
+
+    def queue_records(self, records: NumberedRecords) -> None:
+        """Called within each commit, so the work is left to `update_history`."""
+        if records:
+            self._queued.append(records)
+            self._committed_sequence = records[-1][0]
+
+    def update_history(self) -> dict[str, Health | None]:
+        """Return each member's report. Raises RefusalError unless this coordinator is active."""
+        history = self.history
+        for records in self._queued:
+            history.add_records(records)
+        self._queued.clear()
+        reports = self._monitor.list_health()
+        for name, health in reports.items():
+            if health and history.get_clinic(name).health != health:
+                history.get_clinic(name).health, self._saved_round = health, None
+        for result in self._monitor.list_results():
+            if result.training and result.round > history.last_round:
+                history.add_round(result, reports)
+                history.user_counts = self._monitor.count_lineage_users() or history.user_counts
+                self._monitor.notify_standbys()
+        return reports
+
+    async def _wait_for_update(self) -> None:
+        """A round's saves and merges need the event loop first. An open dashboard makes its own updates."""
+        for _ in range(_MAX_DEFERRED_POLL_COUNT):
+            await asyncio.sleep(POLL_S)
+            has_new_result = any(
+                result.round > self.history.last_round for result in self._monitor.list_results()
+            )
+            if has_new_result or not self._monitor.is_round_unserved():
+                return
+
+    async def record_history(self) -> None:
+        history = self.history
+        while True:
+            await self._wait_for_update()
+            with contextlib.suppress(RefusalError):
+                self.update_history()
+            with contextlib.suppress(RefusalError):
+                # Empty, unless a restart or a snapshot has left a gap before the queued records.
+                history.add_records(await self._monitor.read_records(history.sequence))
+            if self._saved_round != history.last_round:
+                self._saved_round = history.last_round
+                try:
+                    await asyncio.to_thread(replace_file, self._path, encode_json_file(history))
+                except InputError as error:
+                    logger.warning("the dashboard's history is not saved: %s", error)

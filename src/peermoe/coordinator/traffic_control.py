@@ -1,0 +1,131 @@
+"""Applies the token bucket to the coordinator's connections."""
+
+import asyncio
+from collections.abc import Callable
+
+import msgspec
+
+from peermoe.config import CoordinatorConfig
+from peermoe.coordinator.admission import HostAdmission, format_unknown_name
+from peermoe.coordinator.archive import Archive
+from peermoe.coordinator.byte_bucket import ByteBucket
+from peermoe.coordinator.core.events import ByteLimitsChanged
+from peermoe.coordinator.core_driver import CoreDriver
+from peermoe.coordinator.ledger_driver import LedgerDriver
+from peermoe.environment import Environment
+from peermoe.ledger.batch import BATCH_OVERHEAD_BYTES
+from peermoe.ledger.records import NetworkCreated
+from peermoe.ledger.witness import Append
+from peermoe.protocol.byte_limits import ByteLimits, shrink_round
+from peermoe.protocol.reconnects import HANDSHAKE_BYTES, ReconnectRateLimiter, compute_clinic_allowance
+from peermoe.transport.endpoint import Endpoint
+from peermoe.transport.liveness import TICK_S
+from peermoe.transport.meter import ByteMeter
+
+# Reading the meter takes a system call per connection.
+_METER_PERIOD_S_PER_CONNECTION = 0.001
+
+
+class EpochLimits:
+    """The byte limits as of the last commit, whose ledger determines the size of one reserve."""
+
+    def __init__(self, core: CoreDriver, ledger: LedgerDriver) -> None:
+        self._core, self._ledger = core, ledger
+        self._event = ByteLimitsChanged(0, core.view.state.genesis.model.experts_per_round)
+        self.update_limits()
+
+    def get_limits(self) -> ByteLimits:
+        return self._limits
+
+    def update_limits(self) -> None:
+        view, ledger = self._core.view, self._ledger
+        ledger_bytes = ledger.count_reserve_bytes(view.state)
+        self._limits = shrink_round(view.state.genesis, view.get_byte_limits(), ledger_bytes)
+        if (event := ByteLimitsChanged(ledger.standby_count, self._limits.experts_per_round)) != self._event:
+            self._event = event
+            self._core.send_event(event)
+            self.update_limits()
+
+
+class TrafficControl:
+    def __init__(
+        self,
+        config: CoordinatorConfig,
+        genesis: NetworkCreated,
+        endpoint: Endpoint,
+        environment: Environment,
+        archive: Archive,
+    ) -> None:
+        """Starts the listener of `endpoint`."""
+        self.meter = ByteMeter()
+        # None unless this coordinator is the active one.
+        self.bucket: ByteBucket | None = None
+        self._endpoint = endpoint
+        # witness -> the highest batch index sent to it
+        self._sent_indices: dict[str, int] = {}
+        # With an empty disk, this coordinator cannot tell how often a restarted node has connected before.
+        endpoint.start_listening(
+            config.listen_address, self.meter, self._record_handshake, lambda: archive.is_empty
+        )
+        limiter = ReconnectRateLimiter(
+            compute_clinic_allowance(genesis), config.rounds.interval_s, environment.get_precise_time
+        )
+        self.admission = HostAdmission(
+            limiter,
+            lambda hosts: environment.network.block_hosts(config.listen_address, hosts),
+            config.state_directory,
+            environment,
+        )
+
+    async def apply_limits(self, on_reading: Callable[[], None]) -> None:
+        """Run until cancelled. `on_reading` follows each update of the bucket."""
+        while True:
+            connection_count = len(self._endpoint.connections)
+            await asyncio.sleep(max(2 * TICK_S, _METER_PERIOD_S_PER_CONNECTION * connection_count))
+            if self.bucket:
+                self.bucket.record_reading(self.meter.count_bytes(), asyncio.get_running_loop().time())
+                on_reading()
+            await self.admission.apply_limits()
+
+    def add_reconnect_bytes(self, name: str, byte_count: int, unmetered_bytes: int = 0) -> None:
+        """`unmetered_bytes` went to another coordinator or process, so the meter will not show them."""
+        self.admission.add_bytes(name, byte_count)
+        if self.bucket:
+            self.bucket.spend_bytes(byte_count, _format_source(name))
+            unmetered_bytes = min(unmetered_bytes, 4 * self.bucket.get_limits().burst_bytes)
+            self.bucket.spend_bytes(unmetered_bytes, _format_source(name), is_metered=False)
+
+    def count_reconnect_bytes(self, name: str) -> int:
+        return self.bucket.count_reconnect_bytes(_format_source(name)) if self.bucket else 0
+
+    def list_covered_nodes(self) -> list[str]:
+        """Return the nodes whose limit can be reset once the bucket's level is in the ledger."""
+        return [name for name in self.admission.limiter.refill_times if self.count_reconnect_bytes(name) > 0]
+
+    def limit_append(self, witness: str, request: Append) -> Append | None:
+        """Return the part of `request` that may be sent now. Only a batch's first transmission is free."""
+        batches, sent_index = request.batches, self._sent_indices.get(witness, 0)
+        if batches[0].index <= sent_index:
+            # Each byte lowers `count_reconnect_bytes` by two.
+            max_bytes, byte_count, batches = self.count_reconnect_bytes(witness) // 2, 0, []
+            if max_bytes <= 0 and self.admission.limiter.compute_delay([witness]):
+                return None
+            for batch in request.batches:
+                batches.append(batch)
+                if (byte_count := byte_count + len(batch.payload) + BATCH_OVERHEAD_BYTES) > max_bytes:
+                    break
+            self.add_reconnect_bytes(witness, byte_count)
+        self._sent_indices[witness] = max(sent_index, batches[-1].index)
+        return msgspec.structs.replace(request, batches=batches)
+
+    def _record_handshake(self, host: str, name: str | None) -> None:
+        # A restarted node connects to the standbys too.
+        standby_count = self.bucket.get_limits().standby_count if self.bucket and name else 0
+        name = name or format_unknown_name(host)
+        self.admission.hosts[name] = host
+        self.add_reconnect_bytes(name, HANDSHAKE_BYTES, standby_count * HANDSHAKE_BYTES)
+
+
+def _format_source(name: str) -> str:
+    """A clinic's requests have a share of their own, so that a flood of them cannot keep it disconnected."""
+    return f"reconnections of {name}"

@@ -1,0 +1,74 @@
+"""Decodes the query and the body of an HTTP request within limits, and encodes JSON responses."""
+
+import codecs
+import math
+from typing import TypeVar
+
+import msgspec
+from aiohttp import web
+from aiohttp.http_exceptions import HttpProcessingError
+
+from peermoe.durations import HTTP_TIMEOUT_S
+from peermoe.errors import RefusalError
+from peermoe.runtime.loops import run_on_loop
+from peermoe.runtime.timeouts import limit_running_time
+
+T = TypeVar("T")
+
+PARSER_ERRORS = (HttpProcessingError, web.RequestPayloadError)
+
+
+def create_json_response(content: object, status: int = 200) -> web.Response:
+    return web.Response(body=msgspec.json.encode(content), status=status, content_type="application/json")
+
+
+def decode_query(request: web.Request, query_type: type[T]) -> T:
+    try:
+        return msgspec.convert(dict(request.query), query_type, strict=False)
+    except msgspec.ValidationError as error:
+        raise RefusalError("bad_request", f"invalid query {request.query_string[:200]!r}: {error}") from error
+
+
+async def read_body(request: web.Request, max_bytes: int) -> bytes:
+    body = bytearray()
+    await run_on_loop(request.task.get_loop(), extend_body(request, body, max_bytes))
+    return bytes(body)
+
+
+async def extend_body(
+    request: web.Request, body: bytearray, max_bytes: int, pause_bytes: float = math.inf
+) -> bool:
+    """Append to `body`, on the request's loop. Return False once it is known to exceed `pause_bytes`."""
+    if (encoding := request.headers.get("Content-Encoding", "identity")).lower() != "identity":
+        raise RefusalError(
+            "bad_request", f"Content-Encoding is {encoding[:40]!r}; send the body uncompressed"
+        )
+    try:
+        # aiohttp has no timeout for a body, and never wakes the reader of one with a malformed chunk.
+        async with limit_running_time(HTTP_TIMEOUT_S):
+            while (size := max(len(body), request.content_length or 0)) <= max_bytes:
+                if size > pause_bytes:
+                    return False
+                if not (chunk := await request.content.readany()):
+                    return True
+                body += chunk
+    except (OSError, *PARSER_ERRORS) as error:
+        raise create_body_error(error) from None
+    raise RefusalError("request_too_large", f"the body exceeds the limit of {max_bytes} bytes")
+
+
+def create_body_error(cause: BaseException) -> RefusalError:
+    message = f"the body is malformed, or incomplete after {HTTP_TIMEOUT_S:g} s ({type(cause).__name__})"
+    return RefusalError("bad_request", message)
+
+
+async def decode_body(request: web.Request, body_type: type[T], max_bytes: int = 1 << 16) -> T:
+    return decode_json(await read_body(request, max_bytes), body_type)
+
+
+def decode_json(body: bytes | bytearray, body_type: type[T]) -> T:
+    start = len(codecs.BOM_UTF8) * body.startswith(codecs.BOM_UTF8)
+    try:
+        return msgspec.json.decode(memoryview(body)[start:], type=body_type)
+    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
+        raise RefusalError("bad_request", f"invalid JSON body: {error}") from error

@@ -1,0 +1,51 @@
+"""The ledger's state about promotions: which release each clinic is to serve, and which it has adopted."""
+
+from collections.abc import Collection
+
+import msgspec
+
+
+class Promotion(msgspec.Struct, frozen=True, array_like=True):
+    release: str
+    # The sequence of its record. It exceeds every earlier version number of both channels.
+    version: int
+
+
+class Adoption(msgspec.Struct, frozen=True, array_like=True):
+    """A clinic answers under the promotion's version only with the model that has `model_digest`."""
+
+    promotion: Promotion
+    model_digest: str
+
+
+class PromotionIndex(msgspec.Struct):
+    # For every clinic that is absent from `by_clinic`, including those that join later.
+    default: Promotion | None = None
+    by_clinic: dict[str, Promotion] = {}
+    adoptions: dict[str, Adoption] = {}
+
+    def get_promotion(self, clinic: str) -> Promotion | None:
+        return self.by_clinic.get(clinic, self.default)
+
+    def find_unadopted_promotion(self, clinic: str, version: int) -> Promotion | None:
+        """Return the clinic's promotion if it has `version` and the clinic has not adopted it yet."""
+        promotion, adoption = self.get_promotion(clinic), self.adoptions.get(clinic)
+        is_adopted = adoption is not None and adoption.promotion == promotion
+        return promotion if promotion and promotion.version == version and not is_adopted else None
+
+    def add_promotion(self, promotion: Promotion, clinics: Collection[str]) -> None:
+        """Without `clinics`, it replaces every earlier promotion."""
+        if clinics:
+            self.by_clinic.update(dict.fromkeys(clinics, promotion))
+        else:
+            self.default, self.by_clinic = promotion, {}
+
+    def is_promoted(self, release: str, clinics: Collection[str]) -> bool:
+        promotions = (self.default, *map(self.by_clinic.get, clinics))
+        return any(promotion and promotion.release == release for promotion in promotions)
+
+    def forget_release(self, release: str) -> None:
+        """A revoked clinic keeps its promotion for its replacement, until the release is deleted."""
+        for clinic in [name for name, item in self.by_clinic.items() if item.release == release]:
+            del self.by_clinic[clinic]
+            self.adoptions.pop(clinic, None)

@@ -1,0 +1,224 @@
+"""Finds the words that a note negates. docs/model.md has the rules with examples.
+
+To negate a reported finding under-triages, so a word whose scope is ambiguous stays affirmed. It is marked,
+and the model learns from the network's labels what the form means there.
+"""
+
+import re
+from collections.abc import Iterable, Sequence
+from typing import Final
+
+AFFIRMED, NEGATED, AMBIGUOUS = range(3)
+
+# Tokens that only delimit or set a polarity. Not among them: "x-ray", "a - b", "n+v" and "2+".
+SIGN_PATTERN: Final = (
+    rb"[:=]|\([-+]\)|\[[-+x ]?\]"
+    rb"|\+(?:ve\b|(?<![\w+]\+)(?=[a-z])|(?<=[a-z]\+)(?!\w)| ?(?=[.,;|\xff]|$)|(?<=[.,;] \+)|(?<=\xff\+))"
+    rb"|-(?:ve\b|(?<![\w\x80-\xfe%)-]-)(?=[a-z])|(?<=[a-z]-) |(?<=, -)(?= [a-z])| ?(?=[.,;|\xff]|$))"
+)
+SIGN_INITIALS: Final = b":=([+-"
+_SYMBOL_PATTERN: Final = re.compile(
+    r"([\u2611\u2612\u2713\u2714\u2295])|[\u2610\u2717\u2718\u2205\u2296]|\b\u00f8\b"
+)
+
+
+def _parse_tokens(text: str) -> frozenset[bytes]:
+    return frozenset(text.encode().split())
+
+
+_LIST_CUES: Final = _parse_tokens("denies denied deny denying")
+_PREFIX_CUES: Final = _LIST_CUES | _parse_tokens("no not without neg negative nil -ve")
+_RESULT_CUES: Final = _parse_tokens("neg negative -ve")
+_POSTFIX_CUES: Final = _RESULT_CUES | _parse_tokens("absent denied")
+_ANSWER_CUES: Final = _POSTFIX_CUES | _parse_tokens("no n none nil denies")
+_NEGATIVE_SIGNS: Final = _parse_tokens("- (-) [-] []") | {b"- ", b"[ ]"}
+_POSITIVE_SIGNS: Final = _parse_tokens("+ (+) [+] [x]")
+_SIGNS: Final = _NEGATIVE_SIGNS | _POSITIVE_SIGNS
+# The last is the first token of "w/o".
+CUES: Final = _PREFIX_CUES | _ANSWER_CUES | _NEGATIVE_SIGNS | {b"w"}
+
+_SENTENCE_ENDS: Final = _parse_tokens(". ; | ? !") | {b"\n", b"\xff"}
+_ANSWER_MARKS: Final = _parse_tokens(": = ?")
+_DISJUNCTIONS: Final = _parse_tokens("or nor")
+_ITEM_SEPARATORS: Final = _DISJUNCTIONS | _parse_tokens(", and")
+_TERMINATORS: Final = _PREFIX_CUES | _parse_tokens(
+    """but however although though except yet just only now then still has having reports reporting endorses
+    admits complains complaining states presents feels appears looks positive pt patient he she"""
+)
+# After a finding, one of these starts another: "no fever severe chest pain".
+_QUALIFIERS: Final = _parse_tokens(
+    "severe sudden crushing worsening worst heavy profuse massive very mild moderate"
+)
+_DETERMINERS: Final = _QUALIFIERS | _parse_tokens("a any been for further had have in new of other recent")
+# These make a later item of a list a statement of its own: "denies fever, vomiting since Monday".
+_STATEMENT_WORDS: Final = _parse_tokens(
+    """x since for today yesterday tonight overnight ago is was are noted present by after took given lives
+    came sent seen hx nkda pale clammy"""
+)
+# A finding after one of these is reported: "no relief from chest pain", "not walking due to chest pain".
+_SCOPE_ENDS: Final = _parse_tokens(
+    """relief improvement improving improved better change resolution resolving help helping
+    after because despite due here presenting presented since"""
+)
+# A word after one of these may start the next finding: "no fever chest pain".
+_FINDING_ENDS: Final = _parse_tokens(
+    """fever fevers chills cough nausea vomiting diarrhea diarrhoea rash pain headache trauma injury loc sob
+    cp allergies meds helmet seatbelt with w"""
+)
+_ADJECTIVE_PATTERN: Final = re.compile(rb"[a-z]{4,}(?:ic|ive|ous|less|[^e]ed)")
+_MAX_ITEM_LENGTH: Final = 4
+_MAX_POSTFIX_ITEM_LENGTH: Final = 2
+# Bounds the work for one cue.
+_MAX_SCOPE_LENGTH: Final = 48
+
+
+def replace_symbols(text: str) -> str:
+    """Replace check boxes and similar symbols with ASCII signs."""
+    return text if text.isascii() else _SYMBOL_PATTERN.sub(lambda match: "(+)" if match[1] else "(-)", text)
+
+
+def _is_word(token: bytes) -> bool:
+    return token[0] >= 0x61 and token not in _SENTENCE_ENDS
+
+
+class _Scopes:
+    def __init__(self, tokens: Sequence[bytes]) -> None:
+        # The padding also precedes the first token, at negative indices.
+        self._tokens = [*tokens, b".", b"."]
+        self.polarities = bytearray(len(tokens))
+
+    def apply_cue(self, index: int) -> None:
+        tokens = self._tokens
+        cue = tokens[index]
+        if cue in _NEGATIVE_SIGNS:
+            self._apply_sign(index)
+        elif cue == b"w" and tokens[index + 1] == b"o":
+            self._apply_prefix(index + 1)
+        elif self._is_postfix(index):
+            self.polarities[index] = cue in _PREFIX_CUES
+            self._apply_postfix(index, 1 if cue in _RESULT_CUES else _MAX_POSTFIX_ITEM_LENGTH)
+        elif cue in _PREFIX_CUES:
+            self.polarities[index] = NEGATED
+            self._apply_prefix(index)
+
+    def _set_polarity(self, start: int, stop: int, polarity: int) -> None:
+        self.polarities[start:stop] = bytes([polarity]) * (stop - start)
+
+    def _find_item_stop(self, start: int) -> int:
+        tokens, stop = self._tokens, start
+        while stop - start <= _MAX_ITEM_LENGTH and _is_word(token := tokens[stop]):
+            if token in _ITEM_SEPARATORS or (token == b"c" and tokens[stop + 1] == b"o"):
+                break
+            if token in _TERMINATORS and not (token == b"having" and tokens[stop - 1] in _PREFIX_CUES):
+                break
+            if token in _QUALIFIERS and stop > start and tokens[stop - 1] not in _DETERMINERS:
+                break
+            stop += 1
+        return stop
+
+    def _find_stop_after(self, words: frozenset[bytes], item: range) -> int | None:
+        return next((index + 1 for index in item if self._tokens[index] in words), None)
+
+    def _is_postfix(self, index: int) -> bool:
+        tokens = self._tokens
+        is_last = not _is_word(tokens[index + 1]) and tokens[index + 1] != b":"
+        if tokens[index - 1] in _ANSWER_MARKS and tokens[index] in _ANSWER_CUES:
+            return (
+                is_last or tokens[self._find_item_stop(index + 1)] == tokens[index - 1] != tokens[index + 1]
+            )
+        return is_last and tokens[index] in _POSTFIX_CUES
+
+    def _apply_postfix(self, index: int, max_length: int, polarity: int = NEGATED) -> None:
+        """In an item of more than `max_length` words, only the last is certain: "chest pain troponin neg"."""
+        tokens = self._tokens
+        start = stop = index - (tokens[index - 1] in _ANSWER_MARKS)
+        while stop - start < _MAX_ITEM_LENGTH and _is_word(tokens[start - 1]):
+            # A word after a colon answers the previous question: "fever: yes cough: no".
+            if tokens[start - 1] in _TERMINATORS or (start < stop < index and tokens[start - 2] == b":"):
+                break
+            start -= 1
+        if stop - start - 2 * (b"of" in tokens[start:stop]) > max_length:
+            self._set_polarity(start, stop, AMBIGUOUS)
+            start = stop - 1
+        self._set_polarity(start, stop, polarity)
+
+    def _is_statement(self, start: int, stop: int) -> bool:
+        tokens = self._tokens
+        return (
+            stop - start > _MAX_ITEM_LENGTH
+            or tokens[start] in (b"with", b"on")
+            or tokens[stop][:1].isdigit()
+            or tokens[stop] in (b":", b"=")
+            or not _STATEMENT_WORDS.isdisjoint(tokens[start:stop])
+        )
+
+    def _apply_prefix(self, index: int) -> None:
+        tokens = self._tokens
+        governs_list = tokens[index] in _LIST_CUES or tokens[index + 1] in (b"for", b":")
+        start = index + 1 + (tokens[index + 1] == b":")
+        stop = self._find_item_stop(start)
+        item = range(start, min(stop, start + _MAX_ITEM_LENGTH))
+        if scope_stop := self._find_stop_after(_SCOPE_ENDS, item):
+            self._set_polarity(start, scope_stop, NEGATED)
+            return
+        self._set_polarity(start, item.stop, NEGATED)
+        if stop == start and not governs_list and tokens[stop] not in _DISJUNCTIONS:
+            return
+        first_stop = stop
+        if not governs_list and (finding_stop := self._find_stop_after(_FINDING_ENDS, item)):
+            self._set_polarity(finding_stop, item.stop, AMBIGUOUS)
+            first_stop = finding_stop
+        while tokens[stop] in _ITEM_SEPARATORS and stop - index < _MAX_SCOPE_LENGTH:
+            separator = stop
+            start = separator + 1 + (tokens[separator + 1] in _ITEM_SEPARATORS)
+            stop = self._find_item_stop(start)
+            if tokens[start - 1] in _DISJUNCTIONS:
+                self._set_polarity(first_stop, min(stop, start + _MAX_ITEM_LENGTH), NEGATED)
+            elif stop == start or self._is_statement(start, stop):
+                return
+            else:
+                governs_list &= not (
+                    tokens[start] in _QUALIFIERS or _ADJECTIVE_PATTERN.fullmatch(tokens[stop - 1])
+                )
+                self._set_polarity(separator, stop, NEGATED if governs_list else AMBIGUOUS)
+            # A conjunction introduces the last item.
+            if tokens[start - 1] != b"," and tokens[stop] == b",":
+                return
+
+    def _find_clause_edge(self, index: int, step: int) -> int:
+        for edge in range(index, index + step * _MAX_SCOPE_LENGTH, step):
+            if self._tokens[edge] in _SENTENCE_ENDS or self._tokens[edge] == b",":
+                break
+        return edge
+
+    def _apply_sign(self, index: int) -> None:
+        """A clause's first and last signs show whether its signs precede their findings or follow them."""
+        tokens = self._tokens
+        sign = tokens[index]
+        clause = range(self._find_clause_edge(index, -1), self._find_clause_edge(index, 1))
+        signs = [position for position in clause if tokens[position] in _SIGNS]
+        polarity = NEGATED if sign[:1] != b"-" or self._has_positive_sign(index) else AMBIGUOUS
+        is_prefix = not _is_word(tokens[signs[0] - 1]) and _is_word(tokens[signs[-1] + 1])
+        if sign == b"- " or not _is_word(tokens[signs[-1] + 1]):
+            self._apply_postfix(index, _MAX_POSTFIX_ITEM_LENGTH, polarity)
+        else:
+            stop = min(self._find_item_stop(index + 1), index + 1 + _MAX_ITEM_LENGTH)
+            self._set_polarity(index + 1, stop, polarity if is_prefix or sign == b"-" else AMBIGUOUS)
+
+    def _has_positive_sign(self, index: int) -> bool:
+        """Without one nearby in the same note, a hyphen may be a bullet or a dash."""
+        for step in (-1, 1):
+            for position in range(index, index + step * _MAX_SCOPE_LENGTH, step):
+                if not 0 <= position < len(self.polarities) or self._tokens[position] == b"\xff":
+                    break
+                if self._tokens[position] in _POSITIVE_SIGNS:
+                    return True
+        return False
+
+
+def compute_polarities(tokens: Sequence[bytes], cue_indices: Iterable[int]) -> bytearray:
+    """Return each token's polarity. `cue_indices` are those of the tokens in `CUES`, in rising order."""
+    scopes = _Scopes(tokens)
+    for index in cue_indices:
+        scopes.apply_cue(index)
+    return scopes.polarities

@@ -1,0 +1,213 @@
+"""Parses a structured column's cell as clinics write it: `62.0000`, `62/30`, `78% RA`, `37,5 C`, `2y 3m`."""
+
+import functools
+import re
+from collections.abc import Iterable, Sequence
+from typing import Final
+
+from peermoe.model.columns import quantities
+from peermoe.model.columns.quantities import Quantity, Unit, identify_column
+from peermoe.model.columns.record import IMPLAUSIBLE_VALUE, INCOMPATIBLE_UNIT, UNREADABLE_VALUE, Cell, Record
+from peermoe.text import normalise_text
+
+_CACHED_CELL_COUNT: Final = 1 << 15
+# A longer cell is prose.
+_MAX_MEASUREMENT_LENGTH: Final = 80
+# In a column of no known quantity, a larger number is an identifier.
+_MAX_UNKNOWN_VALUE: Final = 999_999
+
+# How databases, spreadsheets and statistics packages write a missing value.
+MISSING_VALUES: Final = frozenset(
+    [
+        *("", "-", "?", ".", "na", "n/a", "#n/a", "<na>", "nan", "none", "null", "\\n"),
+        *("(null)", "<null>", "[null]", "(blank)", "#name?", "#value!", "#ref!", "--"),
+    ]
+)
+_NOT_MEASURED_PATTERN: Final = re.compile(
+    r"unk(nown)?|missing|n/?[dr]|deferred|not (recorded|taken|done|measured|documented|available)", re.I
+)
+
+
+def join_spellings(spellings: Iterable[str]) -> str:
+    """Return a regular expression for the longest of `spellings` that ends at the end of a word."""
+    alternatives = "|".join(map(re.escape, sorted(set(spellings), key=len, reverse=True)))
+    return rf"(?:{alternatives})(?:(?<![a-z])|(?![a-z]|/\D))"
+
+
+_GROUPED_NUMBER: Final = r"[1-9]\d{0,2}(?:,\d{3})+(?:\.\d+)?(?![\de])"
+_NUMBER: Final = rf"(?:{_GROUPED_NUMBER}|(?:\d+(?:[.,]\d+|\.(?!\S))?|[.,]\d+)(?:e[+-]?0?\d\d?)?)"
+DEGREES: Final = r"(?:\u00b0|deg(?:rees?)?\.?)"
+ANY_UNIT: Final = join_spellings(
+    [name for quantity in quantities.QUANTITIES for name in quantity.units]
+    + ["mg", "mcg", "ml", "l/min", "lpm"]
+)
+# A spreadsheet's text marker, a comparison or a laboratory flag may precede the number.
+_START_PATTERN: Final = re.compile(
+    rf"(?:['\"<>=~\u2264\u2265\u2248\u2191\u2193*!( ]|approx\.?|about|low|high"
+    rf"|[hl]{{1,2}}[ )])*(?P<number>[+-]?{_NUMBER})",
+    re.I,
+)
+_RANGE_PATTERN: Final = re.compile(rf" ?(?:-|to) ?({_NUMBER})(?![\d-])", re.I)
+_DIASTOLIC_PATTERN: Final = re.compile(
+    rf" ?(?:[/\\]|over) ?(?:({_NUMBER})(?![\d/])(?: ?\(\d+\))?|p(?:alp\w*)?\b|dop\w*|-+|$)", re.I
+)
+_NEXT_NUMBER_PATTERN: Final = re.compile(rf"[ ,(/]{{0,3}}({_NUMBER})", re.I)
+# `3/12` is three months.
+_AGE_FRACTION_PATTERN: Final = re.compile(r"/(7|12|52|365)$")
+_AGE_FRACTION_UNITS: Final = {"7": "days", "12": "months", "52": "weeks", "365": "days"}
+# `45 M` is a sex, and `18 m` could be either.
+_SEX_PATTERN: Final = re.compile(r" ?(m|f|male|female)", re.I)
+_MAX_AGE_IN_MONTHS: Final = 36
+# `12/8` is 120/80.
+_MAX_PRESSURE_IN_CMHG: Final = 25
+_ANY_UNIT_PATTERN: Final = re.compile(
+    rf" ?{DEGREES}? ?(?P<unit>(?:[mnpu\u03bc]?(?:g|mol|eq|i?u))/[dm]?l\b|{ANY_UNIT})", re.I
+)
+# Flags, sites and conditions of a measurement that leave its meaning unchanged.
+QUALIFIER: Final = (
+    r"(?:[hl]{1,2}|hi|lo|high|low|a|abn|abnormal|crit|critical|n|normal|wnl|(?:on )?(?:r/?a|room air|air)"
+    r"|oral(?:ly)?|po|rectal(?:ly)?|ax|axillary|tymp|tympanic|temporal|ear|core|sitting|standing|lying|supine"
+    r"|left|right|r|[lr]u?[ae]|arm|manual|auto|cuff|palp|doppler"
+    r"|@? ?\d\d?:\d\d|radial|apical|reg|regular|est|estimated|stated|old)(?![\w/])"
+)
+_QUALIFIERS_PATTERN: Final = re.compile(rf"(?:[ ()\[\]*!+,;.\"\u2191\u2193-]|{DEGREES}|{QUALIFIER})*", re.I)
+_PROSE_PATTERN: Final = re.compile(r"[^\W\d]\D*")
+# A remark may start with an oxygen flow, but not with a second value.
+_SECOND_VALUE_PATTERN: Final = re.compile(r"(?<![a-z])\d(?![\d.]* ?(?:l|% ?(?:fio|o|vent)))", re.I)
+
+
+@functools.cache
+def _compile_unit_pattern(quantity: Quantity) -> re.Pattern[str]:
+    return re.compile(rf"[ (\[-]{{0,2}}{DEGREES}? ?({join_spellings(quantity.units)})", re.I | re.A)
+
+
+@functools.cache
+def _compile_label_pattern(quantity: Quantity) -> re.Pattern[str]:
+    return re.compile(rf"^(?:{quantity.names}|bp|ra)[ :=]*(?=\d)", re.I)
+
+
+def is_missing(value: str) -> bool:
+    return len(value) < 8 and value.casefold() in MISSING_VALUES
+
+
+def create_record(columns: Sequence[str], values: Sequence[str]) -> Record:
+    """`columns[0]` names the free text."""
+    text = "" if is_missing(values[0]) else normalise_text(values[0])
+    return Record(text, tuple(map(parse_cell, columns[1:], values[1:])))
+
+
+def parse_cell(column: str, value: str) -> Cell:
+    if len(value) <= _MAX_MEASUREMENT_LENGTH:
+        return _parse_short_cell(column, value)
+    return _create_text_cell(column, normalise_text(value))
+
+
+@functools.lru_cache(maxsize=_CACHED_CELL_COUNT)
+def _parse_short_cell(column: str, value: str) -> Cell:
+    text, (quantity, declared_unit) = normalise_text(value), identify_column(column)
+    if is_missing(text) or (quantity and _NOT_MEASURED_PATTERN.fullmatch(text)):
+        return Cell(column, "")
+    match = _START_PATTERN.match(_compile_label_pattern(quantity).sub("", text) if quantity else text)
+    if not match:
+        return _create_text_cell(column, text)
+    spelling, suffix = match["number"], match.string[match.end() :]
+    number = _parse_number(spelling, quantity)
+    if not quantity and (abs(number) > _MAX_UNKNOWN_VALUE or re.match(r"0\d\d|\+\d+[ -]", match.string)):
+        return _create_text_cell(column, text)
+    if re.search(r"[eE]|[.,]\d{4}", spelling):
+        text = f"{match.string[: match.start('number')]}{number:g}{suffix}"
+    if quantity:
+        # `<1` lies below a threshold of 1.
+        number *= 1 - 1e-6 * bool(re.match("< ?[\\d.]", text))
+        return _parse_range(Cell(column, text), number, suffix, quantity, declared_unit)
+    unit_match = _ANY_UNIT_PATTERN.match(suffix)
+    unit = unit_match["unit"].lower() if unit_match and _find_remark(suffix) else ""
+    remark = _find_remark(suffix[unit_match.end() if unit_match else 0 :])
+    # Durations come in any unit, which the terms of prose keep with the number.
+    if unit in quantities.TIME_UNITS or (remark and not (unit or _PROSE_PATTERN.fullmatch(remark))):
+        return _create_text_cell(column, text)
+    return Cell(column, text, number, unit, remark)
+
+
+def _create_text_cell(column: str, text: str) -> Cell:
+    return Cell(column, text, words=text)
+
+
+def _parse_number(spelling: str, quantity: Quantity | None) -> float:
+    """Rounds to six digits, which removes the noise of binary floats. No vital sign has thousands."""
+    is_grouped = (not quantity or quantity.is_ambiguous) and re.fullmatch(f"[+-]?{_GROUPED_NUMBER}", spelling)
+    return float(f"{float(spelling.replace(',', '' if is_grouped else '.')):g}")
+
+
+def _find_remark(suffix: str) -> str:
+    return _QUALIFIERS_PATTERN.sub("", suffix, count=1)
+
+
+def count_abnormal_levels(cell: Cell) -> int:
+    quantity, value = identify_column(cell.column).quantity, cell.value
+    if not quantity or value is None or not cell.unit:
+        return 0
+    return sum(value < low for low in quantity.low_thresholds) + sum(
+        value >= high for high in quantity.high_thresholds
+    )
+
+
+def _parse_range(cell: Cell, number: float, suffix: str, quantity: Quantity, unit: Unit | None) -> Cell:
+    """A range has the value of its midpoint, unless an end is more abnormal."""
+    numbers = [number]
+    if (match := _RANGE_PATTERN.match(suffix)) and (upper := _parse_number(match[1], quantity)) > number:
+        numbers, suffix = [(number + upper) / 2, number, upper], suffix[match.end() :]
+    cells = [_parse_quantity(cell, candidate, suffix, quantity, unit) for candidate in numbers]
+    return max(cells, key=count_abnormal_levels)
+
+
+def _parse_quantity(cell: Cell, number: float, suffix: str, quantity: Quantity, unit: Unit | None) -> Cell:
+    """Return `cell` with the value of `number`, which `suffix` follows. `unit` is the column's."""
+    column, text, is_pair = cell.column, cell.text, False
+    if "mmhg" in quantity.units and (match := _DIASTOLIC_PATTERN.match(suffix)):
+        is_pair, suffix = quantity is quantities.BLOOD_PRESSURE, suffix[match.end() :]
+        unit = quantity.units["cmhg"] if not unit and number <= _MAX_PRESSURE_IN_CMHG else unit
+        if quantity is quantities.DIASTOLIC:
+            if not match[1]:
+                return Cell(column, "")
+            number = _parse_number(match[1], quantity)
+    if quantity is quantities.AGE:
+        suffix = _AGE_FRACTION_PATTERN.sub(lambda fraction: _AGE_FRACTION_UNITS[fraction[1]], suffix)
+        if match := _SEX_PATTERN.fullmatch(suffix):
+            if match[1] == "M" and number <= _MAX_AGE_IN_MONTHS:
+                return Cell(column, text, problem=UNREADABLE_VALUE)
+            suffix = suffix if match[1] == "m" and number <= _MAX_AGE_IN_MONTHS else ""
+    value, suffix = _convert_parts(number, suffix, quantity)
+    remark = _find_remark(suffix)
+    # Where the number does not reveal its unit, an unknown word after it may be one.
+    requires_known_unit = quantity.is_ambiguous or quantity.units is quantities.TIME_UNITS
+    if value is None and remark and (requires_known_unit or _ANY_UNIT_PATTERN.match(suffix)):
+        return Cell(column, text, problem=INCOMPATIBLE_UNIT)
+    if _SECOND_VALUE_PATTERN.search(remark):
+        return Cell(column, text, problem=UNREADABLE_VALUE)
+    words = text if is_pair else remark
+    if value is None:
+        units = [quantity.units[name] for name in quantity.implicit_units]
+        units = [unit, *([] if quantity.is_ambiguous else units)] if unit else units or [Unit()]
+        value = max((unit.convert_to_base(number) for unit in units), key=quantity.is_plausible)
+        if quantity.is_ambiguous and not unit and quantity.is_plausible(value):
+            return Cell(column, text, number, "", words)
+    if not quantity.is_plausible(value):
+        return Cell(column, text, problem=IMPLAUSIBLE_VALUE)
+    return Cell(column, text, value, quantity.base_unit, words)
+
+
+def _convert_parts(number: float, suffix: str, quantity: Quantity) -> tuple[float | None, str]:
+    """Return the sum of parts such as `7 lb 4 oz` (None without a unit), and the rest of `suffix`."""
+    pattern = _compile_unit_pattern(quantity)
+    if not (match := pattern.match(suffix)):
+        return None, suffix
+    unit = quantity.units[match[1].lower()]
+    value, suffix = unit.convert_to_base(number), suffix[match.end() :]
+    while (part := _NEXT_NUMBER_PATTERN.match(suffix)) and (match := pattern.match(suffix, part.end())):
+        smaller_unit = quantity.units[match[1].lower()]
+        # `37 C 98.6 F` and `70 kg 154 lb` repeat one value.
+        if smaller_unit.factor < unit.factor / 4:
+            value += smaller_unit.convert_to_base(_parse_number(part[1], quantity))
+        unit, suffix = smaller_unit, suffix[match.end() :]
+    return value, suffix

@@ -1,0 +1,191 @@
+"""Moves measurements that are written in the free text, such as `HR 170, BP 62/30`, to their columns."""
+
+import re
+from collections.abc import Sequence
+from typing import Final
+
+from peermoe.model.columns import quantities
+from peermoe.model.columns.cells import ANY_UNIT, DEGREES, count_abnormal_levels, parse_cell
+from peermoe.model.columns.quantities import identify_column
+from peermoe.model.columns.record import Cell, Note, Record
+from peermoe.text import normalise_text
+
+_DECIMAL: Final = r"\d{1,6}(?:\.\d{1,17}|,\d(?!\d))?"
+# After a space, these spellings of units are more often words: `HR 170 in triage`.
+_WORD: Final = r"hr[ :=]*\d|(?<=\ )(?:in|do|st|mon|[kmw])\b"
+_VALUE_PATTERN: Final = re.compile(
+    rf"""(?=\d)(?<![\d/])(?<!\d\.)(?!(?<=[o0])2\b)
+    (?P<value>(?>{_DECIMAL}(?:-{_DECIMAL})?)(?:\ ?(?:/|over)\ ?(?:\d{{1,3}}|p(?:alp)?\b))?+
+    (?:\ ?{DEGREES})?(?:[ -]?(?!{_WORD}){ANY_UNIT})?+)
+    (?:'?s\b)?(?P<air>\ ?(?:on\ )?(?:ra|room\ air)\b)?(?!\w|[/.:-]\d)(?P<old>[ -]old\b)?
+    (?P<systolic>\ systolic\b(?![ :=]*\d))?""",
+    re.I | re.X,
+)
+# Labels that name a quantity in prose only.
+_PROSE_LABELS: Final = {
+    quantities.TEMPERATURE: r"|temp\.|fever|febrile|t",
+    quantities.HEART_RATE: "|tachy(?:cardi[ac])?|brady(?:cardi[ac])?|p",
+    quantities.RESPIRATORY_RATE: "|r",
+    quantities.SATURATION: "|satt?ing|saturating|desats?|hypoxi[ac]|oxygen",
+    quantities.BLOOD_PRESSURE: r"|b\.p\.?|hypotensi(?:ve|on)",
+}
+# Labels that are findings too, and therefore stay in the text.
+_FINDING_PATTERN: Final = re.compile("pain$|fe[bv][er]|tachy|brady|desat|hypo")
+# Units that need no label.
+_UNIT_PATTERNS: Final = {
+    quantities.HEART_RATE: re.compile("bpm$", re.I),
+    quantities.BLOOD_PRESSURE: re.compile("/.+mm ?hg$", re.I),
+    quantities.TEMPERATURE: re.compile(r"(?:\.\d+|\u00b0) ?[cf]$", re.I),
+    quantities.AGE: re.compile(r"(?:y[/.]?o[mf]?|m/o)$", re.I),
+}
+_NEGATION_PATTERN: Final = re.compile(r"\b(?:no|not|denies|without|if) $", re.I)
+_LINKING_WORD: Final = (
+    r"(?:score|level|reading|of|is|was|were|at|in|the|to|from|as|per|by|ems|on|arrival|scene|home|today"
+    r"|now|then|later|initially|currently|still|repeat|recheck|only|about|around|approx|approximately"
+    r"|low|mid|high|elevated|dropped|dropping|fell|rose|increased|decreased|went|down|up)\b"
+)
+_CONNECTOR: Final = rf"(?: {_LINKING_WORD}){{0,4}}[ :=<>~(-]{{0,3}}"
+# The text between two readings of one vital sign: `HR 80 -> 170`.
+_TREND_PATTERN: Final = re.compile(rf",?(?: {_LINKING_WORD}){{1,4}} | ?(?:[-=]{{0,2}}>|\u2192) ?", re.I)
+# Before any other word, a number without a label counts something: `HR 80 then 2 seizures`.
+_VALUE_END_PATTERN: Final = re.compile(rf" ?(?:$|[^\w ]|{_LINKING_WORD}|(?:and|after|with|en)\b)", re.I)
+_PRESSURE_PAIR_PATTERN: Final = re.compile(r"([5-9]\d|[12]\d\d)/([2-9]\d|1\d\d)")
+_MAX_LABEL_LENGTH: Final = 48
+_DIGIT_PATTERN: Final = re.compile(r"\d")
+
+
+class MentionReader:
+    def __init__(self, columns: Sequence[str]) -> None:
+        """`columns` are the structured columns of the network."""
+        self._columns = columns
+        by_quantity: dict[quantities.Quantity | None, list[str]] = {}
+        for column in columns:
+            by_quantity.setdefault(identify_column(column).quantity, [column])
+        by_quantity.pop(None, None)
+        pressures = [*by_quantity.get(quantities.SYSTOLIC, ()), *by_quantity.get(quantities.DIASTOLIC, ())]
+        by_quantity.setdefault(quantities.SYSTOLIC, by_quantity.get(quantities.BLOOD_PRESSURE, []))
+        by_quantity.setdefault(quantities.BLOOD_PRESSURE, pressures)
+        self._by_quantity = by_quantity
+        self._age_columns = by_quantity.get(quantities.AGE, [])
+        labels = [(re.escape(column), [column]) for column in columns]
+        labels += [
+            (quantity.names + _PROSE_LABELS.get(quantity, ""), names)
+            for quantity, names in by_quantity.items()
+            if quantity and names
+        ]
+        # The columns of each group of the pattern.
+        self._targets = [names for _, names in labels]
+        alternatives = "|".join(f"({pattern})" for pattern, _ in labels)
+        self._label_pattern = re.compile(rf"(?<![\w'])(?<![a-z]/)(?:{alternatives}){_CONNECTOR}$", re.I)
+        self._max_label_length = _MAX_LABEL_LENGTH + max(map(len, columns))
+
+    def read_note(self, note: Note) -> Record:
+        """A mention fills an empty cell, or replaces a less abnormal value. Others stay in the text."""
+        record = Record(normalise_text(note), ()) if isinstance(note, str) else note
+        text = record.text
+        if not _DIGIT_PATTERN.search(text):
+            return record
+        cells = {cell.column: cell for cell in record.cells}
+        parts, kept_start, previous_end = [], 0, 0
+        previous_cells: list[Cell] = []
+        for match in _VALUE_PATTERN.finditer(text):
+            start, mentioned = self._parse_mention(match, previous_end, isinstance(note, str))
+            if not mentioned and _is_next_reading(match, previous_end):
+                columns = [cell.column for cell in previous_cells]
+                start, mentioned = previous_end, _parse_values(columns, match["value"])
+            if mentioned:
+                previous_end, previous_cells = match.end(), mentioned
+            if used := [cell for cell in mentioned if self._is_preferred(cell, cells.get(cell.column))]:
+                cells |= {cell.column: cell for cell in used}
+                parts.append(text[kept_start:start].rstrip(" ,"))
+                kept_start = match.end()
+        if not parts:
+            return record
+        text = "".join([*parts, text[kept_start:]]).lstrip(" ,;.").rstrip(" ,")
+        return Record(text, tuple(cells[column] for column in self._columns if column in cells))
+
+    def _is_preferred(self, mentioned: Cell, current: Cell | None) -> bool:
+        if current is None or not current.text:
+            return True
+        # An age in the text may be a relative's.
+        is_comparable = current.value is not None and current.column not in self._age_columns
+        return is_comparable and count_abnormal_levels(mentioned) > count_abnormal_levels(current)
+
+    def _parse_mention(self, match: re.Match[str], min_start: int, is_plain: bool) -> tuple[int, list[Cell]]:
+        """Return where the mention that ends in `match` starts, and its cells."""
+        text, value, start = match.string, match["value"], match.start()
+        label = self._label_pattern.search(text, max(min_start, start - self._max_label_length), start)
+        if label and label.lastindex and self._is_measurement(label, match, min_start, is_plain):
+            columns = self._targets[label.lastindex - 1]
+            sign = "-" * (label[0].endswith(" -") and not identify_column(columns[0]).quantity)
+            if cells := _parse_values(columns, sign + value):
+                # In `sbp 120 pain 0`, the label is only the name of a column.
+                is_listed = label[0] == f"{columns[0]} " and 0 < min_start == label.start() - 1
+                is_finding = _FINDING_PATTERN.match(label[label.lastindex].lower()) and not is_listed
+                return label.end(label.lastindex) if is_finding else label.start(), cells
+        return start, _parse_values(self._by_quantity.get(_identify_value(match), []), value)
+
+    def _is_measurement(
+        self, label: re.Match[str], match: re.Match[str], min_start: int, is_plain: bool
+    ) -> bool:
+        """Whether `label` announces the value `match`. The previous mention ends at `min_start`."""
+        text, name, value = match.string, label[label.lastindex or 0].lower(), match["value"]
+        preceding = text[max(label.start() - 9, 0) : label.start()]
+        following = text[match.end() : match.end() + self._max_label_length].lstrip()
+        if _NEGATION_PATTERN.search(preceding):
+            return False
+        match name:
+            case "hr":
+                return not re.search(r"(?<![\d/.])\d $", preceding) or min_start == label.start() - 1
+            case "pain" if not re.search(r"\D10$", value):
+                is_last = not following[:1].isalpha() or following.startswith(tuple(self._columns))
+                return is_plain and is_last
+            case "t" | "p":
+                # After a word, a letter is an initial. `P2` is a parity.
+                is_initial = re.search(r"[^\W\d] $", preceding) and value.isdecimal()
+                return not is_initial and bool(re.match(r"[1-9]\d", value))
+            case "r":
+                return 0 < min_start >= label.start() - 2
+            case "sat":
+                # A Saturday.
+                return not (value.isdecimal() and int(value) <= 31)
+            case "o2" | "oxygen":
+                return not re.match("(?i)vent|mask|via|fio2", following)
+        return True
+
+
+def _is_next_reading(match: re.Match[str], previous_end: int) -> bool:
+    return bool(
+        _TREND_PATTERN.fullmatch(match.string, previous_end, match.start())
+        and _VALUE_END_PATTERN.match(match.string, match.end())
+    )
+
+
+def _is_pressure_pair(match: re.Match[str]) -> bool:
+    """Beside a word, a pair may be a dose: `insulin 70/30`."""
+    pair = _PRESSURE_PAIR_PATTERN.fullmatch(match["value"])
+    return bool(
+        pair
+        and int(pair[1]) > int(pair[2])
+        and not match.string[max(match.start() - 2, 0) : match.start()].strip().isalpha()
+        and _VALUE_END_PATTERN.match(match.string, match.end())
+    )
+
+
+def _identify_value(match: re.Match[str]) -> quantities.Quantity | None:
+    """Return the quantity of a value without a label."""
+    value = match["value"]
+    if match["air"]:
+        return quantities.SATURATION
+    if match["systolic"] or _is_pressure_pair(match):
+        return quantities.BLOOD_PRESSURE
+    if match["old"]:
+        # Further into a note, `3 day old` describes a wound as often as the patient.
+        return quantities.AGE if match.start() == 0 or re.search("(?i)[^a]y", value) else None
+    return next((quantity for quantity, pattern in _UNIT_PATTERNS.items() if pattern.search(value)), None)
+
+
+def _parse_values(columns: Sequence[str], value: str) -> list[Cell]:
+    """Only a pair of pressures fills two columns."""
+    cells = [parse_cell(column, value) for column in columns[: 1 + ("/" in value or "over" in value)]]
+    return [cell for cell in cells if cell.value is not None]

@@ -1,0 +1,58 @@
+"""Lists the parts of each note that a model did not use, and whether an answer can do without them."""
+
+from collections import defaultdict
+from collections.abc import Mapping, Sequence, Set
+from dataclasses import dataclass, field
+from typing import Final, NamedTuple
+
+from peermoe.model.columns.record import UNFITTED_COLUMN
+from peermoe.model.filtering import Removal
+from peermoe.text import Readability
+
+NAME_OR_IDENTIFIER: Final = "name_or_identifier"
+UNKNOWN_WORDS: Final = "unknown_words"
+UNTRAINED_WORDS: Final = "untrained_words"
+
+
+class UntrainedWords(NamedTuple):
+    # row -> the clinical terms that pass the filter, but for which the model has no weights
+    rows: Mapping[int, Sequence[str]] = {}
+    # The rows whose terms may hide a finding. The others are answered from their remaining words.
+    unsafe_rows: Set[int] = frozenset()
+
+
+@dataclass
+class IgnoredInput:
+    # The field and the reason of each part.
+    entries: list[tuple[str, str]] = field(default_factory=list)
+    is_text_unreadable: bool = False
+    # Whether a part that could not be read may hold a finding.
+    may_hide_finding: bool = False
+
+
+def collect_ignored_input(
+    removals: Sequence[Sequence[Removal]],
+    ignored_cells: Mapping[int, Sequence[tuple[str, str]]],
+    untrained: UntrainedWords,
+    text_field: str,
+) -> dict[int, IgnoredInput]:
+    """Return an entry for each row that was not used in full. A name is never quoted."""
+    rows: dict[int, IgnoredInput] = defaultdict(IgnoredInput)
+    for row, note_removals in enumerate(removals):
+        for field_name, is_cell, result in note_removals:
+            ignored = rows[row]
+            if result.unknown_words:
+                ignored.entries.append((field_name, f"{UNKNOWN_WORDS}: {' '.join(result.unknown_words)}"))
+            if result.has_removed_identifier:
+                ignored.entries.append((field_name, NAME_OR_IDENTIFIER))
+            ignored.is_text_unreadable |= result.readability is Readability.UNREADABLE and not is_cell
+            # A cell with one unknown word is a code or a name, which most of its column's cells then are.
+            if not is_cell or len(result.unknown_words) > 1:
+                ignored.may_hide_finding |= result.readability is not Readability.READABLE
+    for row, cells in ignored_cells.items():
+        rows[row].entries += cells
+        rows[row].may_hide_finding |= any(reason != UNFITTED_COLUMN for _, reason in cells)
+    for row, words in untrained.rows.items():
+        rows[row].entries.append((text_field, f"{UNTRAINED_WORDS}: {' '.join(words)}"))
+        rows[row].may_hide_finding |= row in untrained.unsafe_rows
+    return rows

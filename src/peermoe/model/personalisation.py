@@ -1,0 +1,50 @@
+"""Fits personal parts as a function of the weights and the notes alone, so that a fit can be repeated."""
+
+from collections.abc import Callable, Sequence
+
+import numpy as np
+
+from peermoe.model.protocol import SHARED, ExpertLoader, Tensors, Trainer, TrainerInput
+
+# A model that trains its personal parts by gradient steps gets as many as in this number of rounds.
+_MAX_PASS_COUNT = 8
+
+
+def fit_personal_parts(
+    trainer: Trainer,
+    texts: TrainerInput,
+    label_indices: Sequence[int],
+    load_tensors: ExpertLoader,
+    is_training: bool = True,
+    adopt_notes: Callable[[], None] | None = None,
+) -> Tensors:
+    """`trainer` must be new. `load_tensors(SHARED)` includes the frozen tensors.
+
+    `adopt_notes` replaces `set_notes`, if the caller has prepared the notes.
+    """
+    if adopt_notes:
+        adopt_notes()
+    else:
+        trainer.set_notes(texts, label_indices)
+    shared = load_tensors(SHARED)
+    if texts:
+        # Routing derives the units of the clinic's columns, which also a clinic that does not train has.
+        trainer.route_texts(texts[:1], shared)
+    if not is_training:
+        return copy_personal_parts(trainer)
+    return personalise_until_converged(trainer, shared, load_tensors)
+
+
+def personalise_until_converged(trainer: Trainer, shared: Tensors, load_expert: ExpertLoader) -> Tensors:
+    """Return the personal parts once a pass leaves them unchanged, or after `_MAX_PASS_COUNT` passes."""
+    personal = copy_personal_parts(trainer)
+    for round_number in range(1, _MAX_PASS_COUNT + 1):
+        trainer.personalise_model(round_number, shared, load_expert)
+        previous, personal = personal, copy_personal_parts(trainer)
+        if all(name in previous and np.array_equal(personal[name], previous[name]) for name in personal):
+            break
+    return personal
+
+
+def copy_personal_parts(trainer: Trainer) -> Tensors:
+    return {name: np.array(tensor) for name, tensor in trainer.export_personal().items()}

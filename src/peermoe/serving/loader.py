@@ -1,0 +1,143 @@
+"""Reads packages from their files, and weights from packages, verified and through the cache."""
+
+import threading
+from collections.abc import Callable, Mapping, Sequence
+from dataclasses import dataclass
+
+from peermoe.blobs.codec import Buffer
+from peermoe.blobs.package import PackageCodec
+from peermoe.blobs.store import compute_digest
+from peermoe.errors import RefusalError
+from peermoe.ledger.records import format_expert
+from peermoe.model.layout import ModelLayout
+from peermoe.model.protocol import Tensors
+from peermoe.serving.factored import FactoredReader
+from peermoe.serving.files import ExpertFiles
+from peermoe.serving.memory import Entry, MemoryCache
+from peermoe.serving.versions import PackageId
+
+
+@dataclass(eq=False)
+class Package:
+    """Its files stay while anything refers to it."""
+
+    expert: int
+    id: PackageId
+    # Set if it stays in memory.
+    entry: Entry | None = None
+    # False once it is known to have no factored form.
+    is_factored: bool = True
+
+    @property
+    def factored_key(self) -> str:
+        return f"{self.id.blob_digest}.factored"
+
+
+class PackageLoader:
+    """Any thread may call it. The `load_` methods raise RefusalError after a call of `on_damage`."""
+
+    def __init__(
+        self,
+        layout: ModelLayout,
+        files: Mapping[int, ExpertFiles],
+        packages: PackageCodec,
+        create_initial_weights: Callable[[int], Buffer | None],
+        read_factored: FactoredReader | None,
+        count_cache_bytes: Callable[[], float],
+        on_damage: Callable[[Package, RefusalError], None],
+    ) -> None:
+        self.cache = MemoryCache()
+        # Each guards one expert's files.
+        self.locks = {expert: threading.RLock() for expert in files}
+        self._layout = layout
+        self._files = files
+        self._packages = packages
+        self._create_initial_weights = create_initial_weights
+        self._read_factored = read_factored
+        self._count_cache_bytes = count_cache_bytes
+        self._on_damage = on_damage
+
+    def append_steps(
+        self, expert: int, content: Buffer, results: Sequence[PackageId], steps: Sequence[Buffer]
+    ) -> Buffer:
+        """Raises ValueError unless the steps derive the last of `results`."""
+        for result, step in zip(results, steps, strict=True):
+            content = self._packages.append_step(expert, content, step, result.digest)
+        if steps and (digest := compute_digest(content)) != results[-1].blob_digest:
+            raise ValueError(f"its steps gave {digest}, not {results[-1].blob_digest}")
+        return content
+
+    def cache_entry(self, expert: int, digest: str, entry: Entry) -> None:
+        self.cache.add_entry((expert, digest), entry, self._count_cache_bytes())
+
+    def is_initial(self, package: Package) -> bool:
+        return [file.name for file in self._files[package.expert].list_chain(package.id)] == [""]
+
+    def load_tensors(self, package: Package) -> Tensors:
+        if self._read_factored and package.is_factored:
+            if (entry := self.cache.find_entry((package.expert, package.factored_key))) and entry.tensors:
+                return entry.tensors
+            content = self.load_base(package, accepts_package=package.expert >= 0)
+            if tensors := self._read_factored(package.expert, content):
+                copied_bytes = sum(getattr(tensor, "nbytes", 0) for tensor in tensors.values())
+                entry = Entry(b"" if package.entry else content, tensors, copied_bytes)
+                self.cache_entry(package.expert, package.factored_key, entry)
+                return tensors
+            package.is_factored = False
+        entry = self.load_weights(package)
+        entry.tensors = entry.tensors or self._layout.get_layout(package.expert).view_tensors(entry.content)
+        return entry.tensors
+
+    def load_weights(self, package: Package) -> Entry:
+        def materialise_weights() -> Buffer:
+            return self._packages.materialise_weights(package.expert, self.load_package(package).content)
+
+        if package.id.digest == package.id.blob_digest:
+            return self.load_package(package)
+        return self._load_entry(package, package.id.digest, materialise_weights)
+
+    def load_compact_package(self, package: Package) -> Buffer:
+        return self.load_base(package, accepts_package=bool(self._read_factored) and package.expert >= 0)
+
+    def load_base(self, package: Package, accepts_package: bool) -> Buffer:
+        """With `accepts_package`, seeded initial weights are not generated."""
+        if accepts_package and self.is_initial(package):
+            return self._packages.create_initial_package(package.expert)
+        return self.load_package(package).content
+
+    def load_package(self, package: Package) -> Entry:
+        def read_chain() -> Buffer:
+            expert, files = package.expert, self._files[package.expert]
+            if not (chain := files.list_chain(package.id)):
+                raise ValueError("its files are gone")
+            first, *steps = chain
+            results = [file.package for file in steps]
+            if first.name:
+                content: Buffer | None = files.read_file(first)
+            elif steps:
+                content = self.load_base(
+                    Package(expert, first.package), results[0].digest != results[0].blob_digest
+                )
+            else:
+                content = self._create_initial_weights(expert)
+            if content is None:
+                raise ValueError("its initial weights have another digest")
+            return self.append_steps(expert, content, results, list(map(files.read_file, steps)))
+
+        return package.entry or self._load_entry(package, package.id.blob_digest, read_chain)
+
+    def _load_entry(self, package: Package, digest: str, compute_content: Callable[[], Buffer]) -> Entry:
+        expert = package.expert
+        if entry := self.cache.find_entry((expert, digest)):
+            return entry
+        with self.locks[expert]:
+            try:
+                entry = self.cache.find_entry((expert, digest)) or Entry(compute_content())
+            except ValueError as cause:
+                error = RefusalError(
+                    "corrupt_blob", f"expert {format_expert(expert)} cannot be read: {cause}"
+                )
+                self._on_damage(package, error)
+                raise RefusalError("catching_up", f"{error}; it is being downloaded again") from None
+            self.cache_entry(expert, digest, entry)
+        return entry

@@ -1,0 +1,137 @@
+"""A clinic's copies of the releases that it serves or has evaluated.
+
+v1.DIGEST.blob         an expert's weights as their holders store them, which can be fetched again
+v1.KEY.COPY.manifest   the digest and the content of a `Manifest`, fsynced
+v1.adoption.json       what the clinic last served, for `export --offline`
+"""
+
+import contextlib
+import os
+from collections.abc import Collection, Mapping
+from pathlib import Path
+
+import msgspec
+import safetensors.numpy
+
+from peermoe.blobs.codec import Buffer
+from peermoe.blobs.store import compute_digest
+from peermoe.errors import InputError, RefusalError
+from peermoe.ledger.promotions import Adoption
+from peermoe.model.layout import Layout
+from peermoe.model.protocol import Tensors
+from peermoe.protocol.control import ReleaseBlob
+from peermoe.storage.cache import CacheDirectory
+from peermoe.storage.files import replace_file
+from peermoe.storage.json_files import encode_json_file, read_json_file
+
+RELEASE_DIRECTORY_NAME = "releases"
+_ADOPTION_NAME = "v1.adoption.json"
+_DIGEST_LENGTH = 64
+# No peer has the personal parts, so one damaged file must not destroy them.
+_MANIFEST_COPY_COUNT = 2
+# The personal parts of this many releases are kept, so that a promotion serves what was evaluated.
+_MAX_UNUSED_RELEASE_COUNT = 16
+
+
+class Manifest(msgspec.Struct, frozen=True):
+    """Everything that determines a release's answers at one clinic."""
+
+    blobs: dict[int, ReleaseBlob]
+    # A safetensors file.
+    personal: bytes
+
+    def compute_digest(self) -> str:
+        return compute_digest(compute_release_key(self.blobs).encode() + self.personal)
+
+    def load_personal(self) -> Tensors:
+        return safetensors.numpy.load(self.personal)
+
+
+class _AdoptionFile(msgspec.Struct):
+    adoption: Adoption
+
+
+def create_manifest(blobs: dict[int, ReleaseBlob], personal: Tensors) -> Manifest:
+    layout = Layout({name: tensor.shape for name, tensor in personal.items()})
+    return Manifest(blobs, bytes(layout.build_file(personal)))
+
+
+def compute_release_key(blobs: Mapping[int, ReleaseBlob]) -> str:
+    """A release is identified by its weights, because its name can be deleted and used again."""
+    return compute_digest(" ".join(blobs[expert].digest for expert in sorted(blobs)).encode())
+
+
+class ReleaseStore:
+    """Every read is verified. The caller serialises writes, which raise RefusalError."""
+
+    def __init__(self, path: Path, directory: CacheDirectory) -> None:
+        self._path = path
+        self._directory = directory
+        self.blob_digests = {
+            name.removeprefix("v1.").removesuffix(".blob") for name in self._list_names("v1.", ".blob")
+        }
+
+    def read_blob(self, digest: str) -> bytes | None:
+        content = self._read_file(f"v1.{digest}.blob")
+        return content if compute_digest(content) == digest else None
+
+    def write_blob(self, digest: str, content: Buffer) -> None:
+        try:
+            self._directory.write_file(f"v1.{digest}.blob", content)
+        except OSError as error:
+            raise RefusalError("disk_full", f"a release cannot be stored: {error.strerror}") from error
+        self.blob_digests.add(digest)
+
+    def delete_other_blobs(self, kept_digests: Collection[str]) -> None:
+        for digest in self.blob_digests.difference(kept_digests):
+            self.blob_digests.remove(digest)
+            self._directory.delete_file(f"v1.{digest}.blob")
+
+    def delete_old_manifests(self, kept_keys: Collection[str]) -> None:
+        names = self._list_names("v1.", ".manifest")
+        paths = [self._path / name for name in names if name.split(".")[1] not in kept_keys]
+        with contextlib.suppress(OSError):
+            for path in sorted(paths, key=os.path.getmtime)[
+                : -_MAX_UNUSED_RELEASE_COUNT * _MANIFEST_COPY_COUNT
+            ]:
+                self._directory.delete_file(path.name)
+
+    def find_manifest(self, *, key: str = "", digest: str | None = None) -> Manifest | None:
+        """Return an intact manifest with the release `key`, or with the model `digest`."""
+        for name in self._list_names(f"v1.{key}", ".manifest"):
+            content = self._read_file(name)
+            if content[:_DIGEST_LENGTH] == compute_digest(content[_DIGEST_LENGTH:]).encode():
+                manifest = msgspec.msgpack.decode(content[_DIGEST_LENGTH:], type=Manifest)
+                if digest in (None, manifest.compute_digest()):
+                    return manifest
+        return None
+
+    def write_manifest(self, manifest: Manifest) -> None:
+        key, content = compute_release_key(manifest.blobs), msgspec.msgpack.encode(manifest)
+        for index in range(_MANIFEST_COPY_COUNT):
+            self._replace_file(f"v1.{key}.{index}.manifest", compute_digest(content).encode() + content)
+
+    def read_adoption(self) -> Adoption | None:
+        """Raises InputError if the file is damaged."""
+        if not (path := self._path / _ADOPTION_NAME).exists():
+            return None
+        return read_json_file(path, _AdoptionFile, "the clinic rewrites it when it joins").adoption
+
+    def write_adoption(self, adoption: Adoption) -> None:
+        self._replace_file(_ADOPTION_NAME, encode_json_file(_AdoptionFile(adoption)))
+
+    def _list_names(self, prefix: str, suffix: str) -> list[str]:
+        names = sorted(self._directory.list_names())
+        return [name for name in names if name.startswith(prefix) and name.endswith(suffix)]
+
+    def _read_file(self, name: str) -> bytes:
+        with contextlib.suppress(OSError):
+            return self._directory.read_file(name)
+        return b""
+
+    def _replace_file(self, name: str, content: bytes) -> None:
+        try:
+            if self._read_file(name) != content:
+                replace_file(self._path / name, content)
+        except InputError as error:
+            raise RefusalError("disk_full", str(error)) from error

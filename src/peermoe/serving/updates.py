@@ -1,0 +1,69 @@
+"""The cheapest way from an expert's local packages to a head, and the peers to ask. No I/O."""
+
+import itertools
+import zlib
+from collections.abc import Iterable, Sequence
+from typing import NamedTuple
+
+from peermoe.blobs.messages import Priority, Sources
+from peermoe.protocol.control import Head, Step
+from peermoe.serving.versions import PackageId
+from peermoe.transport.endpoint import Peer
+
+
+class Update(NamedTuple):
+    head: Head
+    # The local package to which `steps` are appended, or None to download the head's package.
+    base: PackageId | None
+    steps: tuple[Step, ...]
+    # Of all its downloads.
+    size: int
+    priority: int = Priority.REFRESH
+    # Whether the head is only kept, because the clinic is not in its lineage.
+    is_prefetch: bool = False
+
+    @property
+    def is_urgent(self) -> bool:
+        return self.priority == Priority.FOREGROUND
+
+    def list_blobs(self) -> list[tuple[str, int]]:
+        """Return the digest and size of each download."""
+        if self.base is None:
+            return [(self.head.blob_digest, self.size)]
+        return [(step.step_digest, step.size) for step in self.steps]
+
+
+def get_package_id(version: Head | Step) -> PackageId:
+    return PackageId(version.digest, version.blob_digest)
+
+
+def plan_update(
+    head: Head, known_steps: Iterable[Step], local: Sequence[PackageId], file_size: int
+) -> Update:
+    """`known_steps` may belong to any lineage. `file_size` is that of the expert's weights file."""
+    if (package := get_package_id(head)) in local:
+        return Update(head, package, (), 0)
+    whole = Update(head, None, (), head.package_size or file_size)
+    steps, size, digest, version = list[Step](), 0, head.digest, head.version + 1
+    for step in sorted(known_steps, key=lambda step: -step.version):
+        if step.digest == digest and step.version < version:
+            if steps and (package := get_package_id(step)) in local:
+                return Update(head, package, tuple(steps), size)
+            steps.insert(0, step)
+            size, digest, version = size + step.size, step.parent_digest, step.version
+            if size >= whole.size:
+                return whole
+    # A step names only its parent's weights.
+    base = next((package for package in local if package.digest == digest), None)
+    return Update(head, base, tuple(steps), size) if base and steps else whole
+
+
+def choose_sources(head: Head, path: tuple[Peer, ...], own_name: str) -> Sources:
+    """`path` lists the clinic's relays. Every route to a gateway ends there, so that none forms a cycle."""
+    if head.gateway and head.gateway.name == own_name:
+        path = ()
+    elif head.gateway:
+        path = (*itertools.takewhile(lambda relay: relay != head.gateway, path), head.gateway)
+    count = head.fast_holder_count
+    first = zlib.crc32(own_name.encode()) % max(count, 1)
+    return Sources(path, head.holders[first:count] + head.holders[:first] + head.holders[count:])

@@ -1,0 +1,87 @@
+"""Tells the removed words that may be findings from names, and whether a note is readable without them."""
+
+import re
+from collections.abc import Sequence
+from enum import Enum, auto
+from typing import Final
+
+from peermoe.text.correction import MIXED_TOKEN_PATTERN
+from peermoe.text.spans import is_after_label, is_before_identifier, is_before_verb
+from peermoe.text.spelling import PHONETIC_COST, find_correction
+from peermoe.text.tokenised_text import TokenisedText
+from peermoe.text.vocabulary import FUNCTION_WORDS, WordKind, find_word_kind, fold_word, is_listed_name
+
+# For a clause and for the whole note: the count and share of unknown letters from which it is partial.
+_UNKNOWN_LIMITS: Final = ((re.compile(r"[^.,o]+"), 6, 1 / 3), (re.compile(r".+"), 4, 1 / 4))
+_CONTENT_CLASSES: Final = "wABbNucCX"
+_CONTENT_PATTERN: Final = re.compile(f"[{_CONTENT_CLASSES}]")
+
+
+class Readability(Enum):
+    READABLE = auto()
+    # Unknown words are a large part of one clause.
+    PARTIAL = auto()
+    # Words were removed, and no content word is left.
+    UNREADABLE = auto()
+
+
+def _is_certain_name(word: str) -> bool:
+    if not is_listed_name(fold_word(word)):
+        return find_word_kind(fold_word(word)) == WordKind.GENERAL_COMMON_NAME
+    correction = find_correction(word)
+    return not (correction and correction.is_clinical and correction.cost <= PHONETIC_COST)
+
+
+def _is_probable_misspelling(word: str) -> bool:
+    folded = fold_word(word)
+    return not (is_listed_name(folded) or find_word_kind(folded)) and find_correction(word) is not None
+
+
+def is_name_or_identifier(note: TokenisedText, match: re.Match[str]) -> bool:
+    start, stop = match.span()
+    if match[0] == "X" and MIXED_TOKEN_PATTERN.fullmatch(note.get_token(start)):
+        return False
+    if match.lastgroup in ("identifier", "titled") or is_before_identifier(note.classes, stop):
+        return True
+    words = [token for token in note.get_tokens(start, stop) if token not in ",-."]
+    # "Burns To Fase" is a phrase in title case, and so is "Pt Colapsed".
+    if not FUNCTION_WORDS.isdisjoint(word.lower() for word in words[1:-1] if len(word) > 1) or (
+        match[0].count("N") == 1 and any(map(_is_probable_misspelling, words))
+    ):
+        return False
+    has_label, has_verb = is_after_label(note.classes, start), is_before_verb(note.classes, stop)
+    if not any(word.istitle() for word in words if len(word) > 1):
+        return (has_label and has_verb) or 2 * sum(map(_is_certain_name, words)) > len(words) - has_verb
+    return (
+        has_label
+        or has_verb
+        or "i." in match[0]
+        or match[0].count("N") + match[0].count("B") >= 2
+        or note.get_token(start - 1).islower()
+        or any(map(_is_certain_name, words))
+    )
+
+
+def _measure_content(note: TokenisedText, index: int) -> int:
+    """Return a content word's length in bytes, because one character of some scripts is a whole word."""
+    word = note.get_token(index) if note.classes[index] in _CONTENT_CLASSES else ""
+    return 0 if word.lower() in FUNCTION_WORDS else len(word.encode())
+
+
+def assess_readability(
+    note: TokenisedText, unknown_spans: Sequence[range], removed_spans: Sequence[range]
+) -> Readability:
+    removed_indices = set[int]().union(*removed_spans)
+    content_indices = map(re.Match.start, _CONTENT_PATTERN.finditer(note.classes))
+    if not any(
+        _measure_content(note, index) > 1 for index in content_indices if index not in removed_indices
+    ):
+        return Readability.UNREADABLE
+    unknown_indices = set[int]().union(*unknown_spans)
+    for pattern, min_count, min_share in _UNKNOWN_LIMITS if unknown_indices else ():
+        for indices in (range(*match.span()) for match in pattern.finditer(note.classes)):
+            unknown_count = sum(_measure_content(note, i) for i in unknown_indices.intersection(indices))
+            known_counts = (_measure_content(note, i) for i in indices if i not in removed_indices)
+            if unknown_count >= min_count and unknown_count >= min_share * sum(known_counts, unknown_count):
+                return Readability.PARTIAL
+    return Readability.READABLE

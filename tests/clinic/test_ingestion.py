@@ -1,0 +1,32 @@
+from tests.support.cluster import COORDINATOR, LocalCluster
+
+
+def test_clinic_trains_while_it_encodes_an_archive_and_shows_its_progress(tmp_path):
+    words = (
+        "cough",
+        "fever",
+        "rash",
+        "pain",
+        "nausea",
+        "dizzy",
+        "swelling",
+        "headache",
+        "cramps",
+        "weakness",
+    )
+    # Encoding a sample of these takes about a minute.
+    rows = (
+        " ".join(words[int(digit)] for digit in str(row)) + " since morning" * 40 for row in range(20_000)
+    )
+    arguments = ("--model", "neural", "--expert-size", "400kB", "--round-interval", 3600)
+    with LocalCluster(tmp_path, *arguments, clinic_count=3, note_limit=40) as cluster:
+        name = cluster.clinic_names[0]
+        cluster.wait_for_json(COORDINATOR, "/v1/rounds", lambda page: page["rounds"])
+        (cluster.data_directory / name / "archive.csv").write_text("text,label\n" + ",2\n".join([*rows, ""]))
+        status = cluster.wait_for_json(name, "/v1/status", lambda item: "encoding" in item["note_progress"])
+        assert status["note_count"] > 20_000
+        cluster.post_json(COORDINATOR, "/v1/rounds")
+        page = cluster.wait_for_json(COORDINATOR, "/v1/rounds?after=1", lambda page: page["rounds"])
+        result = page["rounds"][0]["clinics"][name]
+        assert result["included_count"] == result["contribution_count"] > 0
+        assert "encoding" in cluster.get_json(name, "/v1/status")["note_progress"]

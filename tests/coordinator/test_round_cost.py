@@ -1,0 +1,111 @@
+"""The frames, probes and reads that a round of a large fleet costs the coordinator."""
+
+from unittest import mock
+
+from peermoe.blobs.store import Pin
+from peermoe.clinic.report_delay import ReportDelay
+from peermoe.config import RoundConfig
+from peermoe.coordinator.archive import Archive
+from peermoe.coordinator.core.replicas import ReplicaIndex
+from peermoe.ledger.log import BatchLog
+from peermoe.matching.protocol import MatchReport
+from peermoe.protocol import control
+from peermoe.runtime.tasks import TaskOwner
+from tests.coordinator.test_archive import GENESIS, SAVE, SAVE_BATCH
+from tests.coordinator.test_heads import commit_version, create_context
+from tests.coordinator.test_machine import PIN, Driver
+from tests.coordinator.test_repair_cost import create_driver_with_releases
+from tests.ledger.builders import CLINICS, create_digest
+
+
+def test_follower_gets_a_frame_at_its_last_merge_and_earlier_merges_share_one():
+    context = create_context(1000)
+    for name in ("clinic-5", "clinic-6"):
+        context.heads.follow_experts(context.fleet.members[name], {0, 1})
+
+    def take_heads(now, merged_clinics):
+        context.fleet.now = now
+        context.heads.flush_heads(set(merged_clinics).intersection)
+        return {
+            name: [head.expert for head in message.heads]
+            for name, messages in context.outbox.take_output().messages.items()
+            for message in messages
+            if isinstance(message, control.Heads)
+        }
+
+    commit_version(context, 0)
+    assert take_heads(0.2, []) == {}
+    commit_version(context, 1)
+    assert take_heads(0.21, ["clinic-5"]) == {"clinic-5": [0, 1]}
+    assert take_heads(0.4, ["clinic-5"]) == {}
+    assert take_heads(0.5, ["clinic-5"]) == {"clinic-6": [0, 1]}
+
+
+def test_large_fleet_is_probed_once_most_have_answered_or_after_a_timeout():
+    authors = [f"author-{index}" for index in range(300)]
+
+    def open_round():
+        driver = Driver(RoundConfig(interval_s=0, minimum_clinics=len(CLINICS) + len(authors)))
+        for name in authors:
+            driver.connect_clinic(name, is_inbound=False)
+        assert driver.view.get_round()
+        assert driver.view.list_urgent_clinics().isdisjoint(authors)
+        return driver
+
+    driver = open_round()
+    for name in authors[100:]:
+        driver.send_messages(name, control.Intent(1, {}, [], None))
+    assert driver.view.list_urgent_clinics().intersection(authors) == set(authors[:100])
+
+    driver = open_round()
+    driver.set_clock(0.7)
+    assert driver.view.list_urgent_clinics() >= set(authors)
+
+
+def test_under_replicated_count_follows_every_event_without_checking_unchanged_deficits():
+    driver = create_driver_with_releases(50)
+    count_deficits = driver.view.count_under_replicated
+    driver.save_contribution()
+    driver.set_liveness("b", False)
+    assert count_deficits() == 51
+    with mock.patch.object(ReplicaIndex, "is_eligible", side_effect=AssertionError):
+        assert count_deficits() == 51
+    driver.set_liveness("b", True)
+    assert count_deficits() == 0
+    driver.send_messages("c", control.Lost([PIN]))
+    assert count_deficits() == 1
+    driver.send_messages("c", control.Held(PIN, 1.0))
+    assert count_deficits() == 0
+
+
+def test_only_the_early_reports_of_a_round_get_the_long_delay():
+    delay = ReportDelay(0.03)
+
+    def list_delays(report_count):
+        delay.count_message(control.Intent(1, {}, [], None))
+        delays_s = []
+        for index in range(report_count):
+            delays_s.append(delay.get_delay_s())
+            delay.count_message(control.Held(Pin(0, 0, create_digest(index), "author")))
+        delay.count_message(control.Finished(1, None, 0, 0, 0, 0, MatchReport()))
+        return delays_s
+
+    assert list_delays(100) == [0.03] * 100
+    assert list_delays(100) == [0.18] * 60 + [0.03] * 40
+    assert list_delays(10) == [0.18] * 10
+    assert delay.get_delay_s() == 0.03
+    assert list_delays(10) == [0.03] * 10
+
+
+async def test_reader_at_the_end_of_the_ledger_needs_no_database_read(tmp_path):
+    archive = Archive(tmp_path, GENESIS, tasks := TaskOwner())
+    archive.add_batch(GENESIS, GENESIS.decode_records(), starts_at_snapshot=True)
+    await archive.read_tail()
+    archive.add_batch(SAVE_BATCH, SAVE_BATCH.decode_records())
+    with mock.patch.object(BatchLog, "find_batch_after", side_effect=AssertionError):
+        assert await archive.read_records(1, 1000) == [(2, SAVE)]
+        assert await archive.read_records(0, 1) == GENESIS.decode_records()
+        await archive.read_tail()
+        assert await archive.read_records(1, 1000) == [(2, SAVE)]
+    assert [sequence for sequence, _ in await archive.read_records(0, 1 << 20)] == [1, 2]
+    await tasks.cancel_tasks()

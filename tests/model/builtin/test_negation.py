@@ -1,0 +1,117 @@
+import random
+
+import numpy as np
+import pytest
+
+from peermoe.matching import DEFAULT_STRATEGY, create_matcher
+from peermoe.model import registry
+from peermoe.model.builtin.features import extract_features
+from peermoe.model.builtin.spec import Options
+from peermoe.simulation.network import SimulatedNetwork
+from peermoe.text import TextFilter, Vocabulary
+
+
+def get_terms(text):
+    filtered_text = TextFilter(Vocabulary()).filter_text(text)
+    return set(extract_features([filtered_text], Options()).terms.hashes.tolist()) - {0}
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        *(
+            "denies cough, syncope",
+            "Denies cough, nausea, rash, chills and syncope.",
+            "denies: cough, syncope",
+        ),
+        *("no cough, syncope or rash", "no cough, rash, or syncope", "negative for cough, syncope"),
+        *(
+            "denies shortness of breath or syncope",
+            "denies xqzv, syncope",
+            "no xqzv or syncope",
+            "w/o syncope",
+        ),
+        *("+cough -syncope", "+ cough, -syncope", "(+) cough (-) syncope", "cough (+) syncope (-)"),
+        *("syncope (-) cough (+)", "syncope- cough+", "cough +, syncope -", "syncope -ve", "-ve syncope"),
+        *(
+            "syncope: no",
+            "syncope: no cough: yes",
+            "syncope? No.",
+            "syncope=N",
+            "syncope absent",
+            "nosyncope",
+        ),
+        *(
+            "syncope denied",
+            "[x] cough [ ] syncope",
+            "\u2611 cough \u2610 syncope",
+            "no recent severe syncope",
+        ),
+        *("+ cough, - syncope", "dneies syncope"),
+    ],
+)
+def test_finding_is_negated(text):
+    assert get_terms("syncope").isdisjoint(get_terms(text))
+    assert get_terms("no syncope") & get_terms("nil syncope") <= get_terms(text)
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        *("no fevr sudden syncope", "no xqzv syncope", "denies any xqzv syncope", "no cough but syncope"),
+        *(
+            "denies cough. syncope",
+            "denies cough, reports syncope",
+            "denies cough, syncope x2",
+            "no cough, syncope",
+        ),
+        *("denies cough, syncope since noon", "denies cough, sudden syncope", "denies cough c/o syncope"),
+        *("no cough +syncope", "denies cough, +syncope", "-cough +syncope", "(-) cough (+) syncope"),
+        *("cough (-) syncope (+)", "cough: no syncope: yes", "cough: no, syncope", "covid negative, syncope"),
+        *(
+            "syncope ECG neg",
+            "-cough\n-syncope",
+            "- cough\n- syncope",
+            "near-syncope, +cough",
+            "+cough - syncope",
+        ),
+        *("not eating and syncope", "syncope: no cough", "cough denied, syncope", "syncope: n/v"),
+        *("syncope- cough", "syncope (-) cough", "no cough or rash, syncope"),
+    ],
+)
+def test_finding_is_affirmed(text):
+    assert get_terms("syncope") <= get_terms(text)
+
+
+@pytest.mark.parametrize(
+    ("affirmation", "negation"),
+    [(("Reports ", ", "), ("Denies ", ", ")), (("", ", "), ("No ", ", ")), (("+", " +"), ("-", " -"))],
+)
+def test_network_learns_a_label_that_depends_on_one_item_of_a_list(affirmation, negation):
+    generator = random.Random(0)
+
+    def generate_note():
+        symptoms = generator.sample(["cough", "nausea", "headache", "rash", "syncope"], 5)
+        count = generator.randrange(5)
+        groups = (affirmation, symptoms[:count]), (negation, symptoms[count:])
+        clauses = [prefix + separator.join(items) for (prefix, separator), items in groups if items]
+        return "Unwell. " + ". ".join(clauses), int("syncope" in symptoms[:count])
+
+    spec = registry.create_spec("builtin", ("a", "b"))
+    network = SimulatedNetwork(
+        registry.load_model(spec), registry.create_aggregator(spec), create_matcher(DEFAULT_STRATEGY, spec)
+    )
+    for name in "abcd":
+        network.add_clinic(name, *zip(*(generate_note() for _ in range(300)), strict=True))
+    for _ in range(10):
+        network.run_round()
+    texts, labels = zip(*(generate_note() for _ in range(300)), strict=True)
+    assert np.mean(network.answer_texts("a", texts).label_indices == labels) >= 0.95
+
+
+@pytest.mark.parametrize(
+    "prefix",
+    ["no improvement in", "no relief from", "not walking due to", "no pmh here for", "no hx p/w", "no fever"],
+)
+def test_a_negation_does_not_reach_the_next_finding(prefix):
+    assert get_terms("syncope") <= get_terms(f"{prefix} syncope")

@@ -1,0 +1,97 @@
+"""What a model could not read is listed, and yields no reassuring label."""
+
+import random
+
+import pytest
+
+from peermoe.config import NoteFormat
+from peermoe.data.schema import bind_columns, join_records
+from peermoe.matching import DEFAULT_STRATEGY, create_matcher
+from peermoe.model import registry
+from peermoe.model.export import load_offline_model, write_model_file
+from peermoe.simulation.network import SimulatedNetwork
+
+LABELS, COLUMNS = tuple("12345"), ("complaint", "heartrate")
+ACUITIES = {
+    "anaphylaxis": 1,
+    "chest pain": 2,
+    "abd pain, no fever": 3,
+    "sore throat": 4,
+    "rash after bee sting": 5,
+}
+
+
+def create_record(text, heart_rate=80):
+    return next(
+        join_records([{"complaint": text, "heartrate": heart_rate}], bind_columns(NoteFormat(), COLUMNS))
+    )
+
+
+@pytest.fixture(scope="module")
+def model(tmp_path_factory):
+    spec, generator = registry.create_spec("builtin", LABELS, columns=COLUMNS), random.Random(0)
+    network = SimulatedNetwork(
+        registry.load_model(spec), registry.create_aggregator(spec), create_matcher(DEFAULT_STRATEGY, spec)
+    )
+    for name in "abcd":
+        texts = generator.choices(list(ACUITIES), k=200)
+        records = [create_record(text, generator.randint(60, 100)) for text in texts]
+        network.add_clinic(name, records, [ACUITIES[text] - 1 for text in texts])
+    for _ in range(8):
+        network.run_round()
+    path = tmp_path_factory.mktemp("model") / "model.safetensors"
+    path.write_bytes(write_model_file(spec, network.shared, network.export_experts()))
+    return load_offline_model(path)
+
+
+def predict_row(model, *values):
+    return model.predict_texts([create_record(*values)]).format_rows(LABELS)[0]
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        *(
+            "no puede respirar",
+            "NO PUEDE RESPIRAR",
+            "No Puede Respirar",
+            "inconsciente, no responde",
+            "asdf qwer",
+        ),
+        *(
+            "sore throat, no puede respirar",
+            "Xqzvbn after bee sting",
+            "rash. \u80f8\u75db",
+            "pt inconsciente",
+        ),
+        *("Why was my card payment declined?", "sore throat, epiglottitis", "rash, cant breth"),
+    ],
+)
+def test_unread_complaint_with_normal_vital_signs_gets_no_label(model, text):
+    assert predict_row(model, text)["label"] is None
+
+
+@pytest.mark.parametrize(
+    ("values", "expected_label", "expected_entries"),
+    [
+        (["sore throat"], "4", []),
+        (["anaphalaxis"], "1", []),
+        (["sore throat, no epiglottitis"], "4", []),
+        (["Zebulon Quarrington, MRN 12. sore throat"], "4", [("complaint", "name_or_identifier")]),
+        (["chest pain, xqzvbn"], "2", [("complaint", "unknown_words: xqzvbn")]),
+        (["sore throat, xqzvbn"], None, [("complaint", "unknown_words: xqzvbn")]),
+        (["sore throat, stridor"], None, [("complaint", "untrained_words: stridor")]),
+        (["sore throat", "not palpable"], None, [("heartrate", "unreadable_value")]),
+        (["sore throat", 8000], None, [("heartrate", "implausible_value")]),
+        (["chest pain", 8000], "2", [("heartrate", "implausible_value")]),
+    ],
+)
+def test_answer_lists_what_was_ignored(model, values, expected_label, expected_entries):
+    row = predict_row(model, *values)
+    assert row["ignored"] == [{"field": field, "reason": reason} for field, reason in expected_entries]
+    assert row["label"] == expected_label
+
+
+def test_ignored_input_stays_with_its_row_in_a_large_batch(model):
+    records = [create_record("sore throat")] * 9000 + [create_record("xqzvbn")]
+    assert list(model.predict_texts(records).ignored) == [9000]

@@ -1,0 +1,25 @@
+import os
+
+import numpy as np
+
+from peermoe.blobs.store import compute_digest
+from peermoe.protocol.control import ReleaseBlob
+from peermoe.serving.release_store import ReleaseStore, compute_release_key, create_manifest
+from peermoe.storage.cache import CacheDirectory
+
+
+def test_deletion_keeps_the_release_in_use_and_the_newest_personal_parts(tmp_path):
+    store, manifests = ReleaseStore(tmp_path, CacheDirectory(tmp_path)), []
+    for index in range(20):
+        store.write_blob(digest := compute_digest(bytes([index])), bytes([index]))
+        blobs = {0: ReleaseBlob(index, digest, None, 0)}
+        manifests.append(create_manifest(blobs, {"offsets": np.full(3, index, np.float32)}))
+        store.write_manifest(manifests[-1])
+        for path in tmp_path.glob(f"*{compute_release_key(blobs)}*"):
+            os.utime(path, (index, index))
+    store = ReleaseStore(tmp_path, CacheDirectory(tmp_path))
+    store.delete_other_blobs({manifests[0].blobs[0].digest})
+    store.delete_old_manifests({compute_release_key(manifests[0].blobs)})
+    assert [store.read_blob(item.blobs[0].digest) for item in manifests] == [b"\0", *[None] * 19]
+    found = [store.find_manifest(digest=item.compute_digest()) for item in manifests]
+    assert found == [manifests[0], None, None, None, *manifests[4:]]

@@ -1,0 +1,35 @@
+import ssl
+from unittest import mock
+
+import pytest
+
+from peermoe.config import LinkConfig
+from peermoe.transport import tls
+from peermoe.transport.endpoint import Endpoint
+from peermoe.transport.meter import ByteMeter
+from tests.transport.nodes import find_free_address, open_network
+
+HANDLER = mock.Mock(max_frame_bytes=1024)
+
+
+@pytest.mark.parametrize("host", ["127.0.0.1", "localhost"])
+async def test_listener_postpones_only_early_handshakes(tmp_path, host):
+    async with open_network(tmp_path) as network:
+        server = Endpoint("test", network.issue_credentials("server"), LinkConfig(), network.tasks)
+        server.handlers = {"clinic": HANDLER}
+        network.endpoints.append(server)
+        meter, on_handshake, postpones_early = ByteMeter(), mock.Mock(), mock.Mock(return_value=True)
+        server.start_listening(address := find_free_address(), meter, on_handshake, postpones_early)
+        address = address.replace("127.0.0.1", host)
+        client, _ = network.start_endpoint("client", {"clinic": HANDLER})
+
+        with pytest.raises(ssl.SSLError) as raised:
+            await client.dial_node(address, is_early=True)
+        assert tls.is_postponement(raised.value)
+        postponed_bytes = meter.count_bytes()
+        await client.dial_node(address)
+        on_handshake.assert_called_once_with("127.0.0.1", "client")
+        assert 0 < 2 * postponed_bytes < meter.count_bytes() - postponed_bytes
+
+        postpones_early.return_value = False
+        assert (await client.dial_node(address, is_early=True)).identity.name == "server"

@@ -1,0 +1,99 @@
+"""The byte meter in a one-way partition: a socket filter drops everything that the client is sent."""
+
+import asyncio
+import contextlib
+import ctypes
+import socket
+import struct
+from unittest import mock
+
+import pytest
+
+from peermoe.config import split_address
+from peermoe.transport.meter import ByteMeter, read_statistics
+from peermoe.transport.network import TLS_NETWORK
+from tests.transport.nodes import find_free_address, open_network
+
+SO_ATTACH_FILTER, BPF_RETURN = 26, 0x06
+HEADER_BYTES, SYN_BYTES = 52, 60
+
+
+def drop_received_packets(connection):
+    program = ctypes.create_string_buffer(struct.pack("HBBI", BPF_RETURN, 0, 0, 0))
+    connection.setsockopt(
+        socket.SOL_SOCKET, SO_ATTACH_FILTER, struct.pack("HP", 1, ctypes.addressof(program))
+    )
+
+
+async def read_meter_until(meter, predicate):
+    async with asyncio.timeout(30):
+        while not predicate():
+            meter.count_bytes()
+            await asyncio.sleep(0.1)
+
+
+def count_timeouts(connection):
+    return connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 3)[2]
+
+
+@contextlib.asynccontextmanager
+async def open_metered_connection(directory):
+    handlers = {"clinic": mock.Mock(max_frame_bytes=1 << 20)}
+    async with open_network(directory) as network:
+        server, _ = network.start_endpoint("server", handlers)
+        client, _ = network.start_endpoint("client", handlers)
+        server.start_listening(address := find_free_address(), meter := ByteMeter())
+        connection = await client.dial_node(address)
+        yield meter, address, connection, next(iter(server.connections))
+
+
+@pytest.mark.parametrize("message_sizes", [[1000], [400, 400, 400], [12_000]])
+async def test_meter_includes_the_payload_of_received_duplicates(tmp_path, message_sizes):
+    async with open_metered_connection(tmp_path) as (meter, _, *connections):
+        sockets = [connection._stream._socket for connection in connections]
+
+        def count_sent_bytes():
+            return sum(
+                item.sent_bytes + HEADER_BYTES * item.segments_out for item in map(read_statistics, sockets)
+            )
+
+        await connections[1].greeted
+        await asyncio.sleep(0.5)
+        initial_metered_bytes, initial_sent_bytes = meter.count_bytes(), count_sent_bytes()
+        drop_received_packets(sockets[0])
+        for size in message_sizes:
+            connections[0].send_notification(bytes(size))
+        await read_meter_until(meter, lambda: count_timeouts(sockets[0]) >= 3)
+
+        ratio = (meter.count_bytes() - initial_metered_bytes) / (count_sent_bytes() - initial_sent_bytes)
+        assert 0.9 <= ratio <= 1.3
+
+
+async def test_closing_a_retransmitting_connection_resets_it(tmp_path):
+    async with open_metered_connection(tmp_path) as (meter, _, connection, accepted):
+        drop_received_packets(client_socket := connection._stream._socket)
+        connection.send_notification(bytes(1000))
+        await read_meter_until(meter, lambda: count_timeouts(client_socket) >= 2)
+        # A FIN would wait behind this data.
+        connection.send_notification(bytes(200_000))
+        connection.abort()
+        await read_meter_until(meter, accepted.closed.done)
+        assert not accepted.lease.has_expired
+
+
+@pytest.mark.parametrize(("is_blocked", "packet_count"), [(False, 2), (True, 1)])
+@mock.patch("peermoe.transport.meter._MAX_SCAN_INTERVAL_S", 0.0)
+async def test_meter_includes_connection_attempts_without_a_socket(tmp_path, is_blocked, packet_count):
+    attempt_count = 100
+    async with open_metered_connection(tmp_path) as (meter, address, *_):
+        TLS_NETWORK.block_hosts(address, {"127.0.0.1"} if is_blocked else set())
+        expected_bytes = meter.count_bytes() + attempt_count * packet_count * SYN_BYTES
+        # A closed port would answer a repeated SYN-ACK with a RST, which no partition does.
+        with contextlib.ExitStack() as attempts:
+            for _ in range(attempt_count):
+                attempt = attempts.enter_context(
+                    socket.socket(type=socket.SOCK_STREAM | socket.SOCK_NONBLOCK)
+                )
+                drop_received_packets(attempt)
+                attempt.connect_ex(split_address(address))
+            await read_meter_until(meter, lambda: meter.count_bytes() >= expected_bytes)
