@@ -1,18 +1,23 @@
 PYTHON ?= python3
 VENV ?= .venv
 
-.PHONY: demo test test-all test-lower-bounds lint
+.PHONY: demo test test-all test-long-faults test-lower-bounds lint
 
 demo: $(VENV)/.installed
 	$(VENV)/bin/peermoe demo
 
-test: TEST_SELECTION = -m "not exhaustive"
+test: TEST_SELECTION = -m "not exhaustive and not long_fault"
+test-all: TEST_SELECTION = -m "not long_fault"
 
 # Fault tests often wait for a timeout, so there is one worker more than cores. Many tests run a cluster of
 # processes, so more than 8 workers would only compete for the cores.
 test test-all: $(VENV)/.installed-dev
 	$(VENV)/bin/pytest -n $$(($$(nproc) + 1)) --maxprocesses 8 --dist loadfile --no-loadscope-reorder \
 		$(TEST_SELECTION) $(PYTEST_ARGUMENTS)
+
+# Each case is a cluster of its own, and needs about three cores.
+test-long-faults: $(VENV)/.installed-dev
+	$(VENV)/bin/pytest -n $$((($$(nproc) + 2) / 3)) --dist worksteal -m long_fault $(PYTEST_ARGUMENTS)
 
 # Together these use every dependency. The environment is new each time, so that nothing stale hides a fault.
 LOWER_BOUND_TESTS = $(addprefix tests/,blobs formats protocol data/test_workbook.py cli/test_operation.py \
