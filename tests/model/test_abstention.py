@@ -8,6 +8,7 @@ import pytest
 from benchmarks.quality.datasets import generate_dataset, generate_short_dataset
 from benchmarks.quality.federated import create_network
 from peermoe.model import registry
+from peermoe.model.columns import Cell, Record
 from peermoe.model.export import load_offline_model, write_model_file
 from peermoe.model.prediction import ABSTAINED, compute_predictions
 from peermoe.model.protocol import SHARED
@@ -78,12 +79,12 @@ class PlainTrainer:
 
 
 @pytest.mark.parametrize(
-    ("shared_version", "expected"),
-    [(0, ["untrained_model", None, "empty_text"]), (1, [None, None, "empty_text"])],
+    ("initial_experts", "expected"),
+    [({SHARED, 0}, ["untrained_model", None, "empty_text"]), ({0}, [None, None, "empty_text"])],
 )
-def test_any_model_abstains_on_empty_text_and_on_initial_weights(shared_version, expected):
-    trainer, versions = PlainTrainer(), {SHARED: shared_version, 0: 0, 1: 3}
-    predictions = compute_predictions(trainer, ["a", "b", " "], trainer, {}, {}, versions)
+def test_any_model_abstains_on_empty_text_and_on_initial_weights(initial_experts, expected):
+    trainer = PlainTrainer()
+    predictions = compute_predictions(trainer, ["a", "b", " "], trainer, {}, {}, initial_experts)
     assert predictions.abstain_reasons == expected
     assert predictions.format_rows(["x", "y"])[1] == {
         "label": "y",
@@ -102,3 +103,24 @@ def test_a_small_network_gives_no_reassuring_label_for_an_untrained_emergency(tm
     assert {row["label"] for row in predictions.format_rows(LABELS)} <= {None, "1", "2"}
     assert ("text", "untrained_words: dka") in predictions.ignored[2]
     assert model.predict_texts([f"no epiglottitis. {mild_text}"]).abstain_reasons == [None]
+
+
+@pytest.mark.parametrize("value", [np.nan, np.inf])
+def test_output_that_is_not_finite_gets_no_label(value):
+    trainer = PlainTrainer()
+    trainer.predict_batch = lambda *_: np.array([[value, value], [0, 1], [0, value]], np.float32)
+    predictions = compute_predictions(trainer, ["a", "b", "c"], trainer, {}, {}, {})
+    assert predictions.abstain_reasons == ["invalid_output", None, "invalid_output"]
+    assert predictions.probabilities.tolist() == [[0.5, 0.5], [0, 1], [0.5, 0.5]]
+
+
+def test_column_name_is_no_content_for_a_model_that_reads_strings():
+    model = registry.load_model(registry.create_spec("synthetic", LABELS, 64, columns=("text", "heart rate")))
+    trainer, shared = model.create_trainer("clinic"), model.create_initial_weights(SHARED)
+    notes = [Record("", (Cell("heart rate", ""),)), Record("", (Cell("heart rate", "80", 80.0),))]
+    batch = trainer.route_texts(notes, shared)
+    experts = {expert: model.create_initial_weights(expert) for route in batch.experts for expert in route}
+    assert compute_predictions(trainer, notes, batch, shared, experts, {}).abstain_reasons == [
+        "empty_text",
+        None,
+    ]

@@ -22,7 +22,7 @@ class ParityModel:
     def __init__(self):
         self.versions = {SHARED: 1, 0: 1}
         self.is_waiting, self.may_continue = threading.Event(), threading.Event()
-        self._predictor = Predictor(self.load_version, self, ["even", "odd"], HOST_ENVIRONMENT)
+        self._predictor = Predictor(self.load_version, self, ["even", "odd"], HOST_ENVIRONMENT, {})
 
     def load_version(self, expert):
         return ServedVersion(expert, self.versions[expert], "", b"", {})

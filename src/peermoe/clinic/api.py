@@ -60,7 +60,11 @@ class ClinicApi:
         self._context = node.context
         spec, model = node.context.genesis.model, node.model
         self._predictor = Predictor(
-            model.load_version, node.training.trainer, spec.labels, node.context.environment
+            model.load_version,
+            node.training.trainer,
+            spec.labels,
+            node.context.environment,
+            node.context.genesis.initial_digests,
         )
         self._predictor.is_inline = is_small_builtin_model(node.config, spec)
         prediction = PredictionApi(

@@ -10,7 +10,7 @@ from peermoe.errors import RefusalError
 from peermoe.model.tensor_file import FileContent
 from peermoe.protocol.control import ListSharedHeads, SharedHeads
 from peermoe.runtime.timeouts import limit_running_time
-from peermoe.serving.versions import ServedVersion, stream_dense_model
+from peermoe.serving.versions import ServedVersion, find_initial_experts, stream_dense_model
 
 logger = logging.getLogger(__name__)
 
@@ -40,8 +40,10 @@ async def export_model(node: ClinicNode, is_personal: bool) -> Export:
         served[expert] = await model.read_version(expert)
     personal = await node.training.export_personal() if is_personal else None
     weights = {expert: (item.version, item.load_weights) for expert, item in served.items()}
+    digests = {expert: item.digest for expert, item in served.items()}
+    initial_experts = find_initial_experts(digests, node.context.genesis.initial_digests)
     content = await node.context.worker.run_function(
-        stream_dense_model, node.spec, node.context.layout, weights, personal
+        stream_dense_model, node.spec, node.context.layout, weights, personal, initial_experts
     )
     return Export(content, answer is not None)
 

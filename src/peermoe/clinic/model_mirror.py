@@ -204,7 +204,13 @@ class MirroredModel:
     def _open_release(self, promotion: Promotion, manifest: Manifest) -> ApprovedModel:
         store, storage = ReleaseStore(self._release_path, CacheDirectory(self._release_path)), self._storage
         weights = ReleaseWeights(
-            store, storage.layout, storage.packages, self._read_factored, manifest.blobs, self._memory_bytes
+            store,
+            storage.layout,
+            storage.packages,
+            self._read_factored,
+            manifest.blobs,
+            self._memory_bytes,
+            storage.initial_digests,
         )
         # A damaged blob is read again by each request, until the clinic has repaired it.
         with contextlib.suppress(RefusalError):
@@ -213,4 +219,6 @@ class MirroredModel:
             trainer = self._create_trainer()
             if personal := manifest.load_personal():
                 trainer.import_personal(personal)
-        return ApprovedModel(promotion, ReleaseModel(trainer, weights.load_tensors, weights.versions))
+        return ApprovedModel(
+            promotion, ReleaseModel(trainer, weights.load_tensors, weights.versions, weights.initial_experts)
+        )

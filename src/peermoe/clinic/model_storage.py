@@ -30,6 +30,7 @@ class ModelStorage:
             genesis.initial_digests if genesis.model.seeded else {},
             self._create_seeded_tensors,
         )
+        self.initial_digests = genesis.initial_digests
         self._config = config
         self._genesis = genesis
         self._verified_experts: set[int] = set()

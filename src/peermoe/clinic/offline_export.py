@@ -17,7 +17,7 @@ from peermoe.model.tensor_file import FileContent
 from peermoe.protocol.answers import Channel
 from peermoe.serving.prediction import redact_trainer_errors
 from peermoe.serving.release_store import RELEASE_DIRECTORY_NAME, ReleaseStore
-from peermoe.serving.versions import stream_dense_model
+from peermoe.serving.versions import find_initial_experts, stream_dense_model
 from peermoe.storage.cache import CacheDirectory
 
 
@@ -55,7 +55,11 @@ def _export_approved_model(storage: ModelStorage, releases: ReleaseStore, adopti
 
     weights = {e: (blob.version, partial(load_weights, e)) for e, blob in manifest.blobs.items()}
     personal = manifest.load_personal()
-    return stream_dense_model(storage.definition.spec, storage.layout, weights, personal, (name, version))
+    digests = {expert: blob.digest for expert, blob in manifest.blobs.items()}
+    initial_experts = find_initial_experts(digests, storage.initial_digests)
+    return stream_dense_model(
+        storage.definition.spec, storage.layout, weights, personal, initial_experts, (name, version)
+    )
 
 
 def _export_latest_model(config: ClinicConfig, storage: ModelStorage) -> FileContent:
@@ -68,7 +72,10 @@ def _export_latest_model(config: ClinicConfig, storage: ModelStorage) -> FileCon
         served[expert] = version
     personal = _fit_personal_parts(config, storage, {expert: item.tensors for expert, item in served.items()})
     weights = {expert: (item.version, item.load_weights) for expert, item in served.items()}
-    return stream_dense_model(storage.definition.spec, storage.layout, weights, personal)
+    initial_experts = find_initial_experts(
+        {e: item.digest for e, item in served.items()}, storage.initial_digests
+    )
+    return stream_dense_model(storage.definition.spec, storage.layout, weights, personal, initial_experts)
 
 
 def _create_damage_error(expert: int) -> RefusalError:

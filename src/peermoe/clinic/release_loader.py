@@ -139,11 +139,19 @@ class ReleaseLoader:
     def _open_weights(self, blobs: dict[int, ReleaseBlob]) -> ReleaseWeights:
         layout, packages = self._context.layout, self._context.packages
         read_factored = create_factored_reader(self._definition, packages)
-        return ReleaseWeights(self.store, layout, packages, read_factored, blobs, self._memory_bytes)
+        return ReleaseWeights(
+            self.store,
+            layout,
+            packages,
+            read_factored,
+            blobs,
+            self._memory_bytes,
+            self._context.genesis.initial_digests,
+        )
 
     def _create_model(self, manifest: Manifest, weights: ReleaseWeights) -> ReleaseModel:
         with redact_trainer_errors():
             trainer = self._definition.create_trainer(self._context.name)
             if personal := manifest.load_personal():
                 trainer.import_personal(personal)
-        return ReleaseModel(trainer, weights.load_tensors, weights.versions)
+        return ReleaseModel(trainer, weights.load_tensors, weights.versions, weights.initial_experts)

@@ -314,9 +314,9 @@ class Training:
             rows = slice(start, start + _EVALUATION_BATCH)
             batch = self.trainer.route_texts(notes.texts[rows], shared)
             experts = {expert: snapshot[expert].tensors for expert in set[int]().union(*batch.experts)}
-            versions = {expert: served.version for expert, served in snapshot.items()}
+            initial_experts = snapshot.find_initial_experts(self._context.genesis.initial_digests)
             predictions = compute_predictions(
-                self.trainer, notes.texts[rows], batch, shared, experts, versions
+                self.trainer, notes.texts[rows], batch, shared, experts, initial_experts
             )
             correct_count += int((predictions.label_indices == np.asarray(notes.label_indices[rows])).sum())
         return correct_count / len(notes.texts)

@@ -3,7 +3,7 @@
 import contextlib
 import functools
 from collections import ChainMap
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Collection, Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Final, cast
 
@@ -34,11 +34,12 @@ def stream_model_file(
     personal: Tensors | None = None,
     versions: Mapping[int, int] | None = None,
     promotion: tuple[str, int] | None = None,
+    initial_experts: Collection[int] = (),
 ) -> FileContent:
     """Return the file's content, which reads one tensor at a time, after hashing them all.
 
     `versions` maps experts, and `SHARED`, to their version numbers. `promotion` is the release's name and
-    the version in the channel `approved`.
+    the version in the channel `approved`. `initial_experts` have the weights of their version 0.
     """
     common = {**shared, **experts.get(FROZEN, {})}
     frozen = {name: common.pop(name) for name in spec.frozen_shapes or {}}
@@ -61,6 +62,8 @@ def stream_model_file(
     }
     if promotion:
         metadata["promotion"] = msgspec.json.encode(promotion).decode()
+    if reverted := sorted(expert for expert in initial_experts if versions.get(expert)):
+        metadata["initial_experts"] = msgspec.json.encode(reverted).decode()
     return stream_tensor_file(loaders, metadata)
 
 
@@ -90,6 +93,8 @@ class ModelFile:
             self._file.verify_header()
             self.spec = msgspec.json.decode(metadata.get("spec", ""), type=ModelSpec)
             self.versions = msgspec.json.decode(metadata.get("versions", ""), type=dict[int, int])
+            self.initial_experts = msgspec.json.decode(metadata.get("initial_experts", "[]"), type=set[int])
+            self.initial_experts |= {expert for expert, version in self.versions.items() if version == 0}
             self.promotion: tuple[str, int] | None = None
             if "promotion" in metadata:
                 self.promotion = msgspec.json.decode(metadata["promotion"], type=tuple[str, int])
@@ -160,6 +165,7 @@ class OfflineModel:
         self._file = file = ModelFile(path)
         file.verify_tensors()
         self.spec, self.versions, self.promotion = file.spec, file.versions, file.promotion
+        self.initial_experts = file.initial_experts
         self.trainer = load_model(self.spec, factory, encoder_directory=encoder_directory).create_trainer(
             "offline"
         )
@@ -175,7 +181,7 @@ class OfflineModel:
             batch = self.trainer.route_texts(chunk, self._shared)
             experts = {expert: self.load_weights(expert) for expert in set[int]().union(*batch.experts)}
             parts.append(
-                compute_predictions(self.trainer, chunk, batch, self._shared, experts, self.versions)
+                compute_predictions(self.trainer, chunk, batch, self._shared, experts, self.initial_experts)
             )
         return concatenate_predictions(parts, len(self.spec.labels))
 

@@ -6,8 +6,8 @@ import numpy as np
 
 from peermoe.model.protocol import SHARED, ExpertLoader, Tensors, Trainer, TrainerInput
 
-# A model that trains its personal parts by gradient steps gets as many as in this number of rounds.
-_MAX_PASS_COUNT = 8
+# A model that trains its personal parts by gradient steps makes this many passes over its notes.
+MAX_PASS_COUNT = 8
 
 
 def fit_personal_parts(
@@ -36,14 +36,21 @@ def fit_personal_parts(
 
 
 def personalise_until_converged(trainer: Trainer, shared: Tensors, load_expert: ExpertLoader) -> Tensors:
-    """Return the personal parts once a pass leaves them unchanged, or after `_MAX_PASS_COUNT` passes."""
+    """Return the personal parts once a pass leaves them unchanged, or after `MAX_PASS_COUNT` passes."""
     personal = copy_personal_parts(trainer)
-    for round_number in range(1, _MAX_PASS_COUNT + 1):
+    for round_number in range(1, MAX_PASS_COUNT + 1):
         trainer.personalise_model(round_number, shared, load_expert)
         previous, personal = personal, copy_personal_parts(trainer)
-        if all(name in previous and np.array_equal(personal[name], previous[name]) for name in personal):
+        if has_stateless_fit(trainer) or all(
+            name in previous and np.array_equal(personal[name], previous[name]) for name in personal
+        ):
             break
     return personal
+
+
+def has_stateless_fit(trainer: Trainer) -> bool:
+    """Return whether `personalise_model` ignores the round number and the previous personal parts."""
+    return getattr(trainer, "has_stateless_fit", False)
 
 
 def copy_personal_parts(trainer: Trainer) -> Tensors:

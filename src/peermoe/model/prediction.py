@@ -1,7 +1,7 @@
 """Turns a trainer's probabilities into answers, or abstentions. Every prediction path goes through here."""
 
 import re
-from collections.abc import Mapping, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from dataclasses import dataclass, field
 from itertools import accumulate
 from typing import Any, Final
@@ -10,6 +10,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from peermoe.model.columns import Note
+from peermoe.model.columns.record import SEPARATOR
 from peermoe.model.filtering import TEXT_FIELD, FilteredBatch, Removal
 from peermoe.model.ignored import UntrainedWords, collect_ignored_input
 from peermoe.model.protocol import SHARED, RoutedBatch, Tensors, Trainer, Vector
@@ -18,6 +19,7 @@ EMPTY_TEXT: Final = "empty_text"
 UNTRAINED_MODEL: Final = "untrained_model"
 UNFAMILIAR_TEXT: Final = "unfamiliar_text"
 UNREADABLE_INPUT: Final = "unreadable_input"
+INVALID_OUTPUT: Final = "invalid_output"
 # The label index of an abstention. It equals no label, so an abstention counts as wrong.
 ABSTAINED: Final = -1
 
@@ -61,7 +63,9 @@ def parse_rows(rows: Sequence[Mapping[str, Any]], labels: Sequence[str]) -> Pred
 
 def is_empty_text(note: Note) -> bool:
     if isinstance(note, str):
-        return _ALPHANUMERIC_PATTERN.search(note) is None
+        # `format_note` writes a column without a value as its name and a space.
+        text, *fields = note.split(SEPARATOR)
+        return _ALPHANUMERIC_PATTERN.search(text) is None and all(field.endswith(" ") for field in fields)
     return is_empty_text(note.text) and not any(cell.text for cell in note.cells)
 
 
@@ -71,12 +75,12 @@ def compute_predictions(
     batch: RoutedBatch,
     shared: Tensors,
     experts: Mapping[int, Tensors],
-    versions: Mapping[int, int],
+    initial_experts: Collection[int],
 ) -> Predictions:
-    """`batch` is the routed `texts`. `versions` has the version numbers that are known, `SHARED`'s included.
+    """`batch` is the routed `texts`. `initial_experts`, which may include `SHARED`, equal their version 0.
 
     A trainer can define `find_abstain_reasons(batch, shared, experts)`, which returns a reason or None for
-    each text. Without it, a text is refused if it reads only version 0 of every part, unless the
+    each text. Without it, a text is refused if it reads only initial weights, unless the
     network was restored from an export.
     """
     trainer_batch = batch
@@ -86,15 +90,20 @@ def compute_predictions(
     reasons: Sequence[str | None]
     if find_reasons := getattr(trainer, "find_abstain_reasons", None):
         reasons = find_reasons(trainer_batch, shared, experts)
-    elif versions.get(SHARED) == 0 and not getattr(trainer, "is_restored", False):
-        initial_experts = {expert for expert, version in versions.items() if version == 0}
-        reasons = [UNTRAINED_MODEL if initial_experts.issuperset(route) else None for route in batch.experts]
+    elif SHARED in initial_experts and not getattr(trainer, "is_restored", False):
+        is_untrained = set(initial_experts).issuperset
+        reasons = [UNTRAINED_MODEL if is_untrained(route) else None for route in batch.experts]
     else:
         reasons = [None] * len(texts)
     probabilities = trainer.predict_batch(batch, shared, experts)
     reasons = [
         EMPTY_TEXT if is_empty_text(text) else reason for text, reason in zip(texts, reasons, strict=True)
     ]
+    if not (is_finite := np.isfinite(probabilities).all(axis=1, keepdims=True)).all():
+        # JSON has no NaN, and `argmax` would select the first label.
+        probabilities = np.where(is_finite, probabilities, np.float32(1 / probabilities.shape[1]))
+        for row in np.flatnonzero(~is_finite).tolist():
+            reasons[row] = reasons[row] or INVALID_OUTPUT
     find_untrained = getattr(trainer, "find_untrained_words", None)
     ignored_rows = collect_ignored_input(
         removals,

@@ -51,8 +51,10 @@ class OfflineServer:
         with model_file.open("rb") as file:
             self._sha256 = hashlib.file_digest(file, "sha256").hexdigest()
         self._path = model_file.absolute()
+        # An export's versions have the empty digest.
+        initial_digests = dict.fromkeys(model.initial_experts, "")
         self._predictor = Predictor(
-            self._versions.__getitem__, model.trainer, model.spec.labels, HOST_ENVIRONMENT
+            self._versions.__getitem__, model.trainer, model.spec.labels, HOST_ENVIRONMENT, initial_digests
         )
 
     def serve_until_stopped(self, config: ApiConfig) -> None:
@@ -83,7 +85,8 @@ class OfflineServer:
         if model.promotion is None:
             return None
         return ApprovedModel(
-            Promotion(*model.promotion), ReleaseModel(model.trainer, model.load_weights, model.versions)
+            Promotion(*model.promotion),
+            ReleaseModel(model.trainer, model.load_weights, model.versions, model.initial_experts),
         )
 
     async def _check_versions(self, min_versions: Mapping[int, int]) -> None:

@@ -15,7 +15,7 @@ from peermoe.model.columns import Note, count_characters
 from peermoe.model.prediction import Predictions, compute_predictions
 from peermoe.model.protocol import SHARED, RoutedBatch, Trainer
 from peermoe.serving.release_model import ApprovedModel
-from peermoe.serving.versions import ServedVersion
+from peermoe.serving.versions import ServedVersion, find_initial_experts
 
 logger = logging.getLogger(__name__)
 
@@ -54,6 +54,9 @@ class Snapshot(dict[int, ServedVersion]):
         served = self[expert] = self._load_version(int(expert))
         return served
 
+    def find_initial_experts(self, initial_digests: Mapping[int, str]) -> set[int]:
+        return find_initial_experts({expert: item.digest for expert, item in self.items()}, initial_digests)
+
 
 class Predictor:
     def __init__(
@@ -62,6 +65,7 @@ class Predictor:
         trainer: Trainer,
         labels: Sequence[str],
         environment: Environment,
+        initial_digests: Mapping[int, str],
     ) -> None:
         self.note_count = 0
         # Whether small requests skip the hand-off to a thread. Only for a model and weights that never wait.
@@ -69,6 +73,7 @@ class Predictor:
         self._load_version = load_version
         self._trainer = trainer
         self._labels = labels
+        self._initial_digests = initial_digests
         self._workers = [
             environment.create_worker("predictor", _INTERACTIVE_THREAD_COUNT),
             *(
@@ -112,7 +117,8 @@ class Predictor:
             batch = self._trainer.route_texts(texts, shared)
             experts = {int(expert): snapshot[expert].tensors for expert in set[int]().union(*batch.experts)}
             versions = {expert: snapshot[expert].version for expert in (SHARED, *experts)}
-            predictions = compute_predictions(self._trainer, texts, batch, shared, experts, versions)
+            initial_experts = snapshot.find_initial_experts(self._initial_digests)
+            predictions = compute_predictions(self._trainer, texts, batch, shared, experts, initial_experts)
             return self._encode_rows(batch, predictions, versions)
 
     def _encode_rows(

@@ -15,6 +15,7 @@ from peermoe.model.protocol import FROZEN, SHARED, ExpertLoader, RoutedBatch, Te
 from peermoe.protocol.control import ReleaseBlob
 from peermoe.serving.factored import FactoredReader
 from peermoe.serving.release_store import ReleaseStore
+from peermoe.serving.versions import find_initial_experts
 
 
 class ReleaseWeights:
@@ -28,7 +29,11 @@ class ReleaseWeights:
         read_factored: FactoredReader | None,
         blobs: Mapping[int, ReleaseBlob],
         memory_bytes: float,
+        initial_digests: Mapping[int, str],
     ) -> None:
+        self.initial_experts = find_initial_experts(
+            {e: blob.digest for e, blob in blobs.items()}, initial_digests
+        )
         self.versions = {expert: blob.version for expert, blob in blobs.items()}
         # Called from any thread when a blob is missing or damaged.
         self.on_damage: Callable[[], object] = lambda: None
@@ -94,12 +99,13 @@ class ReleaseModel(NamedTuple):
     load_tensors: ExpertLoader
     # The numbers that the weights have in the channel `latest`.
     versions: Mapping[int, int]
+    initial_experts: Collection[int]
 
     def predict_notes(self, texts: Sequence[Note]) -> tuple[RoutedBatch, Predictions]:
         shared = self.load_tensors(SHARED)
         batch = self.trainer.route_texts(texts, shared)
         experts = _LazyExperts(set[int]().union(*batch.experts), self.load_tensors)
-        return batch, compute_predictions(self.trainer, texts, batch, shared, experts, self.versions)
+        return batch, compute_predictions(self.trainer, texts, batch, shared, experts, self.initial_experts)
 
 
 class ApprovedModel(NamedTuple):

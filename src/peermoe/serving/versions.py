@@ -59,17 +59,25 @@ class LazyTensors(Mapping[str, Vector]):
         return len(self._names)
 
 
+def find_initial_experts(digests: Mapping[int, str], initial_digests: Mapping[int, str]) -> set[int]:
+    """Version numbers cannot tell, because a rollback gives the initial weights a higher one."""
+    return {expert for expert, digest in digests.items() if digest == initial_digests.get(expert)}
+
+
 def stream_dense_model(
     spec: ModelSpec,
     layout: ModelLayout,
     weights: Mapping[int, tuple[int, Callable[[], Buffer]]],
     personal: Tensors | None,
+    initial_experts: Collection[int],
     promotion: tuple[str, int] | None = None,
 ) -> FileContent:
     """Return an export. `weights` has each expert's version number and the loader of its weights file."""
     tensors = {e: _view_dense_tensors(layout.get_layout(e), load) for e, (_, load) in weights.items()}
     versions = {expert: version for expert, (version, _) in weights.items()}
-    return stream_model_file(spec, tensors.pop(SHARED), tensors, personal, versions, promotion)
+    return stream_model_file(
+        spec, tensors.pop(SHARED), tensors, personal, versions, promotion, initial_experts
+    )
 
 
 def _view_dense_tensors(layout: Layout, load_weights: Callable[[], Buffer]) -> Tensors:

@@ -122,13 +122,22 @@ def _get_shapes(slots: dict[str, Slot]) -> Shapes:
 
 
 class BoundModule:
-    """One instance of the declared module. It is not thread-safe."""
+    """One instance of the declared module. It is not thread-safe.
+
+    Tensors are read and written in training mode only. A layer may derive state from them in `eval()`, as a
+    LoRA layer does that folds its factors into its weight.
+    """
 
     def __init__(self, declaration: Declaration) -> None:
         # The seed gives every clinic the same personal tensors and non-persistent buffers.
         with torch.random.fork_rng(devices=[]):
             torch.default_generator.manual_seed(declaration.seed)
-            self.module = declaration.create_module().eval()
+            self.module = declaration.create_module()
+        self.module.train()
+        self._is_training = True
+        self._has_mode_hooks = any(
+            type(layer).train is not torch.nn.Module.train for layer in self.module.modules()
+        )
         self.groups = _group_tensors(declaration, self.module)
         self.expert_count = max(self.groups) + 1
         self._loaded_weights: dict[int, Tensors] = {}
@@ -158,6 +167,20 @@ class BoundModule:
     def get_shapes(self, group: int) -> Shapes:
         return _get_shapes(self.list_slots(group))
 
+    def set_mode(self, *, is_training: bool) -> None:
+        if is_training != self._is_training:
+            (self.module.train if is_training else self.module.eval)()
+            self._is_training = is_training
+
+    def unfold_weights(self) -> None:
+        """Enter training mode, without the rounding error that a layer's own unfolding leaves."""
+        if not self._is_training:
+            self.set_mode(is_training=True)
+            if self._has_mode_hooks:
+                loaded_weights, self._loaded_weights = self._loaded_weights, {}
+                for group, weights in loaded_weights.items():
+                    self.load_weights(group, weights)
+
     def read_weights(self, group: int) -> dict[str, Vector]:
         weights = {}
         for name, slot in self.list_slots(group).items():
@@ -174,6 +197,9 @@ class BoundModule:
         """Copy `weights` into the module, unless this same object was the last one loaded."""
         if self._loaded_weights.get(group) is weights:
             return
+        # A read can fail midway, and must not leave a partly overwritten group marked as loaded.
+        self._loaded_weights.pop(group, None)
+        self.unfold_weights()
         if group == SHARED:
             self._shared = weights
         for name, slot in self.groups[group].items():
@@ -192,6 +218,7 @@ class BoundModule:
 
     def clear_experts(self) -> None:
         """Set every expert to zeros that take no memory until the expert is loaded."""
+        self.set_mode(is_training=True)
         for tensor in {
             slot.tensor for expert in range(self.expert_count) for slot in self.groups[expert].values()
         }:

@@ -36,6 +36,7 @@ class ModuleRunner(BoundModule):
     def route_inputs(self, inputs: Inputs, text_count: int) -> Routes:
         if self._declaration.route_inputs is None:
             return [list(range(self.expert_count))] * text_count
+        self.set_mode(is_training=False)
         with torch.no_grad():
             indices = self._declaration.route_inputs(self.module, inputs)
         if (
@@ -53,6 +54,7 @@ class ModuleRunner(BoundModule):
         ]
 
     def compute_log_probabilities(self, inputs: Inputs, text_count: int) -> Vector:
+        self.set_mode(is_training=False)
         with torch.no_grad():
             logits = self._declaration.compute_logits(self.module, inputs)
         if logits.shape != (expected_shape := (text_count, len(self._declaration.labels))):
@@ -66,6 +68,7 @@ class ModuleRunner(BoundModule):
         load_expert: ExpertLoader,
     ) -> dict[int, dict[str, Vector]]:
         """Train the groups in `bases` and return their new weights. Call `load_common_weights` first."""
+        self.unfold_weights()
         # The optimiser steps float32 copies, because a small step is lost in rounding to bfloat16.
         masters: dict[tuple[int, str], tuple[Slot, torch.Tensor]] = {}
         for group, base in bases.items():
@@ -82,7 +85,7 @@ class ModuleRunner(BoundModule):
             self._run_steps(list(masters.values()), batches, _pin_experts(bases, load_expert))
             results = {group: self.read_weights(group) for group in bases}
         finally:
-            self.module.eval().requires_grad_(False).zero_grad()
+            self.module.requires_grad_(False).zero_grad()
             self.invalidate_weights()
         for (group, name), (_, master) in masters.items():
             results[group][name] = convert_tensor(master)
@@ -112,10 +115,10 @@ class ModuleRunner(BoundModule):
         optimizer = self._declaration.create_optimizer([master for _, master in masters]) if masters else None
         on_demand = OnDemandExperts(self, lambda expert: self.load_weights(expert, load_expert(expert)))
         for inputs, labels in batches:
-            # TorchScript code bypasses `on_demand`. Routing must not update buffers.
-            self.module.eval()
-            self.load_experts(self.route_inputs(inputs, len(labels)), load_expert)
-            self.module.train()
+            routes = self.route_inputs(inputs, len(labels))
+            self.set_mode(is_training=True)
+            # TorchScript code bypasses `on_demand`.
+            self.load_experts(routes, load_expert)
             with on_demand:
                 loss = self._compute_loss(inputs, labels)
             if optimizer is None or not loss.requires_grad:

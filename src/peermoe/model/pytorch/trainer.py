@@ -12,6 +12,7 @@ import numpy as np
 import torch
 
 from peermoe.errors import InputError
+from peermoe.model.personalisation import MAX_PASS_COUNT
 from peermoe.model.protocol import (
     SHARED,
     ExpertLoader,
@@ -42,6 +43,8 @@ class _Batch:
 class TorchTrainer:
     """Predictions use their own instance of the module, so they neither await nor see a training step."""
 
+    has_stateless_fit = True
+
     def __init__(self, declaration: Declaration, clinic: str) -> None:
         self._declaration = declaration
         self._clinic = clinic
@@ -52,7 +55,7 @@ class TorchTrainer:
         self._encoding_lock = threading.Lock()
         self._initial_personal: Tensors = self._training.read_weights(PERSONAL)
         # Replaced, never changed in place, because predictions read it concurrently.
-        self._personal = self._initial_personal
+        self._personal: Tensors = self._initial_personal
         self._merged_experts: dict[int, Tensors] = {}
         self.set_notes([], [])
 
@@ -104,17 +107,19 @@ class TorchTrainer:
         return self._shared_update[2]
 
     def personalise_model(self, round_number: int, shared: Tensors, load_expert: ExpertLoader) -> None:
+        """Start from the initial tensors, so that a restart or a rollback reproduces the result."""
+        if self._personal and len(self._training_rows) >= _MIN_NOTE_COUNT:
+            personal: Tensors = self._initial_personal
+            for pass_number in range(1, MAX_PASS_COUNT + 1):
+                result = self._train_groups(pass_number, shared, {PERSONAL: personal}, load_expert)[PERSONAL]
+                # A constant mask may hold infinities.
+                if all(
+                    (np.isfinite(tensor) | (tensor == personal[name])).all()
+                    for name, tensor in result.items()
+                ):
+                    personal = result
+            self._personal = personal
         self._merged_experts = {expert: load_expert(expert) for expert in self.count_usage(shared)}
-        if self._personal:
-            personal = self._train_groups(round_number, shared, {PERSONAL: self._personal}, load_expert)[
-                PERSONAL
-            ]
-            # A constant mask may hold infinities.
-            if all(
-                (np.isfinite(tensor) | (tensor == self._personal[name])).all()
-                for name, tensor in personal.items()
-            ):
-                self._personal = personal
 
     def compute_signatures(self, shared: Tensors, load_expert: ExpertLoader) -> dict[int, Signature]:
         """Residuals leave out the experts and personal training, so that cohorts stay comparable."""
