@@ -13,6 +13,8 @@ from peermoe.transport.network import TLS_NETWORK, Network
 
 class Environment:
     network: Network = TLS_NETWORK
+    # How often an idle node checks that its files are in place. None if no other program can change them.
+    file_check_period_s: float | None = 2.0
 
     def create_worker(self, name: str, thread_count: int = 1, niceness: int = 0) -> Worker:
         return Worker(name, thread_count, niceness)

@@ -136,6 +136,8 @@ class _Network:
 
 
 class SimulatedEnvironment(Environment):
+    file_check_period_s = None
+
     def __init__(self, process, observer):
         self.network = _Network(process)
         self._observer = observer

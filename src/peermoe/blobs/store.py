@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import errno
+import itertools
 import logging
 import math
 import os
@@ -21,7 +22,13 @@ from peermoe.environment import HOST_ENVIRONMENT, Environment
 from peermoe.errors import InputError, RefusalError
 from peermoe.runtime.tasks import Signal, TaskOwner
 from peermoe.runtime.timeouts import Timer
-from peermoe.storage.database import DATABASE_ERRORS, check_integrity, is_corruption, rename_corrupt_database
+from peermoe.storage.database import (
+    DATABASE_ERRORS,
+    DatabaseFiles,
+    check_integrity,
+    is_corruption,
+    rename_corrupt_database,
+)
 from peermoe.storage.files import sync_directory
 
 logger = logging.getLogger(__name__)
@@ -42,7 +49,10 @@ _RESERVED_BYTES = 16 << 20
 _MIN_WRITE_BYTES_PER_S = 2 << 20
 # Any other error of a read, such as EMFILE or EACCES, says nothing about the stored bytes.
 _DAMAGE_ERRNOS = (errno.ENOENT, errno.EIO, errno.EBADMSG, errno.EUCLEAN)
+# These concern the process, not the file.
+_RESOURCE_ERRNOS = (errno.EMFILE, errno.ENFILE, errno.ENOMEM)
 _MIN_SCRUB_PERIOD_S = 30.0
+_CHECKS_PER_DIRECTORY_CREATION = 15
 _SCRUB_BYTES_PER_S = 2 << 20
 
 
@@ -105,6 +115,11 @@ class BlobStore:
         self.pins: dict[Pin, bytes] = {}
         self.sizes: dict[str, int] = {}
         self.on_lost: Callable[[list[Pin]], None] = lambda _: None
+        # Reported through `on_lost` but kept, because a later read may succeed and call `on_readable`.
+        self.unreadable_digests: set[str] = set()
+        self.on_readable: Callable[[str], None] = lambda _: None
+        # Blobs that have not been read since the database was rebuilt.
+        self._unverified_digests: set[str] = set()
         # Deletes cached files from the same disk, on the writer's thread. Returns False if there are none.
         self.free_cache_space: Callable[[], bool] = lambda: False
         self._directory = directory / "blobs"
@@ -126,6 +141,9 @@ class BlobStore:
             self._load_verified_blobs()
         except (OSError, sqlite3.OperationalError) as error:
             raise InputError(f"cannot load the blobs in {directory}: {error}") from error
+        self._files = DatabaseFiles(self._database_file)
+        if environment.file_check_period_s:
+            tasks.start_service(self._check_files_periodically(environment.file_check_period_s))
         tasks.start_service(self._commit_writes())
         tasks.start_service(self._scrub_blobs())
 
@@ -153,17 +171,65 @@ class BlobStore:
         size = self.sizes.get(digest)
         if size is None:
             return None
-        worker = self._writer if size <= _MAX_INLINE_BYTES else self._reader
+        is_inline = size <= _MAX_INLINE_BYTES
+
+        def read_current() -> bytes | None:
+            if is_inline:
+                self._restore_database()
+            return self._read_verified(digest, size)
+
         try:
-            data = await worker.run_function(self._read_verified, digest, size)
+            data = await (self._writer if is_inline else self._reader).run_function(read_current)
         except (OSError, MemoryError, sqlite3.OperationalError) as error:
             logger.warning("cannot read blob %s: %r", digest, error)
+            is_transient = isinstance(error, MemoryError) or getattr(error, "errno", 0) in _RESOURCE_ERRNOS
+            if not is_transient and digest in self.sizes and digest not in self.unreadable_digests:
+                self.unreadable_digests.add(digest)
+                self.on_lost([pin for pin in self.pins if pin.digest == digest])
             return None
+        if data is not None and digest in self.unreadable_digests:
+            self.unreadable_digests.remove(digest)
+            self.on_readable(digest)
         if data is None and (lost := [pin for pin in self.pins if pin.digest == digest]):
             logger.error("blob %s is corrupt or missing", digest)
             self.release_pins(lost)
             self.on_lost(lost)
         return data
+
+    async def check_files(self) -> bool:
+        """Report the blobs that another program has removed. Return whether there are none."""
+        files = {digest for digest, size in self.sizes.items() if size > _MAX_INLINE_BYTES}
+        files -= await self._writer.run_function(self._list_files)
+        is_intact = True
+        for digest in (files | self._unverified_digests) - self.unreadable_digests:
+            is_pinned = any(pin.digest == digest for pin in self.pins)
+            if is_pinned and await self.read_blob(digest) is None:
+                is_intact = False
+            self._unverified_digests.discard(digest)
+        return is_intact
+
+    async def _check_files_periodically(self, period_s: float) -> None:
+        for index in itertools.count(1):
+            await asyncio.sleep(period_s)
+            # Seldom, because an operator may be about to copy a backup to the removed directory's path.
+            if index % _CHECKS_PER_DIRECTORY_CREATION == 0:
+                with contextlib.suppress(OSError):
+                    await self._writer.run_function(self._directory.parent.mkdir, 0o700)
+            await self.check_files()
+
+    def _list_files(self) -> set[str]:
+        self._restore_database()
+        try:
+            self._directory.mkdir(exist_ok=True)
+            return set(os.listdir(self._directory))
+        except OSError:
+            return set()
+
+    def _restore_database(self) -> bool:
+        """Rebuild the database if another program has changed its files. Return whether one has."""
+        if has_changed := self._files.has_changed():
+            self._rebuild_database(sqlite3.DatabaseError("the file was removed or replaced"))
+        return has_changed
 
     def _read_verified(self, digest: str, size: int) -> bytes | None:
         """Return None if the blob is damaged or missing. Raises if the read fails for another reason."""
@@ -212,6 +278,7 @@ class BlobStore:
             freed = self.sizes.keys() - {pin.digest for pin in self.pins} if releases else set()
             for digest in freed:
                 del self.sizes[digest]
+            self.unreadable_digests -= freed
             entries = [entry for group, _ in puts for entry in group]
             new_blobs = {
                 entry.pin.digest: entry.data for entry in entries if entry.pin.digest not in self.sizes
@@ -222,7 +289,8 @@ class BlobStore:
             timeout_s = OPERATION_TIMEOUT_S + sum(map(len, new_blobs.values())) / _MIN_WRITE_BYTES_PER_S
             timer = Timer(timeout_s, lambda: self._stalled.set_result(None))
             error = await self._writer.run_function(
-                self._write_batch, releases, freed, entries, new_blobs, used_bytes
+                self._write_checked_batch,
+                partial(self._write_batch, releases, freed, entries, new_blobs, used_bytes),
             )
             timer.cancel()
             if self._stalled.done():
@@ -230,10 +298,20 @@ class BlobStore:
             if error is None:
                 self.sizes.update({digest: len(data) for digest, data in new_blobs.items()})
                 self.pins.update({entry.pin: entry.metadata for entry in entries})
+                self.unreadable_digests.difference_update(entry.pin.digest for entry in entries)
                 # A release during the write would delete the row of a pin that is listed again.
                 self._releases.difference_update(entry.pin for entry in entries)
             for _, result in puts:
                 result.set_result(error)
+
+    def _write_checked_batch(self, write_batch: Callable[[], RefusalError | None]) -> RefusalError | None:
+        """A commit counts only if it went to the files that the next start will open."""
+        was_changed = self._restore_database()
+        refusal = write_batch()
+        self._files.accept_writes()
+        if self._restore_database() or was_changed:
+            return RefusalError("disk_full", f"{self._database_file} was removed or replaced")
+        return refusal
 
     def _write_batch(
         self,
@@ -250,9 +328,14 @@ class BlobStore:
                 self._delete_rows(freed)
                 if refusal := self._check_space(used_bytes, sum(map(len, new_blobs.values()))):
                     return refusal
+                damaged = {
+                    pin.digest: data
+                    for pin, data, _ in entries
+                    if pin.digest not in new_blobs and self._read_verified(pin.digest, len(data)) is None
+                }
                 # A concurrent reader would take a truncated file for a corrupt one.
                 self._delete_files(freed & new_blobs.keys())
-                self._write_blobs(new_blobs)
+                self._write_blobs(new_blobs | damaged)
                 self._write_pins((entry.pin, entry.metadata) for entry in entries)
         except (OSError, *DATABASE_ERRORS) as error:
             self._delete_files(new_blobs)
@@ -266,7 +349,8 @@ class BlobStore:
         return None
 
     def _rebuild_database(self, cause: Exception) -> None:
-        """Write the pins in memory to a new database. The scrub reports the inline blobs that are lost."""
+        """Write the pins in memory to a new database. `check_files` reports the blobs that are lost."""
+        self._unverified_digests = set(self.sizes.copy())
         try:
             rows = [
                 (digest, size, self._read_verified(digest, size) if size <= _MAX_INLINE_BYTES else None)
@@ -278,6 +362,7 @@ class BlobStore:
             with self._database:
                 self._database.executemany("INSERT INTO blobs VALUES (?, ?, ?)", rows)
                 self._write_pins(self.pins.copy().items())
+            self._files = DatabaseFiles(self._database_file)
         except (OSError, InputError, sqlite3.Error) as error:
             logger.error("cannot rebuild %s: %s", self._database_file, error)
             # A write to a closed connection counts as corruption, and so repeats the rebuild.

@@ -32,6 +32,9 @@ class Holder:
         self._access_keys: dict[Pin, bytes] = {}
         context.exchange.is_restricted = self._is_restricted
         context.store.on_lost = lambda pins: context.link.send_message(Lost(pins))
+        context.store.on_readable = lambda digest: self.report_blobs(
+            [held for held in self.list_held_blobs() if held.pin.digest == digest]
+        )
 
     async def load_access_keys(self) -> None:
         """Call before the first `list_held_blobs`."""
@@ -52,11 +55,18 @@ class Holder:
                 self._context.store.sizes[pin.digest],
             )
             for pin, metadata in self._context.store.pins.items()
+            if pin.digest not in self._context.store.unreadable_digests
         ]
+
+    async def confirm_blobs(self) -> None:
+        """Raises RefusalError if a blob that the coordinator counts has been removed."""
+        if not await self._context.store.check_files():
+            raise RefusalError("corrupt_blob", f"{self._context.name} has lost blobs")
 
     def list_digests(self) -> set[str]:
         """Return the digests of the held blobs, and of the weights that the packages among them encode."""
-        pins = self._context.store.pins
+        store = self._context.store
+        pins = {pin: value for pin, value in store.pins.items() if pin.digest not in store.unreadable_digests}
         labels = (
             msgspec.msgpack.decode(metadata) for pin, metadata in pins.items() if metadata and not pin.clinic
         )

@@ -9,6 +9,7 @@ import msgspec
 from peermoe.clinic.api import ClinicApi
 from peermoe.clinic.node import ClinicNode
 from peermoe.clinic.prediction_process import fork_prediction_process, is_small_builtin_model
+from peermoe.clinic.state_owner import create_owner, record_state_owner, verify_state_owner
 from peermoe.config import ClinicConfig, load_config
 from peermoe.enrolment.authority import get_issue_time, load_certificate, verify_certificate
 from peermoe.ledger.records import load_genesis
@@ -26,6 +27,7 @@ def run_clinic(config_path: Path, api_port: int | None = None) -> None:
         verify_certificate(credentials.certificate_file, credentials.ca_file)
     enrolled_at = get_issue_time(load_certificate(config.credentials.certificate_file))
     genesis = load_genesis(config.genesis_file)
+    has_owner = verify_state_owner(config.state_directory, genesis)
     child, storage = fork_prediction_process(config, genesis)
 
     async def start_node(tasks: TaskOwner) -> None:
@@ -35,6 +37,11 @@ def run_clinic(config_path: Path, api_port: int | None = None) -> None:
             # Reference cycles can hold only small blobs.
             gc.set_threshold(10_000)
         node = ClinicNode(config, genesis, tasks, enrolled_at=enrolled_at, storage=storage)
+        # None of the node's tasks has run yet.
+        if node.witness:
+            node.witness.require_owner(create_owner(genesis))
+        if not has_owner:
+            record_state_owner(config.state_directory, genesis)
         await ClinicApi(node, child).server.start_serving(tasks, has_own_thread=True)
 
     run_node(config, start_node)

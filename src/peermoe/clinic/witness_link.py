@@ -5,6 +5,7 @@ from functools import partial
 from pathlib import Path
 
 from peermoe.clinic.coordinator_dialer import SILENCE_TIMEOUT_S, CoordinatorDialer, format_limiter_key
+from peermoe.clinic.state_owner import StateOwner
 from peermoe.clinic.witness_store import WitnessStore
 from peermoe.config import Credentials
 from peermoe.environment import Environment
@@ -45,6 +46,7 @@ class WitnessLink:
         environment: Environment,
     ) -> None:
         self._store = WitnessStore(directory, tasks, environment)
+        self._store.on_reset = self._abort_connections
         self._credentials = credentials
         self._dialer = dialer
         self._ranked_addresses = list(dict.fromkeys(addresses))
@@ -60,6 +62,9 @@ class WitnessLink:
         for address in self._ranked_addresses:
             serve = partial(self._serve_coordinator, address)
             tasks.start_service(dialer.maintain_connection(address, serve, credentials))
+
+    def require_owner(self, owner: StateOwner) -> None:
+        self._store.require_owner(owner)
 
     async def serve_request(self, connection: Connection, request: WitnessRequest) -> WitnessReply | None:
         if (address := self._addresses.get(connection)) is None:
@@ -132,6 +137,11 @@ class WitnessLink:
         del self._addresses[connection], self._sent_views[connection]
         self._charged_connections.discard(connection)
         self._release_lease(connection)
+
+    def _abort_connections(self) -> None:
+        """A coordinator counts a witness's acknowledgements for as long as the connection lasts."""
+        for connection in list(self._addresses):
+            connection.abort()
 
     def _probe_holder(self) -> None:
         if self._holder:

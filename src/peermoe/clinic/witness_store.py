@@ -2,19 +2,23 @@
 
 import asyncio
 import contextlib
-import sqlite3
+import logging
+import sys
 from collections.abc import Callable
 from pathlib import Path
 from typing import TypeVar
 
+from peermoe.clinic.state_owner import StateOwner, check_owner, create_owner
 from peermoe.environment import Environment
 from peermoe.errors import InputError, RefusalError
-from peermoe.ledger.batch import Batch
+from peermoe.ledger.batch import Batch, replay_batches
 from peermoe.ledger.log import LOG_SCHEMA, SCRUB_PERIOD_S, SEGMENT_BYTES, check_log_tail
 from peermoe.ledger.segment import encode_segment
-from peermoe.ledger.witness import DATABASE_NAME, Witness, WitnessReply, WitnessRequest
+from peermoe.ledger.witness import DATABASE_NAME, Promise, Witness, WitnessReply, WitnessRequest
 from peermoe.runtime.tasks import Signal, TaskOwner
-from peermoe.storage.database import DATABASE_ERRORS, is_corruption, rename_corrupt_database
+from peermoe.storage.database import DATABASE_ERRORS, DatabaseFiles, is_corruption, rename_corrupt_database
+
+logger = logging.getLogger(__name__)
 
 T = TypeVar("T")
 
@@ -23,13 +27,24 @@ _COMPACTION_NICENESS = 10
 
 class WitnessStore:
     def __init__(
-        self, directory: Path, tasks: TaskOwner, environment: Environment, segment_bytes: int = SEGMENT_BYTES
+        self,
+        directory: Path,
+        tasks: TaskOwner,
+        environment: Environment,
+        segment_bytes: int = SEGMENT_BYTES,
     ) -> None:
+        # Called when the log may have lost batches that the witness has acknowledged.
+        self.on_reset: Callable[[], None] = lambda: None
+        self._owner: StateOwner | None = None
+        self._reset_count = 0
         self._path = directory / DATABASE_NAME
         self._environment = environment
         self._segment_bytes = segment_bytes
         # None while a corrupt database cannot be replaced.
         self._witness: Witness | None = self._open_witness()
+        self._acknowledged: tuple[int, bytes] | None = _summarise_reply(
+            self._witness.handle_request(Promise(0, ""))
+        )
         self._worker = environment.create_worker("witness")
         self._compactor = environment.create_worker("segments", 1, _COMPACTION_NICENESS)
         # (first index, snapshot index) of the log, which bound what can be compacted
@@ -38,9 +53,22 @@ class WitnessStore:
         self._scrubbed_segment_index = self._scrubbed_row_index = 0
         tasks.start_service(self._compact_history())
         tasks.start_service(self._scrub_periodically())
+        if environment.file_check_period_s:
+            tasks.start_service(self._check_files_periodically(environment.file_check_period_s))
+
+    def require_owner(self, owner: StateOwner) -> None:
+        """Call before the first request. Raises InputError if the log is that of another network."""
+        assert self._witness
+        self._owner = owner
+        self._check_owner(self._witness)
 
     async def handle_request(self, request: WitnessRequest) -> WitnessReply:
-        reply = await self._run_operation(lambda witness: witness.handle_request(request))
+        def execute_request(witness: Witness) -> WitnessReply:
+            reply = witness.handle_request(request)
+            self._acknowledged = _summarise_reply(reply)
+            return reply
+
+        reply = await self._run_operation(execute_request)
         self._history_bounds = (reply.position.first_index, reply.position.snapshot_index)
         self._changed.notify_waiters()
         return reply
@@ -54,25 +82,73 @@ class WitnessStore:
         self._database = self._environment.open_database(
             self._path, LOG_SCHEMA, is_durable=True, check=check_log_tail
         )
-        return Witness(self._database)
+        witness = Witness(self._database)
+        try:
+            self._check_owner(witness)
+            if self._reset_count:
+                witness.log.run_transaction(lambda: witness.log.update_state(is_voter=0))
+        except BaseException:
+            self._database.close()
+            raise
+        self._files = DatabaseFiles(self._path)
+        return witness
+
+    def _check_owner(self, witness: Witness) -> None:
+        if self._owner:
+            position = witness.log.get_position()
+            tail = witness.log.read_batches(max(position.snapshot_index, position.first_index), sys.maxsize)
+            if snapshots := [batch for batch in tail if batch.index == 1 or batch.is_snapshot]:
+                check_owner(self._path, create_owner(replay_batches(snapshots[-1:]).genesis), self._owner)
+
+    def _close_witness(self) -> None:
+        self._witness = self._acknowledged = None
+        self._reset_count += 1
+        self._database.close()
+
+    def _check_files(self) -> Witness:
+        """Return the open witness. Raises RefusalError if its files have lost what it has acknowledged."""
+        self._witness = self._witness or self._open_witness()
+        if not self._files.has_changed():
+            return self._witness
+        self._database.close()
+        with contextlib.suppress(*DATABASE_ERRORS, InputError, OSError):
+            self._witness = self._open_witness()
+            if _summarise_reply(self._witness.handle_request(Promise(0, ""))) == self._acknowledged:
+                return self._witness
+        logger.error("%s was removed or replaced; the witness catches up before it votes", self._path)
+        self._close_witness()
+        raise RefusalError("catching_up", "the witness's log was removed or replaced")
+
+    async def _check_files_periodically(self, period_s: float) -> None:
+        while True:
+            await asyncio.sleep(period_s)
+            with contextlib.suppress(RefusalError):
+                await self._run_operation(lambda _: None)
 
     async def _run_operation(self, operation: Callable[[Witness], T]) -> T:
         def run_or_reset() -> T:
-            self._witness = self._witness or self._open_witness()
+            witness = self._check_files()
             try:
-                return operation(self._witness)
+                result = operation(witness)
             except DATABASE_ERRORS as error:
                 if not is_corruption(error, self._path):
                     raise
-                self._witness = None
-                self._database.close()
+                self._close_witness()
                 rename_corrupt_database(self._path, error)
                 raise RefusalError("catching_up", f"the witness's log was corrupt: {error}") from error
+            finally:
+                self._files.accept_writes()
+            self._check_files()
+            return result
 
+        reset_count = self._reset_count
         try:
             return await self._worker.run_function(run_or_reset)
-        except (sqlite3.OperationalError, InputError, MemoryError, OSError) as error:
+        except (*DATABASE_ERRORS, InputError, OSError) as error:
             raise RefusalError("disk_full", f"the witness cannot write its log: {error!r}") from error
+        finally:
+            if self._reset_count != reset_count:
+                self.on_reset()
 
     async def _scrub_periodically(self) -> None:
         while True:
@@ -107,3 +183,7 @@ class WitnessStore:
             lambda witness: witness.store_segment(segment) if witness is source else None
         )
         return True
+
+
+def _summarise_reply(reply: WitnessReply) -> tuple[int, bytes]:
+    return reply.promised_epoch, reply.position.last_hash

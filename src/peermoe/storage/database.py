@@ -24,6 +24,36 @@ DATABASE_ERRORS = (sqlite3.DatabaseError, UnicodeDecodeError, MemoryError)
 _CORRUPTION_CODES = (sqlite3.SQLITE_ERROR, sqlite3.SQLITE_IOERR_READ, sqlite3.SQLITE_IOERR_SHORT_READ)
 
 
+class DatabaseFiles:
+    """Detects that another program has removed, replaced or overwritten the files of an open database.
+
+    SQLite itself keeps committing to an unlinked file, and mixes its cached pages with overwritten ones.
+    """
+
+    def __init__(self, path: Path) -> None:
+        self._paths = (path, path.with_name(f"{path.name}-wal"))
+        self._stamps = self._read_stamps()
+
+    def has_changed(self) -> bool:
+        return self._read_stamps() != self._stamps
+
+    def accept_writes(self) -> None:
+        """Call after each own transaction, also a failed one. A replaced file stays a change."""
+        stamps = self._read_stamps()
+        if [stamp[:1] for stamp in stamps] == [stamp[:1] for stamp in self._stamps]:
+            self._stamps = stamps
+
+    def _read_stamps(self) -> list[tuple[int, ...]]:
+        stamps: list[tuple[int, ...]] = []
+        for path in self._paths:
+            try:
+                status = path.stat()
+                stamps.append((status.st_ino, status.st_size, status.st_mtime_ns))
+            except OSError:
+                stamps.append(())
+        return stamps
+
+
 def check_integrity(database: sqlite3.Connection) -> None:
     """Unlike the quick check, the full one finds a damaged key, whose row no statement could delete."""
     if database.execute("PRAGMA integrity_check(1)").fetchone() != ("ok",):
