@@ -58,11 +58,6 @@ class Holder:
             if pin.digest not in self._context.store.unreadable_digests
         ]
 
-    async def confirm_blobs(self) -> None:
-        """Raises RefusalError if a blob that the coordinator counts has been removed."""
-        if not await self._context.store.check_files():
-            raise RefusalError("corrupt_blob", f"{self._context.name} has lost blobs")
-
     def list_digests(self) -> set[str]:
         """Return the digests of the held blobs, and of the weights that the packages among them encode."""
         store = self._context.store
