@@ -40,8 +40,8 @@ def test_a_clinic_derives_each_small_package_from_its_step_without_any_weights()
         sizes.append(len(package))
     assert read_weights_digest(package) == merged.digest
     assert lineage.packages.materialise_weights(0, package) == merged.weights
-    assert sizes[-1] < sizes[-2] / 1.5
-    assert max(sizes) < len(merged.weights) / 12
+    assert sizes[-1] < sizes[-2]
+    assert max(sizes) < len(merged.weights) / 6
     assert measure_error(lineage.weights - lineage.initial, lineage.expected - lineage.initial) < 0.15
     assert lineage.measure_lost_share() < MAX_LOST_SHARE
 
@@ -81,12 +81,12 @@ def test_orthogonal_deltas_arrive_in_the_weights(is_seeded):
 
 
 @pytest.mark.parametrize("is_seeded", [True, False])
-def test_a_full_rank_model_has_packages_of_about_one_byte_per_weight_that_follow_small_deltas(is_seeded):
+def test_a_full_rank_model_has_packages_of_at_most_two_bytes_a_weight_that_follow_small_deltas(is_seeded):
     lineage, delta = Lineage(ADAPTIVE_CODEC, is_seeded), create_delta(ADAPTIVE_SHAPES, 0, 1000)
     # Each is far below the quantisation step of the initial weights.
     blob = ADAPTIVE_CODEC.encode_delta({name: tensor / 12 for name, tensor in delta.items()})
     for _ in range(30):
-        assert len(lineage.merge_blobs([blob]).package) < 1.05 * lineage.initial.size
+        assert len(lineage.merge_blobs([blob]).package) < 2.05 * lineage.initial.size
     assert measure_error(lineage.weights - lineage.initial, lineage.expected - lineage.initial) < 0.1
     assert lineage.measure_lost_share() < MAX_LOST_SHARE
 

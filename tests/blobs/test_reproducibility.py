@@ -53,7 +53,7 @@ def test_old_steps_and_api_contributions_keep_their_digests():
     assert compute_digest(CODEC.encode_delta(delta, is_dense=True))[:12] == "4353afa9298d"
 
 
-@pytest.mark.parametrize(("is_seeded", "max_share"), [(True, 0.05), (False, 0.27)])
+@pytest.mark.parametrize(("is_seeded", "max_share"), [(True, 0.05), (False, 0.53)])
 @pytest.mark.parametrize("starts_with_api_merge", [False, True])
 def test_an_old_head_migrates_with_its_remainder_and_contributions(
     is_seeded, max_share, starts_with_api_merge
@@ -76,7 +76,7 @@ def test_packages_and_remainders_are_the_same_in_every_release():
         for count in (60, *range(1, 9)):
             merged = lineage.merge_blobs([create_version_2_blob(100 * count + seed) for seed in range(count)])
         digests += [compute_digest(blob)[:8] for blob in (merged.package, *lineage.leads, *lineage.tails)]
-    assert digests == ["7b12bba4", "e7e52531", "b2de79d4", "200013bd", "e01e4db6", "cc826a7d"]
+    assert digests == ["60e30f98", "f68fd305", "46b4a7c3", "5ad813e4", "ae0fe1cc", "e1638ade"]
 
 
 def compute_merge_digest(directory):

@@ -31,18 +31,20 @@ _MAX_GRAM_RANK_RATIO: Final = 12
 
 
 class Truncation(NamedTuple):
-    """Limits on the weakest directions that are dropped, as shares of the matrix's squared norm."""
+    """Limits on the weakest directions that are dropped, as shares of a reference's squared norm."""
 
     total_share: float
     direction_share: float
 
-    def select_directions(self, square_sums: Doubles, total_square_sum: float) -> NDArray[np.intp]:
+    def select_directions(
+        self, square_sums: Doubles, total_square_sum: float, reference_square_sum: float
+    ) -> NDArray[np.intp]:
         """Return the indices of the directions to keep, the strongest first."""
         order = np.argsort(-square_sums, kind="stable")
         ordered = square_sums[order]
         dropped_sums = total_square_sum - np.cumsum(ordered) + ordered
-        is_kept = (dropped_sums > self.total_share * total_square_sum) | (
-            ordered > self.direction_share * total_square_sum
+        is_kept = (dropped_sums > self.total_share * reference_square_sum) | (
+            ordered > self.direction_share * reference_square_sum
         )
         indices: NDArray[np.intp] = order[is_kept & (ordered > 0)]
         return indices
@@ -83,7 +85,8 @@ class Projection(NamedTuple):
         return factors.quantise_factors(self.basis[indices], self.long[indices], is_packed)
 
     def select_directions(self, truncation: Truncation) -> NDArray[np.intp]:
-        return truncation.select_directions(self.square_sums, math.fsum(self.square_sums))
+        square_sum = math.fsum(self.square_sums)
+        return truncation.select_directions(self.square_sums, square_sum, square_sum)
 
 
 class _Part(NamedTuple):

@@ -42,7 +42,8 @@ class Delta:
             missing_sum = _MIN_KEPT_SHARE * self.square_sum - square_sums.sum()
             if is_declared or missing_sum <= 0:
                 truncation = _DECLARED_TRUNCATION if is_declared else _ADAPTIVE_TRUNCATION
-                count = max(len(truncation.select_directions(square_sums, self.square_sum)), 1)
+                indices = truncation.select_directions(square_sums, self.square_sum, self.square_sum)
+                count = max(len(indices), 1)
                 quantised = quantise_factors(basis[:count].astype(np.float64), long[:count], is_packed=True)
                 # A projection is shorter than the delta, which would act as a lower learning rate.
                 kept_sum = max(quantised.measure_square_sum(long.shape[1]), self.square_sum / 2)
