@@ -65,7 +65,7 @@ def test_empty_directory_gives_one_empty_snapshot(harness):
     assert harness.poll_after(100) is None
 
 
-@pytest.mark.parametrize("clock_offset", [0, 3600])
+@pytest.mark.parametrize("clock_offset", [0, 3600, -3600])
 def test_growing_file_waits_until_it_is_unchanged(running, clock_offset):
     for row_count in (1, 2, 3):
         running.write_file("week2.csv", "b,2\n" * row_count, clock_offset=clock_offset)
@@ -78,6 +78,7 @@ def test_file_cut_in_a_row_waits_for_the_rest(running):
     running.write_file("week2.csv", "2,no che", header="label,text\n")
     assert running.poll_after(UNTERMINATED_DEBOUNCE_SECONDS - 1) is None
     running.write_file("week2.csv", "2,no chest pain\n", header="label,text\n")
+    assert running.poll_after(0) is None
     assert running.poll_after(DEBOUNCE_SECONDS).train.texts == ["a", "no chest pain"]
 
 
@@ -90,6 +91,7 @@ def test_file_without_final_line_break_is_read_after_the_longer_delay(running):
 def test_failed_file_keeps_its_last_valid_content_and_is_reported_once(running):
     running.write_file("train.csv", "a,9\nb,9\n")
     running.write_file("week2.csv", "c,3\n")
+    assert running.poll_after(0) is None
     snapshot = running.poll_after(DEBOUNCE_SECONDS)
     assert snapshot.train.texts == ["a", "c"]
     assert snapshot.errors == [
@@ -98,6 +100,7 @@ def test_failed_file_keeps_its_last_valid_content_and_is_reported_once(running):
     ]
     assert running.poll_after(RETRY_SECONDS) is None
     running.write_file("train.csv", "a,1\nb,2\n")
+    assert running.poll_after(0) is None
     snapshot = running.poll_after(DEBOUNCE_SECONDS)
     assert (snapshot.train.texts, snapshot.errors) == (["a", "b", "c"], [])
 

@@ -10,7 +10,7 @@ import typer
 from peermoe.cli.node_api import ClinicOption, ClusterOption, ConfigOption, find_clinic
 from peermoe.cli.options import EncoderOption
 from peermoe.config import NoteFormat
-from peermoe.data.schema import bind_columns
+from peermoe.data.schema import bind_columns, expand_explicit_columns
 from peermoe.errors import InputError
 from peermoe.model.columns import Note, Record, get_text
 from peermoe.model.export import load_offline_model
@@ -60,7 +60,7 @@ class Predictor:
         """Raises InputError if `text_columns` differ from the network's."""
         default = self.note_format
         note_format = NoteFormat(
-            tuple(text_columns or default.text_columns),
+            expand_explicit_columns(text_columns, self.columns) if text_columns else default.text_columns,
             label_column or default.label_column,
             encoding or default.encoding,
         )

@@ -110,6 +110,8 @@ class DateColumns:
         self._note_names = set(map(normalise_name, note_columns))
         self._columns: list[_DateColumn] = []
         self._note_count = 0
+        # Whether the last timestamps came from a column, and not from the file's name.
+        self.has_visit_dates = False
 
     def add_row(self, header: Sequence[str], cells: Sequence[str]) -> None:
         if not self._note_count:
@@ -134,7 +136,7 @@ class DateColumns:
     def compute_timestamps(self, report_progress: Callable[[], None]) -> Timestamps:
         """Without a date column, a date in the file's name applies. Raises AmbiguousOrderError."""
         columns = sorted(self._columns, key=lambda column: _rank_name(column.name))
-        unreadable_names = []
+        unreadable_names, self.has_visit_dates = [], False
         for rank, group in itertools.groupby(columns, key=lambda column: _rank_name(column.name)):
             dated = {}
             for column in group:
@@ -143,6 +145,7 @@ class DateColumns:
                 elif column.resembles_dates():
                     unreadable_names.append(column.name)
             if dated:
+                self.has_visit_dates = rank < len(_NAME_PATTERNS)
                 return self._select_column(dated, is_visit_name=rank < len(_NAME_PATTERNS))
         if unreadable_names:
             raise AmbiguousOrderError(

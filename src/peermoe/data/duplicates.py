@@ -2,11 +2,13 @@
 
 Equal notes alone prove nothing, because many visits have the same complaint and label. A note is a duplicate
 only if its file is a copy of an earlier file, or if it lies in a run of notes that an earlier file also has.
+Even then it is none if its visit's date or identifier differs.
 """
 
 import re
 from collections import Counter
-from collections.abc import Mapping, Sequence
+from collections.abc import Mapping, Sequence, Set
+from itertools import product
 from pathlib import Path
 
 import numpy as np
@@ -15,23 +17,32 @@ from numpy.typing import NDArray
 # One hash of text and label per note.
 Keys = NDArray[np.int64]
 Mask = NDArray[np.bool_]
+# By column: one hash per note of its visit's date or identifier.
+VisitKeys = Mapping[str, Keys]
 
 _RUN_LENGTH = 6
 _RUN_MULTIPLIER = 0x2545F4914F6CDD1D
 # What browsers and file managers add to the name of a copy.
-_COPY_MARKER_PATTERN = re.compile(r"^copy of |[ _-]*(\((another )?(\d+|copy)\)|\bcopy( \d+)?|_copy)")
+_COPY_MARKER_PATTERN = re.compile(
+    r"^copy of |[ _-]*(\((another )?(\d{1,3}|copy)\)|\bcopy( \d{1,3}\b)?|_copy)"
+)
 
 
-def _find_copied_notes(keys: Keys, original: Keys) -> Mask:
-    """Mark the notes in `original`, if those are at least half of the shorter file."""
+def _match_notes(keys: Keys, original: Keys) -> Mask:
+    """Mark each note as often as `original` has it."""
     order, original = np.argsort(keys, kind="stable"), np.sort(original)
     keys = keys[order]
     occurrence_indices = np.arange(len(keys)) - np.searchsorted(keys, keys)
     original_counts = np.searchsorted(original, keys, "right") - np.searchsorted(original, keys)
-    is_copied = np.zeros(len(keys), bool)
-    if 2 * np.count_nonzero(occurrence_indices < original_counts) >= min(len(keys), len(original)):
-        is_copied[order] = occurrence_indices < original_counts
-    return is_copied
+    is_matched = np.zeros(len(keys), bool)
+    is_matched[order] = occurrence_indices < original_counts
+    return is_matched
+
+
+def _find_copied_notes(keys: Keys, original: Keys) -> Mask:
+    """Mark the notes in `original`, if those are at least half of the shorter file."""
+    is_matched = _match_notes(keys, original)
+    return is_matched & (2 * int(is_matched.sum()) >= min(len(keys), len(original)))
 
 
 def _hash_runs(keys: Keys) -> tuple[Mask, Keys]:
@@ -66,12 +77,68 @@ def _find_repeated_runs(files: Sequence[Keys]) -> list[Mask]:
     return masks
 
 
-def find_duplicates(files: Mapping[Path, Keys]) -> dict[Path, Mask]:
+def _combine_keys(keys: Keys, visits: VisitKeys, columns: Set[str]) -> Keys:
+    for column in sorted(columns):
+        keys = keys * _RUN_MULTIPLIER + visits[column]
+    return keys
+
+
+def _find_repeated_visits(files: Sequence[Keys], visits: Sequence[VisitKeys]) -> list[Mask]:
+    """Mark the notes that an earlier file has with equal values in the columns of `visits` that both have."""
+    masks = [np.zeros(len(keys), bool) for keys in files]
+    groups: dict[frozenset[str], list[int]] = {}
+    for index, columns in enumerate(visits):
+        if len(files[index]):
+            groups.setdefault(frozenset(columns), []).append(index)
+    for (source_columns, sources), (target_columns, targets) in product(groups.items(), repeat=2):
+        keys = {
+            index: _combine_keys(files[index], visits[index], source_columns & target_columns)
+            for index in {*sources, *targets}
+        }
+        distinct, positions = np.unique(np.concatenate([keys[index] for index in sources]), return_index=True)
+        first_files = np.repeat(sources, [len(keys[index]) for index in sources])[positions]
+        for index in targets:
+            matches = np.minimum(np.searchsorted(distinct, keys[index]), len(distinct) - 1)
+            masks[index] |= (distinct[matches] == keys[index]) & (first_files[matches] < index)
+    return masks
+
+
+def _find_sampled_notes(train: Keys, test: Keys) -> Mask:
+    """Mark the notes of `train` that `test` has, if it has far more unique ones than chance explains."""
+    distinct, counts = np.unique(train, return_counts=True)
+    # Good-Turing: a new visit equals a note that occurred once as often as notes occurred twice.
+    expected_count = len(test) * 2 * (np.count_nonzero(counts == 2) + 1) / max(len(train), 1)
+    is_sample = np.isin(distinct[counts == 1], test).sum() >= 2 * expected_count + _RUN_LENGTH
+    return _match_notes(train, test) & bool(is_sample)
+
+
+def find_test_notes(
+    train: Mapping[Path, Keys], test: Mapping[Path, Keys], visits: Mapping[Path, VisitKeys]
+) -> dict[Path, Mask]:
+    """For each training file, mark the notes that a test file repeats or was sampled from."""
+    files = {**test, **train}
+    masks = _find_later_duplicates(list(files), files, visits)
+    for test_path in test if train else ():
+        columns = set(visits[test_path]).intersection(*(visits[path] for path in train))
+        test_keys, *train_keys = (_combine_keys(files[p], visits[p], columns) for p in (test_path, *train))
+        is_sampled = _find_sampled_notes(np.concatenate(train_keys), test_keys)
+        parts = np.split(is_sampled, np.cumsum(list(map(len, train_keys)))[:-1])
+        for path, part in zip(train, parts, strict=True):
+            masks[path] |= part
+    return {path: masks[path] for path in train}
+
+
+def find_duplicates(files: Mapping[Path, Keys], visits: Mapping[Path, VisitKeys]) -> dict[Path, Mask]:
     """For each file's notes, mark those that an earlier file already has."""
+    # The shortest name first, so that the original precedes its copies.
+    return _find_later_duplicates(sorted(files, key=lambda path: (len(path.name), path.name)), files, visits)
+
+
+def _find_later_duplicates(
+    paths: Sequence[Path], files: Mapping[Path, Keys], visits: Mapping[Path, VisitKeys]
+) -> dict[Path, Mask]:
     if len(files) < 2:
         return {path: np.zeros(len(keys), bool) for path, keys in files.items()}
-    # The shortest name first, so that the original precedes its copies.
-    paths = sorted(files, key=lambda path: (len(path.name), path.name))
     duplicates = dict(zip(paths, _find_repeated_runs([files[path] for path in paths]), strict=True))
     file_counts_by_length = Counter(map(len, files.values()))
     paths_by_name: dict[str, list[Path]] = {}
@@ -87,4 +154,6 @@ def find_duplicates(files: Mapping[Path, Keys]) -> dict[Path, Mask]:
             duplicates[path] |= content_hash in content_hashes
             content_hashes.add(content_hash)
         originals.append(path)
-    return {path: duplicates[path] for path in files}
+    masks = _find_repeated_visits([files[path] for path in paths], [visits[path] for path in paths])
+    is_repeated = dict(zip(paths, masks, strict=True))
+    return {path: duplicates[path] & is_repeated[path] for path in files}

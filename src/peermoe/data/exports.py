@@ -3,16 +3,17 @@
 import os
 import re
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, field, replace
 from pathlib import Path
 from typing import Literal, TypeVar
 
 import numpy as np
+from numpy.typing import NDArray
 
 from peermoe.config import NoteFormat
 from peermoe.data.chronology import AmbiguousOrderError, resolve_field_order, sort_rows
-from peermoe.data.duplicates import find_duplicates
+from peermoe.data.duplicates import Keys, VisitKeys, find_duplicates, find_test_notes
 from peermoe.data.note_store import LazySequence
 from peermoe.data.notes import NoteReader, Notes
 from peermoe.data.table import MissingHeaderError
@@ -58,7 +59,9 @@ class ExportSnapshot:
 class _ExportFile:
     reader: NoteReader
     fingerprint: tuple[int, ...] = ()
+    # By this machine's clock, and by the file system's.
     changed_at: float = 0.0
+    modified_at: float = 0.0
     size: int = 0
     # None once the content with this fingerprint has been read.
     read_at: float | None = None
@@ -81,6 +84,17 @@ def list_exports(directory: Path) -> dict[Path, os.stat_result]:
         raise InputError(f"cannot read export directory {directory}: {error.strerror}") from None
 
 
+def _get_fingerprint(status: os.stat_result) -> tuple[int, ...]:
+    return status.st_ino, status.st_size, status.st_mtime_ns, status.st_ctime_ns
+
+
+def _has_changed(path: Path, fingerprint: tuple[int, ...]) -> bool:
+    try:
+        return _get_fingerprint(path.stat()) != fingerprint
+    except OSError:
+        return True
+
+
 def _is_test_file(path: Path) -> bool:
     """`test (1).csv` and `triage_test.csv` are test files, and `latest.csv` is not."""
     words = re.findall(r"[a-z]+", path.stem.lower())
@@ -93,53 +107,79 @@ def _describe_unsupported_file(path: Path) -> str | None:
     return f"{path} is not read, because {path.suffix} is not supported; save it as .csv or .xlsx, or move it"
 
 
-def _concatenate_notes(files: dict[Path, Notes], errors: list[str], notices: list[str]) -> Notes:
-    """Return the notes oldest first. Files without dates precede the others, in the order of their names."""
-    try:
-        days = resolve_field_order({path: notes.timestamps for path, notes in files.items()})
-    except AmbiguousOrderError as error:
-        days = {}
-        errors.append(str(error))
-    orders = {}
-    for path, notes in files.items():
-        orders[path] = sort_rows(days[path]) if path in days else np.arange(len(notes.texts))
-        if days and path not in days and notes.texts:
-            notices.append(f"{path} has no visit dates, so its notes count as older than the dated ones")
-    duplicates = find_duplicates({path: notes.keys[orders[path]] for path, notes in files.items()})
-    notices += [
-        f"{path}: {mask.sum()} of {len(mask)} notes repeat another file, and are counted once"
-        for path, mask in duplicates.items()
-        if mask.any()
-    ]
-    kept = {path: order[~duplicates[path]].astype(np.int32) for path, order in orders.items()}
-    rows = np.concatenate([np.zeros(0, np.int32), *kept.values()])
-    file_indices = np.repeat(np.arange(len(kept), dtype=np.int32), list(map(len, kept.values())))
-    if days:
-        kept_days = [days[path][part] if path in days else np.zeros(len(part)) for path, part in kept.items()]
-        order = np.argsort(np.concatenate(kept_days), kind="stable")
-        rows, file_indices = rows[order], file_indices[order]
+class _NoteSelection:
+    """The distinct visits of some files."""
 
-    def merge_sequences(parts: list[Sequence[T]]) -> Sequence[T]:
-        return LazySequence(len(rows), lambda index: parts[file_indices.item(index)][rows.item(index)])
+    def __init__(self, files: dict[Path, Notes], errors: list[str], notices: list[str]) -> None:
+        try:
+            days = resolve_field_order({path: notes.timestamps for path, notes in files.items()})
+        except AmbiguousOrderError as error:
+            days = {}
+            errors.append(str(error))
+        self._files, self._days, self._notices = files, days, notices
+        # The selected rows of each file, oldest first.
+        self._rows: dict[Path, NDArray[np.intp]] = {}
+        for path, notes in files.items():
+            self._rows[path] = sort_rows(days[path]) if path in days else np.arange(len(notes.texts))
+            if days and path not in days and notes.texts:
+                notices.append(f"{path} has no visit dates, so its notes count as older than the dated ones")
+        if len(files) > 1:
+            duplicates = find_duplicates(self.select_keys(), self.select_visit_keys())
+            self.remove_notes(duplicates, "repeat another file, and are counted once")
 
-    return Notes(
-        merge_sequences([notes.texts for notes in files.values()]),
-        merge_sequences([notes.label_indices for notes in files.values()]),
-        sum(notes.skipped_row_count for notes in files.values()),
-    )
+    def select_keys(self) -> dict[Path, Keys]:
+        return {path: self._files[path].keys[rows] for path, rows in self._rows.items()}
+
+    def select_visit_keys(self) -> dict[Path, VisitKeys]:
+        visits: dict[Path, VisitKeys] = {}
+        for path, notes in self._files.items():
+            columns, readings = dict(notes.identifiers), list(notes.timestamps.values())
+            # A date such as 01/02/26 may be read in another field order than that of its copy.
+            if notes.has_visit_dates and readings and all(np.array_equal(readings[0], r) for r in readings):
+                columns["date"] = np.floor(readings[0]).astype(np.int64)
+            visits[path] = {name: keys[self._rows[path]] for name, keys in columns.items()}
+        return visits
+
+    def remove_notes(self, masks: Mapping[Path, NDArray[np.bool_]], reason: str) -> None:
+        for path, mask in masks.items():
+            if mask.any():
+                self._notices.append(f"{path}: {mask.sum()} of {len(mask)} notes {reason}")
+                self._rows[path] = self._rows[path][~mask]
+
+    def concatenate_notes(self) -> Notes:
+        """Return the notes oldest first. Files without dates come first, in the order of their names."""
+        files, days, kept = self._files, self._days, self._rows
+        rows = np.concatenate([np.zeros(0, np.int32), *kept.values()], dtype=np.int32)
+        file_indices = np.repeat(np.arange(len(kept), dtype=np.int32), list(map(len, kept.values())))
+        if days:
+            kept_days = [
+                days[path][part] if path in days else np.zeros(len(part)) for path, part in kept.items()
+            ]
+            order = np.argsort(np.concatenate(kept_days), kind="stable")
+            rows, file_indices = rows[order], file_indices[order]
+
+        def merge_sequences(parts: list[Sequence[T]]) -> Sequence[T]:
+            return LazySequence(len(rows), lambda index: parts[file_indices.item(index)][rows.item(index)])
+
+        return Notes(
+            merge_sequences([notes.texts for notes in files.values()]),
+            merge_sequences([notes.label_indices for notes in files.values()]),
+            sum(notes.skipped_row_count for notes in files.values()),
+        )
 
 
 def _build_snapshot(files: dict[Path, Notes], errors: list[str]) -> ExportSnapshot:
-    train = {path: notes for path, notes in files.items() if not _is_test_file(path)}
-    test = {path: notes for path, notes in files.items() if _is_test_file(path)}
+    test_files = {path: notes for path, notes in files.items() if _is_test_file(path)}
     notices: list[str] = []
     errors = errors + [problem for notes in files.values() for problem in notes.problems]
-    return ExportSnapshot(
-        _concatenate_notes(train, errors, notices),
-        _concatenate_notes(test, [], notices) if test else None,
-        errors,
-        notices,
-    )
+    train = _NoteSelection({path: files[path] for path in files if path not in test_files}, errors, notices)
+    if not test_files:
+        return ExportSnapshot(train.concatenate_notes(), None, errors, notices)
+    test = _NoteSelection(test_files, [], notices)
+    visits = train.select_visit_keys() | test.select_visit_keys()
+    masks = find_test_notes(train.select_keys(), test.select_keys(), visits)
+    train.remove_notes(masks, "repeat a test file, and are not trained on")
+    return ExportSnapshot(train.concatenate_notes(), test.concatenate_notes(), errors, notices)
 
 
 class ExportDirectory:
@@ -172,7 +212,7 @@ class ExportDirectory:
         errors = [self._directory_error, *(file.error for file in self._files.values())]
         files = {path: file.notes for path, file in self._files.items() if file.notes}
         snapshot = _build_snapshot(files, [error for error in errors if error])
-        modified_at = max((file.changed_at for file in self._files.values()), default=None)
+        modified_at = max((file.modified_at for file in self._files.values()), default=None)
         return replace(snapshot, problem=self._classify_problem(snapshot), modified_at=modified_at)
 
     def _classify_problem(self, snapshot: ExportSnapshot) -> ExportProblem | None:
@@ -199,10 +239,10 @@ class ExportDirectory:
         now = self._clock()
         for path, file in self._files.items():
             status = statuses[path]
-            fingerprint = (status.st_ino, status.st_size, status.st_mtime_ns, status.st_ctime_ns)
-            if fingerprint != file.fingerprint:
-                # A file server's clock may be ahead of this machine's.
-                file.fingerprint, file.changed_at = fingerprint, min(status.st_mtime, now)
+            if (fingerprint := _get_fingerprint(status)) != file.fingerprint:
+                # A file server's clock may differ from this machine's, so it counts only at the first poll.
+                file.fingerprint, file.modified_at = fingerprint, min(status.st_mtime, now)
+                file.changed_at = file.modified_at if self._is_first_poll else now
                 file.size = status.st_size
                 file.read_at = now if self._is_first_poll else file.changed_at + DEBOUNCE_SECONDS
             if file.read_at is not None and now >= file.read_at:
@@ -219,6 +259,8 @@ class ExportDirectory:
             notes = file.reader.read_notes(on_progress)
         except InputError as error:
             error_message = str(error)
+        if not self._is_first_poll and _has_changed(path, file.fingerprint):
+            return False
         # At start there are no earlier notes to train on, so a valid last row counts as the end.
         is_complete = file.reader.ends_in_line_break or (
             self._is_first_poll and bool(notes and notes.ends_in_note)
@@ -238,7 +280,7 @@ def check_export_file(path: Path, labels: Sequence[str], note_format: NoteFormat
     """Read one export as if it were alone in its directory."""
     notes = NoteReader(path, labels, note_format).read_notes()
     problems = list(notes.problems)
-    return replace(_concatenate_notes({path: notes}, problems, []), problems=problems)
+    return replace(_NoteSelection({path: notes}, problems, []).concatenate_notes(), problems=problems)
 
 
 def check_exports(directory: Path, labels: Sequence[str], note_format: NoteFormat) -> ExportSnapshot:

@@ -8,7 +8,7 @@ import re
 import unicodedata
 from array import array
 from collections import Counter
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field, replace
 from functools import lru_cache
@@ -24,6 +24,7 @@ from peermoe.data.chronology import AmbiguousOrderError, DateColumns, Timestamps
 from peermoe.data.duplicates import Keys
 from peermoe.data.note_store import LazySequence, NoteStore
 from peermoe.data.table import Row, TableParser
+from peermoe.data.visits import IdentifierColumns
 from peermoe.data.workbook import WORKBOOK_SUFFIXES, read_table_text
 from peermoe.errors import InputError
 from peermoe.model.columns import Cell, Note, Record, create_record, is_missing
@@ -76,6 +77,9 @@ class Notes:
     ends_in_note: bool = field(default=True, compare=False)
     timestamps: Timestamps = field(default_factory=dict, compare=False)
     keys: Keys = field(default_factory=lambda: np.zeros(0, np.int64), compare=False)
+    # By column: the hash of each note's visit or patient identifier.
+    identifiers: Mapping[str, Keys] = field(default_factory=dict, compare=False)
+    has_visit_dates: bool = field(default=False, compare=False)
 
     def __repr__(self) -> str:
         return f"Notes({len(self.texts)} notes, skipped_row_count={self.skipped_row_count})"
@@ -166,6 +170,7 @@ class _NoteParser:
         self._table = TableParser(path, columns, lambda values: parse_label(values[0]) not in (None, -1))
         self._units_row = UnitsRow(text_index=1)
         self._date_columns = DateColumns(path, columns[:2])
+        self._identifier_columns = IdentifierColumns()
         self._notes = NoteStore()
         self._label_indices, self._keys, self._invalid_row_numbers = array("i"), array("q"), array("i")
         self._row_count, self._first_problem, self._ends_in_note = 0, "", False
@@ -203,6 +208,7 @@ class _NoteParser:
                 self._label_indices.append(label_index)
                 self._keys.append(hash((note, label_index)))
                 self._date_columns.add_row(row.header, row.cells)
+                self._identifier_columns.add_row(row.header, row.cells)
                 return note
         if not self._first_problem:
             self._first_problem = row.problem or _describe_unknown_label(label, values[0], self._labels)
@@ -229,6 +235,8 @@ class _NoteParser:
             self._ends_in_note,
             timestamps,
             np.array(self._keys, np.int64),
+            self._identifier_columns.build_keys(),
+            self._date_columns.has_visit_dates,
         )
 
     def _report_unusable_columns(self) -> list[str]:

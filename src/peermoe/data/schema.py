@@ -1,6 +1,7 @@
 """Matches a clinic's columns, and the records of a request, to the columns of the network."""
 
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+from typing import Annotated
 
 import msgspec
 
@@ -10,9 +11,14 @@ from peermoe.data.table import normalise_name
 from peermoe.errors import InputError
 from peermoe.model.columns import Note
 
-JsonValue = str | int | float | bool | None
+JsonText = Annotated[str, msgspec.Meta(max_length=100_000)]
+JsonValue = JsonText | int | float | bool | None
+# A value that no column names is never decoded.
+JsonRecord = Mapping[str, JsonValue | msgspec.Raw]
 
+_VALUE_DECODER: msgspec.json.Decoder[JsonValue] = msgspec.json.Decoder(JsonValue)
 _MAX_COLUMN_COUNT = 64
+_MAX_KEY_COUNT = 10_000
 
 
 def check_columns(columns: Sequence[str]) -> None:
@@ -41,21 +47,61 @@ def bind_columns(note_format: NoteFormat, columns: Sequence[str] | None) -> Note
     return msgspec.structs.replace(note_format, text_columns=(local[0], *columns[1:]))
 
 
-def join_records(records: Sequence[Mapping[str, JsonValue]], note_format: NoteFormat) -> Iterator[Note]:
-    """Yield each record's note. Other keys, such as a label, are ignored."""
-    names = list(map(normalise_name, note_format.text_columns))
-    # Records nearly always have the same keys, so each set of keys is matched once.
-    matches: dict[tuple[str, ...], list[str]] = {}
-    for index, record in enumerate(records):
-        if (keys := matches.get(tuple(record))) is None:
-            keys_by_name = {normalise_name(key): key for key in record}
-            for name, column in zip(names, note_format.text_columns, strict=True):
-                if name not in keys_by_name:
-                    raise InputError(
-                        f"records[{index}] has no column {column!r}; expected "
-                        f"{list(note_format.text_columns)}, with null for a value that was not recorded"
-                    )
-            keys = matches[tuple(record)] = [keys_by_name[name] for name in names]
-        yield join_cells(
-            note_format, ["" if record[key] is None else str(record[key]).strip() for key in keys]
+def expand_explicit_columns(text_columns: Sequence[str], columns: Sequence[str]) -> tuple[str, ...]:
+    """Return columns that a user named, such that `bind_columns` cannot take `text` for the default.
+
+    Configuration files spell out the default, so it cannot have another value. Names ignore letter case.
+    """
+    if tuple(text_columns) != NoteFormat().text_columns or not columns or columns[0] == text_columns[0]:
+        return tuple(text_columns)
+    return (text_columns[0].capitalize(), *columns[1:])
+
+
+def _match_keys(keys: Sequence[str], columns: Sequence[str]) -> list[list[str]]:
+    """Return each column's keys: its exact name, or else every other spelling of it."""
+    if len(keys) > _MAX_KEY_COUNT:
+        raise InputError(f"has {len(keys)} keys; expected at most {_MAX_KEY_COUNT}")
+    spellings: dict[str, list[str]] = {}
+    for key in () if set(columns).issubset(keys) else keys:
+        spellings.setdefault(normalise_name(key), []).append(key)
+    matches = [
+        [column] if column in keys else spellings.get(normalise_name(column), []) for column in columns
+    ]
+    if [] in matches:
+        raise InputError(
+            f"has no column {columns[matches.index([])]!r}; expected {list(columns)}, "
+            "with null for a value that was not recorded"
         )
+    return matches
+
+
+def _format_value(key: str, value: JsonValue | msgspec.Raw) -> str:
+    """Return the cell that a spreadsheet would export."""
+    if isinstance(value, msgspec.Raw):
+        try:
+            value = _VALUE_DECODER.decode(value)
+        except (msgspec.DecodeError, UnicodeDecodeError) as error:
+            raise InputError(f"has an invalid value for {key[:100]!r}: {error}") from None
+    return "" if value is None else str(value).upper() if isinstance(value, bool) else str(value).strip()
+
+
+def _read_value(record: JsonRecord, keys: Sequence[str]) -> str:
+    if len(keys) == 1:
+        return _format_value(keys[0], record[keys[0]])
+    if len(values := {_format_value(key, record[key]) for key in keys} - {""}) > 1:
+        raise InputError(f"has different values for {[key[:100] for key in keys[:5]]}, which name one column")
+    return "".join(values)
+
+
+def join_records(records: Iterable[JsonRecord], note_format: NoteFormat) -> Iterator[Note]:
+    """Yield each record's note. Other keys, such as a label, are ignored."""
+    # Records nearly always have the same keys, so they are matched only when they change.
+    previous_keys, matches = None, list[list[str]]()
+    for index, record in enumerate(records):
+        try:
+            if (keys := tuple(record)) != previous_keys:
+                previous_keys, matches = keys, _match_keys(keys, note_format.text_columns)
+            values = [_read_value(record, match) for match in matches]
+        except InputError as error:
+            raise InputError(f"records[{index}] {error}") from None
+        yield join_cells(note_format, values)

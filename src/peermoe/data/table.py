@@ -5,12 +5,14 @@ import io
 import re
 from collections.abc import Callable, Generator, Iterator, Sequence
 from dataclasses import dataclass
+from itertools import islice
 from pathlib import Path
 from typing import NamedTuple
 
 from peermoe.errors import InputError
 
 MAXIMUM_TITLE_LINE_COUNT = 100
+_MAX_HEADER_LINE_COUNT = 500
 _DELIMITERS = ",;\t|"
 # The delimiter of a table with one column, in whose values commas are ordinary characters.
 _UNIT_SEPARATOR = "\x1f"
@@ -40,27 +42,60 @@ def normalise_name(name: str) -> str:
     return "".join(character for character in name.casefold() if character.isalnum()) or name.strip()
 
 
-def find_header(path: Path, lines: Iterator[str], columns: Sequence[str]) -> tuple[int, str, list[str]]:
-    """Consume `lines` up to the first that names all `columns`. Return its number, delimiter and cells."""
+def _split_header(lines: list[str], delimiter: str, is_final: bool) -> tuple[list[str], int]:
+    """Return the cells of the record that starts `lines`, and its line count: a wrapped cell adds lines."""
+    reader = csv.reader([*lines, ""], delimiter=delimiter, skipinitialspace=True, strict=True)
+    try:
+        return next(reader), reader.line_num
+    except csv.Error:
+        if not is_final and len(lines) < min(reader.line_num, _MAX_HEADER_LINE_COUNT):
+            raise MissingHeaderError("later lines may close a quoted cell of the header") from None
+        return next(csv.reader(lines[:1], delimiter=delimiter, skipinitialspace=True)), 1
+
+
+def find_header(
+    path: Path, content: io.StringIO, columns: Sequence[str], is_final: bool = True
+) -> tuple[int, str, list[str]]:
+    """Consume `content` through the first record that names all `columns`.
+
+    Return the number of its last line, its delimiter and its cells.
+    """
     missing_columns = list(columns)
     location = f"{path}: no header in the first {MAXIMUM_TITLE_LINE_COUNT} rows"
-    for row_number, line in zip(range(1, MAXIMUM_TITLE_LINE_COUNT + 1), lines, strict=False):
-        for delimiter in _DELIMITERS:
-            cells = next(
-                csv.reader([line[: csv.field_size_limit()]], delimiter=delimiter, skipinitialspace=True)
-            )
+    lines, ends = [], []
+    for line in islice(iter(content.readline, ""), MAXIMUM_TITLE_LINE_COUNT + _MAX_HEADER_LINE_COUNT):
+        lines.append(line[: csv.field_size_limit()])
+        ends.append(content.tell())
+    for index, line in enumerate(lines[:MAXIMUM_TITLE_LINE_COUNT]):
+        records = [
+            (delimiter, *_split_header(lines[index : index + _MAX_HEADER_LINE_COUNT], delimiter, is_final))
+            for delimiter in _DELIMITERS
+        ]
+        # Names ignore punctuation, so `#;text` also matches as a single column.
+        for delimiter, cells, line_count in sorted(records, key=lambda record: len(record[1]) == 1):
             names = set(map(normalise_name, cells))
             absent_columns = [column for column in columns if normalise_name(column) not in names]
-            if not absent_columns and (len(cells) > 1 or line.rstrip("\r\n")[-1] not in _DELIMITERS):
-                return row_number, delimiter if len(cells) > 1 else _UNIT_SEPARATOR, cells
+            if not absent_columns and (
+                len(cells) > 1 or not line.rstrip("\r\n").endswith(tuple(_DELIMITERS))
+            ):
+                content.seek(ends[index + line_count - 1])
+                return index + line_count, delimiter if len(cells) > 1 else _UNIT_SEPARATOR, cells
             if 0 < len(absent_columns) < len(missing_columns):
-                missing_columns, location = absent_columns, f"{path}, row {row_number}: the header"
+                missing_columns, location = absent_columns, f"{path}, row {index + 1}: the header"
     # The cells that were found are not listed: without a header they are notes.
     verb = "has" if len(missing_columns) == len(columns) else "lacks"
     raise MissingHeaderError(
         f"{location} {verb} the column{'s' * (len(missing_columns) > 1)} "
         f"{', '.join(map(repr, missing_columns))}; check the configured column names and the encoding"
     )
+
+
+def _have_equal_format(first: str, second: str) -> bool:
+    """Whether both cells have digits, and could be identifiers, dates or numbers of one column."""
+    if not (re.search(r"\d", first) and re.search(r"\d", second)):
+        return False
+    first_format, second_format = (re.sub(r"\w*\d\w*", "0", cell[:80]) for cell in (first, second))
+    return re.sub(" ?[AP]M", "", first_format) == re.sub(" ?[AP]M", "", second_format)
 
 
 @dataclass(frozen=True)
@@ -119,13 +154,17 @@ class _RowParser:
             return False
         if self.is_valid or self.delimiter == "\t":
             return True
-        # Prose has commas too, so without a validator the evidence is a numeric column such as an identifier.
-        numeric_indices = [index for index, cell in enumerate(cells[: self.column_count]) if cell.isdigit()]
-        return bool(numeric_indices) and all(
-            self.split_line(line)[index].strip().isdigit()
-            for line in (lines[0], lines[-1])
-            for index in numeric_indices
-        )
+        # Prose has commas too, so without a validator the evidence is a column such as an identifier.
+        first, last = self.split_line(lines[0]), self.split_line(lines[-1])
+        indices = [
+            index
+            for index, cell in enumerate(cells[: self.column_count])
+            if re.search(r"\d", cell) and not re.search(r"[\r\n]", cell)
+        ]
+        if indices:
+            return any(_have_equal_format(first[index].strip(), last[index].strip()) for index in indices)
+        # In prose, a space follows the delimiter.
+        return all(re.search(rf"{re.escape(self.delimiter)}(?! )", line) for line in lines)
 
     def parse_separately(self, first_number: int, lines: list[str], problem: str) -> Iterator[Row]:
         for number, line in enumerate(lines, first_number):
@@ -224,7 +263,7 @@ class TableParser:
         content = "".join([*self._pending_parts, text[:end]])
         lines = io.StringIO(content, newline="")
         try:
-            self._row_parser = self._row_parser or self._parse_header(lines)
+            self._row_parser = self._row_parser or self._parse_header(lines, is_final)
             self._line_number, content = yield from self._row_parser.parse_lines(
                 lines, self._line_number, is_final
             )
@@ -233,8 +272,8 @@ class TableParser:
                 raise
         self._pending_parts = [content, text[end:]]
 
-    def _parse_header(self, lines: Iterator[str]) -> _RowParser:
-        header_number, delimiter, header = find_header(self._path, lines, self._columns)
+    def _parse_header(self, lines: io.StringIO, is_final: bool) -> _RowParser:
+        header_number, delimiter, header = find_header(self._path, lines, self._columns, is_final)
         names = list(map(normalise_name, header))
         for column in self._columns:
             if names.count(normalise_name(column)) > 1:

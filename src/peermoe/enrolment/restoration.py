@@ -1,5 +1,6 @@
 """Starts a network from an exported model. Its weights spread from a clinic, not the coordinator."""
 
+import logging
 from pathlib import Path
 
 import msgspec
@@ -13,6 +14,10 @@ from peermoe.model.export import ModelFile
 from peermoe.model.layout import ModelLayout
 from peermoe.model.protocol import FROZEN, SHARED, ModelSpec
 from peermoe.model.registry import PACKAGED_MODELS, create_spec, describe_spec_mismatch
+from peermoe.text import Vocabulary
+from peermoe.text.vocabulary import is_possible_name
+
+logger = logging.getLogger(__name__)
 
 
 def create_restored_genesis(network: str, export_file: Path, settings: ModelSettings) -> NetworkCreated:
@@ -32,7 +37,7 @@ def create_restored_genesis(network: str, export_file: Path, settings: ModelSett
             raise InputError(f"model {settings.factory!r} is not the model of {export_file}: {mismatch}")
     elif settings.factory:
         raise InputError(f"{export_file} holds the model {spec.name!r}, not {settings.factory!r}")
-    vocabulary = settings.vocabulary or file.spec.vocabulary
+    vocabulary = _restore_vocabulary(export_file, file.spec.vocabulary or Vocabulary(), settings.vocabulary)
     spec = msgspec.structs.replace(
         spec, seeded=False, is_restored=True, vocabulary=vocabulary, columns=file.spec.columns
     )
@@ -40,6 +45,30 @@ def create_restored_genesis(network: str, export_file: Path, settings: ModelSett
     return NetworkCreated(
         network=network, model=spec, encoding=settings.encoding, witnesses={}, initial_digests=digests
     )
+
+
+def _restore_vocabulary(export_file: Path, exported: Vocabulary, given: Vocabulary | None) -> Vocabulary:
+    """Keep the words that the weights were trained on, but no clinic's own setting that lets names pass."""
+    if not (exported.is_closed or exported.network or given):
+        raise InputError(
+            f"{export_file} has no name filter, and does not record whether its network or only one clinic "
+            "had none; give --vocabulary none for a network without one, or --vocabulary FILE, which may be "
+            "empty, to turn it on"
+        )
+    network = exported.network or exported
+    own_words = set(exported.additions).difference(network.additions, given.additions if given else ())
+    if not (given.is_closed if given else network.is_closed or exported.is_closed):
+        logger.warning("the new network has no name filter, so names reach the model")
+        return Vocabulary(is_closed=False)
+    if names := set(filter(is_possible_name, own_words)):
+        logger.warning(
+            "the exporting clinic added these words, which are also names; to keep them at every clinic, "
+            "repeat `init` with them in --vocabulary FILE: %s",
+            " ".join(sorted(names)),
+        )
+    if own_words := own_words - names:
+        logger.warning("every clinic will keep the exporting clinic's words: %s", " ".join(sorted(own_words)))
+    return network.apply_override(Vocabulary(additions=(*own_words, *(given.additions if given else ()))))
 
 
 def check_initial_model(export_file: Path, genesis: NetworkCreated) -> None:

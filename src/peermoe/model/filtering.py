@@ -9,11 +9,13 @@ import msgspec
 
 from peermoe.model.acuity import find_urgent_indices
 from peermoe.model.columns import Cell, Note, Record, count_characters, format_note
+from peermoe.model.columns.categories import is_capitalised_throughout, is_category, is_identifying_column
 from peermoe.model.columns.mentions import MentionReader
 from peermoe.model.protocol import ExpertLoader, Model, ModelSpec, RoutedBatch, Tensors, Trainer, Vector
 from peermoe.model.sampling import PART_COUNT, SamplingTrainer, draw_sample
 from peermoe.progress import ProgressCallback, ignore_progress
-from peermoe.text import FilteredText, TextFilter, Vocabulary
+from peermoe.text import FilteredText, Readability, TextFilter, Vocabulary
+from peermoe.text.vocabulary import find_word_kind, fold_word
 
 # The name of the free text in a network without columns.
 TEXT_FIELD: Final = "text"
@@ -24,6 +26,7 @@ class Removal(NamedTuple):
     field: str
     is_cell: bool
     result: FilteredText
+    may_hide_finding: bool
 
 
 @dataclass(frozen=True)
@@ -92,18 +95,28 @@ class FilteredTrainer:
         record = Record(self._filter_field(note.text, None, removals), tuple(cells))
         return record if self._reads_records else format_note(record, bool(self._mention_reader))
 
-    def _filter_field(self, text: str, column: str | None, removals: list[Removal] | None) -> str:
-        """Append to `removals`, if given. `column` is None for the free text."""
+    def _filter_field(self, text: str, cell: Cell | None, removals: list[Removal] | None) -> str:
+        """Append to `removals`, if given. `cell` is None for the free text."""
         if removals is None:
             return self._text_filter.filter_text(text)
         result = self._text_filter.read_text(text)
         if result.unknown_words or result.has_removed_identifier:
-            removals.append(Removal(column or self.text_field, column is not None, result))
+            may_hide_finding = result.readability is not Readability.READABLE
+            if cell and (is_identifying_column(cell.column) or not result.unknown_words):
+                may_hide_finding = False
+            may_hide_finding |= bool(cell and is_category(cell))
+            field = cell.column if cell else self.text_field
+            removals.append(Removal(field, cell is not None, result, may_hide_finding))
         return result.text
 
     def _filter_cell(self, cell: Cell, removals: list[Removal] | None) -> Cell:
+        if is_category(cell) and is_capitalised_throughout(cell.words):
+            # `Orange` and `True` are also surnames.
+            lower_case = cell.words.lower()
+            if self._text_filter.filter_text(lower_case) == lower_case:
+                return cell
         prose = cell.text if cell.problem else cell.words
-        words = self._filter_field(prose, cell.column, None if cell.problem else removals)
+        words = self._filter_field(prose, cell, None if cell.problem else removals)
         text = (cell.text.removesuffix(prose) + words).rstrip()
         return msgspec.structs.replace(cell, text=text, words=cell.words and words)
 
@@ -134,7 +147,22 @@ class FilteredTrainer:
     def route_texts(self, texts: Sequence[Note], shared: Tensors) -> RoutedBatch:
         removals: list[list[Removal]] = [[] for _ in texts]
         filtered = list(map(self._filter_note, texts, removals))
+        self._mark_trained_words(removals, shared)
         return FilteredBatch(filtered, self._trainer.route_texts(filtered, shared), removals)
+
+    def _mark_trained_words(self, removals: Sequence[list[Removal]], shared: Tensors) -> None:
+        """A word that other clinics' vocabularies keep may be a finding, however long the note is."""
+        if not (select_words := getattr(self._trainer, "select_trained_words", None)):
+            return
+        words = {word for items in removals for item in items for word in item.result.unknown_words}
+        trained = select_words([word for word in words if not find_word_kind(fold_word(word))], shared)
+        for items in removals if trained else ():
+            items[:] = [
+                item
+                if trained.isdisjoint(item.result.unknown_words)
+                else item._replace(may_hide_finding=True)
+                for item in items
+            ]
 
     def predict_batch(self, batch: FilteredBatch, shared: Tensors, experts: Mapping[int, Tensors]) -> Vector:
         return self._trainer.predict_batch(batch.trainer_batch, shared, experts)

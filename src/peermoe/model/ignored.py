@@ -39,16 +39,14 @@ def collect_ignored_input(
     """Return an entry for each row that was not used in full. A name is never quoted."""
     rows: dict[int, IgnoredInput] = defaultdict(IgnoredInput)
     for row, note_removals in enumerate(removals):
-        for field_name, is_cell, result in note_removals:
+        for field_name, is_cell, result, may_hide_finding in note_removals:
             ignored = rows[row]
             if result.unknown_words:
                 ignored.entries.append((field_name, f"{UNKNOWN_WORDS}: {' '.join(result.unknown_words)}"))
             if result.has_removed_identifier:
                 ignored.entries.append((field_name, NAME_OR_IDENTIFIER))
             ignored.is_text_unreadable |= result.readability is Readability.UNREADABLE and not is_cell
-            # A cell with one unknown word is a code or a name, which most of its column's cells then are.
-            if not is_cell or len(result.unknown_words) > 1:
-                ignored.may_hide_finding |= result.readability is not Readability.READABLE
+            ignored.may_hide_finding |= may_hide_finding
     for row, cells in ignored_cells.items():
         rows[row].entries += cells
         rows[row].may_hide_finding |= any(reason != UNFITTED_COLUMN for _, reason in cells)

@@ -89,11 +89,15 @@ def load_model(
 
 
 def load_clinic_model(spec: ModelSpec, config: ClinicConfig) -> Model:
-    spec = _add_column_names(spec, config.notes.text_columns[1:])
+    network = spec.vocabulary or Vocabulary()
+    vocabulary = _add_column_names(spec, config.notes.text_columns[1:]).vocabulary or network
+    if config.vocabulary is not None:
+        vocabulary = vocabulary.apply_override(read_vocabulary(config.vocabulary))
+    if vocabulary != network or not vocabulary.is_closed:
+        # A network that starts from this clinic's export must tell the clinic's setting from the network's.
+        spec = msgspec.structs.replace(spec, vocabulary=msgspec.structs.replace(vocabulary, network=network))
     cache_directory = config.state_directory / "embeddings"
-    return load_model(
-        spec, config.model_factory, config.vocabulary, config.encoder_directory, cache_directory
-    )
+    return load_model(spec, config.model_factory, None, config.encoder_directory, cache_directory)
 
 
 def _add_column_names(spec: ModelSpec, names: Sequence[str]) -> ModelSpec:

@@ -1,15 +1,22 @@
 """`POST /v1/predict`, as a clinic and `peermoe serve` both answer it."""
 
 import asyncio
-from collections.abc import Awaitable, Callable, Mapping, Sequence
-from typing import Annotated
+from collections.abc import Awaitable, Callable, Iterator, Mapping, Sequence
+from typing import Annotated, Any
 
 import msgspec
 from aiohttp import web
 
 from peermoe.blobs.codec import Buffer
 from peermoe.config import NoteFormat
-from peermoe.data.schema import bind_columns, check_columns, join_records
+from peermoe.data.schema import (
+    JsonRecord,
+    JsonText,
+    bind_columns,
+    check_columns,
+    expand_explicit_columns,
+    join_records,
+)
 from peermoe.errors import InputError, RefusalError
 from peermoe.http_api.content import create_json_response, decode_json, extend_body
 from peermoe.http_api.operations import Operation
@@ -21,25 +28,23 @@ from peermoe.protocol.answers import Channel, Predictions
 from peermoe.runtime.loops import run_on_loop
 from peermoe.serving.prediction import Predictor
 from peermoe.serving.release_model import ApprovedModel
+from peermoe.serving.request_size import exceeds_element_count
 
 _MAX_PREDICT_BYTES = 32 << 20
 _MAX_TEXTS = 100_000
-_MAX_TEXT_LENGTH = 100_000
+# Of `texts`, `records` and `min_versions` together.
+_MAX_ELEMENT_COUNT = 2 * _MAX_TEXTS
+_MAX_RECORD_BYTES = 4 << 20
 # Larger requests are read one at a time, which bounds their memory.
 _MAX_CONCURRENT_BODY_BYTES = 2 << 20
-_RECORD_BATCH_LENGTH = 128
+_RECORD_BATCH_BYTES = 8 << 10
 _CHUNK_BYTES = 256 << 10
 
 VersionNumber = Annotated[int, msgspec.Meta(ge=-(1 << 62), le=1 << 62)]
-_Text = Annotated[str, msgspec.Meta(max_length=_MAX_TEXT_LENGTH)]
 
 
-class _PredictBody(msgspec.Struct):
-    texts: Annotated[list[_Text], msgspec.Meta(max_length=_MAX_TEXTS)] | None = None
-    records: (
-        Annotated[list[dict[str, _Text | int | float | bool | None]], msgspec.Meta(max_length=_MAX_TEXTS)]
-        | None
-    ) = None
+class _PredictFields(msgspec.Struct):
+    texts: Annotated[list[JsonText], msgspec.Meta(max_length=_MAX_TEXTS)] | None = None
     # The keys of `records`, the free text's first, if they differ from the clinic's `text_columns`.
     text_columns: tuple[Annotated[str, msgspec.Meta(max_length=256)], ...] = ()
     min_versions: dict[str, VersionNumber] = {}
@@ -47,6 +52,28 @@ class _PredictBody(msgspec.Struct):
     channel: Channel | None = None
     # If set, `min_versions` apply only if this channel answers.
     min_versions_channel: Channel | None = None
+
+
+class _PredictBody(_PredictFields):
+    records: Annotated[list[dict[str, Any]], msgspec.Meta(max_length=_MAX_TEXTS)] | None = None
+
+
+class _LazyPredictBody(_PredictFields):
+    # Decoded one at a time: as dictionaries, records take 30 times their bytes.
+    records: Annotated[list[msgspec.Raw], msgspec.Meta(max_length=_MAX_TEXTS)] | None = None
+
+
+def _decode_records(records: Sequence[msgspec.Raw]) -> Iterator[JsonRecord]:
+    decoder = msgspec.json.Decoder(dict[str, msgspec.Raw])
+    for index, record in enumerate(records):
+        if len(record) > _MAX_RECORD_BYTES:
+            raise InputError(
+                f"records[{index}] has {len(record)} bytes; expected at most {_MAX_RECORD_BYTES}"
+            )
+        try:
+            yield decoder.decode(record)
+        except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
+            raise InputError(f"records[{index}] is invalid: {error}") from None
 
 
 def parse_expert(spec: ModelSpec, text: str) -> int:
@@ -136,7 +163,10 @@ class PredictionApi:
             return await self._predict_content(request, content)
 
     async def _predict_content(self, request: web.Request, content: bytearray) -> list[bytes]:
-        body = decode_json(content, _PredictBody)
+        if exceeds_element_count(content, _MAX_ELEMENT_COUNT):
+            message = f"the body has over {_MAX_ELEMENT_COUNT} elements; expected at most {_MAX_TEXTS} notes"
+            raise RefusalError("bad_request", message)
+        body = decode_json(content, _LazyPredictBody)
         texts = await self._collect_texts(body)
         try:
             return await self.predictor.predict_texts(texts, await self._wait_for_model(body))
@@ -145,7 +175,7 @@ class PredictionApi:
                 raise
         return [await self.delegate_request(request, content)]
 
-    async def _wait_for_model(self, body: _PredictBody) -> ApprovedModel | None:
+    async def _wait_for_model(self, body: _PredictFields) -> ApprovedModel | None:
         min_versions = {parse_expert(self._spec, key): version for key, version in body.min_versions.items()}
         approved = await self._select_model(body.channel)
         if body.min_versions_channel == ("latest" if approved else "approved"):
@@ -156,20 +186,23 @@ class PredictionApi:
             await self._wait_until_readable(min_versions)
         return approved
 
-    async def _collect_texts(self, body: _PredictBody) -> Sequence[Note]:
+    async def _collect_texts(self, body: _LazyPredictBody) -> Sequence[Note]:
         if body.records is None and body.texts is not None:
             return body.texts
         if body.records is None or body.texts is not None:
             raise RefusalError("bad_request", "the body must have either `texts` or `records`")
         texts: list[Note] = []
-        note_format = self._note_format
+        note_format, columns, byte_count = self._note_format, self._spec.columns or (), 0
         try:
             if body.text_columns:
                 check_columns(body.text_columns)
-                note_format = bind_columns(NoteFormat(body.text_columns), self._spec.columns or ())
-            for note in join_records(body.records, note_format):
+                text_columns = expand_explicit_columns(body.text_columns, columns)
+                note_format = bind_columns(NoteFormat(text_columns), columns)
+            notes = join_records(_decode_records(body.records), note_format)
+            for record, note in zip(body.records, notes, strict=True):
                 texts.append(note)
-                if len(texts) % _RECORD_BATCH_LENGTH == 0:
+                if (byte_count := byte_count + len(record)) > _RECORD_BATCH_BYTES:
+                    byte_count = 0
                     await asyncio.sleep(0)
         except InputError as error:
             raise RefusalError("bad_request", str(error)) from None

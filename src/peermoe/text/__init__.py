@@ -3,6 +3,7 @@
 from peermoe.text.filter import FilteredText, TextFilter
 from peermoe.text.normalisation import normalise_text
 from peermoe.text.unknown_words import Readability
-from peermoe.text.vocabulary import Vocabulary, read_vocabulary
+from peermoe.text.vocabulary import Vocabulary
+from peermoe.text.vocabulary_file import read_vocabulary
 
 __all__ = ["FilteredText", "Readability", "TextFilter", "Vocabulary", "normalise_text", "read_vocabulary"]

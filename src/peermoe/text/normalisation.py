@@ -2,9 +2,12 @@
 
 import functools
 import html
+import itertools
 import re
 import unicodedata
 from typing import Final
+
+from peermoe.text.escapes import decode_escapes
 
 _REPLACEMENTS: Final = {
     **dict.fromkeys("\u2018\u2019\u201b\u02bc\u00b4\u2032", "'"),
@@ -15,12 +18,17 @@ _REPLACEMENTS: Final = {
     "\u00ba": "\u00b0",
     "\u3002": ".",
     "\u3001": ",",
+    # NFKC would expand these ligatures 18 and 8 times.
+    **dict.fromkeys("\ufdfa\ufdfb", " "),
     # Bullets start a new clause, as a line does.
     **dict.fromkeys("\u2022\u25cf\u25e6\u25aa\u2023\uf0b7", "\n"),
 }
 _LINE_BREAKS: Final = "\n\r\v\f\x1c\x1d\x1e\x85\u2028\u2029"
 _CLAUSE_ENDINGS: Final = tuple(".,;:|?!")
 _IRREGULAR_PATTERN: Final = re.compile(r"[^ -~]")
+# NFKC sorts a run of combining marks in quadratic time. This is the limit of Unicode's stream-safe format.
+_MAX_MARK_COUNT: Final = 30
+_LONG_NON_ASCII_PATTERN: Final = re.compile(rf"[^\0-\x7f]{{{_MAX_MARK_COUNT + 1},}}")
 # The formatting of rich-text fields and terminals. Only known tags, because `<` and `>` are also comparisons.
 _MARKUP_PATTERN: Final = re.compile(
     r"</?(?:(?P<block>br|p|div|li|ul|ol|table|tr|h[1-6]|html|body)|(?P<cell>t[dh])"
@@ -55,15 +63,29 @@ def _replace_character(character: str) -> str:
     return {"Cf": "", "Pd": "-"}.get(category, character)
 
 
+@functools.lru_cache(maxsize=4096)
+def _is_combining_mark(character: str) -> bool:
+    return unicodedata.combining(unicodedata.normalize("NFKD", character)[0]) != 0
+
+
+def _limit_combining_marks(match: re.Match[str]) -> str:
+    return "".join(
+        "".join(run)[: _MAX_MARK_COUNT if is_mark else None]
+        for is_mark, run in itertools.groupby(match[0], _is_combining_mark)
+    )
+
+
 def normalise_text(text: str) -> str:
     """Return `text` in NFKC, on one line, with single spaces and ASCII digits, quotes and dashes.
 
     A line break becomes a full stop, because it ends a clause and with it the scope of a negation.
     """
+    text = decode_escapes(text)
     if "<" in text or "&" in text or "\x1b" in text:
         text = _MARKUP_PATTERN.sub(_replace_markup, text)
     if not (text.isascii() and text.isprintable()):
         text = _IRREGULAR_PATTERN.sub(lambda match: _replace_character(match[0]), text)
+        text = _LONG_NON_ASCII_PATTERN.sub(_limit_combining_marks, text)
         *lines, text = [*filter(None, map(str.strip, unicodedata.normalize("NFKC", text).split("\n")))] or [
             ""
         ]

@@ -19,7 +19,7 @@ _SPAN_PATTERN: Final = re.compile(
         (?:R[KL]?(?:f\.?|w(?=[:#]))?[:#.-]{{0,2}}|\#)(?:[NAiwu]-?)??\+?(?:\([dnXD]\))?[dnmXD](?:[-/][dnmXD]|[nXD])*
         (?![-/.,]?[My])
         # Dates with a month's name, and a street address.
-      | (?:R:?)?(?:d[-/.w]?[My]|[My][-/.]?d)(?:[-/.,]?[DX]|[-/][d])?
+      | (?:R:?)?(?:d[-/.w]?[My]|[My][-/.]?d)(?:[-/.,]?[DX]|[-/][d]|(?<=M)d(?=[.,]|$))?
       | [My],?D
       | [dnD][NAB]{{1,3}}S
         # Long numbers, with the short groups of a telephone number around them.

@@ -3,10 +3,11 @@
 import functools
 import re
 from bisect import bisect_left, bisect_right
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from itertools import accumulate
 from typing import Final, NamedTuple
 
+from peermoe.text.identifiers import find_identifiers
 from peermoe.text.tokens import classify_tokens, list_tokens
 
 _CACHED_CHUNK_COUNT: Final = 16384
@@ -25,6 +26,7 @@ _MEASUREMENT_PATTERN: Final = re.compile(
     re.VERBOSE,
 )
 _MAX_MEASUREMENT_NAME_LENGTH: Final = 40
+_DAY_PATTERN: Final = re.compile(r"d[-/.w]?[My]")
 
 _list_cached_tokens: Final = functools.lru_cache(maxsize=1024)(list_tokens)
 
@@ -40,10 +42,10 @@ class ChunkClasses(dict[str, str]):
     """Caches the token classes of each chunk, a run of characters between spaces."""
 
     def __init__(self, additions: frozenset[str]) -> None:
-        self._additions = additions
+        self.additions = additions
 
     def __missing__(self, chunk: str) -> str:
-        classes = classify_tokens(chunk, self._additions)
+        classes = classify_tokens(chunk, self.additions)
         if len(self) >= _CACHED_CHUNK_COUNT:
             self.clear()
         if len(chunk) <= _MAX_CACHED_CHUNK_LENGTH:
@@ -59,6 +61,7 @@ class TokenisedText:
         self._chunk_tokens: dict[int, list[str]] = {}
         self._offsets: list[int] = []
         self.classes = "".join(self._chunk_classes)
+        self._classify_identifiers(cache.additions)
         if "D" in self.classes or "X" in self.classes:
             self._classify_long_values()
 
@@ -105,6 +108,23 @@ class TokenisedText:
             self._chunk_tokens[index] = split_chunk(chunk)
         return self._chunk_tokens[index]
 
+    def _locate_tokens(self) -> Iterator[tuple[int, str, int]]:
+        """Yield each token's index, its characters, and its end in the text."""
+        end = 0
+        for index, token in enumerate(self.get_tokens(0, len(self.classes))):
+            end = self.text.index(token, end) + len(token)
+            yield index, token, end
+
+    def _classify_identifiers(self, additions: frozenset[str]) -> None:
+        spans = find_identifiers(self.text, "D" in self.classes or "m" in self.classes)
+        if positions := set[int]().union(*(s for s in spans if self.text[s.start : s.stop] not in additions)):
+            classes = list(self.classes)
+            for index, token, end in self._locate_tokens():
+                # A day beside a month's name is removed with that date.
+                if end - len(token) in positions and not _DAY_PATTERN.match(self.classes, index):
+                    classes[index] = "X"
+            self.classes = "".join(classes)
+
     def _classify_long_values(self) -> None:
         # The end of each value, and its spellings as a token: alone, and joined to its name.
         values = {}
@@ -115,9 +135,8 @@ class TokenisedText:
                 values[number.end()] = number[0], name[0] + number[0]
         if not values:
             return
-        classes, end = list(self.classes), 0
-        for index, token in enumerate(self.get_tokens(0, len(classes))):
-            end = self.text.index(token, end) + len(token)
+        classes = list(self.classes)
+        for index, token, end in self._locate_tokens():
             if token.lower() in values.get(end, ()):
                 classes[index] = "w"
         self.classes = "".join(classes)

@@ -133,5 +133,5 @@ def classify_tokens(chunk: str, additions: Set[str]) -> str:
             name = "X"
         else:
             name = token if token in ".,:-()/#+" else "o"
-        classes.append(name)
+        classes.append("m" if additions and name in "DX" and fold_word(token) in additions else name)
     return "".join(classes)

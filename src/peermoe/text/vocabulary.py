@@ -11,10 +11,6 @@ from typing import Final
 
 import msgspec
 
-from peermoe.errors import InputError
-from peermoe.text.normalisation import normalise_text
-from peermoe.text_files import read_text
-
 # Sorted lines of `word kind`, written by scripts/build_vocabulary.py.
 VOCABULARY_FILE: Final = Path(__file__).with_name("words") / "vocabulary.txt"
 # Sorted lines of given names and surnames that the vocabulary lacks, written by the same script.
@@ -27,8 +23,6 @@ FUNCTION_WORDS: Final = frozenset(
 )
 _BLOCK_BYTES: Final = 2048
 NO_VOCABULARY: Final = "none"
-# The additions are part of the genesis record, which every ledger snapshot repeats.
-_MAX_ADDITION_BYTES: Final = 256 << 10
 # `\w` lacks the combining marks, which many scripts need.
 LETTER: Final = r"[^\s!-@\[-`{-\xb4\xb6-\xbf\u2000-\u2bff\U0001f000-\U0001faff]"
 WORD_PATTERN: Final = re.compile(rf"{LETTER}+(?:'{LETTER}+)*")
@@ -52,8 +46,10 @@ class WordKind(StrEnum):
 class Vocabulary(msgspec.Struct, frozen=True, kw_only=True):
     # With False, text is only normalised, and names reach the model.
     is_closed: bool = True
-    # Folded words that are kept besides the shipped ones.
+    # Folded words and codes that are kept besides the shipped words.
     additions: tuple[str, ...] = ()
+    # The network's vocabulary, before a clinic's own setting. Set only at a clinic, and so in its exports.
+    network: "Vocabulary | msgspec.UnsetType" = msgspec.UNSET
 
     def apply_override(self, override: "Vocabulary") -> "Vocabulary":
         additions = tuple(sorted({*self.additions, *override.additions}))
@@ -101,21 +97,10 @@ def find_word_kind(folded_word: str) -> WordKind | None:
     return WordKind(line.split()[1].decode()) if line else None
 
 
+def is_possible_name(folded_word: str) -> bool:
+    kind = find_word_kind(folded_word)
+    return kind not in (WordKind.CLINICAL, WordKind.GENERAL) if kind else is_listed_name(folded_word)
+
+
 def is_listed_name(folded_word: str) -> bool:
     return _find_line(NAME_FILE, folded_word.removesuffix("'s").replace("'", "").encode() + b"\n") is not None
-
-
-def read_vocabulary(source: Path | str) -> Vocabulary:
-    """`source` is `none`, or a UTF-8 file of words in any layout, in which `#` starts a comment."""
-    if str(source).lower() == NO_VOCABULARY:
-        return Vocabulary(is_closed=False)
-    content = read_text(Path(source))
-    if "\0" in content:
-        raise InputError(f"the vocabulary {source} has NUL bytes; expected UTF-8 text")
-    words = set(map(fold_word, WORD_PATTERN.findall(normalise_text(re.sub(r"#.*", "", content)))))
-    if (byte_count := len(" ".join(words).encode())) > _MAX_ADDITION_BYTES:
-        raise InputError(
-            f"the vocabulary {source} has {byte_count} bytes of distinct words; "
-            f"expected at most {_MAX_ADDITION_BYTES}"
-        )
-    return Vocabulary(additions=tuple(sorted(words)))

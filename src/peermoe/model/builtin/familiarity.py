@@ -9,6 +9,7 @@ import math
 import re
 import zlib
 from collections.abc import Sequence
+from itertools import compress
 from typing import Final
 
 import numpy as np
@@ -17,7 +18,7 @@ from numpy.typing import NDArray
 from peermoe.model.builtin.emergency_terms import find_emergency_terms, get_term_hashes
 from peermoe.model.builtin.features import Features, Hashes, combine_hashes, compute_buckets, extract_features
 from peermoe.model.builtin.spec import GENERAL_EXPERT, Options
-from peermoe.model.columns import Note, join_words
+from peermoe.model.columns import Cell, Note, join_words
 from peermoe.model.ignored import UntrainedWords
 from peermoe.model.protocol import Tensors, Vector
 from peermoe.text.vocabulary import FUNCTION_WORDS, WordKind, find_word_kind
@@ -39,6 +40,7 @@ _UNTRAINED_SHARE_PER_RARE_TERM: Final = 0.1
 _MIN_EMERGENCY_NOTE_COUNT: Final = 4
 # Shorter clinical words are mostly parts of the body and qualifiers, not complaints or diagnoses.
 _TERM_PATTERN: Final = re.compile(r"[a-z]{6,40}")
+_AFFIRMATIONS: Final = ("true", "yes", "t", "y")
 
 
 @functools.lru_cache(maxsize=2048)
@@ -51,7 +53,9 @@ def _hash_clinical_term(word: str) -> int | None:
 class FamiliarityTest:
     """A likelihood-ratio test on how many of a text's words are known, calibrated to one shared version."""
 
-    def __init__(self, shared: Tensors) -> None:
+    def __init__(self, shared: Tensors, options: Options) -> None:
+        self._options = options
+        self._trained_phrases: dict[str, bool] = {}
         self._tables = shared["linear_frequencies"], shared["expert_frequencies"]
         self._term_frequencies: dict[str, np.float32] = {}
         # The estimate is the minimum of four buckets: two tables, for the word and for its stem.
@@ -110,7 +114,26 @@ class FamiliarityTest:
                 unsafe_rows.add(row)
         return UntrainedWords(rows, unsafe_rows)
 
-    def detect_unfamiliar_texts(self, features: Features) -> NDArray[np.bool_]:
+    def select_trained_words(self, words: Sequence[str]) -> set[str]:
+        features = extract_features(words, self._options)
+        estimates = np.minimum(*self._estimate_frequencies(features.word_terms).T)
+        is_known = (estimates > self._min_frequency) & (features.words.hashes != 0)
+        return set(compress(words, np.logical_or.reduceat(is_known, features.words.offsets[:-1])))
+
+    def is_untrained_flag(self, cell: Cell, is_unfitted: bool) -> bool:
+        """Whether `cell` affirms its column in another spelling than the network's notes: `TRUE` for `1`."""
+        if cell.text == "1" and is_unfitted:
+            return any(self._is_trained_phrase(f"{cell.column} {word}") for word in _AFFIRMATIONS)
+        word = cell.text.lower()
+        return word in _AFFIRMATIONS and not self._is_trained_phrase(f"{cell.column} {word}")
+
+    def _is_trained_phrase(self, phrase: str) -> bool:
+        if phrase not in self._trained_phrases:
+            terms = extract_features([phrase], self._options).terms.hashes[1:]
+            self._trained_phrases[phrase] = self._estimate_frequencies(terms).min() >= self._zero_frequency
+        return self._trained_phrases[phrase]
+
+    def detect_unfamiliar_texts(self, features: Features, is_filtered: bool = True) -> NDArray[np.bool_]:
         estimates = np.minimum(*self._estimate_frequencies(features.word_terms).T)
         hashes, starts = features.words.hashes, features.words.offsets[:-1]
         is_unknown = (estimates <= self._min_frequency) & (hashes != 0)
@@ -120,5 +143,6 @@ class FamiliarityTest:
         unknown_counts = np.add.reduceat(is_unknown, starts, dtype=np.intp)
         scores = self._known_score * known_counts + self._unknown_score * unknown_counts
         is_unfamiliar: NDArray[np.bool_] = scores < math.log(_FALSE_ALARM_RATE)
-        is_unfamiliar |= self._requires_known_word & (known_counts == 0)
+        # Without the vocabulary, nothing shows that a new word is a word.
+        is_unfamiliar |= (self._requires_known_word or not is_filtered) & (known_counts == 0)
         return is_unfamiliar

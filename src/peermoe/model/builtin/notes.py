@@ -146,8 +146,10 @@ class Notes(Texts):
 
     def count_training_notes(self, shared: Tensors) -> Indices:
         """Return how many notes train each expert."""
-        is_excluded = self.is_held_out | self.get_validation_mask(shared)
-        return self.estimate_route_counts(shared, ~is_excluded)
+        return self.estimate_route_counts(shared, self.get_training_mask(shared))
+
+    def get_training_mask(self, shared: Tensors) -> NDArray[np.bool_]:
+        return np.asarray(~(self.is_held_out | self.get_validation_mask(shared)), bool)
 
 
 def _detect_sorted_labels(labels: Indices, next_labels: Indices) -> bool:

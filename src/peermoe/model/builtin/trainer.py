@@ -1,6 +1,7 @@
 """One clinic's side of the built-in model."""
 
 from collections.abc import Iterator, Mapping, Sequence
+from dataclasses import replace
 from typing import Final, NamedTuple
 
 import numpy as np
@@ -28,8 +29,9 @@ from peermoe.model.builtin.statistics import (
     measure_calibration,
 )
 from peermoe.model.columns import Note, join_words
+from peermoe.model.columns.record import UNFITTED_COLUMN
 from peermoe.model.factors import Factors
-from peermoe.model.ignored import UntrainedWords
+from peermoe.model.ignored import UNTRAINED_WORDS, UntrainedWords
 from peermoe.model.prediction import EMPTY_TEXT, UNFAMILIAR_TEXT, UNTRAINED_MODEL
 from peermoe.model.protocol import (
     SHARED,
@@ -125,6 +127,9 @@ class BuiltinTrainer(SamplingTrainer):
         self._solution = solution = self._solve_round(round_number, shared, experts, load_expert)
         counts, _ = self._count_examples(self._notes, shared)
         for expert in experts:
+            # The notes may have changed since `select_experts`.
+            if solution.batch.get_expert_mask(expert).sum() < self._options.min_note_count:
+                continue
             delta: dict[str, Vector | Factors] = {"linear": solution.deltas.pop(expert)}
             delta |= self._compute_other_deltas(solution.batch, expert, shared, load_expert(expert))
             yield ExpertUpdate(expert, delta, max(1, round(solution.batch.weight * int(counts[expert]))))
@@ -220,10 +225,20 @@ class BuiltinTrainer(SamplingTrainer):
         logits += self._compute_expert_logits(rows, shared, weights)
         return HeldOutScore(len(rows), float(compute_losses(logits, self._notes.labels[rows]).sum()))
 
-    def route_texts(self, texts: Sequence[Note], shared: Tensors) -> RoutedBatch:
-        return Texts(texts, self._columns, self._options).route_notes(
+    def route_texts(self, texts: Sequence[Note], shared: Tensors) -> RoutedNotes:
+        routed = Texts(texts, self._columns, self._options).route_notes(
             shared, self._update_local_columns(shared)
         )
+        if not (self._columns[1:] and shared["linear_frequencies"].any()):
+            return routed
+        familiarity, ignored = self._get_familiarity(shared), dict(routed.ignored_cells)
+        for row, note in enumerate(texts):
+            for cell in () if isinstance(note, str) else note.cells:
+                if (cell.words or cell.value == 1) and familiarity.is_untrained_flag(
+                    cell, (cell.column, UNFITTED_COLUMN) in ignored.get(row, ())
+                ):
+                    ignored[row] = [*ignored.get(row, ()), (cell.column, f"{UNTRAINED_WORDS}: {cell.text}")]
+        return replace(routed, ignored_cells=ignored)
 
     def _update_local_columns(self, shared: Tensors) -> Mapping[str, LocalColumn]:
         if self._notes.count:
@@ -248,9 +263,10 @@ class BuiltinTrainer(SamplingTrainer):
         is_measured, has_words = batch.is_measured, batch.features.words.lengths > 1
         is_empty = (batch.features.terms.lengths == 1) & ~is_measured
         if shared["linear_frequencies"].any():
+            is_filtered = self._spec.vocabulary.is_closed if self._spec.vocabulary else True
             reason, is_refused = (
                 UNFAMILIAR_TEXT,
-                self._get_familiarity(shared).detect_unfamiliar_texts(batch.features)
+                self._get_familiarity(shared).detect_unfamiliar_texts(batch.features, is_filtered)
                 & (has_words | ~is_measured),
             )
         else:
@@ -270,10 +286,15 @@ class BuiltinTrainer(SamplingTrainer):
             return UntrainedWords()
         return self._get_familiarity(shared).find_untrained_words(batch.features, texts)
 
+    def select_trained_words(self, words: Sequence[str], shared: Tensors) -> set[str]:
+        if not (words and shared["linear_frequencies"].any()):
+            return set()
+        return self._get_familiarity(shared).select_trained_words(words)
+
     def _get_familiarity(self, shared: Tensors) -> FamiliarityTest:
         cached = self._familiarity
         if cached is None or cached[0] is not shared:
-            cached = self._familiarity = shared, FamiliarityTest(shared)
+            cached = self._familiarity = shared, FamiliarityTest(shared, self._options)
         return cached[1]
 
     def export_personal(self) -> Tensors:
@@ -334,6 +355,9 @@ class BuiltinTrainer(SamplingTrainer):
         square root, a compromise between its notes' fair weight and the noise of one round.
         """
         counts = notes.count_training_notes(shared)
+        # At a large site, one note of the sample stands for many.
+        sampled_routes = notes.get_routed(shared).routes[notes.is_uniform & notes.get_training_mask(shared)]
+        counts[count_routes(sampled_routes) < self._options.min_note_count] = 0
         probabilities = selection.compute_inclusion_probabilities(
             counts, shared["note_counts"], self._options.min_note_count, self._spec.experts_per_round
         )
@@ -344,10 +368,15 @@ class BuiltinTrainer(SamplingTrainer):
         """Return the round's training rows and validation rows."""
         is_validation = notes.get_validation_mask(shared)
         rows = np.flatnonzero(notes.is_uniform & ~is_validation)
-        rows = notes.limit_batch(
-            self._create_generator(round_number, "rows").permutation(rows), self.batch_length
-        )
-        return rows, np.flatnonzero(is_validation)[-MAX_VALIDATION_NOTE_COUNT:]
+        shuffled = self._create_generator(round_number, "rows").permutation(rows)
+        is_selected = np.arange(len(rows)) < len(notes.limit_batch(shuffled, self.batch_length))
+        if not is_selected.all():
+            # A contribution must cover `min_note_count` notes, however rare its expert is in the batch.
+            routes, is_trained = notes.get_routed(shared).routes[shuffled], ~notes.is_held_out[shuffled]
+            for expert in self._select_experts(notes, round_number, shared):
+                positions = np.flatnonzero(is_trained & ((routes == expert) | (expert == GENERAL_EXPERT)))
+                is_selected[positions[: self._options.min_note_count]] = True
+        return shuffled[is_selected], np.flatnonzero(is_validation)[-MAX_VALIDATION_NOTE_COUNT:]
 
     def _solve_round(
         self, round_number: int, shared: Tensors, experts: Sequence[int], load_expert: ExpertLoader

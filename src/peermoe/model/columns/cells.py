@@ -47,6 +47,8 @@ _START_PATTERN: Final = re.compile(
     rf"|[hl]{{1,2}}[ )])*(?P<number>[+-]?{_NUMBER})",
     re.I,
 )
+# In a column of no known quantity, these are no numbers: `007`, `+44 20`, `09E01`, `6C1`.
+_CODE_PATTERN: Final = re.compile(r"0\d\d|\+\d+[ -]|\d+[a-z]+\d", re.I)
 _RANGE_PATTERN: Final = re.compile(rf" ?(?:-|to) ?({_NUMBER})(?![\d-])", re.I)
 _DIASTOLIC_PATTERN: Final = re.compile(
     rf" ?(?:[/\\]|over) ?(?:({_NUMBER})(?![\d/])(?: ?\(\d+\))?|p(?:alp\w*)?\b|dop\w*|-+|$)", re.I
@@ -112,7 +114,7 @@ def _parse_short_cell(column: str, value: str) -> Cell:
         return _create_text_cell(column, text)
     spelling, suffix = match["number"], match.string[match.end() :]
     number = _parse_number(spelling, quantity)
-    if not quantity and (abs(number) > _MAX_UNKNOWN_VALUE or re.match(r"0\d\d|\+\d+[ -]", match.string)):
+    if not quantity and (abs(number) > _MAX_UNKNOWN_VALUE or _CODE_PATTERN.match(match.string)):
         return _create_text_cell(column, text)
     if re.search(r"[eE]|[.,]\d{4}", spelling):
         text = f"{match.string[: match.start('number')]}{number:g}{suffix}"

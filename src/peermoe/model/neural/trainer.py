@@ -106,6 +106,8 @@ class NeuralTrainer(BuiltinTrainer):
         is_trained = ~(notes.is_held_out[rows] | notes.has_unique_word[rows])
         is_trained &= (notes.get_routed(shared).routes[rows] == expert) | (expert == GENERAL_EXPERT)
         is_trained &= self._is_dense_trained and gate.is_centred(shared)
+        # The dense delta is a separate tensor, so the minimum of a contribution applies to it alone.
+        is_trained &= is_trained.sum() >= self._options.min_note_count
         return np.flatnonzero(is_trained)[:_MAX_DENSE_NOTE_COUNT]
 
     def train_shared(
@@ -120,12 +122,9 @@ class NeuralTrainer(BuiltinTrainer):
         tensors = {**update.tensors, **{name: weight * values for name, values in sums.items()}}
         return SharedUpdate(tensors, update.example_count, update.scalars)
 
-    def route_texts(self, texts: Sequence[Note], shared: Tensors) -> RoutedBatch:
+    def route_texts(self, texts: Sequence[Note], shared: Tensors) -> RoutedNotes:
         embeddings = self._embedder.embed_requests(list(map(join_words, texts)))
-        by_words = Texts(texts, self._columns, self._options).route_notes(
-            shared, self._update_local_columns(shared)
-        )
-        return route_embedded_notes(by_words, embeddings, shared)
+        return route_embedded_notes(super().route_texts(texts, shared), embeddings, shared)
 
     def find_untrained_words(
         self, batch: RoutedBatch, texts: Sequence[Note], shared: Tensors

@@ -1,0 +1,14 @@
+# Unrelated text can get an acuity (partly open)
+
+**Found by.** A model, in a review of the journal.
+
+**Symptom.** With `--vocabulary none`, a simulated network of five clinics with short synthetic complaints answered 2,000 of 2,000 texts of
+three nonsense words.
+
+**Cause.** Such a network required no known word, and hash collisions make about one word in 30 look known.
+
+**Fix.** Without a vocabulary, one known word is always required, and none of the 2,000 is answered. Cost: such a network abstains on a
+complaint of only new words. Collisions remain in networks with more words. Removing them needs a table of exact words, which existing models lack, and which
+would show every member which words the clinics use.
+
+**Test.** `tests/model/builtin/test_collisions.py`, with an expected failure for the collisions

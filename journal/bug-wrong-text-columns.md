@@ -1,0 +1,15 @@
+# The wrong text columns were read
+
+**Found by.** A tester, which is a model.
+
+**Symptom.** `--text-column text` was ignored in a network whose column is `complaint`. `serve --config` dropped `[notes]`, and clinics
+could read different columns.
+
+**Cause.** `text` is also the default, which means the network's columns, and configuration files spell that default out.
+
+**Fix.** An explicit `text` is passed on as `Text`, which matches the same column. The other two were already fixed: `serve` takes
+`[notes]`, and a new network always records its columns, so a clinic with others refuses to start.
+
+**Test.** `tests/data/test_misread_files.py`, `tests/cli/test_columns.py`
+
+**Open.** `join --text-column text` and `text_columns = ["text"]` still mean the network's columns; `Text` selects that column.

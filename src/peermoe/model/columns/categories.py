@@ -1,0 +1,41 @@
+"""Tells a category's cell from a name's. In a cell, capitals mark no name, but the column's name can."""
+
+import functools
+import re
+from typing import Final
+
+from peermoe.model.columns.record import Cell
+from peermoe.text.vocabulary import FUNCTION_WORDS
+
+_MAX_CATEGORY_WORD_COUNT: Final = 4
+# Matches the end of a column's name, in lower case with one space between words.
+_IDENTIFYING_COLUMN_PATTERN: Final = re.compile(
+    r"""(?:
+        (?:^|[ ])(?:by|dr|md|rn|gp|pcp|pt|nok|kin|id|no|mrn|urn|nhs|ssn|csn|dob|tel|zip|city|town|user|who
+            |first|last|middle|given|family)
+        | name|patient|client|nurse|doctor|physician|clinician|provider|practitioner|attending|consultant
+        | surgeon|registrar|midwife|paramedic|staff|author|referrer|triager|clerk|operator|owner|assignee
+        | assigned[ ]?to|contact|guardian|carer|parent|mother|father|spouse|relative|signature|initials
+        | number|identifier|phone|email|address|street|postcode|birth|date|time|timestamp
+    )s?$""",
+    re.VERBOSE,
+)
+_CATEGORY_NAME_PATTERN: Final = re.compile(
+    r"(?:category|priority|colou?r|type|status|level|mode|code|zone|class|group|stream) ?(?:name|id|number)$"
+)
+
+
+@functools.lru_cache(maxsize=1024)
+def is_identifying_column(column: str) -> bool:
+    """Whether the name `column`, such as `seen by` or `PatientID`, announces names, identifiers or dates."""
+    name = " ".join(re.findall(r"[A-Z]?[a-z]+|[A-Z]+(?![a-z])", column)).lower()
+    return bool(_IDENTIFYING_COLUMN_PATTERN.search(name)) and not _CATEGORY_NAME_PATTERN.search(name)
+
+
+def is_category(cell: Cell) -> bool:
+    is_short = cell.words.count(" ") < _MAX_CATEGORY_WORD_COUNT
+    return cell.value is None and not cell.problem and is_short and not is_identifying_column(cell.column)
+
+
+def is_capitalised_throughout(text: str) -> bool:
+    return not any(word.islower() and word not in FUNCTION_WORDS for word in text.split())

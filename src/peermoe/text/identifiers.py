@@ -1,0 +1,76 @@
+"""Finds the identifiers, dates and addresses that only their spelling, not their token classes, reveals."""
+
+import re
+from collections.abc import Iterator
+from typing import Final
+
+from peermoe.text.vocabulary import FUNCTION_WORDS, WordKind, find_word_kind
+
+# Every pattern but `_LABEL_PATTERN` starts at the number, and every repetition is bounded.
+_START: Final = r"\d(?<![\d/]\d)(?<!\d[.,]\d)"
+_UNIT: Final = (
+    r"(?:y[/.]?o[mf]?|[ymfx]|yrs?|(?:year|month|week|day|hour|hr|minute|min|time|mile|step|stair)s?|male|female"
+    r"|[ap]m|mph|km/?h?|kph|ft|feet|[cm]m|mg|ml|kg|bpm)\b"
+)
+_LABEL_PATTERN: Final = re.compile(
+    r"""\b(?:
+        (?P<birth>dob|d[./]o[./]b|date[ ]of[ ]birth|birth[ ]?date)
+        | mrn|urn|nhs|ssn|csn|acct|tel|fax|zip|postcode|medical[ ]record
+        | (?:id|phone|record|chart|encounter|account)(?=[ ]?[=(\["])
+        | (?:id|phone|record|chart|encounter|account|hospital|patient|visit|case|policy|insurance|medicare)
+          [ ](?:number|num|no(?=[.:=]))
+    )(?:[ ](?:number|num|no|code))?(?:[ ](?:is|was))?[ :=#.(\[{<>"'*_/+-]{0,5}(?:\b[a-z]{1,4}-?)?$""",
+    re.I | re.X,
+)
+_LABEL_HINT_PATTERN: Final = re.compile(
+    r"d[./]?o[./]?b|birth|[mu]rn\b|nhs|[sc]sn|acc[to]|tel\b|fax|zip|postcode|record|\bid\b|phone|chart|encounter"
+    r"| num| no[.:=]"
+)
+_MAX_LABEL_LENGTH: Final = 40
+_NUMBER_PATTERN: Final = re.compile(rf"{_START}\d{{0,11}}")
+_DATE_PATTERN: Final = re.compile(rf"\d{{1,4}}(?:[ ./-]{{1,3}}\d{{1,4}}\b(?![ -]?{_UNIT})){{0,2}}", re.I)
+_GROUPS_PATTERN: Final = re.compile(rf"\d{{1,12}}(?:(?: \d{{1,6}}\b(?![/.]\d|[ -]?{_UNIT})){{2,6}})?", re.I)
+_SPACED_DATE_PATTERN: Final = re.compile(rf"{_START}\d? [0-3]?\d (?:19|20)\d\d\b(?! ?{_UNIT})", re.I)
+# A dose is a round number, and `CC:` is the chief complaint.
+_FALSE_DOSE_PATTERN: Final = re.compile(
+    rf"{_START}(?:\d{{4,5}}(?<!00)(?!\d)|\d{{3}}(?<![05])(?= ?(?:cc|unit)\b)|\d{{3,5}}(?= (?:cc|unit) ?:))",
+    re.I,
+)
+_ADDRESS_PATTERN: Final = re.compile(
+    rf"""{_START}\d{{0,4}}[a-e]?,?
+    (?P<name>(?:[ ](?:[^\W\d][\w'-]{{0,24}}|[nsew]\.|\d{{1,3}}(?:st|nd|rd|th))){{1,3}})
+    [ ](?:street|road|rd|avenue|ave|lane|boulevard|blvd|crescent|terrace|highway|parkway
+        | (?P<ambiguous>st|ln|dr|drive|court|way|place|close|square|gardens|grove|circle)
+          (?![ ](?!(?:with|and|today|this|after)\b|c/o)\w))\b(?![ ](?:traffic|accident|rash|drugs?)\b)""",
+    re.I | re.X,
+)
+_LOCATION_PATTERN: Final = re.compile(
+    r"\b(?:at|from|to|of|outside|near|lives|address|addr|home)[ :=]{1,3}$", re.I
+)
+_PROSE_WORD_PATTERN: Final = re.compile(
+    rf"{_UNIT}|\w{{4,}}(?:ed|ing)|fell|fall|found|hit|struck|pain|onto|into|across|along|near|off|down"
+)
+
+
+def _is_address(match: re.Match[str]) -> bool:
+    """`80 fell crossing road` and `3 inferior ST` are findings."""
+    words = match["name"].lower().split()
+    if any(word in FUNCTION_WORDS - {"new"} or _PROSE_WORD_PATTERN.fullmatch(word) for word in words):
+        return False
+    has_location = bool(_LOCATION_PATTERN.search(match.string, max(match.start() - 12, 0), match.start()))
+    has_clinical_word = any(len(word) > 4 and find_word_kind(word) == WordKind.CLINICAL for word in words)
+    return has_location + (not has_clinical_word) + (not match["ambiguous"]) >= 2
+
+
+def find_identifiers(text: str, has_long_number: bool) -> Iterator[range]:
+    """Yield ranges of characters of the normalised `text`. They may overlap."""
+    for number in _NUMBER_PATTERN.finditer(text) if _LABEL_HINT_PATTERN.search(text.lower()) else ():
+        start = number.start()
+        if label := _LABEL_PATTERN.search(text, max(start - _MAX_LABEL_LENGTH, 0), start):
+            groups = (_DATE_PATTERN if label["birth"] else _GROUPS_PATTERN).match(text, start)
+            end = (groups or number).end()
+            is_enclosed = text[start - 1] + text[end : end + 1] in ("()", "[]", "{}", "<>", '""')
+            yield range(label.start(), end + is_enclosed)
+    for pattern in (_SPACED_DATE_PATTERN, _FALSE_DOSE_PATTERN) if has_long_number else ():
+        yield from (range(*match.span()) for match in pattern.finditer(text))
+    yield from (range(*match.span()) for match in _ADDRESS_PATTERN.finditer(text) if _is_address(match))

@@ -1,0 +1,75 @@
+"""A category reaches the model, or yields no reassuring label."""
+
+import random
+
+import msgspec
+import pytest
+
+from peermoe.config import NoteFormat
+from peermoe.data.schema import join_records
+from peermoe.matching import DEFAULT_STRATEGY, create_matcher
+from peermoe.model import registry
+from peermoe.model.prediction import compute_predictions
+from peermoe.simulation.network import SimulatedNetwork
+from peermoe.text import read_vocabulary
+
+LABELS, COLUMNS = tuple("12345"), ("complaint", "priority", "anticoagulated", "seen by")
+ACUITIES = {"Orange": "2", "Green": "4", "White": "5", "09E01": "1", "06C01": "3", "26A05": "5"}
+SPEC = registry.create_spec("builtin", LABELS, columns=COLUMNS)
+
+
+def create_record(priority="Green", flag="FALSE", nurse=None, text="head injury"):
+    return next(
+        join_records([dict(zip(COLUMNS, (text, priority, flag, nurse), strict=True))], NoteFormat(COLUMNS))
+    )
+
+
+@pytest.fixture(scope="module")
+def predict_row(tmp_path_factory):
+    (path := tmp_path_factory.mktemp("model") / "words.txt").write_text("09E01, 06C01\n26A05 qsofapos")
+    spec, generator = msgspec.structs.replace(SPEC, vocabulary=read_vocabulary(path)), random.Random(0)
+    network = SimulatedNetwork(
+        registry.load_model(spec), registry.create_aggregator(spec), create_matcher(DEFAULT_STRATEGY, spec)
+    )
+    visits = [(create_record(priority), LABELS.index(label)) for priority, label in ACUITIES.items()]
+    visits += [(create_record(flag="TRUE"), 1), (create_record(text="head injury qsofapos"), 0)]
+    for name in "abcd":
+        network.add_clinic(name, *zip(*generator.choices(visits, k=300), strict=True))
+    for _ in range(12):
+        network.run_round()
+
+    def predict_row(record, clinic_spec=spec):
+        trainer, shared = registry.load_model(clinic_spec).create_trainer("clinic"), network.shared
+        batch = trainer.route_texts([record], shared)
+        predictions = compute_predictions(trainer, [record], batch, shared, network.export_experts(), {})
+        return predictions.format_rows(LABELS)[0]
+
+    return predict_row
+
+
+def test_capitalised_words_and_added_codes_are_categories(predict_row):
+    assert {priority: predict_row(create_record(priority))["label"] for priority in ACUITIES} == ACUITIES
+
+
+@pytest.mark.parametrize(
+    ("flag", "expected"), [(True, "2"), ("True", "2"), (False, "4"), ("Yes", None), (1, None)]
+)
+def test_boolean_is_read_or_gets_no_label(predict_row, flag, expected):
+    assert predict_row(create_record(flag=flag))["label"] == expected
+
+
+@pytest.mark.parametrize("priority", ["XQZV", "31D04", "Code 31D04"])
+def test_removed_category_gets_no_reassuring_label(predict_row, priority):
+    row = predict_row(create_record(priority))
+    assert (row["label"], row["ignored"][0]["field"]) == (None, "priority")
+
+
+def test_name_in_a_column_of_names_is_removed_without_an_abstention(predict_row):
+    row = predict_row(create_record(nurse="Orange"))
+    assert (row["label"], row["probabilities"]) == ("4", predict_row(create_record())["probabilities"])
+
+
+def test_clinic_without_a_trained_word_gives_no_reassuring_label(predict_row):
+    text = "head injury " * 4
+    assert predict_row(create_record(text=text + "xqzvbn"), SPEC)["label"] in ("3", "4", "5")
+    assert predict_row(create_record(text=text + "qsofapos"), SPEC)["label"] is None

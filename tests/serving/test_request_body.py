@@ -1,0 +1,40 @@
+"""A prediction's body is decoded within bounded memory."""
+
+import asyncio
+import json
+import tracemalloc
+from unittest import mock
+
+import pytest
+
+from peermoe.errors import RefusalError
+from peermoe.model import registry
+from peermoe.serving.api import PredictionApi
+
+
+def decode_notes(content):
+    predictor = mock.AsyncMock()
+    spec = registry.create_spec("builtin", "12")
+    api = PredictionApi(spec, predictor, mock.AsyncMock(), mock.AsyncMock(return_value=None))
+    asyncio.run(api._predict_content(None, content))
+    return predictor.predict_texts.call_args.args[0]
+
+
+@pytest.mark.parametrize(
+    ("field", "element"), [(b"records", b'{"":0}'), (b"texts", b'"ab"'), (b"text_columns", b'"ab"')]
+)
+def test_too_many_elements_are_refused_before_they_are_decoded(field, element):
+    content = bytearray(b'{"%b":[%b]}' % (field, b",".join([element] * 2_000_000)))
+    tracemalloc.start()
+    try:
+        with pytest.raises(RefusalError, match="100000"):
+            decode_notes(content)
+        assert tracemalloc.get_traced_memory()[1] < 4 * len(content)
+    finally:
+        tracemalloc.stop()
+
+
+def test_commas_in_notes_and_lists_under_other_keys_do_not_count():
+    text = 'a,",[' * 10_000 + "\\"
+    body = {"records": [{"text": text, "allergies": [0] * 50_000}] * 20}
+    assert decode_notes(bytearray(json.dumps(body).encode())) == [text] * 20

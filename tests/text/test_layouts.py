@@ -1,0 +1,46 @@
+"""Identifiers, escapes and accents as record systems write them."""
+
+import pytest
+
+from peermoe.text import TextFilter, Vocabulary, normalise_text
+from tests.support.known_bugs import expect_known_bug, mark_known_bug
+
+filter_text = TextFilter(Vocabulary()).filter_text
+
+
+@pytest.mark.parametrize(
+    "identifier",
+    [
+        *("482913 CC:", "482913cc", "MRN=482", "MRN (482)", "MRN=AB12", "MRN: 48 29 13,", "DOB 14 03 57,"),
+        *("AT 221 HIGH STREET,", "at 17 station road,", "221B Baker Street", "at 12 oak drive,"),
+    ],
+)
+def test_identifier_is_removed(identifier):
+    result = filter_text(f"{identifier} chest pain")
+    assert result.endswith("chest pain")
+    assert not any(map(str.isdigit, result))
+
+
+@pytest.mark.parametrize(
+    "text",
+    ["45 M road traffic accident", "80 fell crossing road", "3 mm ST elevation", "25000 units, CK 48213"],
+)
+def test_finding_that_resembles_an_identifier_is_kept(text):
+    assert filter_text(text) == text
+
+
+def test_escaped_line_break_is_a_line_break():
+    assert normalise_text(r"dizzy\nno syncope\r\nseizure\ttoday") == "dizzy. no syncope. seizure today"
+    assert normalise_text(text := r"fever\nausea r\t left\right") == text
+
+
+@pytest.mark.parametrize("marks", ["\u0301\u0316", "\u0301\u200b\u0316", "\u0f73", "\u0301\uff9e"])
+def test_run_of_combining_marks_is_limited(marks):
+    assert len(normalise_text(f"x{marks * 2000} pain")) < 70
+
+
+@mark_known_bug("Names that are dictionary words pass the filter")
+def test_unmarked_surname_in_lower_case_is_removed():
+    result = filter_text("cough, came with stone today")
+    with expect_known_bug():
+        assert "stone" not in result
