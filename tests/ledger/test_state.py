@@ -286,3 +286,13 @@ def test_any_history_conserves_contributions_and_never_lowers_a_version(actions)
         state = snapshot
     pending = [identity for chain in state.lineages.values() for identity in chain.pending]
     assert sorted(consumed + pending) == sorted(set(saved)) == sorted(saved)
+
+
+def test_move_after_a_rollback_between_rounds_does_not_belong_to_the_closed_round(state):
+    merge_contribution(state)
+    closing_digest = state.get_head(0).digest
+    state.apply_record(build_rollback(state, 0, is_after_round=True))
+    lineage = split_clinic(state, "c")
+    move_clinic(state, "c", 0)
+    for retained in map(state.list_retained_versions, (0, lineage)):
+        assert [version for version in retained if version.round == 0][-1].digest == closing_digest

@@ -358,6 +358,8 @@ class LedgerState(msgspec.Struct, kw_only=True):
         else:
             version.parent_digest, version.step_digest = parent.parent_digest, parent.step_digest
             version.step_size, version.remainder_size = parent.step_size, parent.remainder_size
+            # After a rollback between rounds, these are not the weights with which the round closed.
+            version.round = max(version.round, parent.round)
 
     def _save_remainder(self, record: records.RemainderSaved) -> None:
         index = self.get_remainders(record.expert)
