@@ -85,6 +85,12 @@ def test_other_dates_and_identifiers_do_not_order_the_notes(tmp_path):
     assert read_texts(tmp_path) == (EXPECTED_TEXTS, [])
 
 
+def test_a_priority_date_is_not_taken_for_a_prior_date(tmp_path):
+    rows = "2026-01-03,c,3\n2026-01-01,a,3\n2026-01-02,b,3\n"
+    (tmp_path / "train.csv").write_text(f"Triage Priority Date,text,label\n{rows}")
+    assert read_texts(tmp_path) == (["a", "b", "c"], [])
+
+
 def test_a_row_without_a_date_stays_between_its_neighbours(tmp_path):
     (tmp_path / "train.csv").write_text("date,text,label\n46030.5,c,3\nNULL,b,3\n46027,a,3\n")
     assert read_texts(tmp_path) == (["a", "b", "c"], [])

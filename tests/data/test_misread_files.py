@@ -84,6 +84,15 @@ def test_distinct_visits_with_equal_notes_are_no_copies(tmp_path, name, column, 
     assert len(read_exports(tmp_path, (column, "text", "label"), files).train.texts) == 2 * row_count
 
 
+@pytest.mark.parametrize("template", ["{}", "R-{:04}"])
+def test_overlap_of_exports_with_new_identifiers_counts_once(tmp_path, template):
+    files = {
+        name: [(template.format(first_id + i), f"cough for {start + i} days", 1) for i in range(100)]
+        for name, start, first_id in (("march.csv", 0, 1001), ("april.csv", 60, 2001))
+    }
+    assert len(read_exports(tmp_path, ("id", "text", "label"), files).train.texts) == 160
+
+
 @pytest.mark.parametrize("selection", [slice(80, None), slice(None, None, -5)])
 def test_notes_of_a_test_file_are_not_trained_on(tmp_path, selection):
     rows = [(f"cough for {index} days", 1) for index in range(100)]

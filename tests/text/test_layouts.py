@@ -23,7 +23,21 @@ def test_identifier_is_removed(identifier):
 
 @pytest.mark.parametrize(
     "text",
-    ["45 M road traffic accident", "80 fell crossing road", "3 mm ST elevation", "25000 units, CK 48213"],
+    [
+        *(
+            "45 M road traffic accident",
+            "80 fell crossing road",
+            "3 mm ST elevation",
+            "25000 units, CK 48213",
+        ),
+        *(
+            "HR of 150 sinus ST",
+            "HR up to 150, sinus ST",
+            "sats 85 low GCS road side",
+            "25 overdose main street",
+        ),
+        *("cough and DOB 3 days", "cough and DOB (3 days)", "DOB 2-3 hrs"),
+    ],
 )
 def test_finding_that_resembles_an_identifier_is_kept(text):
     assert filter_text(text) == text
@@ -32,6 +46,7 @@ def test_finding_that_resembles_an_identifier_is_kept(text):
 def test_escaped_line_break_is_a_line_break():
     assert normalise_text(r"dizzy\nno syncope\r\nseizure\ttoday") == "dizzy. no syncope. seizure today"
     assert normalise_text(text := r"fever\nausea r\t left\right") == text
+    assert normalise_text(text := r"breathing\not responsive") == text
 
 
 @pytest.mark.parametrize("marks", ["\u0301\u0316", "\u0301\u200b\u0316", "\u0f73", "\u0301\uff9e"])

@@ -27,7 +27,7 @@ _NAME_PATTERNS = (
     re.compile(r"discharge|depart|^outtime$|^(created|recorded|start)"),
 )
 _OTHER_DATE_PATTERN = re.compile(
-    r"birth|dob|born|geburt|naissance|nacimiento|nasc|death|^dod$|last|prev|prior|next|follow|onset|lmp|due"
+    r"birth|dob|born|geburt|naissance|nacimiento|nasc|death|^dod$|last|prev|prior(?!ity)|next|follow|onset|lmp|due"
     r"|expir|export|extract|print|updat|modif"
 )
 _DATE_NAME_PATTERN = re.compile(r"dat[eau]|time|fecha")

@@ -2,7 +2,8 @@
 
 Equal notes alone prove nothing, because many visits have the same complaint and label. A note is a duplicate
 only if its file is a copy of an earlier file, or if it lies in a run of notes that an earlier file also has.
-Even then it is none if its visit's date or identifier differs.
+Even then it is none if its visit's date or identifier differs. A long run outweighs the identifiers, because
+some systems assign those anew in each export.
 """
 
 import re
@@ -20,7 +21,8 @@ Mask = NDArray[np.bool_]
 # By column: one hash per note of its visit's date or identifier.
 VisitKeys = Mapping[str, Keys]
 
-_RUN_LENGTH = 6
+DATE_COLUMN = "date"
+_RUN_LENGTH, _LONG_RUN_LENGTH = 6, 24
 _RUN_MULTIPLIER = 0x2545F4914F6CDD1D
 # What browsers and file managers add to the name of a copy.
 _COPY_MARKER_PATTERN = re.compile(
@@ -45,10 +47,10 @@ def _find_copied_notes(keys: Keys, original: Keys) -> Mask:
     return is_matched & (2 * int(is_matched.sum()) >= min(len(keys), len(original)))
 
 
-def _hash_runs(keys: Keys) -> tuple[Mask, Keys]:
+def _hash_runs(keys: Keys, run_length: int) -> tuple[Mask, Keys]:
     """Return which notes start a distinctive run, and the hashes of those runs."""
-    run_count = max(len(keys) - _RUN_LENGTH + 1, 0)
-    columns = [keys[offset : offset + run_count] for offset in range(_RUN_LENGTH)]
+    run_count = max(len(keys) - run_length + 1, 0)
+    columns = [keys[offset : offset + run_count] for offset in range(run_length)]
     hashes, distinct_counts = np.zeros(run_count, np.int64), np.zeros(run_count, np.uint8)
     for offset, column in enumerate(columns):
         hashes ^= hashes >> 29
@@ -56,13 +58,13 @@ def _hash_runs(keys: Keys) -> tuple[Mask, Keys]:
         hashes += column
         distinct_counts += np.all([column != earlier for earlier in columns[:offset]], axis=0)
     # In sorted files, unrelated runs of one common complaint are equal.
-    is_distinctive = 2 * distinct_counts > _RUN_LENGTH
+    is_distinctive = 2 * distinct_counts > run_length
     return is_distinctive, hashes[is_distinctive]
 
 
-def _find_repeated_runs(files: Sequence[Keys]) -> list[Mask]:
+def _find_repeated_runs(files: Sequence[Keys], run_length: int) -> list[Mask]:
     """Mark each file's notes that lie in a run of an earlier file."""
-    start_masks, file_hashes = zip(*map(_hash_runs, files), strict=True)
+    start_masks, file_hashes = zip(*(_hash_runs(keys, run_length) for keys in files), strict=True)
     run_counts, hashes = list(map(len, file_hashes)), np.concatenate(file_hashes)
     order = np.argsort(hashes, kind="stable")
     hashes, file_indices = hashes[order], np.repeat(np.arange(len(files), dtype=np.int32), run_counts)[order]
@@ -72,7 +74,7 @@ def _find_repeated_runs(files: Sequence[Keys]) -> list[Mask]:
     parts = np.split(is_repeated, np.cumsum(run_counts)[:-1])
     for mask, is_start, part in zip(masks, start_masks, parts, strict=True):
         starts = np.flatnonzero(is_start)[part]
-        for offset in range(_RUN_LENGTH):
+        for offset in range(run_length):
             mask[starts + offset] = True
     return masks
 
@@ -139,7 +141,8 @@ def _find_later_duplicates(
 ) -> dict[Path, Mask]:
     if len(files) < 2:
         return {path: np.zeros(len(keys), bool) for path, keys in files.items()}
-    duplicates = dict(zip(paths, _find_repeated_runs([files[path] for path in paths]), strict=True))
+    ordered_keys = [files[path] for path in paths]
+    duplicates = dict(zip(paths, _find_repeated_runs(ordered_keys, _RUN_LENGTH), strict=True))
     file_counts_by_length = Counter(map(len, files.values()))
     paths_by_name: dict[str, list[Path]] = {}
     content_hashes: set[int] = set()
@@ -154,6 +157,13 @@ def _find_later_duplicates(
             duplicates[path] |= content_hash in content_hashes
             content_hashes.add(content_hash)
         originals.append(path)
-    masks = _find_repeated_visits([files[path] for path in paths], [visits[path] for path in paths])
+    masks = _find_repeated_visits(ordered_keys, [visits[path] for path in paths])
+    if any(visits[path].keys() - {DATE_COLUMN} for path in paths):
+        dates = [{name: keys for name, keys in visits[path].items() if name == DATE_COLUMN} for path in paths]
+        long_runs = _find_repeated_runs(ordered_keys, _LONG_RUN_LENGTH)
+        for mask, is_in_run, has_equal_date in zip(
+            masks, long_runs, _find_repeated_visits(ordered_keys, dates), strict=True
+        ):
+            mask |= is_in_run & has_equal_date
     is_repeated = dict(zip(paths, masks, strict=True))
     return {path: duplicates[path] & is_repeated[path] for path in files}

@@ -13,7 +13,7 @@ from numpy.typing import NDArray
 
 from peermoe.config import NoteFormat
 from peermoe.data.chronology import AmbiguousOrderError, resolve_field_order, sort_rows
-from peermoe.data.duplicates import Keys, VisitKeys, find_duplicates, find_test_notes
+from peermoe.data.duplicates import DATE_COLUMN, Keys, VisitKeys, find_duplicates, find_test_notes
 from peermoe.data.note_store import LazySequence
 from peermoe.data.notes import NoteReader, Notes
 from peermoe.data.table import MissingHeaderError
@@ -136,7 +136,7 @@ class _NoteSelection:
             columns, readings = dict(notes.identifiers), list(notes.timestamps.values())
             # A date such as 01/02/26 may be read in another field order than that of its copy.
             if notes.has_visit_dates and readings and all(np.array_equal(readings[0], r) for r in readings):
-                columns["date"] = np.floor(readings[0]).astype(np.int64)
+                columns[DATE_COLUMN] = np.floor(readings[0]).astype(np.int64)
             visits[path] = {name: keys[self._rows[path]] for name, keys in columns.items()}
         return visits
 

@@ -3,7 +3,7 @@
 import re
 from typing import Final
 
-from peermoe.text.vocabulary import find_word_kind
+from peermoe.text.vocabulary import FUNCTION_WORDS, find_word_kind
 
 # The first alternatives are no escapes: an escaped backslash, and an abbreviation such as `r\t`.
 _ESCAPE_PATTERN: Final = re.compile(
@@ -12,6 +12,9 @@ _ESCAPE_PATTERN: Final = re.compile(
 
 
 def _rank_word(word: str) -> int:
+    """`not` outranks `ot`, which is clinical too, because a lost negation reverses a finding."""
+    if word in FUNCTION_WORDS - {"a", "i"} or word in ("nil", "never", "none", "neg", "negative"):
+        return 3
     kind = find_word_kind(word) if len(word) > 1 else None
     return 0 if kind is None else 1 + kind.is_clinical
 

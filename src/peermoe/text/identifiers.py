@@ -45,7 +45,17 @@ _ADDRESS_PATTERN: Final = re.compile(
     re.I | re.X,
 )
 _LOCATION_PATTERN: Final = re.compile(
-    r"\b(?:at|from|to|of|outside|near|lives|address|addr|home)[ :=]{1,3}$", re.I
+    r"\b(?:at|from|to|(?:outside|front|resident) of|outside|near|lives|address|addr|home)[ :=]{1,3}$", re.I
+)
+_MEASUREMENT_LABEL_PATTERN: Final = re.compile(
+    r"\b(?:aged?|hr|pulse|rate|rr|[sd]?bp|temp\w*|sats?|s[ap]?o2|o2|gcs|b[gms]l?|glucose|sugar|score|tachy\w*"
+    r"|brady\w*)(?: (?:of|is|was|at|to|from|up|down|now|rose|fell|dropped)){0,3}[ :=]{1,3}$",
+    re.I,
+)
+# Before a duration, this abbreviation is `difficulty of breathing`.
+BREATHING_PATTERN: Final = re.compile(
+    r"\bdob(?=[ :(]{1,3}(?:x ?)?\d{1,2}(?:-\d{1,2})? ?(?:[dh]|(?:day|hour|hr|week|wk|min|minute|month)s?)\b)",
+    re.I,
 )
 _PROSE_WORD_PATTERN: Final = re.compile(
     rf"{_UNIT}|\w{{4,}}(?:ed|ing)|fell|fall|found|hit|struck|pain|onto|into|across|along|near|off|down"
@@ -57,7 +67,12 @@ def _is_address(match: re.Match[str]) -> bool:
     words = match["name"].lower().split()
     if any(word in FUNCTION_WORDS - {"new"} or _PROSE_WORD_PATTERN.fullmatch(word) for word in words):
         return False
-    has_location = bool(_LOCATION_PATTERN.search(match.string, max(match.start() - 12, 0), match.start()))
+    preceding = match.string, max(match.start() - _MAX_LABEL_LENGTH, 0), match.start()
+    # In `25 overdose Main Street`, the street's name follows a finding.
+    has_finding = any(find_word_kind(word) == WordKind.CLINICAL for word in words[:-1])
+    if has_finding or _MEASUREMENT_LABEL_PATTERN.search(*preceding):
+        return False
+    has_location = bool(_LOCATION_PATTERN.search(*preceding))
     has_clinical_word = any(len(word) > 4 and find_word_kind(word) == WordKind.CLINICAL for word in words)
     return has_location + (not has_clinical_word) + (not match["ambiguous"]) >= 2
 
@@ -66,7 +81,8 @@ def find_identifiers(text: str, has_long_number: bool) -> Iterator[range]:
     """Yield ranges of characters of the normalised `text`. They may overlap."""
     for number in _NUMBER_PATTERN.finditer(text) if _LABEL_HINT_PATTERN.search(text.lower()) else ():
         start = number.start()
-        if label := _LABEL_PATTERN.search(text, max(start - _MAX_LABEL_LENGTH, 0), start):
+        label = _LABEL_PATTERN.search(text, max(start - _MAX_LABEL_LENGTH, 0), start)
+        if label and not BREATHING_PATTERN.match(text, label.start()):
             groups = (_DATE_PATTERN if label["birth"] else _GROUPS_PATTERN).match(text, start)
             end = (groups or number).end()
             is_enclosed = text[start - 1] + text[end : end + 1] in ("()", "[]", "{}", "<>", '""')

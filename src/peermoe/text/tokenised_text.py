@@ -7,7 +7,7 @@ from collections.abc import Iterable, Iterator
 from itertools import accumulate
 from typing import Final, NamedTuple
 
-from peermoe.text.identifiers import find_identifiers
+from peermoe.text.identifiers import BREATHING_PATTERN, find_identifiers
 from peermoe.text.tokens import classify_tokens, list_tokens
 
 _CACHED_CHUNK_COUNT: Final = 16384
@@ -62,6 +62,8 @@ class TokenisedText:
         self._offsets: list[int] = []
         self.classes = "".join(self._chunk_classes)
         self._classify_identifiers(cache.additions)
+        if "R" in self.classes:
+            self._classify_complaints()
         if "D" in self.classes or "X" in self.classes:
             self._classify_long_values()
 
@@ -124,6 +126,12 @@ class TokenisedText:
                 if end - len(token) in positions and not _DAY_PATTERN.match(self.classes, index):
                     classes[index] = "X"
             self.classes = "".join(classes)
+
+    def _classify_complaints(self) -> None:
+        if ends := {match.end() for match in BREATHING_PATTERN.finditer(self.text)}:
+            self.classes = "".join(
+                "w" if end in ends else self.classes[index] for index, _, end in self._locate_tokens()
+            )
 
     def _classify_long_values(self) -> None:
         # The end of each value, and its spellings as a token: alone, and joined to its name.
