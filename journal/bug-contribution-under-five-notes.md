@@ -11,4 +11,4 @@ Cost: such a site skips an expert until a sample has five of its notes.
 
 **Test.** `tests/model/builtin/test_minimum_notes.py`
 
-**Open.** From reading its code, the PyTorch adapter has the same gap above `max_note_count`. That was not reproduced.
+The PyTorch adapter had the same gap above `max_note_count`, and now extends each epoch's sample too (`tests/model/pytorch/test_adapter.py`).

@@ -12,4 +12,5 @@ could read different columns.
 
 **Test.** `tests/data/test_misread_files.py`, `tests/cli/test_columns.py`
 
-**Open.** `join --text-column text` and `text_columns = ["text"]` still mean the network's columns; `Text` selects that column.
+`join --text-column text` writes `Text` too. In a configuration file, `["text"]` must keep meaning the network's columns, because
+released versions wrote it as the default.

@@ -7,6 +7,8 @@ import openpyxl
 import pytest
 
 from benchmarks.short_rows import COLUMNS, write_data_directory
+from peermoe.config import ClinicConfig, load_config
+from peermoe.data.schema import bind_columns
 from tests.support.cluster import LocalCluster
 from tests.support.commands import run_peermoe
 from tests.support.deployment import Deployment
@@ -131,3 +133,13 @@ def test_join_refuses_further_columns_in_a_network_that_was_created_without_any(
         refusal = deployment.join_clinic(name, token, *columns, expected_code=2).stderr
         assert "are ['complaint', 'sbp'], but this network's are ['text']" in refusal
         assert f"Enrolled {name}" in deployment.join_clinic(name, token, *columns[:2]).stdout
+
+
+def test_join_reads_the_column_text_if_it_is_named(tmp_path):
+    with Deployment(tmp_path, "--witnesses", 3, "--text-column", "complaint", clinic_count=3) as deployment:
+        name = deployment.clinic_names[0]
+        token = deployment.invite_clinics(f"--witness=witness-1={name}")[name]
+        deployment.start_coordinator()
+        deployment.join_clinic(name, token, "--text-column", "text")
+        notes = load_config(deployment.get_config_file(name), ClinicConfig).notes
+    assert [column.lower() for column in bind_columns(notes, ["complaint"]).text_columns] == ["text"]

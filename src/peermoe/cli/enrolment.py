@@ -325,6 +325,7 @@ def join_as_clinic(
         api_port=api_port,
         link=LinkConfig(uplink_mbps=uplink_mbps, downlink_mbps=downlink_mbps, enforce=cap_bandwidth),
         notes=options.create_note_format(text_column, label_column, file_encoding),
+        has_explicit_columns=bool(text_column),
         data_directory=data.absolute() if data else None,
         listen_address=listen,
         advertised_address=address,

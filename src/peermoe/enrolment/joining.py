@@ -10,7 +10,7 @@ import msgspec
 
 from peermoe.config import ApiConfig, ClinicConfig, Credentials, LinkConfig, NoteFormat, load_config
 from peermoe.data.exports import check_exports
-from peermoe.data.schema import bind_columns
+from peermoe.data.schema import bind_columns, expand_explicit_columns
 from peermoe.enrolment import authority
 from peermoe.enrolment.client import EnrolmentClient, create_pinned_context
 from peermoe.enrolment.config_file import append_table, check_config, write_config
@@ -36,6 +36,8 @@ class SiteOptions:
     api_port: int
     link: LinkConfig
     notes: NoteFormat
+    # Whether the operator named `notes.text_columns`, so that `text` does not mean the network's columns.
+    has_explicit_columns: bool = False
     data_directory: Path | None = None
     listen_address: str | None = None
     advertised_address: str | None = None
@@ -55,6 +57,9 @@ class JoinResult:
 
 
 def _create_config(directory: Path, site: SiteOptions, network: NetworkDescription) -> ClinicConfig:
+    text_columns = site.notes.text_columns
+    if site.has_explicit_columns:
+        text_columns = expand_explicit_columns(text_columns, network.genesis.model.columns or ())
     return ClinicConfig(
         state_directory=directory / "state",
         genesis_file=directory / "genesis.json",
@@ -67,7 +72,7 @@ def _create_config(directory: Path, site: SiteOptions, network: NetworkDescripti
         listen_address=site.listen_address,
         advertised_address=site.advertised_address,
         data_directory=site.data_directory,
-        notes=site.notes,
+        notes=msgspec.structs.replace(site.notes, text_columns=text_columns),
         train=site.data_directory is not None,
         model_factory=None if site.model in PACKAGED_MODELS else site.model,
         encoder_directory=site.encoder_directory,

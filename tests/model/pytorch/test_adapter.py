@@ -348,3 +348,21 @@ def create_modified_module(modify_module):
 def test_invalid_declaration_is_named(changes, message):
     with pytest.raises(InputError, match=message):
         Clinic(create_model(**changes)).predict_texts(["1"])
+
+
+def test_sample_of_a_large_site_has_five_notes_of_each_trained_expert():
+    trained_texts = []
+
+    def encode_texts(texts):
+        trained_texts.extend(texts)
+        return torch.tensor([int(text) for text in texts])
+
+    texts = ["0"] * 2000 + ["1"] * 10
+    clinic = Clinic(
+        create_model(encode_texts=encode_texts, max_note_count=50, epoch_count=1), texts, [0] * 2010
+    )
+    experts = sorted(clinic.trainer.select_experts(1, clinic.shared))
+    trained_texts.clear()
+    list(clinic.trainer.train_experts(1, clinic.shared, experts, clinic.weights.get))
+    assert experts == [0, 1]
+    assert trained_texts.count("1") >= 5

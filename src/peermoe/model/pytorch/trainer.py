@@ -222,7 +222,19 @@ class TorchTrainer:
         generator = self._create_generator(round_number, f"rows/{min(bases)}")
         row_count = min(len(self._training_rows), self._declaration.max_note_count)
         epoch_count = self._declaration.epoch_count if row_count >= _MIN_NOTE_COUNT else 0
-        epochs = (generator.sample(self._training_rows, row_count) for _ in range(epoch_count))
+        experts = [expert for expert in bases if expert >= 0 and row_count < len(self._training_rows)]
+        routes = self._get_routes(shared) if experts else []
+
+        def sample_rows() -> list[int]:
+            """A sample may lack a rare expert's notes, and its update must cover `_MIN_NOTE_COUNT`."""
+            rows = generator.sample(self._training_rows, row_count)
+            for expert in experts:
+                if (missing_count := _MIN_NOTE_COUNT - sum(expert in routes[row] for row in rows)) > 0:
+                    others = sorted({row for row in self._training_rows if expert in routes[row]} - set(rows))
+                    rows += generator.sample(others, min(missing_count, len(others)))
+            return rows
+
+        epochs = (sample_rows() for _ in range(epoch_count))
         batches = (batch for rows in epochs for batch in self._iterate_batches(rows))
         self._training.load_common_weights(shared, self._personal)
         # Seeding dropout makes a retrained contribution identical to the first.
