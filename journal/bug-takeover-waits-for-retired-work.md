@@ -1,9 +1,14 @@
-# After a takeover, a round waits for work that is not due
+# After a takeover, a round waited for work that was not due
 
-Open. A model found it while testing or reviewing 0.1.0. No fix has been tried.
+**Found by.** A tester, which is a model.
 
-After a rollback and a takeover within one round, the round waits for retired work, although no clinic has anything to save.
+**Symptom.** After a rollback and a takeover in one round, the round was still saving after 40 s, although no clinic had anything to save.
+After a takeover in a round's closing phase, it waited until its deadline for a cut-off clinic that had withdrawn.
 
-The new coordinator still expects the retired contributions. The exact cause has not been located.
+**Cause.** A new coordinator expects every contribution whose author is not on the head, which includes those that a rollback has retired.
+Their authors considered them saved, and said nothing. A clinic also reported only once that it cannot serve a merge.
 
-The expected failure is `tests/known_issues/test_takeover_waits_for_retired_work.py`.
+**Fix.** In a new session, a clinic withdraws what it has already saved if it is assigned again, and repeats what it cannot serve.
+Cost: one short message for each.
+
+**Test.** `tests/deterministic/test_round_stalls.py`, `tests/faults/test_takeover_after_rollback.py`. Both reproductions pass on a cluster.

@@ -5,7 +5,7 @@ from peermoe.blobs.messages import Priority
 from peermoe.errors import RefusalError
 from peermoe.protocol.control import MAX_STEP_COUNT, Head, Heads, RequestHeads, Served
 from peermoe.serving import refresh_events as events
-from peermoe.serving.refresh import RefreshCore
+from peermoe.serving.refresh import MAX_FAILURE_COUNT, RefreshCore
 from peermoe.serving.updates import Update, choose_sources, get_package_id, plan_update
 from peermoe.serving.versions import VersionId
 from peermoe.transport.endpoint import Peer
@@ -159,3 +159,14 @@ def test_routes_end_at_the_gateway_and_spread_over_the_fast_holders():
     assert choose_sources(head, (top,), gateway.name).relays == ()
     orders = {"".join(peer.name for peer in choose_sources(head, (), name).holders) for name in "0123456789"}
     assert orders == {"def", "edf"}
+
+
+def test_frequent_readers_do_not_keep_a_download_from_failing():
+    driver = Driver(expert_count=1)
+    (update,) = driver.announce_versions(1)
+    for _ in range(3 * MAX_FAILURE_COUNT):
+        driver.finish_update(update, "peers_unreachable")
+        driver.now += 60
+        (update,) = driver.handle_events(events.ReaderWaiting([0]))
+    assert driver.core.failure_counts[0] >= MAX_FAILURE_COUNT
+    assert driver.effects.count(events.ReportUnavailable(0)) == 1

@@ -68,7 +68,11 @@ class RoundDriver:
             self._training.watchdog.start_round(message.round, message.deadline_s)
         else:
             self._model.report_when_current(message.round)
+        is_repeated = isinstance(message, RoundOpen) and message.round == self.round_number
         self._handle_event(message)
+        # These follow the repeated Intent, because a new coordinator knows of no earlier withdrawal.
+        for expert in self._model.list_unavailable_experts() if is_repeated else ():
+            self._model.on_failure(expert)
 
     def follow_expert(self, expert: int) -> None:
         self._core.followed.add(expert)

@@ -8,9 +8,11 @@ from weakref import WeakKeyDictionary
 from peermoe.coordinator.archive import WRITE_PERIOD_S, Archive
 from peermoe.coordinator.byte_bucket import ByteBucket
 from peermoe.coordinator.ledger_driver import LedgerDriver
+from peermoe.durations import OPERATION_TIMEOUT_S
 from peermoe.errors import RefusalError
 from peermoe.ledger.batch import Batch, count_batch_bytes
 from peermoe.ledger.witness import PrependHistory, ReadBatches, WitnessReply
+from peermoe.runtime.timeouts import limit_running_time
 from peermoe.transport.connection import Connection
 
 _PAGE_BYTES = 256 << 10
@@ -87,13 +89,15 @@ class HistoryCopier:
         replication, archive = self._ledger.get_replication(), self._archive
 
         async def call_witness(request: ReadBatches | PrependHistory) -> WitnessReply:
-            reply = await connection.call_peer(request, WitnessReply)
+            # A witness whose disk hangs still answers probes.
+            async with limit_running_time(OPERATION_TIMEOUT_S):
+                reply = await connection.call_peer(request, WitnessReply)
             if self._ledger.connections.get(name) is connection:
                 replication.handle_history_reply(name, reply)
                 self._ledger.changed.notify_waiters()
             return reply
 
-        with contextlib.suppress(ConnectionError, RefusalError):
+        with contextlib.suppress(ConnectionError, RefusalError, TimeoutError):
             while batches := await self.read_page(replication.get_first_index(name) - 1):
                 await call_witness(PrependHistory(batches))
                 if replication.get_first_index(name) > batches[-1].index:

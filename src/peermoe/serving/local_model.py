@@ -117,6 +117,10 @@ class LocalModel:
         self._store.cache.hot_experts = frozenset(experts)
         self._handle_event(events.RoundStarted(experts, upcoming))
 
+    def list_unavailable_experts(self) -> list[int]:
+        """Return those for which `on_failure` was called in this round, and that are still behind."""
+        return sorted(self._core.unavailable)
+
     def add_priority(self, expert: int) -> None:
         self._handle_event(events.ExpertFollowed(expert))
 

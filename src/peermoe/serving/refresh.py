@@ -49,6 +49,8 @@ class RefreshCore:
         # By expert, and whether the update is a prefetch.
         self.active: dict[tuple[int, bool], Update] = {}
         self.failure_counts: Counter[int] = Counter()
+        # The experts that have been reported as unavailable in this round, and not downloaded since.
+        self.unavailable: set[int] = set()
         # The last closed round whose heads are all served.
         self.current_round = 0
         self._file_sizes = file_sizes
@@ -120,10 +122,18 @@ class RefreshCore:
                     self._closed_rounds.append((event.round_number, self.list_head_versions()))
             case events.ExpertFollowed() if event.expert not in self._round_experts:
                 self._round_experts.append(event.expert)
+                self._reset_failures([event.expert])
+                self.unavailable.discard(event.expert)
                 return list(self._prioritise_experts([event.expert]))
             case events.ReaderWaiting():
                 if not event.urgent_experts:
                     self._end_deferral()
+                # If every reader reset the count, frequent reads would keep it from reaching its limit.
+                self._reset_failures(
+                    expert
+                    for expert in event.urgent_experts
+                    if self.failure_counts[expert] >= MAX_FAILURE_COUNT and not self._reader_counts[expert]
+                )
                 self._reader_counts += Counter(event.urgent_experts)
                 return list(self._prioritise_experts(event.urgent_experts))
             case events.ReaderFinished():
@@ -162,7 +172,8 @@ class RefreshCore:
         self._is_overloaded = step_bytes > (now - self._round_started_at) * self._downlink_bytes_per_s
         self._round_started_at, self._retry_count = now, 0
         self._round_experts, self._upcoming_experts = list(event.experts), sorted(event.upcoming_experts)
-        self._unloaded_experts = []
+        self._unloaded_experts, self.unavailable = [], set()
+        self._reset_failures(event.experts)
         self._end_deferral()
         # A small model is installed on the event loop, where it would take the CPU time of the merges.
         is_caught_up = min(map(self.get_version, self._file_sizes)) >= 0
@@ -172,10 +183,13 @@ class RefreshCore:
     def _end_deferral(self) -> None:
         self._deferral_s, self._deferred_until = 0.0, math.inf
 
-    def _prioritise_experts(self, experts: Iterable[int]) -> Iterator[Effect]:
+    def _reset_failures(self, experts: Iterable[int]) -> None:
         for expert in experts:
             self._failed.discard(expert)
             del self.failure_counts[expert]
+
+    def _prioritise_experts(self, experts: Iterable[int]) -> Iterator[Effect]:
+        for expert in experts:
             if (update := self.active.get((expert, False))) and not update.is_urgent:
                 yield events.RaisePriority(update)
 
@@ -248,6 +262,7 @@ class RefreshCore:
         self._check_expert(expert)
         if error is None:
             del self.failure_counts[expert]
+            self.unavailable.discard(expert)
             self._unreported[expert] = update.head.version
             self._has_urgent_report |= expert in self._round_experts
         elif not is_replanned:
@@ -255,7 +270,8 @@ class RefreshCore:
             if self.heads[expert] == update.head:
                 self._failed.add(expert)
                 self._schedule_retry(self.failure_counts[expert], now)
-            if self.failure_counts[expert] == MAX_FAILURE_COUNT:
+            if self.failure_counts[expert] == MAX_FAILURE_COUNT and expert not in self.unavailable:
+                self.unavailable.add(expert)
                 if sum(count >= MAX_FAILURE_COUNT for count in self.failure_counts.values()) == 1:
                     yield events.ReportProblem("download_failed", f"expert {format_expert(expert)}: {error}")
                 yield events.ReportUnavailable(expert)

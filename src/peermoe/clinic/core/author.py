@@ -167,6 +167,8 @@ class AuthorCore:
         self._saved_bases: dict[int, int] = {}
         # Experts whose contribution to this round is saved.
         self._round_saves: set[int] = set()
+        # Experts whose contribution to this round was submitted in an earlier session.
+        self._resumed_experts: set[int] = set()
         self._upload_timeout = AdaptiveTimeout()
         self._answer_delay_s = POLL_S
         self._effects: list[Effect] = []
@@ -219,6 +221,8 @@ class AuthorCore:
                     self._handle_answer(submission, event)
             case Welcome():
                 self._answer_delay_s = max(POLL_S, event.max_answer_delay_s)
+                submitted = (item.pin.expert for item in self._list_round_submissions())
+                self._resumed_experts = self._round_saves.union(submitted)
                 for submission in self.submissions:
                     if submission.is_fsynced or submission.stage == Stage.REQUESTING_HOLDERS:
                         self._send_declaration(submission, is_urgent=True)
@@ -230,6 +234,7 @@ class AuthorCore:
     def _start_round(self, event: RoundStarted) -> None:
         """Earlier rounds' uploads go on behind this round's, and enter whichever merge comes next."""
         self._round_number, self._assignment, self._round_saves = event.round_number, None, set()
+        self._resumed_experts = set()
         self.untrained_experts = {
             expert for expert, (base, _) in event.uploads.items() if self._saved_bases.get(expert) != base
         }
@@ -269,8 +274,11 @@ class AuthorCore:
                 )
 
     def _withdraw_unsubmitted(self) -> None:
-        """A new coordinator repeats the assignment, and knows of no earlier withdrawal."""
-        expected = self.untrained_experts | self._round_saves
+        """A new coordinator repeats the assignment, and knows of no earlier withdrawal.
+
+        It also awaits a saved contribution again that a rollback has retired, or whose base is not the head.
+        """
+        expected = self.untrained_experts | (self._round_saves - self._resumed_experts)
         expected.update(item.pin.expert for item in self._list_round_submissions() if not item.is_blocked)
         for expert in sorted(self._assignment.holders.keys() - expected if self._assignment else ()):
             self._effects.append(Send(Withdraw(self._round_number, expert)))
@@ -374,6 +382,9 @@ class AuthorCore:
             self._saved_bases[submission.pin.expert] = submission.pin.base_version
             if submission.round_number == self._round_number:
                 self._round_saves.add(submission.pin.expert)
+                if submission.pin.expert in self._resumed_experts:
+                    # The save may precede the repeated Intent, and its receipt follow the assignment.
+                    self._withdraw_from_round(submission)
         else:
             self._withdraw_from_round(submission)
             self._effects += [Release(submission.pin)] if submission.is_fsynced else []

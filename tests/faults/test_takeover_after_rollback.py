@@ -1,15 +1,13 @@
-"""After a takeover, a round waits for work that is not due."""
+"""After a takeover, a round waits only for work that is due."""
 
 import time
 
 import pytest
 
 from tests.support.cluster import COORDINATOR, LocalCluster
-from tests.support.known_bugs import expect_known_bug, mark_known_bug
 
 
 @pytest.mark.long_fault
-@mark_known_bug("After a takeover, a round waits for work that is not due", is_intermittent=True)
 def test_round_closes_after_a_rollback_and_a_takeover(tmp_path):
     with LocalCluster(tmp_path, "--standbys", 1, "--round-deadline", 300, clinic_count=7) as cluster:
         active, standby = COORDINATOR, "standby-1"
@@ -33,5 +31,4 @@ def test_round_closes_after_a_rollback_and_a_takeover(tmp_path):
                 break
             cluster.start_node(active, wait=False)
             active, standby = standby, active
-    with expect_known_bug():
-        assert status["round"] > round_number
+    assert status["round"] > round_number

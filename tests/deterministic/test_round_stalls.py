@@ -1,0 +1,54 @@
+"""A round waits only for work that is due, and no single node's fault stops the others."""
+
+from peermoe.coordinator.core.events import RollbackRequested, RoundRequested
+from tests.deterministic.failover import find_active
+from tests.deterministic.hourly_network import open_network
+
+
+def send_event(network, event):
+    node = find_active(network)
+    node.process.run_function(node.service.get_core().send_event, event)
+
+
+def cut_off_from_peers(network, names):
+    for name in names:
+        for other in network.clinics.keys() - {name}:
+            network.world.blocked_until[name, other] = network.world.blocked_until[other, name] = 1e9
+
+
+def measure_takeover(network):
+    """Return the time from the active coordinator's end until round 3 has closed."""
+    stopped_at = network.world.now
+    find_active(network).stop_process()
+    network.run_until(lambda: network.find_result(3))
+    return network.world.now - stopped_at
+
+
+def test_takeover_does_not_await_contributions_that_a_rollback_has_retired():
+    with open_network(0, 8, 8) as network:
+        state = network.get_context().state
+        network.throttle_node(network.list_plain_clinics()[0], 5, ["trainer"])
+        send_event(network, RoundRequested(3))
+        network.run_until(lambda: sum(len(chain.pending) for chain in state.lineages.values()) > 20)
+        send_event(network, RollbackRequested(1, 5.0))
+        network.advance_time(0.3)
+        assert not network.find_result(3)
+        assert measure_takeover(network) < 20
+
+
+def test_takeover_does_not_await_a_clinic_that_has_withdrawn():
+    with open_network(0, 8, 8) as network:
+        view = find_active(network).service.get_core().view
+        cut_off_from_peers(network, [name := network.list_plain_clinics()[0]])
+        send_event(network, RoundRequested(3))
+        network.run_until(lambda: view.get_progress().phase == "merging")
+        # A slow report keeps the round open until the cut-off clinic has given up its downloads.
+        slow_job = network.list_roots()[0], "trainer"
+        network.world.job_times_s[slow_job] = 10
+        network.run_until(lambda: view.get_progress().phase == "closing")
+        network.advance_time(8)
+        network.world.job_times_s[slow_job] = 0.2
+        assert not network.find_result(3)
+        context = network.get_context()
+        assert context.fleet.members[name].served_versions[0] < context.state.get_head(0).number
+        assert measure_takeover(network) < 20
