@@ -11,9 +11,9 @@ from peermoe.enrolment.claims import ClaimStore
 from peermoe.enrolment.cutoffs import CutoffStore
 from peermoe.enrolment.genesis import ModelSettings, create_genesis
 from peermoe.enrolment.invitation import create_invitation, encode_token
-from peermoe.enrolment.messages import EnrolmentRequest
+from peermoe.enrolment.messages import EnrolmentRequest, WithdrawalRequest
 from peermoe.errors import RefusalError
-from peermoe.ledger.records import InvitationsWithdrawn, NodeRevoked
+from peermoe.ledger.records import ClinicJoined, InvitationsWithdrawn, NodeRevoked
 from peermoe.ledger.state import create_state
 from peermoe.transport.tls import Identity
 
@@ -49,9 +49,9 @@ class Network:
     def get_state(self):
         return self.state if self.is_running else None
 
-    def get_invitation_cutoffs(self):
-        """A standby that has never followed the ledger."""
-        return {}
+    def get_known_state(self):
+        """Without the ledger, that of a standby that has never followed it."""
+        return self.get_state() or create_state(self.state.genesis)
 
     def list_connected_witnesses(self):
         return self.connected_witnesses
@@ -66,11 +66,10 @@ class Network:
             self.authority, create_invitation(self.authority, clinic, witness, 60, ADDRESSES, **keywords)
         )
 
-    async def enrol_key(self, token, key=None):
-        requests = map(
-            authority.create_signing_request, (key or authority.generate_key(), authority.generate_key())
-        )
-        return await self.registrar.enrol_clinic(EnrolmentRequest(token, *requests))
+    async def enrol_key(self, token, key=None, witness_key=None, **keywords):
+        keys = (key or authority.generate_key(), witness_key or authority.generate_key())
+        requests = map(authority.create_signing_request, keys)
+        return await self.registrar.enrol_clinic(EnrolmentRequest(token, *requests, **keywords))
 
     async def get_refusal(self, token, key=None):
         with pytest.raises(RefusalError) as refusal:
@@ -84,7 +83,7 @@ class Network:
 
     async def resolve_claims(self):
         task = asyncio.create_task(self.registrar.resolve_claims())
-        for _ in range(10):
+        for _ in range(100):
             await asyncio.sleep(0)
         task.cancel()
 
@@ -134,14 +133,15 @@ async def test_a_withdrawal_holds_if_the_clock_was_set_back_or_the_file_is_damag
         await network.enrol_key(network.create_token("south"))
 
 
-async def test_a_founding_key_is_handed_to_one_clinic_without_the_ledger(network):
+async def test_a_founding_witness_of_an_earlier_release_goes_to_one_clinic_without_the_ledger(network):
     network.is_running = False
     assert await network.get_refusal(network.create_token("south")) == "ledger_unavailable"
     token, key = network.create_token("north", "witness-1"), authority.generate_key()
-    reply = await network.enrol_key(token, key)
-    assert reply.witness.key == network.founding_key_file.read_bytes()
+    reply = await network.enrol_key(token, key, witness_key := authority.generate_key())
+    assert reply.is_founding
     network.restart_registrar()
-    assert (await network.enrol_key(token, key)).witness.key == reply.witness.key
+    repeat = await network.enrol_key(token, key, witness_key)
+    assert get_fingerprint(repeat.witness) == get_fingerprint(reply.witness)
     assert await network.get_refusal(token) == "used_invitation"
     assert await network.get_refusal(network.create_token("south", "witness-1")) == "used_invitation"
     recovery_token = network.create_token("north", "witness-2", is_recovery=True)
@@ -151,7 +151,7 @@ async def test_a_founding_key_is_handed_to_one_clinic_without_the_ledger(network
     await network.resolve_claims()
     assert network.state.keys["clinic"] == {"north": {get_fingerprint(reply.clinic)}}
     assert not network.founding_key_file.exists()
-    assert not network.state.revoked_keys
+    assert network.state.revoked_keys == {network.state.genesis.witnesses["witness-1"]}
 
 
 async def test_a_witness_is_replaced_only_after_its_revocation(network):
@@ -160,7 +160,7 @@ async def test_a_witness_is_replaced_only_after_its_revocation(network):
     assert "clinic" not in network.state.keys
     network.revoke_node("witness", "witness-2")
     reply = await network.enrol_key(token)
-    assert reply.witness.key is None
+    assert not reply.is_founding
     assert network.state.keys["witness"]["witness-2"] == {get_fingerprint(reply.witness)}
     network.is_running = False
     assert await network.get_refusal(token) == "ledger_unavailable"
@@ -191,3 +191,82 @@ async def test_claim_on_a_standby_is_revoked_if_the_ledger_had_withdrawn_its_tok
     issued_keys = {get_fingerprint(reply.clinic), get_fingerprint(reply.witness)}
     assert network.state.revoked_keys == (issued_keys if is_withdrawn_first else {"old"})
     assert (network.state.keys["witness"]["witness-2"] == {"old"}) == is_withdrawn_first
+
+
+def invite_host(network, clinic, witness="witness-2", **keywords):
+    issued_at_ms = CutoffStore(network.config).withdraw_invitations([clinic, witness])
+    return network.create_token(clinic, witness, issued_at_ms=issued_at_ms, **keywords)
+
+
+async def recover_witness(network, clinic, key=None, **keywords):
+    """Leave a claim that the ledger lacks."""
+    network.is_running = False
+    reply = await network.enrol_key(invite_host(network, clinic, is_recovery=True), key, **keywords)
+    network.is_running = True
+    return reply
+
+
+@pytest.mark.parametrize("is_clinic_revoked", [True, False])
+async def test_a_late_claim_does_not_displace_the_replacement_witness(network, is_clinic_revoked):
+    late = await recover_witness(network, "harbour")
+    if is_clinic_revoked:
+        local_ms = CutoffStore(network.config).read_cutoffs()["harbour"]
+        await network.registrar.withdraw_invitations(WithdrawalRequest({"harbour": local_ms}, True))
+        with pytest.raises(RefusalError, match="has not enrolled this key"):
+            network.state.check_key("clinic", "harbour", get_fingerprint(late.clinic))
+    network.revoke_node("witness", "witness-2")
+    replacement = await network.enrol_key(invite_host(network, "cove"))
+    with pytest.raises(RefusalError, match="has not enrolled this key"):
+        network.state.check_key("witness", "witness-2", get_fingerprint(late.witness))
+    await network.resolve_claims()
+    assert network.state.keys["witness"]["witness-2"] == {get_fingerprint(replacement.witness)}
+    assert get_fingerprint(late.witness) in network.state.revoked_keys
+    assert (get_fingerprint(late.clinic) in network.state.revoked_keys) == is_clinic_revoked
+    assert ("harbour" in network.state.keys["clinic"]) != is_clinic_revoked
+
+
+@pytest.mark.parametrize("is_member", [True, False])
+async def test_a_withdrawn_claim_revokes_only_the_keys_that_it_obtained(network, is_member):
+    key = authority.generate_key()
+    if is_member:
+        await network.enrol_key(network.create_token("harbour"), key)
+    reply = await recover_witness(network, "harbour", key, is_member=True)
+    local_ms = CutoffStore(network.config).read_cutoffs()["harbour"]
+    await network.registrar.withdraw_invitations(WithdrawalRequest({"harbour": local_ms}, True))
+    network.state.apply_record(ClinicJoined(clinic="harbour", key=get_fingerprint(reply.clinic)))
+    await network.resolve_claims()
+    assert get_fingerprint(reply.witness) in network.state.revoked_keys
+    assert (get_fingerprint(reply.clinic) in network.state.revoked_keys) != is_member
+    assert ("harbour" in network.state.joined_sequences) == is_member
+
+
+async def test_a_second_use_on_a_machine_without_the_first_claim_is_revoked(network, tmp_path):
+    first = await network.enrol_key(token := invite_host(network, "harbour", is_recovery=True))
+    (claim_file,) = tmp_path.glob("witnesses/*.json")
+    claim_file.unlink()
+    network.restart_registrar()
+    network.is_running = False
+    second = await network.enrol_key(token)
+    network.is_running = True
+    await network.resolve_claims()
+    assert network.state.revoked_keys == {"old", *map(get_fingerprint, (second.clinic, second.witness))}
+    assert network.state.keys["witness"]["witness-2"] == {get_fingerprint(first.witness)}
+
+
+async def test_the_newest_of_repeated_claims_gets_the_witness_after_a_restart(network):
+    replies = [await recover_witness(network, f"host-{index}") for index in range(20)]
+    network.restart_registrar()
+    await network.resolve_claims()
+    assert network.state.keys["witness"]["witness-2"] == {get_fingerprint(replies[-1].witness)}
+    assert network.state.revoked_keys >= {get_fingerprint(reply.witness) for reply in replies[:-1]}
+
+
+async def test_a_replaced_host_recovers_its_witness(network):
+    await recover_witness(network, "north")
+    await network.resolve_claims()
+    key = authority.generate_key()
+    await network.enrol_key(invite_host(network, "north", is_replacement=True), key)
+    reply = await recover_witness(network, "north", key, is_member=True)
+    await network.resolve_claims()
+    assert network.state.keys["witness"]["witness-2"] == {get_fingerprint(reply.witness)}
+    assert network.state.keys["clinic"]["north"] == {get_fingerprint(reply.clinic)}

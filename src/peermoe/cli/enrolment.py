@@ -15,14 +15,25 @@ import typer
 from peermoe.cli import options
 from peermoe.cli.node_api import load_coordinator_config
 from peermoe.clinic.reconnect_record import ReconnectRecord, ReconnectRecordFile
-from peermoe.config import ClinicConfig, LinkConfig, RoundConfig, format_address, load_config, split_address
+from peermoe.config import (
+    ClinicConfig,
+    Credentials,
+    EnrolmentConfig,
+    LinkConfig,
+    RoundConfig,
+    format_address,
+    load_config,
+    split_address,
+)
 from peermoe.data.table import iterate_rows
 from peermoe.enrolment.authority import check_clinic_name, load_authority
+from peermoe.enrolment.client import NoCoordinatorError
 from peermoe.enrolment.cutoffs import CutoffStore
 from peermoe.enrolment.founding import NetworkOptions, initialise_network
 from peermoe.enrolment.genesis import ModelSettings
 from peermoe.enrolment.invitation import create_invitation, encode_token, format_time
 from peermoe.enrolment.joining import SiteOptions, join_network
+from peermoe.enrolment.withdrawal import commit_withdrawal
 from peermoe.errors import InputError
 from peermoe.ledger.records import NetworkCreated, load_genesis
 from peermoe.matching import create_matcher
@@ -202,6 +213,31 @@ def _parse_witness_hosts(assignments: Sequence[str], witness_names: Collection[s
     return hosts
 
 
+def _withdraw_earlier_tokens(
+    enrolment: EnrolmentConfig,
+    credentials: Credentials,
+    clinics: Collection[str],
+    witnesses: Collection[str],
+    is_recovery: bool,
+) -> int:
+    """Return the issue time of the new tokens."""
+    cutoffs, names = CutoffStore(enrolment), [*clinics, *witnesses]
+    try:
+        reply = commit_withdrawal(enrolment, credentials, names, is_revocation=False)
+    except NoCoordinatorError as error:
+        if error.has_standby and not is_recovery:
+            raise
+        # Founding and recovery tokens are what starts the ledger.
+        invited_names, cutoff_ms = list(cutoffs.read_cutoffs()), cutoffs.withdraw_invitations(names)
+        outcome = "only this machine refuses until its coordinator reaches a running ledger"
+    else:
+        invited_names, cutoff_ms, outcome = reply.invited_names, reply.cutoff_ms, "no longer works"
+        cutoffs.merge_cutoffs(dict.fromkeys(names, cutoff_ms))
+    if repeated_count := len(set(clinics).intersection(invited_names)):
+        typer.echo(f"{repeated_count} of these clinics had an earlier token, which {outcome}.", err=True)
+    return cutoff_ms
+
+
 def invite_clinics(
     config: Annotated[Path, typer.Option(help="The coordinator's configuration.")],
     clinics: Annotated[list[str] | None, typer.Argument(help="Clinic names.")] = None,
@@ -249,13 +285,9 @@ def invite_clinics(
     authority = load_authority(coordinator.credentials.ca_file, enrolment.ca_key_file)
     for name in names:
         check_clinic_name(name)
-    cutoffs = CutoffStore(enrolment)
-    repeated_count = len(names.keys() & cutoffs.read_cutoffs())
-    issued_at_ms = cutoffs.withdraw_invitations([*names, *hosts.values()])
-    if repeated_count:
-        typer.echo(
-            f"{repeated_count} of these clinics had an earlier token, which no longer works.", err=True
-        )
+    issued_at_ms = _withdraw_earlier_tokens(
+        enrolment, coordinator.credentials, names, hosts.values(), recover
+    )
     table = io.StringIO()
     writer = csv.writer(table, lineterminator="\n")
     writer.writerow(["clinic", "witness", "expires", "token"])

@@ -1,9 +1,8 @@
 """`peermoe revoke`: withdraw a name's unused invitations, and revoke its keys."""
 
-import time
 from collections.abc import Collection
 from pathlib import Path
-from typing import Annotated, Final
+from typing import Annotated
 
 import typer
 
@@ -14,11 +13,9 @@ from peermoe.cli.node_api import (
     find_coordinator,
     load_coordinator_config,
 )
-from peermoe.enrolment.cutoffs import CutoffStore, select_later_cutoffs
+from peermoe.enrolment.cutoffs import CutoffStore
+from peermoe.enrolment.withdrawal import commit_withdrawal
 from peermoe.errors import RefusalError
-
-_COMMIT_TIMEOUT_S: Final = 30.0
-_COMMIT_POLL_S: Final = 0.2
 
 
 def _withdraw_invitations(config: Path | None, names: Collection[str]) -> dict[str, int]:
@@ -30,19 +27,13 @@ def _withdraw_invitations(config: Path | None, names: Collection[str]) -> dict[s
     return dict.fromkeys(invited_names, store.withdraw_invitations(invited_names))
 
 
-def _wait_for_commit(api: NodeApi, sequence: int, cutoffs_ms: dict[str, int]) -> None:
-    """A standby refuses the tokens only once a record after `sequence` has `cutoffs_ms`."""
-    deadline = time.monotonic() + _COMMIT_TIMEOUT_S
-    while cutoffs_ms:
-        if time.monotonic() > deadline:
-            message = f"the ledger did not record the withdrawal in {_COMMIT_TIMEOUT_S:.0f} s; revoke again"
-            raise RefusalError("ledger_unavailable", message)
-        records = api.request_json("GET", f"/v1/ledger?after={sequence}")["records"]
-        for record in records:
-            sequence = record["sequence"]
-            cutoffs_ms = select_later_cutoffs(cutoffs_ms, record.get("cutoffs_ms", {}))
-        if not records:
-            time.sleep(_COMMIT_POLL_S)
+def _commit_withdrawal(config: Path | None, names: Collection[str]) -> list[str]:
+    """Return those of `names` that were ever invited."""
+    if config is None or (coordinator := load_coordinator_config(config)).enrolment is None:
+        return []
+    reply = commit_withdrawal(coordinator.enrolment, coordinator.credentials, names, is_revocation=True)
+    CutoffStore(coordinator.enrolment).merge_cutoffs(dict.fromkeys(reply.invited_names, reply.cutoff_ms))
+    return reply.invited_names
 
 
 def _revoke_keys(api: NodeApi, name: str, keeps_contributions: bool) -> bool:
@@ -71,23 +62,22 @@ def revoke_nodes(
     """Refuse these nodes' keys and unused invitations permanently, and rebuild their replicas."""
     api = find_coordinator(config, cluster)
     try:
-        sequence = api.request_json("GET", "/v1/status")["sequence"]
+        api.send_request("GET", "/v1/status")
     except RefusalError as error:
         if withdrawn_names := ", ".join(_withdraw_invitations(config, names)):
             typer.echo(f"Withdrew the unused invitations of {withdrawn_names}, on this machine only for now.")
         raise RefusalError(error.code, f"no key was revoked: {error}") from error
+    # A witness's revocation can be refused, which must not keep a clinic's key valid.
+    names = sorted(dict.fromkeys(names), key=lambda name: name.startswith("witness-"))
     try:
         # The tokens go first, so that none enrols a key after the revocation.
-        cutoffs_ms = _withdraw_invitations(config, names)
+        invited_names = _commit_withdrawal(config, names)
     finally:
         # A full disk on this machine must not keep a stolen key valid.
-        keyless_names = [
-            name for name in dict.fromkeys(names) if not _revoke_keys(api, name, keeps_contributions)
-        ]
-    if cutoffs_ms:
-        _wait_for_commit(api, sequence, cutoffs_ms)
-        typer.echo(f"Withdrew the unused invitations of {', '.join(cutoffs_ms)}.")
-    if unknown_names := ", ".join(repr(name) for name in keyless_names if name not in cutoffs_ms):
+        keyless_names = [name for name in names if not _revoke_keys(api, name, keeps_contributions)]
+    if invited_names:
+        typer.echo(f"Withdrew the unused invitations of {', '.join(invited_names)}.")
+    if unknown_names := ", ".join(repr(name) for name in keyless_names if name not in invited_names):
         raise RefusalError(
             "unknown_node", f"no clinic or witness named {unknown_names} has an unrevoked key or was invited"
         )

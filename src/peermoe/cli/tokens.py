@@ -1,13 +1,15 @@
 """`peermoe token`: API tokens that permit only some requests."""
 
+import contextlib
 from pathlib import Path
 from typing import Annotated
 
+import msgspec
 import typer
 
-from peermoe.cli.node_api import ConfigOption, load_node_config
-from peermoe.errors import InputError
-from peermoe.http_api.tokens import Scope, TokenStore
+from peermoe.cli.node_api import ConfigOption, NodeApi, create_api, load_node_config
+from peermoe.errors import InputError, RefusalError
+from peermoe.http_api.tokens import Scope, TokenSet, TokenStore
 
 app = typer.Typer(help="Manage a node's scoped API tokens. Changes apply at once.", no_args_is_help=True)
 
@@ -23,6 +25,21 @@ def _open_store(config: Path | None, token_file: Path | None) -> TokenStore:
     raise InputError("name the node with either --config FILE or --token-file FILE")
 
 
+def _find_coordinator_api(config: Path | None) -> NodeApi | None:
+    return api if config and (api := create_api(load_node_config(config))).is_coordinator else None
+
+
+def _fetch_ledger_tokens(api: NodeApi | None) -> TokenSet | None:
+    """Return None unless the node is a coordinator whose ledger runs. A standby names the active one."""
+    try:
+        return msgspec.json.decode(api.send_request("GET", "/v1/tokens"), type=TokenSet) if api else None
+    except RefusalError as error:
+        if error.code == "standby":
+            raise
+        typer.echo(f"This uses only this machine's file, until its coordinator is active: {error}", err=True)
+        return None
+
+
 @app.command("create")
 def create_token(
     name: NameArgument,
@@ -31,17 +48,38 @@ def create_token(
     token_file: TokenFileOption = None,
 ) -> None:
     """Print a new token. It cannot be shown again."""
-    typer.echo(_open_store(config, token_file).create_token(name, scope))
+    store, api = _open_store(config, token_file), _find_coordinator_api(config)
+    secret = store.create_token(name, scope, ledger_set := _fetch_ledger_tokens(api))
+    if api and ledger_set:
+        try:
+            api.send_request("POST", "/v1/tokens/imports")
+        except RefusalError:
+            store.revoke_token(name)
+            raise
+    typer.echo(secret)
 
 
 @app.command("list")
 def list_tokens(config: ConfigOption = None, token_file: TokenFileOption = None) -> None:
     """Print the name and the scopes of each token."""
-    for token in _open_store(config, token_file).list_tokens():
+    store, ledger_set = _open_store(config, token_file), _fetch_ledger_tokens(_find_coordinator_api(config))
+    for token in store.list_tokens(ledger_set):
         typer.echo(f"{token.name}\t{','.join(sorted(token.scopes))}")
 
 
 @app.command("revoke")
 def revoke_token(name: NameArgument, config: ConfigOption = None, token_file: TokenFileOption = None) -> None:
     """Refuse a token from now on."""
-    _open_store(config, token_file).revoke_token(name)
+    store, api = _open_store(config, token_file), _find_coordinator_api(config)
+    if api is None:
+        store.revoke_token(name)
+        return
+    try:
+        api.send_request("POST", "/v1/tokens/revocations", {"name": name})
+    except RefusalError as error:
+        if error.code == "not_found":
+            raise InputError(str(error)) from error
+        raise RefusalError(error.code, f"the ledger has not confirmed the revocation: {error}") from error
+    finally:
+        with contextlib.suppress(InputError):
+            store.revoke_token(name)

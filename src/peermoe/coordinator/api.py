@@ -14,6 +14,8 @@ from peermoe.coordinator.dashboard.routes import Dashboard
 from peermoe.coordinator.monitor import Monitor
 from peermoe.coordinator.release_api import ReleaseApi
 from peermoe.coordinator.service import UNCONFIRMED_EPOCH, CoordinatorService
+from peermoe.coordinator.token_api import LedgerTokenStore
+from peermoe.enrolment.claims import create_claim_withdrawal
 from peermoe.errors import RefusalError
 from peermoe.http_api.content import create_json_response, decode_body, decode_query
 from peermoe.http_api.operations import Operation
@@ -56,7 +58,8 @@ class CoordinatorApi:
         mirror.history, mirror.own_link = self.recorder.history, create_link(service.config.api)
         service.archive.on_records = self.recorder.queue_records
         self.dashboard = Dashboard(self._monitor, self.recorder, mirror)
-        self.server = ApiServer(service.config, service.endpoint, self._get_metrics)
+        self.tokens = LedgerTokenStore(service)
+        self.server = ApiServer(service.config, service.endpoint, self._get_metrics, self.tokens)
         self.server.application.add_routes(
             [
                 web.get("/v1/status", self._get_status),
@@ -66,6 +69,7 @@ class CoordinatorApi:
                 web.get("/v1/fleet", self._get_fleet),
                 web.post("/v1/revocations", self._revoke_node),
                 *ReleaseApi(service).list_routes(),
+                *self.tokens.list_routes(),
                 *self.dashboard.list_routes(),
             ]
         )
@@ -170,7 +174,13 @@ class CoordinatorApi:
     @Operation("Revoke a clinic or a witness", body=_Revocation)
     async def _revoke_node(self, request: web.Request) -> web.Response:
         body = await decode_body(request, _Revocation)
+        self._service.get_core()
+        await self._service.ledger.check_majority_without(body.name)
         event = events.RevocationRequested(body.name, body.keep_contributions)
-        ((_, record),) = self._service.get_core().request_effect(event, events.Recorded).records
+        core = self._service.get_core()
+        ((_, record),) = core.request_effect(event, events.Recorded).records
+        if self._service.config.enrolment:
+            core.send_event(events.EnrolmentDecided((create_claim_withdrawal(core.view.state, body.name),)))
+        self._service.ledger.disconnect_witness(body.name)
         await self._service.wait_for_commit()
         return create_json_response(record)

@@ -6,7 +6,7 @@ import logging
 import socket
 import ssl
 import time
-from collections.abc import Collection, Mapping
+from collections.abc import Collection
 from typing import Final
 
 from aiohttp import web
@@ -17,18 +17,20 @@ from cryptography.hazmat.primitives.asymmetric.ec import EllipticCurvePublicKey
 from peermoe.config import format_address
 from peermoe.coordinator.core.events import EnrolmentDecided
 from peermoe.coordinator.service import CoordinatorService
-from peermoe.durations import HTTP_TIMEOUT_S, MAX_SLEEP_S, OPERATION_TIMEOUT_S
+from peermoe.durations import HTTP_TIMEOUT_S, MAX_SLEEP_S, OPERATION_TIMEOUT_S, POLL_S
 from peermoe.enrolment import authority, messages
+from peermoe.enrolment.client import EnrolmentClient, create_node_context
 from peermoe.enrolment.registrar import Registrar
 from peermoe.errors import InputError, RefusalError
 from peermoe.http_api.content import create_json_response, decode_body
-from peermoe.http_api.server import create_runner
+from peermoe.http_api.server import create_runner, describe_route
 from peermoe.ledger.records import Record
 from peermoe.ledger.state import LedgerState
 from peermoe.runtime.tasks import TaskOwner
 from peermoe.runtime.timeouts import limit_running_time
 from peermoe.transport import tls
 from peermoe.transport.connection import PROTOCOL_VERSION
+from peermoe.transport.connection_limit import ConnectionLimit
 from peermoe.transport.dial import connect_socket, create_listener
 from peermoe.transport.liveness import TICK_S
 
@@ -36,6 +38,8 @@ logger = logging.getLogger(__name__)
 
 # Anyone can connect, so the number and the lifetime of connections are bounded.
 _MAX_CONNECTION_COUNT: Final = 256
+# A coordinator's request may name a whole roster.
+_MAX_OPERATOR_BYTES: Final = 16 << 20
 _STATUS_BY_CODE: Final = {
     "bad_request": 400,
     "request_too_large": 413,
@@ -50,7 +54,7 @@ async def _answer_refusals(request: web.Request, handler: Handler) -> web.Stream
     try:
         response = await handler(request)
     except RefusalError as error:
-        logger.warning("refused %s from %s: %s", request.path, request.remote, error)
+        logger.warning("refused %s from %s: %s", describe_route(request), request.remote, error)
         reply = messages.ErrorReply(error.code, str(error))
         response = create_json_response(reply, _STATUS_BY_CODE.get(error.code, 403))
     response.force_close()
@@ -67,8 +71,11 @@ class _ServiceLedger:
         except RefusalError:
             return None
 
-    def get_invitation_cutoffs(self) -> Mapping[str, int]:
-        return self._service.ledger.get_invitation_cutoffs()
+    def get_known_state(self) -> LedgerState:
+        return self._service.ledger.get_known_state()
+
+    async def check_majority_without(self, name: str) -> None:
+        await self._service.ledger.check_majority_without(name)
 
     def list_connected_witnesses(self) -> Collection[str]:
         return self._service.ledger.connections
@@ -95,7 +102,7 @@ class EnrolmentListener:
             self._config, self._authority, self._genesis.witnesses, _ServiceLedger(service)
         )
         self._context = self._create_context()
-        self._connection_slots = asyncio.Semaphore(_MAX_CONNECTION_COUNT)
+        self._connections = ConnectionLimit(_MAX_CONNECTION_COUNT)
         self._renew_own_certificate()
 
     async def start_serving(self, tasks: TaskOwner) -> None:
@@ -104,6 +111,8 @@ class EnrolmentListener:
         application.router.add_post("/v1/enrolments", self._enrol_clinic)
         application.router.add_post("/v1/renewals", self._renew_certificate)
         application.router.add_post("/v1/probes", self._probe_port)
+        application.router.add_post("/v1/withdrawals", self._withdraw_invitations)
+        application.router.add_post("/v1/offline-changes", self._commit_offline_changes)
         runner = await create_runner(application)
         try:
             listener = create_listener(self._config.listen_address, 1024)
@@ -114,6 +123,28 @@ class EnrolmentListener:
         tasks.start_service(self._keep_own_certificate_renewed())
         tasks.start_service(self._registrar.resolve_claims())
         tasks.start_service(self._registrar.synchronise_cutoffs())
+        tasks.start_service(self._forward_offline_changes())
+
+    async def _forward_offline_changes(self) -> None:
+        """As a standby, have the active coordinator decide what this machine accepted without the ledger."""
+        delay_s = POLL_S
+        while True:
+            await asyncio.sleep(POLL_S)
+            if not (leader := self._ledger.find_leader()):
+                continue
+            try:
+                if not (changes := await self._registrar.find_offline_changes()):
+                    delay_s = POLL_S
+                    continue
+                client = EnrolmentClient(
+                    self._config.enrolment_addresses, create_node_context(self._credentials)
+                )
+                await asyncio.to_thread(client.send_request, "/v1/offline-changes", changes, dict)
+            except (InputError, RefusalError) as error:
+                logger.warning("cannot send this machine's claims and withdrawals to the ledger: %s", error)
+            # Also after a success: this copy of the ledger may lag, and each attempt costs server bytes.
+            delay_s = min(4 * delay_s, MAX_SLEEP_S)
+            await self._ledger.changed.wait_until(lambda: self._ledger.find_leader() != leader, delay_s)
 
     @web.middleware
     async def _refuse_as_standby(self, request: web.Request, handler: Handler) -> web.StreamResponse:
@@ -164,23 +195,23 @@ class EnrolmentListener:
     ) -> None:
         # aiohttp's own listener would hide the sockets, whose bytes count against the server's allowance.
         try:
-            while await self._connection_slots.acquire():
+            while True:
                 try:
-                    accepted, _ = await asyncio.get_running_loop().sock_accept(listener)
+                    accepted, (host, *_) = await asyncio.get_running_loop().sock_accept(listener)
                 except OSError as error:
                     logger.warning("cannot accept an enrolment connection: %s", error)
-                    self._connection_slots.release()
                     await asyncio.sleep(2 * TICK_S)
                 else:
-                    tasks.start_task(self._serve_socket(accepted, runner))
+                    tasks.start_task(self._serve_socket(accepted, host, runner))
+                    await asyncio.sleep(0)
         finally:
             listener.close()
             await runner.cleanup()
 
-    async def _serve_socket(self, accepted: socket.socket, runner: web.AppRunner) -> None:
+    async def _serve_socket(self, accepted: socket.socket, host: str, runner: web.AppRunner) -> None:
         assert runner.server
-        with contextlib.ExitStack() as cleanup, contextlib.suppress(OSError):
-            cleanup.callback(self._connection_slots.release)
+        with contextlib.suppress(OSError), contextlib.ExitStack() as cleanup:
+            cleanup.enter_context(self._connections.track_connection(host))
             # The transport closes `accepted`; a duplicate keeps its byte counters readable.
             duplicate = cleanup.enter_context(accepted.dup())
             self._meter.track_socket(duplicate)
@@ -206,6 +237,21 @@ class EnrolmentListener:
         key = x509.load_der_x509_certificate(session.getpeercert(binary_form=True)).public_key()
         assert isinstance(key, EllipticCurvePublicKey)
         return identity, key
+
+    def _authenticate_coordinator(self, request: web.Request) -> None:
+        if self._authenticate_node(request)[0].role != tls.COORDINATOR_ROLE:
+            raise RefusalError("forbidden", f"{request.path} needs a coordinator's certificate")
+
+    async def _withdraw_invitations(self, request: web.Request) -> web.Response:
+        self._authenticate_coordinator(request)
+        body = await decode_body(request, messages.WithdrawalRequest, _MAX_OPERATOR_BYTES)
+        return create_json_response(await self._registrar.withdraw_invitations(body))
+
+    async def _commit_offline_changes(self, request: web.Request) -> web.Response:
+        self._authenticate_coordinator(request)
+        body = await decode_body(request, messages.OfflineChanges, _MAX_OPERATOR_BYTES)
+        await self._registrar.commit_offline_changes(body)
+        return create_json_response({})
 
     async def _describe_network(self, request: web.Request) -> web.Response:
         query = await decode_body(request, messages.NetworkQuery)

@@ -6,7 +6,7 @@ import logging
 import random
 import secrets
 import time
-from collections.abc import Callable, Mapping
+from collections.abc import Callable
 from functools import partial
 
 import msgspec
@@ -54,6 +54,8 @@ _CANDIDATE_DELAY_S = 1.0
 # A failing witness is retried after this share of the time for which it has failed.
 _RETRY_SHARE, _MAX_RETRY_DELAY_S = 0.1, 300.0
 _MAX_LISTED_COUNT = 10
+# Until the ledger runs, a witness keeps its connection this long against another key of its name.
+_KEY_TURN_S = 15.0
 
 
 class LedgerDriver:
@@ -98,6 +100,8 @@ class LedgerDriver:
         self._tail_bytes = self._snapshot_bytes = 0
         self._recovery_keys: set[str] = set()
         self._non_voters: set[str] = set()
+        self._admitted_times: dict[str, float] = {}
+        self._is_starting = True
 
     @property
     def is_superseded_by_minority(self) -> bool:
@@ -116,11 +120,39 @@ class LedgerDriver:
         """Return the last round that a standby knows of."""
         return self._replica.state.round if self._replica and self.find_leader() else None
 
-    def get_invitation_cutoffs(self) -> Mapping[str, int]:
-        """Return those in this coordinator's copy of the ledger, which is stale unless it has an epoch."""
+    def get_known_state(self) -> LedgerState:
+        """Return this coordinator's copy of the ledger's state, which is stale unless it has an epoch."""
         if self._replica is None:
             raise RefusalError("catching_up", "this coordinator is still reading its copy of the ledger")
-        return self._replica.state.invitation_cutoffs_ms
+        return self._replica.state
+
+    async def check_majority_without(self, name: str) -> None:
+        """Raise RefusalError if `name` is a witness, and the others that answer now are no majority."""
+        if name not in self._witnesses:
+            return
+        replication, majority = self.get_replication(), count_majority(len(self._witnesses))
+        poll = replication.start_poll()
+        replication.require_poll()
+        self.changed.notify_waiters()
+
+        def list_other_voters() -> set[str]:
+            # A witness whose revocation is not committed yet still answers.
+            enrolled_names = self.get_known_state().keys["witness"].keys()
+            return replication.list_confirming_voters(poll) & (enrolled_names - {name})
+
+        await self.changed.wait_until(lambda: len(list_other_voters()) >= majority, 2 * STALL_S)
+        if len(voters := list_other_voters()) < majority:
+            raise RefusalError(
+                "majority_required",
+                f"without the key of {name}, only {len(voters)} of the {majority} required witnesses would "
+                f"vote; first start {', '.join(sorted(set(self._witnesses) - voters - {name}))}, "
+                "and wait until `status` lists each as connected",
+            )
+
+    def disconnect_witness(self, name: str) -> None:
+        """A revocation names no key whose claim is only on another machine, so that one is closed here."""
+        if connection := self.connections.get(name):
+            connection.abort()
 
     def probe_leader(self) -> None:
         for connection in self.connections.values() if self.find_leader() else ():
@@ -161,6 +193,8 @@ class LedgerDriver:
         name = connection.identity.name
         if name not in self._witnesses:
             raise RefusalError("forbidden", f"{name} is not one of this network's witnesses")
+        if self.connections.get(name) is not connection:
+            self._admit_witness(name, connection.identity.key)
         self._votes.set_view(name, msgspec.msgpack.decode(body, type=LeaseView))
         self.changed.notify_waiters()
         if (previous := self.connections.get(name)) is connection:
@@ -176,12 +210,24 @@ class LedgerDriver:
         task = self._tasks.start_task(self._serve_witness(name, connection))
         connection.closed.add_done_callback(lambda _: self._forget_witness(name, connection, task))
 
+    def _admit_witness(self, name: str, key: str) -> None:
+        """Raises RefusalError. Two keys of one name must not displace each other until no recovery ends."""
+        previous, now = self.connections.get(name), self._get_time()
+        # The first commit may need a witness whose claim is enrolled only after it.
+        if isinstance(self._machine, Replication) and not self._is_starting:
+            self.get_known_state().check_key("witness", name, key)
+        elif previous and previous.identity.key != key and now - self._admitted_times[name] < _KEY_TURN_S:
+            raise RefusalError("name_in_use", f"{name} is connected with another key")
+        self._admitted_times[name] = now
+
     async def start_epoch(self) -> LedgerState:
         """Wait until the lease expires. Then acquire an epoch, adopt the log, and return its state once
         the epoch's first record is committed."""
+        self._is_starting = True
         while True:
             self._set_machine(None)
             self._replica = replica = Replica(self._archive, await self._archive.read_tail())
+            self._endpoint.revoke_keys(replica.state.revoked_keys)
             recovery = await self._acquire_epoch(replica)
             assert recovery.adopted
             unarchived, state = replica.adopt_log(recovery.adopted), replica.state
@@ -198,6 +244,7 @@ class LedgerDriver:
             state.apply_record(record)
             with contextlib.suppress(FencedError):
                 await self.commit_records([record], state)
+                self._is_starting = False
                 return state
 
     async def wait_until_fenced(self) -> None:

@@ -31,6 +31,7 @@ def run_coordinator(config_path: Path) -> None:
         if config.enrolment:
             await EnrolmentListener(service).start_serving(tasks)
         await api.server.start_serving(tasks)
+        tasks.start_service(api.tokens.keep_file_imported())
         tasks.start_service(api.recorder.record_history())
 
     run_node(config, start_node)

@@ -1,5 +1,6 @@
 """What lets a witness enrol while the ledger, which needs that witness, cannot run."""
 
+import contextlib
 from collections.abc import Mapping
 from pathlib import Path
 from typing import Literal
@@ -7,7 +8,9 @@ from typing import Literal
 import msgspec
 
 from peermoe.config import EnrolmentConfig
-from peermoe.ledger.records import NodeEnrolled
+from peermoe.enrolment.cutoffs import compute_next_cutoff
+from peermoe.ledger.records import ClaimsWithdrawn, NodeEnrolled
+from peermoe.ledger.state import LedgerState
 from peermoe.storage.files import replace_file
 from peermoe.storage.json_files import encode_json_file, read_json_file
 
@@ -20,12 +23,20 @@ class Claim(msgspec.Struct, frozen=True):
     # Unix times of the invitation's issue and of its use.
     issued_at_ms: int = 0
     claimed_at_ms: int = 0
+    # Unlike a recovery, it replaces no other key of the witness.
+    is_founding: bool = False
     format_version: Literal[1] = 1
 
     def is_withdrawn(self, cutoffs_ms: Mapping[str, int]) -> bool:
         """A standby learns of a withdrawal only from the running ledger, possibly after the claim."""
         names = (self.clinic.name, self.witness.name)
         return any(self.issued_at_ms < cutoffs_ms.get(name, 0) <= self.claimed_at_ms for name in names)
+
+
+def create_claim_withdrawal(state: LedgerState, name: str) -> ClaimsWithdrawn:
+    """A revocation also covers the keys whose claims are still in another machine's files."""
+    cutoff_ms = compute_next_cutoff([name], state.invitation_cutoffs_ms, state.claim_cutoffs_ms)
+    return ClaimsWithdrawn(names=(name,), cutoff_ms=cutoff_ms)
 
 
 class ClaimStore:
@@ -35,10 +46,13 @@ class ClaimStore:
         self._directory = enrolment.ca_key_file.parent / "witnesses"
 
     def get_founding_key_file(self, witness: str) -> Path:
+        """Only a network that release 0.1.0 created has this file, until the witness first connects."""
         return self._directory / f"{witness}.key"
 
     def remove_founding_key(self, witness: str) -> None:
-        self.get_founding_key_file(witness).unlink(missing_ok=True)
+        # A standby's directory may be read-only, and no `join` receives this key.
+        with contextlib.suppress(OSError):
+            self.get_founding_key_file(witness).unlink()
 
     def read_claims(self) -> list[Claim]:
         remedy = "restore it from a standby or a backup"

@@ -21,6 +21,15 @@ T = TypeVar("T")
 _MAX_REPLY_BYTES: Final = 16 << 20
 
 
+class NoCoordinatorError(RefusalError):
+    def __init__(self, failures: Sequence[str], has_standby: bool) -> None:
+        super().__init__(
+            "coordinator_unreachable", f"no coordinator can serve the request. {'. '.join(failures)}"
+        )
+        # A standby has answered, so a coordinator is active although it was not reached.
+        self.has_standby = has_standby
+
+
 def create_pinned_context(ca_certificate: bytes) -> ssl.SSLContext:
     """For a node that has no certificate yet. `ca_certificate` is in DER."""
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
@@ -75,7 +84,7 @@ class EnrolmentClient:
 
     def send_request(self, path: str, body: object, reply_type: type[T]) -> T:
         """Try the coordinator, then its standbys. Raises RefusalError."""
-        failures = []
+        failures, has_standby = [], False
         for address in self._addresses:
             try:
                 with closing(connect_coordinator(address, self._context, self._source_host)) as connection:
@@ -89,6 +98,7 @@ class EnrolmentClient:
                 if response.status != http.client.SERVICE_UNAVAILABLE:
                     raise RefusalError(refusal.error, refusal.message)
                 failures.append(f"{address}: {refusal.message}")
+                has_standby |= refusal.error == "standby"
             except (ssl.SSLError, ConnectionResetError, BrokenPipeError):
                 # Under TLS 1.3 a server rejects the client's certificate after the client's handshake ends.
                 failures.append(
@@ -97,6 +107,4 @@ class EnrolmentClient:
                 )
             except (OSError, http.client.HTTPException, msgspec.MsgspecError) as error:
                 failures.append(f"{address}: {error}")
-        raise RefusalError(
-            "coordinator_unreachable", f"no coordinator can serve the request. {'. '.join(failures)}"
-        )
+        raise NoCoordinatorError(failures, has_standby)

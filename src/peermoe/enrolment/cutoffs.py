@@ -24,6 +24,12 @@ def select_later_cutoffs(cutoffs_ms: Mapping[str, int], known_ms: Mapping[str, i
     return {name: cutoff_ms for name, cutoff_ms in cutoffs_ms.items() if cutoff_ms > known_ms.get(name, 0)}
 
 
+def compute_next_cutoff(names: Collection[str], *known_ms: Mapping[str, int]) -> int:
+    """The cutoff must rise even if the clock was set back."""
+    later_ms = (cutoffs_ms.get(name, 0) + 1 for cutoffs_ms in known_ms for name in names)
+    return max([time.time_ns() // 10**6, *later_ms])
+
+
 class CutoffStore:
     """Maps each invited name to the Unix time before which its invitations are void.
 
@@ -44,8 +50,7 @@ class CutoffStore:
     def withdraw_invitations(self, names: Collection[str]) -> int:
         """Return the new cutoff, which is the issue time for the next invitations of `names`."""
         with self._edit_cutoffs() as cutoffs_ms:
-            # The cutoff must rise even if the clock was set back.
-            cutoff_ms = max([time.time_ns() // 10**6, *(cutoffs_ms.get(name, 0) + 1 for name in names)])
+            cutoff_ms = compute_next_cutoff(names, cutoffs_ms)
             cutoffs_ms.update(dict.fromkeys(names, cutoff_ms))
         return cutoff_ms
 

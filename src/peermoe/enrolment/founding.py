@@ -17,19 +17,12 @@ from peermoe.config import (
     RoundConfig,
     format_address,
 )
-from peermoe.enrolment.authority import (
-    COORDINATOR_NAME,
-    compute_fingerprint,
-    create_authority,
-    generate_key,
-    write_key,
-)
-from peermoe.enrolment.claims import ClaimStore
+from peermoe.enrolment.authority import COORDINATOR_NAME, create_authority
 from peermoe.enrolment.config_file import check_config, write_config
 from peermoe.enrolment.genesis import ModelSettings, create_genesis, list_witness_names, write_genesis
 from peermoe.enrolment.restoration import create_restored_genesis
 from peermoe.errors import InputError
-from peermoe.ledger.records import NetworkCreated
+from peermoe.ledger.records import PLACEHOLDER_PREFIX, NetworkCreated
 from peermoe.storage.files import replace_file
 from peermoe.transport.tls import COORDINATOR_ROLE
 
@@ -107,12 +100,10 @@ def initialise_network(
     authority = create_authority(config.credentials.ca_file, config.enrolment.ca_key_file)
     lifetime_days = options.certificate_lifetime_days
     authority.issue_credentials(COORDINATOR_NAME, COORDINATOR_ROLE, config.credentials, lifetime_days)
-    # The genesis record names the witnesses' keys, so they are made here and handed over by `join`.
-    witnesses = {}
-    for name in list_witness_names(options.witness_count):
-        key = generate_key()
-        write_key(ClaimStore(config.enrolment).get_founding_key_file(name), key)
-        witnesses[name] = compute_fingerprint(key.public_key())
+    # Each witness makes its key on site, and the ledger enrols it.
+    witnesses = {
+        name: PLACEHOLDER_PREFIX + secrets.token_hex(16) for name in list_witness_names(options.witness_count)
+    }
     write_genesis(config.genesis_file, msgspec.structs.replace(genesis, witnesses=witnesses))
     write_api_token(config.api.token_file)
     write_config(config_file, config)

@@ -97,17 +97,16 @@ def _check_directory(config: ClinicConfig, invitation: Invitation, ca_certificat
     """An enrolled clinic may use a new invitation to add a witness, or to replace an expired certificate."""
     if (ca_file := config.credentials.ca_file).exists() and read_file(ca_file) != ca_certificate:
         raise InputError(f"{ca_file} belongs to another network; name a new --directory")
-    for credentials, invited_name in (
-        (config.credentials, invitation.clinic),
-        (config.witness, invitation.witness),
-    ):
-        if credentials and invited_name and credentials.certificate_file.exists():
-            name = load_identity(credentials.certificate_file).name
-            if name != invited_name:
-                raise InputError(
-                    f"{credentials.certificate_file} belongs to {name!r}, "
-                    f"but the invitation is for {invited_name!r}"
-                )
+    path = config.credentials.certificate_file
+    if path.exists() and (name := load_identity(path).name) != invitation.clinic:
+        raise InputError(f"{path} belongs to {name!r}, but the invitation is for {invitation.clinic!r}")
+
+
+def _find_former_witness(witness: Credentials, invitation: Invitation) -> tuple[str, str] | None:
+    if not (invitation.witness and witness.certificate_file.exists()):
+        return None
+    identity = load_identity(witness.certificate_file)
+    return None if identity.name == invitation.witness else (identity.name, identity.key)
 
 
 def _create_request(key_file: Path) -> bytes:
@@ -120,23 +119,25 @@ def _create_request(key_file: Path) -> bytes:
 def _enrol_keys(
     client: EnrolmentClient, token: str, invitation: Invitation, config: ClinicConfig, witness: Credentials
 ) -> None:
-    clinic = config.credentials
+    clinic, former_witness = config.credentials, _find_former_witness(witness, invitation)
+    is_member = clinic.certificate_file.exists() and clinic.key_file.exists()
 
     def request_certificates(witness_key_file: Path | None) -> None:
         witness_request = _create_request(witness_key_file) if witness_key_file else None
-        request = EnrolmentRequest(token, _create_request(clinic.key_file), witness_request)
+        request = EnrolmentRequest(
+            token, _create_request(clinic.key_file), witness_request, is_member, former_witness
+        )
         reply = client.send_request("/v1/enrolments", request, EnrolmentReply)
         replace_file(clinic.certificate_file, reply.clinic.certificate, 0o644)
         if reply.witness and witness_key_file:
-            # The coordinator hands a founding key out only until that witness first connects.
-            if reply.witness.key:
+            if reply.is_founding:
                 create_founding_witness(config.state_directory)
-            replace_file(witness.key_file, reply.witness.key or read_file(witness_key_file))
+            replace_file(witness.key_file, read_file(witness_key_file))
             replace_file(witness.certificate_file, reply.witness.certificate, 0o644)
 
     if not invitation.witness:
         return request_certificates(None)
-    if witness.key_file.exists() and not invitation.is_recovery:
+    if witness.key_file.exists() and not (invitation.is_recovery or former_witness):
         # A witness whose certificate expired keeps its key, unless that key was revoked.
         try:
             return request_certificates(witness.key_file)
@@ -165,7 +166,8 @@ def join_network(directory: Path, token: str, site: SiteOptions) -> JoinResult:
     ca_certificate = ssl.DER_cert_to_PEM_cert(invitation.ca_certificate).encode()
     _check_directory(config, invitation, ca_certificate)
     _check_site(site, config, network.genesis.model)
-    if config.initial_model_file:
+    # A member may have deleted the export since peers hold it.
+    if config.initial_model_file and not was_enrolled:
         check_initial_model(config.initial_model_file, network.genesis)
 
     witness = config.witness or create_credentials(directory, "witness")

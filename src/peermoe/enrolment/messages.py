@@ -5,6 +5,7 @@ from typing import Annotated
 import msgspec
 
 from peermoe.config import Address, NonNegative
+from peermoe.enrolment.claims import Claim
 from peermoe.ledger.records import NetworkCreated
 
 
@@ -31,18 +32,44 @@ class EnrolmentRequest(msgspec.Struct):
     token: str
     clinic_request: bytes
     witness_request: bytes | None = None
+    # The directory was enrolled before. The ledger verifies this once it runs.
+    is_member: bool = False
+    # The name and the key's fingerprint of another witness that the directory has hosted.
+    former_witness: tuple[str, str] | None = None
 
 
 class IssuedCertificate(msgspec.Struct):
-    """In PEM. `key` is present only for a founding witness, whose key `init` made."""
+    """In PEM."""
 
     certificate: bytes
-    key: bytes | None = None
 
 
 class EnrolmentReply(msgspec.Struct):
     clinic: IssuedCertificate
     witness: IssuedCertificate | None = None
+    # The witness has never run on any machine.
+    is_founding: bool = False
+
+
+class WithdrawalRequest(msgspec.Struct):
+    """POST /v1/withdrawals, with a coordinator's certificate."""
+
+    # name -> its cutoff in the caller's file, or 0
+    local_cutoffs_ms: dict[str, int]
+    # Also voids the claims that the ledger lacks, and skips names that were never invited.
+    is_revocation: bool
+
+
+class WithdrawalReply(msgspec.Struct):
+    cutoff_ms: int
+    invited_names: list[str]
+
+
+class OfflineChanges(msgspec.Struct):
+    """POST /v1/offline-changes, with a coordinator's certificate: what only the caller's files have."""
+
+    cutoffs_ms: dict[str, int]
+    claims: list[Claim]
 
 
 class ProbeRequest(msgspec.Struct):

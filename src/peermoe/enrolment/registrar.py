@@ -13,13 +13,26 @@ from peermoe.config import EnrolmentConfig
 from peermoe.durations import POLL_S
 from peermoe.enrolment import authority
 from peermoe.enrolment.claims import Claim, ClaimStore
-from peermoe.enrolment.cutoffs import CutoffStore, select_later_cutoffs
+from peermoe.enrolment.cutoffs import CutoffStore, compute_next_cutoff, select_later_cutoffs
 from peermoe.enrolment.invitation import Invitation, format_time, verify_token
-from peermoe.enrolment.messages import EnrolmentReply, EnrolmentRequest, IssuedCertificate
+from peermoe.enrolment.messages import (
+    EnrolmentReply,
+    EnrolmentRequest,
+    IssuedCertificate,
+    OfflineChanges,
+    WithdrawalReply,
+    WithdrawalRequest,
+)
 from peermoe.errors import InputError, RefusalError
-from peermoe.ledger.records import InvitationsWithdrawn, NodeEnrolled, NodeRevoked, Record
+from peermoe.ledger.records import (
+    PLACEHOLDER_PREFIX,
+    ClaimsWithdrawn,
+    InvitationsWithdrawn,
+    NodeEnrolled,
+    NodeRevoked,
+    Record,
+)
 from peermoe.ledger.state import LedgerState
-from peermoe.storage.files import read_file
 from peermoe.transport.tls import CLINIC_ROLE, WITNESS_ROLE, Identity
 
 logger = logging.getLogger(__name__)
@@ -29,8 +42,11 @@ class Ledger(Protocol):
     def get_state(self) -> LedgerState | None:
         """Return None until this coordinator has recovered the ledger."""
 
-    def get_invitation_cutoffs(self) -> Mapping[str, int]:
-        """Return the last known cutoffs, also while the ledger is not running. Raises RefusalError."""
+    def get_known_state(self) -> LedgerState:
+        """Return the last known state, also while the ledger is not running. Raises RefusalError."""
+
+    async def check_majority_without(self, name: str) -> None:
+        """Raise RefusalError if the ledger would stop without the witness `name`."""
 
     def list_connected_witnesses(self) -> Collection[str]: ...
 
@@ -82,18 +98,62 @@ def _list_missing_records(
     return records
 
 
-def _list_claim_records(state: LedgerState, claim: Claim) -> list[Record]:
-    if claim.clinic.invitation in state.used_invitations or not claim.is_withdrawn(
-        state.invitation_cutoffs_ms
-    ):
-        return _list_missing_records(state, claim.clinic, claim.witness)
-    # Its certificates are issued already. Under this role, the names' other keys stay valid.
-    keys = {claim.clinic.key, claim.witness.key} - state.revoked_keys
-    keys -= _get_keys(state, WITNESS_ROLE, claim.witness.name)
-    record = NodeRevoked(
-        name=claim.clinic.name, role="invitation", keys=tuple(sorted(keys)), reason="withdrawn"
+def _list_enrolment_records(
+    state: LedgerState, claim: Claim, *, is_replacement: bool = False
+) -> list[Record]:
+    records = _list_missing_records(state, claim.clinic, claim.witness, is_replacement=is_replacement)
+    if claim.witness in records:
+        records.append(ClaimsWithdrawn(names=(claim.witness.name,), cutoff_ms=claim.issued_at_ms))
+    return records
+
+
+def _is_clinic_claim_valid(state: LedgerState, claim: Claim) -> bool:
+    clinic = claim.clinic
+    keys = state.get_enrolled_keys(CLINIC_ROLE, clinic.name)
+    return (
+        clinic.invitation not in state.used_invitations
+        and clinic.key not in state.revoked_keys
+        and not claim.is_withdrawn(state.invitation_cutoffs_ms)
+        and not claim.is_withdrawn(state.claim_cutoffs_ms)
+        and claim.issued_at_ms >= state.claim_cutoffs_ms.get(clinic.name, 0)
+        and (not keys or clinic.key in keys)
     )
-    return [record] if keys else []
+
+
+def _is_witness_claim_current(state: LedgerState, claim: Claim) -> bool:
+    """Return False if the witness was revoked or given to another host since the claim's invitation."""
+    name = claim.witness.name
+    other_keys = _get_keys(state, WITNESS_ROLE, name) - {claim.witness.key, state.genesis.witnesses[name]}
+    if other_keys and claim.is_founding:
+        return False
+    # Release 0.1.0 recorded no claim cutoff with a replacement.
+    default_ms = state.invitation_cutoffs_ms.get(name, 0) if other_keys else 0
+    return claim.issued_at_ms >= state.claim_cutoffs_ms.get(name, default_ms)
+
+
+def _list_claim_records(state: LedgerState, claim: Claim) -> list[Record]:
+    """Enrol or revoke each key that was certified for `claim`. The result is empty once that is done."""
+    clinic, witness = claim.clinic, claim.witness
+    keys = {
+        item.key
+        for item in (clinic, witness)
+        if item.key not in state.get_enrolled_keys(item.role, item.name)
+    } - state.revoked_keys
+    records: list[Record] = []
+    if _is_clinic_claim_valid(state, claim):
+        if _is_witness_claim_current(state, claim):
+            return _list_enrolment_records(state, claim)
+        records.append(clinic)
+    elif clinic.key in keys and _get_keys(state, CLINIC_ROLE, clinic.name) == {clinic.key}:
+        records.append(
+            NodeRevoked(name=clinic.name, role=CLINIC_ROLE, keys=(clinic.key,), reason="withdrawn")
+        )
+    if keys := keys - {clinic.key} if records else keys:
+        # Under this role, the names' other keys stay valid.
+        records.append(
+            NodeRevoked(name=clinic.name, role="invitation", keys=tuple(sorted(keys)), reason="withdrawn")
+        )
+    return records
 
 
 class Registrar:
@@ -120,8 +180,7 @@ class Registrar:
             local_ms = self._cutoffs.read_cutoffs()
         except InputError as error:
             raise RefusalError("catching_up", f"cannot check for a withdrawal: {error}") from error
-        state = self._ledger.get_state()
-        ledger_ms = state.invitation_cutoffs_ms if state else self._ledger.get_invitation_cutoffs()
+        state, ledger_ms = self._ledger.get_state(), self._ledger.get_known_state().invitation_cutoffs_ms
         cutoffs_ms = local_ms | select_later_cutoffs(ledger_ms, local_ms)
         for name in filter(None, (invitation.clinic, invitation.witness)):
             if invitation.issued_at_ms < (cutoff_ms := cutoffs_ms.get(name, 0)):
@@ -141,13 +200,21 @@ class Registrar:
 
     async def enrol_clinic(self, request: EnrolmentRequest) -> EnrolmentReply:
         invitation = self.verify_invitation(request.token)
+        if (
+            (invitation.is_recovery or invitation.is_replacement)
+            and invitation.witness in self._ledger.list_connected_witnesses()
+            and self._ledger.get_state()
+        ):
+            assert invitation.witness
+            await self._ledger.check_majority_without(invitation.witness)
+            self.verify_invitation(request.token)
+        if request.former_witness:
+            self._check_former_witness(invitation.clinic, *request.former_witness)
         clinic_key = _parse_key(request.clinic_request)
         record = _create_record(invitation, CLINIC_ROLE, invitation.clinic, clinic_key)
-        witness = None
+        witness, is_founding = None, False
         if invitation.witness:
-            witness = await self._enrol_witness(
-                invitation, invitation.witness, record, request.witness_request
-            )
+            witness, is_founding = await self._enrol_witness(invitation, invitation.witness, record, request)
         else:
             state = self._require_state()
             _check_record(state, record, may_replace=invitation.is_replacement)
@@ -155,8 +222,20 @@ class Registrar:
             await self._ledger.commit_records(*records)
         logger.info("enrolled %s with key %s (witness: %s)", record.name, record.key, invitation.witness)
         return EnrolmentReply(
-            IssuedCertificate(self._issue_certificate(record.name, CLINIC_ROLE, clinic_key)), witness
+            IssuedCertificate(self._issue_certificate(record.name, CLINIC_ROLE, clinic_key)),
+            witness,
+            is_founding,
         )
+
+    def _check_former_witness(self, clinic: str, name: str, key: str) -> None:
+        """Raise RefusalError if the witness that `clinic` has hosted may still be one."""
+        state = self._ledger.get_state()
+        if (
+            key in _get_keys(state, WITNESS_ROLE, name)
+            if state
+            else key not in self._ledger.get_known_state().revoked_keys
+        ):
+            raise RefusalError("name_in_use", f"{clinic} hosts {name}, and each witness needs its own clinic")
 
     def check_member(self, identity: Identity) -> None:
         if (state := self._ledger.get_state()) and identity.key in state.revoked_keys:
@@ -169,22 +248,45 @@ class Registrar:
             )
         return IssuedCertificate(self._issue_certificate(identity.name, identity.role, key))
 
+    async def withdraw_invitations(self, request: WithdrawalRequest) -> WithdrawalReply:
+        state, local_ms = self._require_state(), request.local_cutoffs_ms
+        invited_names = [name for name in local_ms if local_ms[name] or name in state.invitation_cutoffs_ms]
+        names = invited_names if request.is_revocation else list(local_ms)
+        cutoff_ms = compute_next_cutoff(names, local_ms, state.invitation_cutoffs_ms, state.claim_cutoffs_ms)
+        records: list[Record] = [InvitationsWithdrawn(cutoffs_ms=dict.fromkeys(names, cutoff_ms))]
+        if request.is_revocation:
+            records.append(ClaimsWithdrawn(names=tuple(names), cutoff_ms=cutoff_ms))
+        await self._ledger.commit_records(*records if names else ())
+        return WithdrawalReply(cutoff_ms, sorted(invited_names))
+
+    async def find_offline_changes(self) -> OfflineChanges | None:
+        """Return what this machine's files have, and its copy of the ledger lacks."""
+        local_ms = await asyncio.to_thread(self._cutoffs.read_cutoffs)
+        state = self._ledger.get_known_state()
+        cutoffs_ms = select_later_cutoffs(local_ms, state.invitation_cutoffs_ms)
+        claims = [claim for claim in self._claims if _list_claim_records(state, claim)]
+        return OfflineChanges(cutoffs_ms, claims) if cutoffs_ms or claims else None
+
+    async def commit_offline_changes(self, changes: OfflineChanges) -> None:
+        if later_ms := select_later_cutoffs(changes.cutoffs_ms, self._require_state().invitation_cutoffs_ms):
+            await self._ledger.commit_records(InvitationsWithdrawn(cutoffs_ms=later_ms))
+        # A witness's newest claim goes first, so that no abandoned one is ever enrolled.
+        for claim in sorted(changes.claims, key=lambda claim: (-claim.issued_at_ms, claim.claimed_at_ms)):
+            if records := _list_claim_records(self._require_state(), claim):
+                await self._ledger.commit_records(*records)
+
     async def resolve_claims(self) -> None:
-        """Move claims into the ledger, and delete each founding key once its witness runs or is revoked."""
+        """Move claims into the ledger, and delete each founding key once its witness has a host."""
         waiting_names = set(self._founding_keys)
         while True:
             await asyncio.sleep(POLL_S)
-            if (state := self._ledger.get_state()) is None:
-                continue
             with contextlib.suppress(RefusalError):
-                for claim in list(self._claims):
-                    if records := _list_claim_records(state, claim):
-                        await self._ledger.commit_records(*records)
-            connected_names = self._ledger.list_connected_witnesses()
-            for name in list(waiting_names):
-                if name in connected_names or self._founding_keys[name] in state.revoked_keys:
-                    self._store.remove_founding_key(name)
-                    waiting_names.remove(name)
+                await self.commit_offline_changes(OfflineChanges({}, self._claims))
+                for name in list(waiting_names):
+                    state = self._ledger.get_known_state()
+                    if name in self._ledger.list_connected_witnesses() or not self._is_unclaimed(state, name):
+                        waiting_names.remove(name)
+                        self._store.remove_founding_key(name)
 
     async def synchronise_cutoffs(self) -> None:
         """Copy later cutoffs from the file to the ledger and from the ledger to the file, until cancelled."""
@@ -192,9 +294,8 @@ class Registrar:
             await asyncio.sleep(POLL_S)
             try:
                 local_ms = await asyncio.to_thread(self._cutoffs.read_cutoffs)
+                await self.commit_offline_changes(OfflineChanges(local_ms, []))
                 ledger_ms = self._require_state().invitation_cutoffs_ms
-                if later_ms := select_later_cutoffs(local_ms, ledger_ms):
-                    await self._ledger.commit_records(InvitationsWithdrawn(cutoffs_ms=later_ms))
                 if later_ms := select_later_cutoffs(ledger_ms, local_ms):
                     await asyncio.to_thread(self._cutoffs.merge_cutoffs, later_ms)
             except RefusalError:
@@ -203,44 +304,63 @@ class Registrar:
                 logger.error("cannot synchronise the invitation cutoffs: %s", error)
                 await asyncio.sleep(10 * POLL_S)
 
+    def _is_unclaimed(self, state: LedgerState, name: str) -> bool:
+        """Whether the witness has had no host, as far as `state` knows."""
+        if (key := self._founding_keys[name]).startswith(PLACEHOLDER_PREFIX):
+            return not _get_keys(state, WITNESS_ROLE, name) and name not in state.claim_cutoffs_ms
+        # A standby or a backup may have been copied before the key files were deleted.
+        enrolled_count = sum(invitation.endswith(f"/{WITNESS_ROLE}") for invitation in state.used_invitations)
+        return (
+            self._store.get_founding_key_file(name).exists()
+            and key not in state.revoked_keys
+            and enrolled_count < len(self._founding_keys)
+        )
+
     async def _enrol_witness(
-        self, invitation: Invitation, name: str, clinic_record: NodeEnrolled, signing_request: bytes | None
-    ) -> IssuedCertificate:
-        state, key_file = self._ledger.get_state(), self._store.get_founding_key_file(name)
-        is_revoked = state is not None and self._founding_keys.get(name) in state.revoked_keys
-        is_founding = key_file.exists() and not is_revoked and not invitation.is_recovery
-        founding_key = read_file(key_file) if is_founding else None
-        key = authority.load_key(key_file).public_key() if is_founding else _parse_key(signing_request)
-        witness_record = _create_record(invitation, WITNESS_ROLE, name, key)
-        claim = Claim(clinic_record, witness_record, invitation.issued_at_ms, time.time_ns() // 10**6)
-        is_replacement = invitation.is_replacement
-        if state:
-            _check_record(state, claim.clinic, may_replace=is_replacement)
-            _check_record(state, claim.witness, may_replace=invitation.is_recovery or is_replacement)
-        if is_founding or invitation.is_recovery:
-            self._add_claim(invitation, claim, is_ledger_running=state is not None)
-        elif state is None:
+        self, invitation: Invitation, name: str, clinic_record: NodeEnrolled, request: EnrolmentRequest
+    ) -> tuple[IssuedCertificate, bool]:
+        """Also return whether it is a founding witness."""
+        state, known_state = self._ledger.get_state(), self._ledger.get_known_state()
+        is_founding = self._is_unclaimed(known_state, name) and not invitation.is_recovery
+        needs_claim, is_replacement = is_founding or invitation.is_recovery, invitation.is_replacement
+        if not (state or needs_claim):
             message = f"the ledger is not running, so {name} needs a token from `invite --recover`"
             raise RefusalError("ledger_unavailable", message)
+        key = _parse_key(request.witness_request)
+        witness_record = _create_record(invitation, WITNESS_ROLE, name, key)
+        now_ms = time.time_ns() // 10**6
+        claim = Claim(clinic_record, witness_record, invitation.issued_at_ms, now_ms, is_founding)
+        _check_record(
+            known_state, claim.clinic, may_replace=is_replacement or (request.is_member and not state)
+        )
+        _check_record(known_state, claim.witness, may_replace=needs_claim or is_replacement)
+        if needs_claim:
+            # A running ledger has checked the name.
+            self._add_claim(invitation, claim, is_name_checked=bool(state) or request.is_member)
         if state:
-            records = _list_missing_records(state, claim.clinic, claim.witness, is_replacement=is_replacement)
-            await self._ledger.commit_records(*records)
-        return IssuedCertificate(self._issue_certificate(name, WITNESS_ROLE, key), founding_key)
+            records = _list_enrolment_records(state, claim, is_replacement=is_replacement)
+            try:
+                await self._ledger.commit_records(*records)
+            except RefusalError:
+                # The commit may need this very witness, and the stored claim repeats it.
+                if not invitation.is_recovery:
+                    raise
+        return IssuedCertificate(self._issue_certificate(name, WITNESS_ROLE, key)), is_founding
 
-    def _add_claim(self, invitation: Invitation, claim: Claim, *, is_ledger_running: bool) -> None:
+    def _add_claim(self, invitation: Invitation, claim: Claim, *, is_name_checked: bool) -> None:
         if any((other.clinic, other.witness) == (claim.clinic, claim.witness) for other in self._claims):
             return
+        revoked_keys = self._ledger.get_known_state().revoked_keys
         for other in self._claims:
-            is_used = (
-                other.witness.key == claim.witness.key or other.witness.invitation == claim.witness.invitation
-            )
-            if is_used:
+            is_taken = other.witness.name == claim.witness.name and other.witness.key not in revoked_keys
+            if (claim.is_founding and is_taken) or other.witness.invitation == claim.witness.invitation:
                 raise RefusalError(
-                    "used_invitation", f"{other.clinic.name} already joined as {other.witness.name}"
+                    "used_invitation",
+                    f"{other.clinic.name} already joined as {other.witness.name}; while the ledger is not "
+                    "running, another `join` needs a new token from `invite --recover`",
                 )
-            # Only the ledger knows whether a name was freed by a revocation.
             is_name_in_use = other.clinic.name == claim.clinic.name and other.clinic.key != claim.clinic.key
-            if is_name_in_use and not is_ledger_running:
+            if is_name_in_use and not is_name_checked and other.clinic.key not in revoked_keys:
                 raise RefusalError(
                     "name_in_use",
                     f"{other.clinic.name} joined with another key, which cannot be revoked while the ledger "

@@ -45,6 +45,7 @@ STATUS_BY_CODE = {
     "unknown_node": 404,
     "unknown_release": 404,
     "name_in_use": 409,
+    "majority_required": 409,
     "not_promoted": 409,
     "release_promoted": 409,
     "training_stopped": 409,
@@ -111,12 +112,15 @@ def _is_from_child(request: web.Request) -> bool:
     return request.remote == ""
 
 
+def describe_route(request: web.Request) -> str:
+    """Only the route's pattern is logged, because a client can put a note into a path or a query."""
+    resource = request.match_info.route.resource
+    return f"{request.method} {resource.canonical}" if resource else "unknown route"
+
+
 def _log_access(
     request: web.Request, response: web.StreamResponse, token: Token | None, duration_s: float | None
 ) -> None:
-    """Only the route's pattern is logged, because a client can put a note into a path or a query."""
-    resource = request.match_info.route.resource
-    route = f"{request.method} {resource.canonical}" if resource else "unknown route"
     fields = {
         "status": response.status,
         "token": token and token.name,
@@ -125,19 +129,24 @@ def _log_access(
         "response_bytes": response.content_length,
         "duration_ms": duration_s and round(1000 * duration_s, 1),
     }
-    access_logger.info(route, extra={"fields": fields})
+    access_logger.info(describe_route(request), extra={"fields": fields})
 
 
 class HttpServer(Collector):
     """`get_metrics` returns gauges, and counters under names that end in `_total`."""
 
-    def __init__(self, config: ApiConfig, get_metrics: Callable[[], Awaitable[Mapping[str, float]]]) -> None:
+    def __init__(
+        self,
+        config: ApiConfig,
+        get_metrics: Callable[[], Awaitable[Mapping[str, float]]],
+        tokens: TokenStore | None = None,
+    ) -> None:
         # Raises RefusalError while the node cannot do its work.
         self.check_ready: Callable[[], object] = lambda: None
         self.api_bytes = self.child_api_bytes = 0
         self.listeners: list[socket.socket] = []
         self._config = config
-        self._tokens = TokenStore(config.token_file)
+        self._tokens = tokens or TokenStore(config.token_file)
         self._get_metrics = get_metrics
         self._metrics: Mapping[str, float] = {}
         self._tls_contexts: list[ssl.SSLContext | None] = [None]
@@ -253,7 +262,7 @@ class HttpServer(Collector):
             code, status = error.reason.lower().replace(" ", "_"), error.status
             message = f"{request.method} {request.path[:200]}: {error.reason}"
         except Exception:
-            logger.exception("%s %s failed", request.method, request.path)
+            logger.exception("%s failed", describe_route(request))
             code, message, status = "internal_error", "see the node's log", 500
         response = create_json_response({"error": code, "message": message}, status)
         if code in ("unauthorized", "insufficient_scope"):
@@ -262,8 +271,9 @@ class HttpServer(Collector):
 
     def _authenticate_request(self, request: web.Request) -> Token:
         scheme, _, secret = request.headers.get("Authorization", "").partition(" ")
-        token = self._tokens.find_token(secret.encode(errors="surrogateescape"))
-        if token is None or scheme.lower() != "bearer":
+        is_bearer = bool(secret) and scheme.lower() == "bearer"
+        token = self._tokens.find_token(secret.encode(errors="surrogateescape")) if is_bearer else None
+        if token is None:
             message = (
                 "the token is missing, unknown or revoked; send the header 'Authorization: Bearer TOKEN'"
             )
@@ -307,8 +317,9 @@ class ApiServer(HttpServer):
         config: NodeConfig,
         endpoint: Endpoint,
         get_metrics: Callable[[], Awaitable[Mapping[str, float]]],
+        tokens: TokenStore | None = None,
     ) -> None:
-        super().__init__(config.api, get_metrics)
+        super().__init__(config.api, get_metrics, tokens)
         self._endpoint = endpoint
         if config.fault_injection:
             self.application.router.add_post("/v1/faults/partition", self._set_partition)

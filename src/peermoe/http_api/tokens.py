@@ -8,7 +8,8 @@ import hmac
 import logging
 import os
 import secrets
-from collections.abc import Iterable, Iterator
+import time
+from collections.abc import Iterable, Iterator, Mapping
 from pathlib import Path
 from typing import Final, Literal
 
@@ -31,12 +32,36 @@ class Scope(enum.StrEnum):
 class Token(msgspec.Struct, frozen=True):
     name: str
     scopes: frozenset[Scope]
+    created_at_ms: int = 0
 
 
-class _TokenFile(msgspec.Struct):
+class TokenSet(msgspec.Struct):
     format_version: Literal[1] = 1
     # the SHA-256 of a secret -> its token
     tokens: dict[str, Token] = {}
+    # name -> the Unix time before which its tokens are revoked
+    cutoffs_ms: dict[str, int] = {}
+
+    def has_name(self, name: str) -> bool:
+        return any(token.name == name for token in self.tokens.values())
+
+    def revoke_name(self, name: str) -> None:
+        digests = [digest for digest, token in self.tokens.items() if token.name == name]
+        # The cutoff must follow the creation even if the clock was set back.
+        times_ms = [self.tokens.pop(digest).created_at_ms + 1 for digest in digests]
+        self.cutoffs_ms[name] = max([time.time_ns() // 10**6, *times_ms])
+
+    def merge_set(self, other: "TokenSet") -> "TokenSet":
+        """Return the tokens of both sets that neither has revoked."""
+        cutoffs_ms = self.cutoffs_ms | {
+            name: max(cutoff_ms, self.cutoffs_ms.get(name, 0)) for name, cutoff_ms in other.cutoffs_ms.items()
+        }
+        tokens = {
+            digest: token
+            for digest, token in (other.tokens | self.tokens).items()
+            if token.created_at_ms >= cutoffs_ms.get(token.name, 0)
+        }
+        return TokenSet(tokens=tokens, cutoffs_ms=cutoffs_ms)
 
 
 ADMIN_TOKEN: Final = Token("admin", frozenset([Scope.ADMIN]))
@@ -61,37 +86,42 @@ class TokenStore:
                 "corrupt_file", "the scoped tokens are unreadable; see the node's log"
             ) from error
 
-    def list_tokens(self) -> list[Token]:
-        return list(self._read_tokens().values())
+    def list_tokens(self, ledger_set: TokenSet | None = None) -> list[Token]:
+        return list(self.read_token_set().merge_set(ledger_set or TokenSet()).tokens.values())
 
-    def create_token(self, name: str, scopes: Iterable[Scope]) -> str:
-        """Return the secret, which cannot be read again."""
+    def create_token(self, name: str, scopes: Iterable[Scope], ledger_set: TokenSet | None = None) -> str:
+        """Return the secret, which cannot be read again. Only a coordinator has a `ledger_set`."""
         secret = secrets.token_hex(24)
-        with self._edit_tokens() as tokens:
-            if name in (ADMIN_TOKEN.name, *(token.name for token in tokens.values())):
+        with self._edit_tokens() as token_set:
+            known = token_set.merge_set(ledger_set or TokenSet())
+            if name == ADMIN_TOKEN.name or known.has_name(name):
                 raise InputError(f"a token named {name!r} exists; revoke it, or choose another name")
-            tokens[hashlib.sha256(secret.encode()).hexdigest()] = Token(name, frozenset(scopes))
+            created_at_ms = max(time.time_ns() // 10**6, known.cutoffs_ms.get(name, 0))
+            digest = hashlib.sha256(secret.encode()).hexdigest()
+            token_set.tokens[digest] = Token(name, frozenset(scopes), created_at_ms)
         return secret
 
     def revoke_token(self, name: str) -> None:
-        with self._edit_tokens() as tokens:
-            digest = next((digest for digest, token in tokens.items() if token.name == name), None)
-            if digest is None:
+        with self._edit_tokens() as token_set:
+            if not token_set.has_name(name):
                 raise InputError(f"{self._path} has no token named {name!r}")
-            del tokens[digest]
+            token_set.revoke_name(name)
 
-    def _read_tokens(self) -> dict[str, Token]:
+    def read_token_set(self) -> TokenSet:
         if not self._path.exists():
-            return {}
-        return read_json_file(self._path, _TokenFile, "delete it, and create the scoped tokens again").tokens
+            return TokenSet()
+        return read_json_file(self._path, TokenSet, "delete it, and create the scoped tokens again")
+
+    def _read_tokens(self) -> Mapping[str, Token]:
+        return self.read_token_set().tokens
 
     @contextlib.contextmanager
-    def _edit_tokens(self) -> Iterator[dict[str, Token]]:
+    def _edit_tokens(self) -> Iterator[TokenSet]:
         # Without the lock, a concurrent creation could restore a revoked token.
         lock = os.open(self._path.parent, os.O_RDONLY)
         try:
             fcntl.flock(lock, fcntl.LOCK_EX)
-            yield (tokens := self._read_tokens())
-            replace_file(self._path, encode_json_file(_TokenFile(tokens=tokens)))
+            yield (token_set := self.read_token_set())
+            replace_file(self._path, encode_json_file(token_set))
         finally:
             os.close(lock)

@@ -11,6 +11,8 @@ from peermoe.storage.json_files import read_json_file
 
 # A contribution's base may be at most this many merges behind the head of its lineage.
 MAX_STALENESS: Final = 8
+# Starts a genesis record's entry for a witness whose key is made on site and enrolled later.
+PLACEHOLDER_PREFIX: Final = "placeholder-"
 
 
 class _VersionDigests(Protocol):
@@ -41,7 +43,7 @@ class NetworkCreated(_Record, frozen=True, kw_only=True, tag="network_created"):
     network: str
     model: ModelSpec
     encoding: str
-    # witness name -> key fingerprint
+    # witness name -> key fingerprint or random placeholder; either tells networks of one name apart
     witnesses: dict[str, str]
     # expert (or SHARED) -> digest of version 0
     initial_digests: dict[int, str]
@@ -74,6 +76,29 @@ class NodeRevoked(_Record, frozen=True, kw_only=True, tag="node_revoked"):
 class InvitationsWithdrawn(_Record, frozen=True, kw_only=True, tag="invitations_withdrawn"):
     # clinic or witness name -> the Unix time before which its invitations are void
     cutoffs_ms: dict[str, int]
+
+
+class ClaimsWithdrawn(_Record, frozen=True, kw_only=True, tag="claims_withdrawn"):
+    """A key that an invitation issued before `cutoff_ms` obtained without the ledger is never enrolled."""
+
+    names: tuple[str, ...]
+    cutoff_ms: int
+
+
+class TokenCreated(_Record, frozen=True, kw_only=True, tag="token_created"):
+    """A scoped token of the coordinator's API. `digest` is the SHA-256 of its secret."""
+
+    name: str
+    digest: str
+    scopes: tuple[str, ...]
+    created_at_ms: int
+
+
+class TokenRevoked(_Record, frozen=True, kw_only=True, tag="token_revoked"):
+    """Revokes the tokens of `name` that were created before the Unix time `cutoff_ms`."""
+
+    name: str
+    cutoff_ms: int
 
 
 class ClinicJoined(_Record, frozen=True, kw_only=True, tag="clinic_joined"):
@@ -316,6 +341,9 @@ Record = (
     | ContributionRefused
     | ReleasePromoted
     | PromotionAdopted
+    | ClaimsWithdrawn
+    | TokenCreated
+    | TokenRevoked
 )
 
 

@@ -81,6 +81,13 @@ class Replication:
         """Confirm every poll so far, without waiting for a batch."""
         self.required_poll = self._poll
 
+    def list_confirming_voters(self, poll: int) -> set[str]:
+        return {
+            name
+            for name, progress in self._progress.items()
+            if progress.confirmed_poll >= poll and not progress.admission
+        }
+
     def is_caught_up(self, witness: str) -> bool:
         """Whether the witness votes and has the whole history, so that another may lose its disk."""
         progress = self._progress[witness]

@@ -10,6 +10,7 @@ import msgspec
 from peermoe.blobs import merge_rule
 from peermoe.errors import RefusalError
 from peermoe.ledger import records
+from peermoe.ledger.api_tokens import TokenIndex
 from peermoe.ledger.deltas import DeltaIndex
 from peermoe.ledger.pending import Pending
 from peermoe.ledger.promotions import Adoption, Promotion, PromotionIndex
@@ -75,6 +76,11 @@ class LedgerState(msgspec.Struct, kw_only=True):
     revoked_keys: set[str] = set()
     used_invitations: set[str] = set()
     invitation_cutoffs_ms: dict[str, int] = {}
+    # name -> the issue time before which an invitation's claim is void
+    claim_cutoffs_ms: dict[str, int] = {}
+    # Of clinics that have joined with a certificate whose claim has not reached the ledger.
+    unenrolled_keys: set[str] = set()
+    api_tokens: TokenIndex = msgspec.field(default_factory=TokenIndex)
     joined_sequences: dict[str, int] = {}
     lineages: dict[int, Lineage] = {}
     next_lineage: int = 0
@@ -99,6 +105,17 @@ class LedgerState(msgspec.Struct, kw_only=True):
     @property
     def round_number(self) -> int:
         return self.round.round if self.round else 0
+
+    def get_enrolled_keys(self, role: str, name: str) -> set[str]:
+        return self.keys.get(role, {}).get(name, set()) - self.unenrolled_keys
+
+    def check_key(self, role: str, name: str, key: str) -> None:
+        """Raise RefusalError for a key that was certified without the ledger, for a name with a history."""
+        keys = self.keys.get(role, {}).get(name, ())
+        if key not in keys and (
+            name in self.claim_cutoffs_ms or (keys and name in self.invitation_cutoffs_ms)
+        ):
+            raise RefusalError("forbidden", f"the ledger has not enrolled this key of {name}")
 
     def get_lineage(self, clinic: str, expert: int) -> int:
         assigned = self.assignments.get(clinic)
@@ -237,12 +254,21 @@ class LedgerState(msgspec.Struct, kw_only=True):
                 self._check_holders(record.holders, None, record)
                 self.releases.versions[record.expert][record.digest].holders = record.holders
             case records.ClinicJoined():
+                is_new = record.key not in self.keys.get("clinic", {}).get(record.clinic, ())
                 self._add_key("clinic", record.clinic, record.key)
+                if is_new and self.invitation_cutoffs_ms:
+                    self.unenrolled_keys.add(record.key)
                 self.joined_sequences[record.clinic] = self.sequence + 1
             case records.NodeEnrolled():
                 _check_rule(record.invitation not in self.used_invitations, "the invitation is used", record)
                 self._add_key(record.role, record.name, record.key)
                 self.used_invitations.add(record.invitation)
+                self.unenrolled_keys.discard(record.key)
+            case records.ClaimsWithdrawn():
+                for name in record.names:
+                    self.claim_cutoffs_ms[name] = max(record.cutoff_ms, self.claim_cutoffs_ms.get(name, 0))
+            case records.TokenCreated() | records.TokenRevoked():
+                self.api_tokens.add_record(record)
             case records.NodeRevoked():
                 self._revoke_node(record)
             case records.InvitationsWithdrawn():
@@ -275,6 +301,7 @@ class LedgerState(msgspec.Struct, kw_only=True):
     def _revoke_node(self, record: records.NodeRevoked) -> None:
         self.keys.get(record.role, {}).pop(record.name, None)
         self.revoked_keys.update(record.keys)
+        self.unenrolled_keys.difference_update(record.keys)
         if record.role == "clinic":
             self.joined_sequences.pop(record.name, None)
         for chain in self.lineages.values():
@@ -532,9 +559,14 @@ class LedgerState(msgspec.Struct, kw_only=True):
 
 def create_state(genesis: records.NetworkCreated) -> LedgerState:
     digests = genesis.initial_digests
+    witness_keys = {
+        name: {key}
+        for name, key in genesis.witnesses.items()
+        if not key.startswith(records.PLACEHOLDER_PREFIX)
+    }
     return LedgerState(
         genesis=genesis,
-        keys={"witness": {name: {key} for name, key in genesis.witnesses.items()}},
+        keys={"witness": witness_keys},
         lineages={expert: Lineage(expert=expert, ancestry=[0]) for expert in digests},
         next_lineage=genesis.model.expert_count,
         versions={expert: {0: Version(number=0, digest=digests[expert], sequence=1)} for expert in digests},

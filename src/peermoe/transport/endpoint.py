@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import resource
 from collections.abc import AsyncIterator, Callable, Mapping
 from typing import Final, Literal
 
@@ -12,6 +13,7 @@ from peermoe.runtime.tasks import TaskOwner
 from peermoe.runtime.timeouts import limit_running_time
 from peermoe.transport import tls
 from peermoe.transport.connection import Connection, Handler, Link
+from peermoe.transport.connection_limit import ConnectionLimit
 from peermoe.transport.frames import PROTOCOL_VERSION, Greeting
 from peermoe.transport.inflows import Downlink
 from peermoe.transport.liveness import CLINIC_POLICY, COORDINATOR_POLICY, FailureDetector
@@ -30,6 +32,8 @@ _HandshakeCallback = Callable[[str, str | None], None]
 # A handshake between peers gets this multiple of the operation timeout. No caller blocks on it, and a retry
 # would add to the load that has delayed it.
 _BACKGROUND_TIMEOUT_RATIO: Final = 3
+# Above the handshakes of a whole fleet that reconnects at once.
+_MAX_HANDSHAKE_COUNT: Final = 2048
 # The share of a link's rate that is left after TCP/IP and Ethernet headers.
 _PAYLOAD_SHARE: Final = 0.95
 
@@ -58,6 +62,9 @@ class Endpoint:
         self._source_host = source_host
         self._partition: PartitionScope = "none"
         self._closed_peer_bytes = 0
+        # A handshake can hold two descriptors, and established connections and files need the others.
+        descriptor_count = resource.getrlimit(resource.RLIMIT_NOFILE)[0]
+        self._handshakes = ConnectionLimit(min(_MAX_HANDSHAKE_COUNT, descriptor_count // 4))
         uplink_rate, downlink_rate = (
             link.uplink_mbps * BYTES_PER_MEGABIT,
             link.downlink_mbps * BYTES_PER_MEGABIT,
@@ -203,7 +210,8 @@ class Endpoint:
         name = None
         try:
             async with limit_running_time(_BACKGROUND_TIMEOUT_RATIO * OPERATION_TIMEOUT_S):
-                name = (await self._open_connection(stream)).identity.name
+                with self._handshakes.track_connection(host):
+                    name = (await self._open_connection(stream)).identity.name
         except OSError as error:
             if tls.is_postponement(error):
                 return

@@ -179,6 +179,7 @@ class CoordinatorMachine:
     def _connect_clinic(self, name: str, key: str, hello: control.Hello) -> None:
         if key in self._state.revoked_keys:
             raise RefusalError("revoked", f"the key of {name} is revoked")
+        self._state.check_key("clinic", name, key)
         if mismatch := describe_spec_mismatch(self._state.genesis.model, hello.model):
             raise RefusalError(
                 "model_mismatch", f"the model of {name} differs from the network's: {mismatch}"

@@ -1,0 +1,113 @@
+"""The coordinator's scoped tokens. The ledger decides, because a standby's or a backup's file is stale."""
+
+import asyncio
+import contextlib
+from collections.abc import Mapping
+
+import msgspec
+from aiohttp import web
+
+from peermoe.coordinator.core.events import EnrolmentDecided
+from peermoe.coordinator.service import CoordinatorService
+from peermoe.durations import POLL_S
+from peermoe.errors import InputError, RefusalError
+from peermoe.http_api.content import create_json_response, decode_body
+from peermoe.http_api.operations import Operation
+from peermoe.http_api.tokens import Scope, Token, TokenSet, TokenStore
+from peermoe.ledger.api_tokens import TokenIndex
+from peermoe.ledger.records import Record, TokenCreated, TokenRevoked
+
+
+class _TokenRevocation(msgspec.Struct):
+    name: str
+
+
+def _convert_index(index: TokenIndex) -> TokenSet:
+    tokens = {
+        digest: Token(record.name, frozenset(map(Scope, record.scopes)), record.created_at_ms)
+        for digest, record in index.by_digest.items()
+    }
+    return TokenSet(tokens=tokens, cutoffs_ms=dict(index.cutoffs_ms))
+
+
+def _list_missing_records(index: TokenIndex, merged: TokenSet) -> list[Record]:
+    revocations: list[Record] = [
+        TokenRevoked(name=name, cutoff_ms=cutoff_ms)
+        for name, cutoff_ms in merged.cutoffs_ms.items()
+        if cutoff_ms > index.cutoffs_ms.get(name, 0)
+    ]
+    return revocations + [
+        TokenCreated(
+            name=token.name,
+            digest=digest,
+            scopes=tuple(sorted(map(str, token.scopes))),
+            created_at_ms=token.created_at_ms,
+        )
+        for digest, token in merged.tokens.items()
+        if digest not in index.by_digest
+    ]
+
+
+class LedgerTokenStore(TokenStore):
+    """Merges this machine's file into the ledger. A revocation in either one prevails."""
+
+    def __init__(self, service: CoordinatorService) -> None:
+        super().__init__(service.config.api.token_file)
+        self._service = service
+
+    def list_routes(self) -> list[web.RouteDef]:
+        return [
+            web.get("/v1/tokens", self._get_tokens),
+            web.post("/v1/tokens/imports", self._import_tokens),
+            web.post("/v1/tokens/revocations", self._revoke_tokens),
+        ]
+
+    async def keep_file_imported(self) -> None:
+        while True:
+            with contextlib.suppress(InputError, RefusalError):
+                self._service.get_core()
+                self._append_records(await asyncio.to_thread(self.read_token_set))
+            await asyncio.sleep(POLL_S)
+
+    def _read_tokens(self) -> Mapping[str, Token]:
+        state = self._service.ledger.get_known_state()
+        if not state.epoch:
+            raise RefusalError("catching_up", "this coordinator has no copy of the ledger to check the token")
+        return _convert_index(state.api_tokens).merge_set(self.read_token_set()).tokens
+
+    def _append_records(self, token_set: TokenSet) -> TokenSet:
+        """Return the ledger's tokens after the merge."""
+        core = self._service.get_core()
+        merged = _convert_index(core.view.state.api_tokens).merge_set(token_set)
+        if records := _list_missing_records(core.view.state.api_tokens, merged):
+            core.send_event(EnrolmentDecided(tuple(records)))
+        return merged
+
+    @Operation("The scoped tokens in the ledger", answer=TokenSet)
+    async def _get_tokens(self, _: web.Request) -> web.Response:
+        token_set = self._append_records(TokenSet())
+        await self._service.wait_for_flush()
+        return create_json_response(token_set)
+
+    @Operation("Record the scoped tokens of this machine's file in the ledger")
+    async def _import_tokens(self, _: web.Request) -> web.Response:
+        try:
+            self._append_records(self.read_token_set())
+        except InputError as error:
+            raise RefusalError("corrupt_file", str(error)) from error
+        await self._service.wait_for_flush()
+        return create_json_response({})
+
+    @Operation("Revoke the scoped tokens of a name", body=_TokenRevocation)
+    async def _revoke_tokens(self, request: web.Request) -> web.Response:
+        name, token_set = (await decode_body(request, _TokenRevocation)).name, TokenSet()
+        # A damaged file must not keep a token valid on the other machines.
+        with contextlib.suppress(InputError):
+            token_set = self.read_token_set()
+        token_set = self._append_records(token_set)
+        if not token_set.has_name(name):
+            raise RefusalError("not_found", f"the coordinator has no token named {name[:100]!r}")
+        token_set.revoke_name(name)
+        self._append_records(token_set)
+        await self._service.wait_for_commit()
+        return create_json_response({})
