@@ -94,6 +94,13 @@ def compute_coefficients(
     ]
 
 
+def compute_present_share(present_counts: Sequence[int], absent_counts: Iterable[int]) -> float:
+    """Return the share of all examples in `present_counts`, which must have a positive sum."""
+    present_count = sum(present_counts)
+    count_limit = _MAX_COUNT_RATIO * present_count / len(present_counts)
+    return present_count / (present_count + sum(min(count, count_limit) for count in absent_counts))
+
+
 def _clip_norms(inputs: Sequence[MergeInput], context: NormContext) -> tuple[list[float], NormHistory]:
     typical_norm, is_from_trainers = _estimate_typical_norm(inputs, context)
     limit, outlier_count = _CLIP_RATIO * typical_norm or math.inf, context.lineage.outlier_count

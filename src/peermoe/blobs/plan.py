@@ -24,13 +24,15 @@ MAX_SMALL_CONTRIBUTION_BYTES = 256 << 10
 _OWN_BYTES_RATIO = 3
 
 
-class Term(msgspec.Struct, frozen=True, array_like=True, gc=False):
+class Term(msgspec.Struct, frozen=True, array_like=True, gc=False, omit_defaults=True):
     contribution_id: str
     digest: Digest
     size: int
     coefficient: float
     holders: tuple[Peer, ...]
     access_key: AccessKey = PUBLIC
+    # Set if its change of the model's buffers refers to an older version than the parent.
+    omits_buffers: bool = False
 
 
 class SumNode(msgspec.Struct, frozen=True, array_like=True):

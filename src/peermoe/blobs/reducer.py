@@ -122,7 +122,9 @@ class Reducer:
                     for term in islice(unread, len(batch) + len(next_batch) - len(reads))
                 )
                 blobs = [(await reads.popleft(), term.coefficient) for term in batch]
-                await self._run_pass(priority, len(blobs), self._codec.add_contributions, total, blobs)
+                codec = self._codec
+                add_terms = codec.add_without_buffers if batch[0].omits_buffers else codec.add_contributions
+                await self._run_pass(priority, len(blobs), add_terms, total, blobs)
         finally:
             discard_futures(reads)
 
@@ -233,7 +235,7 @@ async def _withdraw_idle_offer(offer: Offer, registration: contextlib.ExitStack)
 
 def _split_batches(terms: Sequence[Term]) -> list[list[Term]]:
     """The sum's bits depend on these boundaries, so they depend on nothing but the plan."""
-    batches: dict[int, list[Term]] = defaultdict(list)
+    batches: dict[tuple[int, bool], list[Term]] = defaultdict(list)
     for term, offset in zip(terms, accumulate((term.size for term in terms), initial=0), strict=False):
-        batches[offset // _BATCH_BYTES].append(term)
+        batches[offset // _BATCH_BYTES, term.omits_buffers].append(term)
     return list(batches.values())

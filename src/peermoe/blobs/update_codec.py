@@ -87,6 +87,10 @@ class UpdateCodec:
         self._encoding = encoding = get_encoding(encoding_name)
         self._update_rank = spec.update_rank or 0
         exact_names = () if encoding.is_lossless else sorted(spec.exact_tensors or ())
+        # A network of the first 0.1.0 release has no `exact_tensors`.
+        self.buffer_names = spec.exact_tensors or tuple(
+            name for name in layout.shapes if name.endswith(("running_mean", "running_var"))
+        )
         self._exact_layout = Layout({name: layout.shapes[name] for name in exact_names})
         shapes = {name: shape for name, shape in layout.shapes.items() if name not in exact_names}
         self.matrices = choose_matrices(shapes, bool(self._update_rank)) if encoding_name == LOW_RANK else {}
@@ -188,6 +192,14 @@ class UpdateCodec:
                     total.rank_weights[name, len(encoded.scales) // 4] += coefficient
                 for name in sections.matrix_blocks:
                     total.rank_weights[name, DENSE_RANK] += coefficient
+
+    def add_without_buffers(self, total: UpdateSum, terms: Sequence[tuple[Buffer, float]]) -> None:
+        """Like `add_contributions`, but leave the tensors in `buffer_names` unchanged."""
+        views = self.layout.split_vector(total.dense) | self._exact_layout.split_vector(total.exact)
+        previous = {name: views[name].copy() for name in self.buffer_names}
+        self.add_contributions(total, terms)
+        for name, values in previous.items():
+            views[name][...] = values
 
     @use_default_float_environment()
     def add_sum(self, total: UpdateSum, blob: Buffer, coefficient: float = 1.0) -> None:

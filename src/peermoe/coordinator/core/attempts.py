@@ -40,10 +40,16 @@ class HeldContribution(msgspec.Struct, gc=False):
     reports: Reports
     holders: tuple[Peer, ...]
 
-    def create_term(self, coefficient: float) -> Term:
+    def create_term(self, coefficient: float, omits_buffers: bool = False) -> Term:
         record, reports = self.pending.record, self.reports
         return Term(
-            record.contribution_id, record.digest, reports.size, coefficient, self.holders, reports.access_key
+            record.contribution_id,
+            record.digest,
+            reports.size,
+            coefficient,
+            self.holders,
+            reports.access_key,
+            omits_buffers,
         )
 
 

@@ -8,7 +8,7 @@ from itertools import islice
 
 import numpy as np
 
-from peermoe.blobs.merge_rule import NormHistory, advance_history, compute_coefficients
+from peermoe.blobs.merge_rule import NormHistory, advance_history, compute_coefficients, compute_present_share
 from peermoe.blobs.plan import BlobSource, MergePlan, RemainderPlan, Term
 from peermoe.blobs.store import Pin
 from peermoe.config import BYTES_PER_MEGABIT
@@ -257,6 +257,13 @@ class MergeTracker:
     ) -> tuple[list[Term], dict[str, float], NormHistory]:
         merge_count = self._state.get_head(lineage).merge_count
         inputs = [held.pending.build_merge_input(merge_count) for held in mergeable]
+        if len(pending := self._state.lineages[lineage].pending) > len(mergeable):
+            # Saved contributions without a reachable holder enter a later merge too.
+            merged_ids = {held.pending.record.contribution_id for held in mergeable}
+            saved_share *= compute_present_share(
+                [entry.example_count for entry in inputs],
+                (item.record.example_count for key, item in pending.items() if key not in merged_ids),
+            )
         norm_context = self._state.get_norm_context(lineage)
         coefficients = compute_coefficients(inputs, norm_context)
         # The ledger records exactly the float32 value that the reducers multiply by.
@@ -270,7 +277,12 @@ class MergeTracker:
             for held, coefficient in zip(mergeable, coefficients, strict=True)
             if coefficient.clip_factor < 1
         }
-        terms = list(map(HeldContribution.create_term, mergeable, values))
+        # A running variance that later merges have already lowered would be lowered again, below zero.
+        has_buffers = bool(self._context.codec.buffer_names)
+        terms = [
+            held.create_term(value, has_buffers and entry.staleness > 0 and not entry.is_external)
+            for held, value, entry in zip(mergeable, values, inputs, strict=True)
+        ]
         return terms, clipped, advance_history(inputs, norm_context)
 
     def _advance_merge(self, merge: _Merge) -> None:

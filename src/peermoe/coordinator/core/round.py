@@ -5,6 +5,7 @@ import math
 from collections.abc import Iterable
 from dataclasses import dataclass, field
 
+from peermoe.blobs.merge_rule import compute_present_share
 from peermoe.blobs.plan import ROOT_COUNT
 from peermoe.config import BYTES_PER_MEGABIT
 from peermoe.coordinator.core.context import Context
@@ -23,8 +24,6 @@ _MAX_TRAINING_S = 1800.0
 _MIN_CLINICS_PER_RETURNED = 300
 # An absent clinic's examples are expected for this many rounds after its last Intent.
 _EXPECTED_ROUND_COUNT = 2
-# A self-reported example count can withhold at most this many times the mean saved count.
-_MAX_ABSENT_COUNT_RATIO = 10
 # The share is above a third, so that a failure of that many clinics is still noticed at once.
 _MIN_UNPROBED_COUNT, _MIN_UNPROBED_SHARE, _UNPROBED_S_PER_CLINIC = 200, 0.4, 0.002
 
@@ -465,9 +464,9 @@ class Round:
     def _compute_saved_share(self, lineage: int, entry: _LineageRound) -> float:
         """Return the saved share of the expected examples, by which the merge scales its coefficients.
 
-        The contributions of absent clinics enter a later merge, so this one must not take their weight.
+        The work of absent and withdrawn clinics enters a later merge, so this one must not take its weight.
         """
-        absent = {clinic: entry.weights[clinic] for clinic in entry.unsaved}
+        absent = dict(entry.weights)
         for clinic in self._awaiting_intent if self.record.training else ():
             member = self._fleet.members[clinic]
             if (
@@ -476,10 +475,7 @@ class Round:
                 and self._state.get_lineage(clinic, entry.expert) == lineage
             ):
                 absent[clinic] = member.example_counts[entry.expert]
-        if not absent:
-            return 1.0
         records = [pending.record for pending in self._state.lineages[lineage].pending.values()]
-        saved_count, authors = sum(record.example_count for record in records), {r.clinic for r in records}
-        count_limit = _MAX_ABSENT_COUNT_RATIO * saved_count / len(records)
-        absent_count = sum(min(count, count_limit) for name, count in absent.items() if name not in authors)
-        return saved_count / (saved_count + absent_count)
+        for record in records:
+            absent.pop(record.clinic, None)
+        return compute_present_share([record.example_count for record in records], absent.values())

@@ -205,7 +205,7 @@ class BoundModule:
         for name, slot in self.groups[group].items():
             array = weights[name] if name in weights else self._shared[format_frozen_name(group, name)]
             view, values = slot.get_view(), torch.tensor(array)
-            # A stale contribution, or a network without `exact_tensors`, can take a variance below zero. Its
+            # An API delta, or rounding without `exact_tensors`, can take a variance below zero. Its
             # magnitude is of the right order, whereas zero would multiply the layer's output by 300.
             if name.endswith("running_var"):
                 values.abs_()
