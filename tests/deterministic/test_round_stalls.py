@@ -37,7 +37,8 @@ def test_takeover_does_not_await_contributions_that_a_rollback_has_retired():
 
 
 def test_takeover_does_not_await_a_clinic_that_has_withdrawn():
-    with open_network(0, 8, 8) as network:
+    """An expert without contributions makes the new coordinator wait for every clinic's Intent."""
+    with open_network(0, 8, 64) as network:
         view = find_active(network).service.get_core().view
         cut_off_from_peers(network, [name := network.list_plain_clinics()[0]])
         send_event(network, RoundRequested(3))
