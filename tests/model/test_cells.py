@@ -7,6 +7,8 @@ from peermoe.model.columns.mentions import MentionReader
 from peermoe.model.columns.quantities import identify_column
 
 COLUMNS = ("text", "age", "temperature", "heartrate", "resprate", "o2sat", "sbp", "dbp", "pain")
+SATURATION_SPELLINGS = ["SpO2 RA 78%", "78% SpO2", "sats are 78%", "SpO2 on 2L 78%", "sats on room air 78"]
+PRESSURE_SPELLINGS = ["sitting 60/30", "L arm 60/30", "has dropped to 60/30", "60's/30's", "60/30/40"]
 
 
 @pytest.mark.parametrize(
@@ -74,6 +76,11 @@ def test_similar_names_are_not_vital_signs():
         ("rash, SBP dropped from 120 to 62, HR 80->170", "rash", {"sbp": 62, "heartrate": 170}),
         ("HR 80 then 2 seizures", "then 2 seizures", {"heartrate": 80}),
         ("hypoxic to 78%, 62 systolic", "hypoxic", {"o2sat": 78, "sbp": 62}),
+        ("vomited x2 HR 170", "vomited x2", {"heartrate": 170}),
+        ("room 4 HR 35", "room 4", {"heartrate": 35}),
+        ("rash, HR (bpm): 170, SpO2 (%): 78", "rash", {"heartrate": 170, "o2sat": 78}),
+        *((f"rash, {text}", "rash", {"o2sat": 78}) for text in SATURATION_SPELLINGS),
+        *((f"rash, BP {text}", "rash", {"sbp": 60, "dbp": 30}) for text in PRESSURE_SPELLINGS),
         ("rash, 62/30", "rash", {"sbp": 62, "dbp": 30}),
         ("chest pain 7/10, 78% on RA", "chest pain", {"pain": 7, "o2sat": 78}),
     ],
@@ -86,7 +93,14 @@ def test_vital_signs_in_the_text_fill_their_columns(text, remaining_text, expect
 
 def test_other_numbers_stay_in_the_text():
     texts = "chest pain 2 hours|pain 2 times|x 1 hr 30|R 2 fingers|O2 2L|G3 P2|T12 fracture|since Sat 25 Dec"
-    for text in [*texts.split("|"), "no fever >101", "cut, 3 day old", "Advair 250/50", "eye, 20/40"]:
+    for text in [
+        *texts.split("|"),
+        "no fever >101",
+        "cut, 3 day old",
+        "Advair 250/50",
+        "eye, 20/40",
+        "fell 12/10/57",
+    ]:
         assert MentionReader(COLUMNS[1:]).read_note(text) == create_record(["text"], [text])
 
 
@@ -94,3 +108,9 @@ def test_the_more_abnormal_of_a_cell_and_the_text_counts():
     record = create_record(COLUMNS, ["HR 170, SpO2 98, 2 yo son", "30", "", "82", "", "78", "", "", ""])
     values = {cell.column: cell.value for cell in MentionReader(COLUMNS[1:]).read_note(record).cells}
     assert (values["heartrate"], values["o2sat"], values["age"]) == (170, 78, 30)
+
+
+@pytest.mark.parametrize("column", ["heartrate", "marker"])
+def test_a_custom_model_reads_one_spelling_of_a_number(column):
+    assert {parse_cell(column, text).text for text in ("82", "82.0", "82.00", "82,0", "8.2E+01")} == {"82"}
+    assert parse_cell(column, "12.10.2020").text == "12.10.2020"

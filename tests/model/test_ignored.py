@@ -95,3 +95,8 @@ def test_answer_lists_what_was_ignored(model, values, expected_label, expected_e
 def test_ignored_input_stays_with_its_row_in_a_large_batch(model):
     records = [create_record("sore throat")] * 9000 + [create_record("xqzvbn")]
     assert list(model.predict_texts(records).ignored) == [9000]
+
+
+@pytest.mark.parametrize("text", ["#NAME?", "#REF!", "########", "?????? ???"])
+def test_a_destroyed_complaint_is_not_answered_from_its_vital_signs(model, text):
+    assert predict_row(model, text)["abstain_reason"] == "unreadable_input"

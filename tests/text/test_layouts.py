@@ -37,6 +37,7 @@ def test_identifier_is_removed(identifier):
             "25 overdose main street",
         ),
         *("cough and DOB 3 days", "cough and DOB (3 days)", "DOB 2-3 hrs"),
+        *("sent by Dr chest pain", "cough, seen by Dr. Seizure today"),
     ],
 )
 def test_finding_that_resembles_an_identifier_is_kept(text):

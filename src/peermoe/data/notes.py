@@ -28,7 +28,7 @@ from peermoe.data.visits import IdentifierColumns
 from peermoe.data.workbook import WORKBOOK_SUFFIXES, read_table_text
 from peermoe.errors import InputError
 from peermoe.model.columns import Cell, Note, Record, create_record, is_missing
-from peermoe.model.columns.cells import MISSING_VALUES
+from peermoe.model.columns.cells import DESTROYED_TEXT, MISSING_VALUES
 from peermoe.progress import ProgressCallback, ignore_progress
 from peermoe.text import normalise_text
 from peermoe.text_files import TextDecoder, open_checked_file
@@ -133,7 +133,9 @@ def join_cells(note_format: NoteFormat, values: Sequence[str]) -> Note:
     if len(values) == 1:
         return "" if is_missing(values[0]) else normalise_text(values[0])
     record = create_record(note_format.text_columns, values)
-    return record if record.text or any(cell.text for cell in record.cells) else ""
+    return (
+        record if record.text not in ("", DESTROYED_TEXT) or any(cell.text for cell in record.cells) else ""
+    )
 
 
 def _list_columns(note_format: NoteFormat) -> list[str]:

@@ -10,6 +10,7 @@ import msgspec
 from peermoe.model.acuity import find_urgent_indices
 from peermoe.model.columns import Cell, Note, Record, count_characters, format_note
 from peermoe.model.columns.categories import is_capitalised_throughout, is_category, is_identifying_column
+from peermoe.model.columns.cells import DESTROYED_TEXT
 from peermoe.model.columns.mentions import MentionReader
 from peermoe.model.protocol import ExpertLoader, Model, ModelSpec, RoutedBatch, Tensors, Trainer, Vector
 from peermoe.model.sampling import PART_COUNT, SamplingTrainer, draw_sample
@@ -35,6 +36,8 @@ class FilteredBatch:
     trainer_batch: RoutedBatch
     # For each note, the fields from which the filter removed something.
     removals: Sequence[Sequence[Removal]]
+    # row -> the column and the problem of each cell without a usable measurement
+    unusable_cells: Mapping[int, Sequence[tuple[str, str]]]
 
     @property
     def experts(self) -> Sequence[Sequence[int]]:
@@ -73,7 +76,7 @@ class FilteredTrainer:
         previous, current, results = self._filtered_notes, dict[Note, Note](), list[Note]()
         character_count = 0
         for note in notes:
-            filtered = current.get(note) or previous.get(note) or self._filter_note(note)
+            filtered = current.get(note) or previous.get(note) or self._filter_note(self._read_mentions(note))
             # Most notes pass unchanged, and then take memory once.
             current[filtered if filtered == note else note] = filtered
             results.append(filtered)
@@ -83,10 +86,11 @@ class FilteredTrainer:
         self._filtered_notes = current
         return results
 
+    def _read_mentions(self, note: Note) -> Note:
+        return self._mention_reader.read_note(note) if self._mention_reader else note
+
     def _filter_note(self, note: Note, removals: list[Removal] | None = None) -> Note:
         """Column names are configuration and values are not prose, so only words are filtered."""
-        if self._mention_reader:
-            note = self._mention_reader.read_note(note)
         if isinstance(note, str):
             return self._filter_field(note, None, removals)
         cells = [
@@ -100,6 +104,8 @@ class FilteredTrainer:
         if removals is None:
             return self._text_filter.filter_text(text)
         result = self._text_filter.read_text(text)
+        if text == DESTROYED_TEXT and cell is None:
+            result = FilteredText(text, (text,), readability=Readability.UNREADABLE)
         if result.unknown_words or result.has_removed_identifier:
             may_hide_finding = result.readability is not Readability.READABLE
             if cell and (is_identifying_column(cell.column) or not result.unknown_words):
@@ -146,9 +152,16 @@ class FilteredTrainer:
 
     def route_texts(self, texts: Sequence[Note], shared: Tensors) -> RoutedBatch:
         removals: list[list[Removal]] = [[] for _ in texts]
-        filtered = list(map(self._filter_note, texts, removals))
+        notes = list(map(self._read_mentions, texts))
+        filtered = list(map(self._filter_note, notes, removals))
+        unusable_cells = {
+            row: cells
+            for row, note in enumerate(notes)
+            if isinstance(note, Record)
+            and (cells := [(c.column, c.problem) for c in note.cells if c.problem])
+        }
         self._mark_trained_words(removals, shared)
-        return FilteredBatch(filtered, self._trainer.route_texts(filtered, shared), removals)
+        return FilteredBatch(filtered, self._trainer.route_texts(filtered, shared), removals, unusable_cells)
 
     def _mark_trained_words(self, removals: Sequence[list[Removal]], shared: Tensors) -> None:
         """A word that other clinics' vocabularies keep may be a finding, however long the note is."""

@@ -9,6 +9,7 @@ from typing import Final, NamedTuple
 
 from peermoe.text.identifiers import BREATHING_PATTERN, find_identifiers
 from peermoe.text.tokens import classify_tokens, list_tokens
+from peermoe.text.vocabulary import WordKind, find_word_kind, fold_word
 
 _CACHED_CHUNK_COUNT: Final = 16384
 _MAX_CACHED_CHUNK_LENGTH: Final = 40
@@ -64,6 +65,8 @@ class TokenisedText:
         self._classify_identifiers(cache.additions)
         if "R" in self.classes:
             self._classify_complaints()
+        if "T" in self.classes:
+            self._classify_doctors()
         if "D" in self.classes or "X" in self.classes:
             self._classify_long_values()
 
@@ -132,6 +135,18 @@ class TokenisedText:
             self.classes = "".join(
                 "w" if end in ends else self.classes[index] for index, _, end in self._locate_tokens()
             )
+
+    def _classify_doctors(self) -> None:
+        """`Dr` is a noun too: in `sent by Dr chest pain`, no name follows it."""
+
+        def classify_title(match: re.Match[str]) -> str:
+            word = self.get_token(match.end() - 1)
+            kind = find_word_kind(fold_word(word))
+            is_finding = kind == WordKind.CLINICAL or (kind == WordKind.CLINICAL_RARE_NAME and word.islower())
+            is_noun = is_finding and self.get_token(match.start()).lower() == "dr"
+            return match[0].replace("T", "w") if is_noun else match[0]
+
+        self.classes = re.sub(r"T\.?w", classify_title, self.classes)
 
     def _classify_long_values(self) -> None:
         # The end of each value, and its spellings as a token: alone, and joined to its name.

@@ -115,3 +115,14 @@ def test_network_learns_a_label_that_depends_on_one_item_of_a_list(affirmation, 
 )
 def test_a_negation_does_not_reach_the_next_finding(prefix):
     assert get_terms("syncope") <= get_terms(f"{prefix} syncope")
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        *("covid neg syncope", "COVID negative syncope", "PMH: nil syncope"),
+        *("-syncope\n-cough\n-covid +", "syncope- started today. HIV+"),
+    ],
+)
+def test_another_findings_result_negates_no_complaint(text):
+    assert get_terms("syncope") <= get_terms(text)

@@ -99,7 +99,21 @@ class _Scopes:
             self._apply_postfix(index, 1 if cue in _RESULT_CUES else _MAX_POSTFIX_ITEM_LENGTH)
         elif cue in _PREFIX_CUES:
             self.polarities[index] = NEGATED
-            self._apply_prefix(index)
+            if self._may_be_answer(index):
+                stop = min(self._find_item_stop(index + 1), index + 1 + _MAX_ITEM_LENGTH)
+                self._set_polarity(index + 1, stop, AMBIGUOUS)
+            else:
+                self._apply_prefix(index)
+
+    def _may_be_answer(self, index: int) -> bool:
+        """Whether the cue may end the previous item: "covid neg chest pain", "PMH: nil chest pain"."""
+        tokens, previous = self._tokens, self._tokens[index - 1]
+        if tokens[index + 1] in (b"for", b":") or tokens[index] not in _RESULT_CUES | {b"nil"}:
+            return False
+        is_test = _is_word(previous) and previous not in _ITEM_SEPARATORS | _TERMINATORS
+        return previous in _ANSWER_MARKS or (
+            tokens[index] in _RESULT_CUES and is_test and self.polarities[index - 1] != NEGATED
+        )
 
     def _set_polarity(self, start: int, stop: int, polarity: int) -> None:
         self.polarities[start:stop] = bytes([polarity]) * (stop - start)
@@ -206,12 +220,22 @@ class _Scopes:
             self._set_polarity(index + 1, stop, polarity if is_prefix or sign == b"-" else AMBIGUOUS)
 
     def _has_positive_sign(self, index: int) -> bool:
-        """Without one nearby in the same note, a hyphen may be a bullet or a dash."""
+        """Without one nearby in the same note, a hyphen may be a bullet or a dash.
+
+        That sign must be on the same side of its finding, and for a hyphen between words in its sentence.
+        """
+        tokens = self._tokens
+
+        def get_side(position: int) -> int:
+            return _is_word(tokens[position + 1]) - _is_word(tokens[position - 1])
+
         for step in (-1, 1):
             for position in range(index, index + step * _MAX_SCOPE_LENGTH, step):
-                if not 0 <= position < len(self.polarities) or self._tokens[position] == b"\xff":
+                if not 0 <= position < len(self.polarities) or tokens[position] == b"\xff":
                     break
-                if self._tokens[position] in _POSITIVE_SIGNS:
+                if tokens[position] in _SENTENCE_ENDS and not get_side(index):
+                    break
+                if tokens[position] in _POSITIVE_SIGNS and get_side(position) * get_side(index) >= 0:
                     return True
         return False
 

@@ -23,6 +23,11 @@ MISSING_VALUES: Final = frozenset(
         *("(null)", "<null>", "[null]", "(blank)", "#name?", "#value!", "#ref!", "--"),
     ]
 )
+# A spreadsheet's error for `-chest pain`, a column that is too narrow, or letters that an encoding lacks.
+_DESTROYED_TEXT_PATTERN: Final = re.compile(
+    r"\s*+(?:#(?:name\?|value!|ref!|num!|null!|div/0!|error!)|err:5\d\d|[?#\ufffd]{2}[\W_]*+)\s*+", re.I
+)
+DESTROYED_TEXT: Final = "???"
 _NOT_MEASURED_PATTERN: Final = re.compile(
     r"unk(nown)?|missing|n/?[dr]|deferred|not (recorded|taken|done|measured|documented|available)", re.I
 )
@@ -95,6 +100,8 @@ def is_missing(value: str) -> bool:
 def create_record(columns: Sequence[str], values: Sequence[str]) -> Record:
     """`columns[0]` names the free text."""
     text = "" if is_missing(values[0]) else normalise_text(values[0])
+    if columns[1:] and _DESTROYED_TEXT_PATTERN.fullmatch(values[0]):
+        text = DESTROYED_TEXT
     return Record(text, tuple(map(parse_cell, columns[1:], values[1:])))
 
 
@@ -116,7 +123,8 @@ def _parse_short_cell(column: str, value: str) -> Cell:
     number = _parse_number(spelling, quantity)
     if not quantity and (abs(number) > _MAX_UNKNOWN_VALUE or _CODE_PATTERN.match(match.string)):
         return _create_text_cell(column, text)
-    if re.search(r"[eE]|[.,]\d{4}", spelling):
+    # A custom model reads the spelling, so `82.0` must equal `82`. `12.10.2020` is no number.
+    if re.search(r"[eE.,]", spelling) and not re.match(r"[.,]\d", suffix):
         text = f"{match.string[: match.start('number')]}{number:g}{suffix}"
     if quantity:
         # `<1` lies below a threshold of 1.

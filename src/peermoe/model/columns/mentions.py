@@ -15,9 +15,10 @@ _DECIMAL: Final = r"\d{1,6}(?:\.\d{1,17}|,\d(?!\d))?"
 _WORD: Final = r"hr[ :=]*\d|(?<=\ )(?:in|do|st|mon|[kmw])\b"
 _VALUE_PATTERN: Final = re.compile(
     rf"""(?=\d)(?<![\d/])(?<!\d\.)(?!(?<=[o0])2\b)
-    (?P<value>(?>{_DECIMAL}(?:-{_DECIMAL})?)(?:\ ?(?:/|over)\ ?(?:\d{{1,3}}|p(?:alp)?\b))?+
+    (?P<value>(?>{_DECIMAL}(?:-{_DECIMAL})?)(?:(?:'?s)?\ ?(?:/|over)\ ?(?:\d{{1,3}}|p(?:alp)?\b))?+
     (?:\ ?{DEGREES})?(?:[ -]?(?!{_WORD}){ANY_UNIT})?+)
-    (?:'?s\b)?(?P<air>\ ?(?:on\ )?(?:ra|room\ air)\b)?(?!\w|[/.:-]\d)(?P<old>[ -]old\b)?
+    (?P<mean>/\d{{2,3}}\b)?(?:'?s\b)?(?P<air>\ ?(?:on\ )?(?:ra|room\ air)\b
+        | (?<=%)\ (?:s[ap]o2|(?:o2\ )?sats?|saturation)\b(?![ :=]*\d))?(?!\w|[/.:-]\d)(?P<old>[ -]old\b)?
     (?P<systolic>\ systolic\b(?![ :=]*\d))?""",
     re.I | re.X,
 )
@@ -42,14 +43,26 @@ _NEGATION_PATTERN: Final = re.compile(r"\b(?:no|not|denies|without|if) $", re.I)
 _LINKING_WORD: Final = (
     r"(?:score|level|reading|of|is|was|were|at|in|the|to|from|as|per|by|ems|on|arrival|scene|home|today"
     r"|now|then|later|initially|currently|still|repeat|recheck|only|about|around|approx|approximately"
+    r"|are|has|have|had|been|remains|remained|noted|found|measured|recorded|reads|read|rising|falling"
     r"|low|mid|high|elevated|dropped|dropping|fell|rose|increased|decreased|went|down|up)\b"
 )
-_CONNECTOR: Final = rf"(?: {_LINKING_WORD}){{0,4}}[ :=<>~(-]{{0,3}}"
+# Where and how a value was measured, or its unit: `BP L arm 62/30`, `HR (bpm): 170`.
+_CONDITION: Final = (
+    r"(?:r/?a|room air|air|sitting|standing|lying|supine|resting|rest|triage|[lr]u[ae]"
+    r"|manual(?:ly)?|oral(?:ly)?|rectal(?:ly)?|axillary|tympanic|temporal|radial|apical|irregular|regular"
+    r"|(?:[lr]|left|right) arm|on \d\d? ?l(?:pm|/min)?(?: nc| o2)?)\b"
+)
+_CONNECTOR: Final = (
+    rf"(?::? (?:{_CONDITION}|{_LINKING_WORD})| ?\((?:%|bpm|mm ?hg|/min|{_CONDITION})\)| ?%){{0,4}}"
+    r"[ :=<>~(-]{0,3}"
+)
 # The text between two readings of one vital sign: `HR 80 -> 170`.
 _TREND_PATTERN: Final = re.compile(rf",?(?: {_LINKING_WORD}){{1,4}} | ?(?:[-=]{{0,2}}>|\u2192) ?", re.I)
 # Before any other word, a number without a label counts something: `HR 80 then 2 seizures`.
 _VALUE_END_PATTERN: Final = re.compile(rf" ?(?:$|[^\w ]|{_LINKING_WORD}|(?:and|after|with|en)\b)", re.I)
 _PRESSURE_PAIR_PATTERN: Final = re.compile(r"([5-9]\d|[12]\d\d)/([2-9]\d|1\d\d)")
+_PRESSURE_LABEL_PATTERN: Final = re.compile(r"(?:ni)?b\.?p|blood pressure", re.I)
+_FLOW_PATTERN: Final = re.compile(r"\d\d? ?l", re.I)
 _MAX_LABEL_LENGTH: Final = 48
 _DIGIT_PATTERN: Final = re.compile(r"\d")
 
@@ -90,7 +103,7 @@ class MentionReader:
         previous_cells: list[Cell] = []
         for match in _VALUE_PATTERN.finditer(text):
             start, mentioned = self._parse_mention(match, previous_end, isinstance(note, str))
-            if not mentioned and _is_next_reading(match, previous_end):
+            if not (mentioned or match["mean"]) and _is_next_reading(match, previous_end):
                 columns = [cell.column for cell in previous_cells]
                 start, mentioned = previous_end, _parse_values(columns, match["value"])
             if mentioned:
@@ -114,7 +127,14 @@ class MentionReader:
     def _parse_mention(self, match: re.Match[str], min_start: int, is_plain: bool) -> tuple[int, list[Cell]]:
         """Return where the mention that ends in `match` starts, and its cells."""
         text, value, start = match.string, match["value"], match.start()
+        value = re.sub(r"(?<=\d)'?s?/(\d+)'?s?$", r"/\1", value)
         label = self._label_pattern.search(text, max(min_start, start - self._max_label_length), start)
+        # Without the label of a pressure, `12/10/57` is a date.
+        if match["mean"] and not (label and _PRESSURE_LABEL_PATTERN.match(label[0])):
+            return start, []
+        # The flow of `SpO2 on 2L 78%` is no saturation.
+        if label and label[0].lower().endswith(" on ") and _FLOW_PATTERN.match(text, start):
+            return start, []
         if label and label.lastindex and self._is_measurement(label, match, min_start, is_plain):
             columns = self._targets[label.lastindex - 1]
             sign = "-" * (label[0].endswith(" -") and not identify_column(columns[0]).quantity)
@@ -136,7 +156,11 @@ class MentionReader:
             return False
         match name:
             case "hr":
-                return not re.search(r"(?<![\d/.])\d $", preceding) or min_start == label.start() - 1
+                # `2 hr 30` is a duration, and `vomited x2 HR 170` is none.
+                is_minutes = "min" in value.lower() and "/" not in value
+                is_minutes |= not label[0].startswith("HR") and bool(re.fullmatch(r"[0-5]?\d", value))
+                is_duration = is_minutes and re.search(r"(?<![\d/.])\d $", preceding)
+                return not is_duration or min_start == label.start() - 1
             case "pain" if not re.search(r"\D10$", value):
                 is_last = not following[:1].isalpha() or following.startswith(tuple(self._columns))
                 return is_plain and is_last
