@@ -22,3 +22,8 @@ from peermoe.model.prediction import Predictions
 def test_under_triage_is_any_less_urgent_label(urgent_indices, label_index, predicted_index, expected_rate):
     predictions = Predictions(np.eye(5, dtype=np.float32)[[predicted_index]], [None])
     assert evaluate_predictions(predictions, [label_index], urgent_indices).under_triage_rate == expected_rate
+
+
+def test_a_more_urgent_label_is_no_under_triage_even_if_it_is_not_listed():
+    predictions = Predictions(np.eye(5, dtype=np.float32)[[0, 2]], [None, None])
+    assert evaluate_predictions(predictions, [1, 1], [1]).under_triage_rate == 0.5

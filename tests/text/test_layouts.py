@@ -2,7 +2,7 @@
 
 import pytest
 
-from peermoe.text import TextFilter, Vocabulary, normalise_text
+from peermoe.text import Readability, TextFilter, Vocabulary, normalise_text
 from tests.support.known_bugs import expect_known_bug, mark_known_bug
 
 filter_text = TextFilter(Vocabulary()).filter_text
@@ -60,3 +60,19 @@ def test_unmarked_surname_in_lower_case_is_removed():
     result = filter_text("cough, came with stone today")
     with expect_known_bug():
         assert "stone" not in result
+
+
+@pytest.mark.parametrize("word", ["un-responsive", "un responsive"])
+def test_split_prefix_is_joined(word):
+    assert filter_text(f"pt {word} today") == "pt unresponsive today"
+
+
+@pytest.mark.parametrize(
+    ("text", "expected"),
+    [
+        *((text, Readability.PARTIAL) for text in ("Pt Found Down, cough", "Mr Jones Found down, cough")),
+        *((text, Readability.READABLE) for text in ("Mr John Jones, cough", "Mr Teapot, cough")),
+    ],
+)
+def test_name_that_may_be_a_phrase_may_hide_a_finding(text, expected):
+    assert TextFilter(Vocabulary()).read_text(text).readability is expected

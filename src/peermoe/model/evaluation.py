@@ -63,10 +63,11 @@ def sum_outcomes(items: Iterable[OutcomeCounts]) -> OutcomeCounts:
 def _count_under_triaged(matrix: NDArray[np.int_], urgent_indices: Sequence[int]) -> int:
     """Urgency rises towards the end of the label set to which `urgent_indices` are nearer."""
     is_last_most_urgent = 2 * sum(urgent_indices) > (len(matrix) - 1) * len(urgent_indices)
-    ranked = sorted(set(urgent_indices), reverse=is_last_most_urgent)
+    ranked = sorted(range(len(matrix)), reverse=is_last_most_urgent)
     return sum(
         int(matrix[index].sum() - matrix[index, ranked[: rank + 1]].sum())
         for rank, index in enumerate(ranked)
+        if index in urgent_indices
     )
 
 

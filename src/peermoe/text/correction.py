@@ -35,6 +35,7 @@ _PHRASE_HEADS: Final = frozenset(
 MIXED_TOKEN_PATTERN: Final = re.compile(
     r"(?=.*[a-z]{3})([a-z]*?)(x?\d{1,3}|(?<=o)2100)([a-z]*)", re.IGNORECASE
 )
+_PREFIX_PATTERN: Final = re.compile(r"\b(un)(?: ?- ?| )([a-z]{4,30})\b", re.IGNORECASE)
 _OTHER_NAME_PART_PATTERN: Final = re.compile(r"[NMSp]|i\.")
 
 
@@ -93,6 +94,13 @@ def _correct_attached_word(word: str) -> str | None:
         return word
     correction = None if kind or is_listed_name(word.lower()) else spelling.find_correction(word)
     return _format_correction(word, correction) if correction and correction.is_clinical else None
+
+
+def join_prefixes(text: str) -> str:
+    """On its own, `un` is removed as a name, which would leave `responsive` of `un-responsive`."""
+    return _PREFIX_PATTERN.sub(
+        lambda match: word if find_word_kind((word := match[1] + match[2]).lower()) else match[0], text
+    )
 
 
 def list_corrections(note: TokenisedText) -> list[Replacement]:

@@ -7,7 +7,7 @@ import re
 from collections.abc import Sequence
 from typing import Final, NamedTuple
 
-from peermoe.text.correction import UNCORRECTED_CLASSES, list_corrections
+from peermoe.text.correction import UNCORRECTED_CLASSES, join_prefixes, list_corrections
 from peermoe.text.normalisation import normalise_text
 from peermoe.text.spans import find_candidate_spans, is_after_label, is_before_verb, is_removed
 from peermoe.text.tokenised_text import ChunkClasses, Replacement, TokenisedText
@@ -108,7 +108,7 @@ class TextFilter:
         return sum(len(self.filter_text(text).split()) for text in texts) / word_count if word_count else 1.0
 
     def _correct_text(self, text: str) -> TokenisedText:
-        note = TokenisedText(normalise_text(text), self._classes)
+        note = TokenisedText(join_prefixes(normalise_text(text)), self._classes)
         if corrections := list_corrections(note):
             return TokenisedText(note.replace_tokens(corrections), self._classes)
         return note

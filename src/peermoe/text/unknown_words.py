@@ -19,7 +19,7 @@ _CONTENT_PATTERN: Final = re.compile(f"[{_CONTENT_CLASSES}]")
 
 class Readability(Enum):
     READABLE = auto()
-    # Unknown words are a large part of one clause.
+    # Unknown words are a large part of one clause, or a removed name may be a phrase.
     PARTIAL = auto()
     # Words were removed, and no content word is left.
     UNREADABLE = auto()
@@ -68,6 +68,15 @@ def _measure_content(note: TokenisedText, index: int) -> int:
     return 0 if word.lower() in FUNCTION_WORDS else len(word.encode())
 
 
+def _may_hide_phrase(note: TokenisedText, span: range) -> bool:
+    """Whether a removed name includes words that are seldom names, as in `Mr Jones Found Down`."""
+    indices = [index for index in span if note.classes[index] in "ABNC"]
+    return any(
+        find_word_kind(fold_word(note.get_token(index))) in (WordKind.GENERAL, WordKind.CLINICAL_RARE_NAME)
+        for index in (indices if len(indices) > 1 else ())
+    )
+
+
 def assess_readability(
     note: TokenisedText, unknown_spans: Sequence[range], removed_spans: Sequence[range]
 ) -> Readability:
@@ -77,6 +86,8 @@ def assess_readability(
         _measure_content(note, index) > 1 for index in content_indices if index not in removed_indices
     ):
         return Readability.UNREADABLE
+    if any(_may_hide_phrase(note, span) for span in set(removed_spans).difference(unknown_spans)):
+        return Readability.PARTIAL
     unknown_indices = set[int]().union(*unknown_spans)
     for pattern, min_count, min_share in _UNKNOWN_LIMITS if unknown_indices else ():
         for indices in (range(*match.span()) for match in pattern.finditer(note.classes)):
