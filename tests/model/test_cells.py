@@ -114,3 +114,9 @@ def test_the_more_abnormal_of_a_cell_and_the_text_counts():
 def test_a_custom_model_reads_one_spelling_of_a_number(column):
     assert {parse_cell(column, text).text for text in ("82", "82.0", "82.00", "82,0", "8.2E+01")} == {"82"}
     assert parse_cell(column, "12.10.2020").text == "12.10.2020"
+
+
+@pytest.mark.parametrize(("mentioned", "expected"), [(32, 32), (900, 900), (6, 100), (110, 100)])
+def test_glucose_without_a_unit_replaces_the_cell_if_it_is_abnormal_in_every_unit(mentioned, expected):
+    record = create_record(["text", "glucose"], [f"weak, BG {mentioned}", "100"])
+    assert MentionReader(["glucose"]).read_note(record).cells[0].value == expected

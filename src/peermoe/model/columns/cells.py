@@ -154,11 +154,19 @@ def _find_remark(suffix: str) -> str:
 
 
 def count_abnormal_levels(cell: Cell) -> int:
-    quantity, value = identify_column(cell.column).quantity, cell.value
-    if not quantity or value is None or not cell.unit:
+    """A value without a unit counts in the plausible unit in which it is least abnormal."""
+    quantity = identify_column(cell.column).quantity
+    if not quantity or cell.value is None:
         return 0
-    return sum(value < low for low in quantity.low_thresholds) + sum(
-        value >= high for high in quantity.high_thresholds
+    units = [Unit()] if cell.unit else [quantity.units[name] for name in quantity.implicit_units]
+    return min(
+        (
+            sum(value < low for low in quantity.low_thresholds)
+            + sum(value >= high for high in quantity.high_thresholds)
+            for unit in units
+            if quantity.is_plausible(value := unit.convert_to_base(cell.value))
+        ),
+        default=0,
     )
 
 
