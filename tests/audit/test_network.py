@@ -5,6 +5,7 @@ from peermoe.audit.network import audit_network
 from peermoe.enrolment.genesis import ModelSettings, create_genesis
 from peermoe.ledger import records
 from peermoe.ledger.batch import Batch, create_genesis_batch, encode_payload, replay_batches
+from peermoe.model.protocol import SHARED
 
 GENESIS = create_genesis("audited", ModelSettings(model="synthetic", options={"expert_count": 1}), {})
 SAVED = records.ContributionSaved(
@@ -138,3 +139,23 @@ def test_copy_restored_within_the_repair_timeout_is_no_violation(chain):
     answers = {"b": iter([set(), {"delta"}]), "c": iter([{"delta"}])}
     report = audit_chain(chain, lambda name: next(answers[name]), repair_timeout_s=60)
     assert (report.confirmed_holding_count, report.violations) == (2, [])
+
+
+def test_copy_on_a_revoked_clinic_is_a_violation(chain):
+    append_batch(chain, [records.NodeRevoked(name="b", role="clinic", keys=("b",), reason="revoked")])
+    report = audit_chain(chain, lambda _: {"delta"})
+    assert report.violations == ["b is revoked, but is a holder of contribution a:0:0 (digest delta)"]
+
+
+@pytest.mark.parametrize("is_released", [False, True], ids=["retained", "released"])
+def test_missing_earlier_version_is_a_violation(chain, is_released):
+    first = replace(MERGED, expert=SHARED, lineage=SHARED, contributions=(), remainder_digest=None)
+    later = [
+        replace(first, version=number, parent_version=number - 1, digest=f"weights-{number}")
+        for number in range(2, 12 if is_released else 3)
+    ]
+    release = [records.ReleaseCreated(name="v1", round=1, created_at=0.0)] * is_released
+    append_batch(chain, [first, *release, *later])
+    digests = {"delta", *(version.digest for version in later)}
+    report = audit_chain(chain, lambda name: digests if name == "a" else {"weights", *digests})
+    assert report.violations == ["a does not hold version 1 of expert shared (digest weights)"]

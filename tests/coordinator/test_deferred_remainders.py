@@ -102,7 +102,7 @@ def test_remainder_of_a_release_is_repaired_while_merges_follow_each_other():
     context.fleet.members["c"].is_live = False
     context.holdings.unchecked_clinics.add("c")
     for _ in range(100):
-        context.fleet.now = repairer.replicas.head_times[0] = context.fleet.now + 1
+        context.fleet.now += 1
         repairer.repair_holdings(())
     requests = [message for _, message in cohort.take_messages() if isinstance(message, control.Replicate)]
     assert {saved.lead_digest, saved.tail_digest} <= {request.pins[0].digest for request in requests}

@@ -10,7 +10,8 @@ import msgspec
 from peermoe.audit.chain import ChainVerifier, ChainViolationError
 from peermoe.ledger.batch import Batch
 from peermoe.ledger.records import NetworkCreated, format_expert
-from peermoe.ledger.state import LedgerState
+from peermoe.ledger.releases import ReleasedVersion
+from peermoe.ledger.state import LedgerState, Version
 
 _CONCURRENT_REQUEST_COUNT: Final = 64
 _RECHECK_INTERVAL_S: Final = 0.5
@@ -43,7 +44,7 @@ class AuditReport(msgspec.Struct, kw_only=True):
 
 
 def iterate_holdings(state: LedgerState) -> Iterator[Holding]:
-    """Yield what the ledger obliges peers to hold: unmerged contributions, heads and remainders."""
+    """Yield what the ledger obliges peers to hold: unmerged contributions, versions and remainders."""
     for expert, remainders in state.remainders.items():
         subject = f"a deferred remainder of expert {expert}"
         for blob in remainders.blobs.values():
@@ -55,12 +56,19 @@ def iterate_holdings(state: LedgerState) -> Iterator[Holding]:
         for contribution_id, pending in chain.pending.items():
             for holder in pending.holders:
                 yield Holding(holder, pending.record.digest, f"contribution {contribution_id}")
-        head = state.get_head(lineage)
-        subject = f"version {head.number} of expert {format_expert(chain.expert)}"
-        for holder in head.holders:
-            yield Holding(holder, head.digest, subject)
-            if head.remainder_digest:
-                yield Holding(holder, head.remainder_digest, f"the rounding error of {subject}")
+        for version in state.list_retained_versions(lineage):
+            yield from _iterate_version_holdings(chain.expert, version)
+    for expert, versions in state.releases.versions.items():
+        for released in versions.values():
+            yield from _iterate_version_holdings(expert, released)
+
+
+def _iterate_version_holdings(expert: int, version: Version | ReleasedVersion) -> Iterator[Holding]:
+    subject = f"version {version.number} of expert {format_expert(expert)}"
+    for holder in version.holders:
+        yield Holding(holder, version.digest, subject)
+        if version.remainder_digest:
+            yield Holding(holder, version.remainder_digest, f"the rounding error of {subject}")
 
 
 def audit_network(
@@ -101,21 +109,27 @@ def _check_holdings(
     repair_timeout_s: float,
     report: AuditReport,
 ) -> None:
-    missing = _find_missing(set(iterate_holdings(state)), list_blobs, report)
+    def list_member_blobs(holder: str) -> Collection[str] | None:
+        """No peer can read from a revoked clinic."""
+        return list_blobs(holder) if holder in state.joined_sequences else ()
+
+    missing = _find_missing(set(iterate_holdings(state)), list_member_blobs, report)
     deadline = time.monotonic() + repair_timeout_s
     while missing:
         # A pin is released only after the record that ends it is committed, so reading the ledger
         # after the holders' answers accounts for every release.
-        required = missing.intersection(iterate_holdings(extend_replay()))
+        state = extend_replay()
+        required = missing.intersection(iterate_holdings(state))
         report.superseded_holding_count += len(missing) - len(required)
         if not required or time.monotonic() >= deadline:
-            report.violations += [
-                f"{holding.holder} does not hold {holding.subject} (digest {holding.digest})"
-                for holding in sorted(required)
-            ]
+            for holder, digest, subject in sorted(required):
+                cause = (
+                    "does not hold" if holder in state.joined_sequences else "is revoked, but is a holder of"
+                )
+                report.violations.append(f"{holder} {cause} {subject} (digest {digest})")
             return
         time.sleep(_RECHECK_INTERVAL_S)
-        missing = _find_missing(required, list_blobs, report)
+        missing = _find_missing(required, list_member_blobs, report)
 
 
 def _find_missing(holdings: set[Holding], list_blobs: BlobLister, report: AuditReport) -> set[Holding]:

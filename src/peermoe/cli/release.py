@@ -56,6 +56,7 @@ def manage_releases(
         lines = [
             f"{item.name:{width}}  round {item.round}, {format_time(item.created_at)}"
             + (", promoted" if item.is_promoted else "")
+            + (", LOST: a version has no copy left" if item.is_lost else "")
             for item in releases
         ]
         text = "\n".join(lines) or "There is no release or checkpoint yet."

@@ -1,6 +1,7 @@
 """The coordinator's HTTP routes for pausing, opening rounds, releases, promotions and rollbacks."""
 
 import asyncio
+from collections.abc import Container
 from typing import Annotated
 
 import msgspec
@@ -51,7 +52,7 @@ class _Evaluation(msgspec.Struct):
     timeout_s: Annotated[float, msgspec.Meta(gt=0, le=MAX_SLEEP_S)] = 600
 
 
-def _describe_release(state: LedgerState, name: str) -> ReleaseView:
+def _describe_release(state: LedgerState, name: str, lost_names: Container[str] = ()) -> ReleaseView:
     release = state.releases.by_name[name]
     return ReleaseView(
         name=name,
@@ -59,6 +60,7 @@ def _describe_release(state: LedgerState, name: str) -> ReleaseView:
         created_at=release.created_at,
         is_daily=release.is_daily,
         is_promoted=state.is_promoted(name),
+        is_lost=name in lost_names,
     )
 
 
@@ -106,8 +108,9 @@ class ReleaseApi:
 
     @Operation("Named releases and daily checkpoints", (Scope.MONITOR,))
     async def _list_releases(self, _: web.Request) -> web.Response:
-        state = self._service.get_core().view.state
-        releases = [_describe_release(state, name) for name in state.releases.by_name]
+        view = self._service.get_core().view
+        lost_names = view.find_lost_releases()
+        releases = [_describe_release(view.state, name, lost_names) for name in view.state.releases.by_name]
         return await self._answer_after_commit({"releases": releases})
 
     @Operation("Keep the current model under a name", answer=ReleaseView, body=_NewRelease)

@@ -80,6 +80,8 @@ class Status(msgspec.Struct, kw_only=True):
     saved_contribution_count: int
     unmerged_contribution_count: int
     under_replicated_count: int
+    # Earlier and released versions, and parts of remainders, of which no clinic has a copy.
+    lost_count: int = 0
     full_model_exchange_bytes: int
     allowance_bytes: int
     is_paused: bool = False
@@ -154,6 +156,8 @@ class ReleaseView(msgspec.Struct, kw_only=True):
     created_at: float  # Unix time
     is_daily: bool
     is_promoted: bool = False
+    # No clinic has a copy of one of its versions.
+    is_lost: bool = False
 
 
 class ReleaseScore(msgspec.Struct, kw_only=True):
@@ -182,6 +186,8 @@ class FleetView(msgspec.Struct, kw_only=True):
     # Contribution ids and heads ("expert 3, version 7") with fewer than two confirmed holders, and
     # incomplete copies of the ledger.
     under_replicated: list[str]
+    # What `lost_count` counts.
+    lost: list[str] = []
     # refusal or failure code -> count since the coordinator started
     problem_counts: dict[str, int]
     # Why training has stopped; empty otherwise.

@@ -18,3 +18,5 @@ class Context:
         self.holdings = Holdings(self.outbox, self.fleet)
         self.placement = Placement(self.fleet, state, self.codec)
         self.heads = HeadPublisher(self.outbox, self.fleet, self.holdings, self.codec.typical_size)
+        # release -> when a rollback to it last had to wait
+        self.rollback_times: dict[str, float] = {}

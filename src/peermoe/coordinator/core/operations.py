@@ -33,8 +33,13 @@ def commit_revocation(context: Context, record: NodeRevoked) -> None:
 
 def has_pending_work(context: Context, repairer: Repairer, clinic: str) -> bool:
     """Whether the clinic is still needed as a holder, or is the author of an unmerged contribution."""
-    return repairer.replicas.is_needed(clinic) or any(
-        pending.record.clinic == clinic
-        for chain in context.state.lineages.values()
-        for pending in chain.pending.values()
+    replicas = repairer.replicas
+    return (
+        replicas.is_needed(clinic)
+        or bool(replicas.list_last_copies(clinic))
+        or any(
+            pending.record.clinic == clinic
+            for chain in context.state.lineages.values()
+            for pending in chain.pending.values()
+        )
     )

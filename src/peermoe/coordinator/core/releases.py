@@ -1,12 +1,21 @@
 """Pauses training, and creates and deletes named releases and daily checkpoints."""
 
+import math
 import re
+from collections.abc import Iterable
 
 import numpy as np
 
 from peermoe.coordinator.core.context import Context
+from peermoe.durations import HTTP_TIMEOUT_S
 from peermoe.errors import RefusalError
-from peermoe.ledger.records import ReleaseCreated, ReleaseDeleted, TrainingPaused, TrainingResumed
+from peermoe.ledger.records import (
+    ReleaseCreated,
+    ReleaseDeleted,
+    RoundOpened,
+    TrainingPaused,
+    TrainingResumed,
+)
 from peermoe.ledger.releases import Release
 from peermoe.ledger.state import LedgerState
 
@@ -14,6 +23,7 @@ _DAILY_PREFIX = "daily-"
 _NAME_PATTERN = re.compile(r"[A-Za-z0-9][\w.+-]{0,63}", re.ASCII)
 # Limited because each ledger snapshot contains every release.
 _MAX_NAMED_COUNT = 100
+_DAY_S = 86_400
 
 
 def set_training_paused(context: Context, is_paused: bool) -> None:
@@ -61,27 +71,49 @@ def delete_release(context: Context, name: str) -> None:
     if context.state.is_promoted(name):
         raise RefusalError("release_promoted", f"release {name!r} is promoted; promote another one first")
     context.outbox.append_record(ReleaseDeleted(name=name))
+    context.rollback_times.pop(name, None)
     for expert in {item.expert for item in release.lineages}:
         context.holdings.release_obsolete_pins(expert)
 
 
-def rotate_checkpoints(context: Context, wall_time: float, retention_days: int) -> None:
+def list_expiring_checkpoints(state: LedgerState) -> list[str]:
+    """Oldest first."""
+    releases = state.releases.by_name.items()
+    return [name for name, release in releases if release.is_daily and not state.is_promoted(name)]
+
+
+def rotate_checkpoints(
+    context: Context, wall_time: float, retention_days: int, recent_rounds: Iterable[RoundOpened] = ()
+) -> None:
     """Call when a round closes. The first call of a UTC day creates that day's checkpoint.
 
     Checkpoints expire by count, not by age, so that a wrong clock or a long pause cannot delete them all.
     """
-    releases, name = (
-        context.state.releases.by_name,
-        f"{_DAILY_PREFIX}{np.datetime64(int(wall_time // 86_400), 'D')}",
-    )
-    if retention_days and name not in releases:
-        record = ReleaseCreated(
-            name=name, round=context.state.round_number, created_at=wall_time, is_daily=True
-        )
+    state = context.state
+    if retention_days and (name := _choose_checkpoint_name(state, wall_time, recent_rounds)):
+        record = ReleaseCreated(name=name, round=state.round_number, created_at=wall_time, is_daily=True)
         context.outbox.append_record(record)
-    daily_names = [
-        name for name, release in releases.items() if release.is_daily and not context.state.is_promoted(name)
-    ]
+    daily_names = list_expiring_checkpoints(state)
     # Today's checkpoint is kept besides those of `retention_days` earlier days.
     for name in daily_names[: -retention_days - 1] if retention_days else daily_names:
-        delete_release(context, name)
+        # The rollback may be waiting for this round to close.
+        if context.fleet.now - context.rollback_times.get(name, -math.inf) > HTTP_TIMEOUT_S:
+            delete_release(context, name)
+
+
+def _choose_checkpoint_name(
+    state: LedgerState, wall_time: float, recent_rounds: Iterable[RoundOpened]
+) -> str | None:
+    """Return None if the day of `wall_time` has its checkpoint.
+
+    If a round after that checkpoint opened on an earlier day, the clock was wrong at one of the two times.
+    The day then gets a further checkpoint, because the first may have the weights of an earlier day.
+    """
+    day = int(wall_time // _DAY_S)
+    name, releases = f"{_DAILY_PREFIX}{np.datetime64(day, 'D')}", state.releases.by_name
+    round_numbers = [release.round for other, release in releases.items() if other.startswith(name)]
+    if not round_numbers:
+        return name
+    if any(item.round > max(round_numbers) and item.opened_at < day * _DAY_S for item in recent_rounds):
+        return f"{name}.{state.round_number}"
+    return None

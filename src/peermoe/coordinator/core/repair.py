@@ -141,30 +141,11 @@ class Repairer:
         if holders := self.gather_holders(lineage, head):
             self.record_holders(lineage, head, holders, is_remainder_lost)
 
-    def _is_expiring(self, lineage: int, subject: PublicSubject) -> bool:
-        """Whether merges that follow each other within the grace period will soon make `subject` obsolete."""
-        state, now, head_times = self._state, self._fleet.now, self.replicas.head_times
-
-        def is_idle(lineage: int) -> bool:
-            return now - head_times.get(lineage, -math.inf) >= _GRACE_S
-
-        if not isinstance(subject, HeldBlob):
-            return isinstance(subject, Version) and not is_idle(lineage)
-        expert = state.lineages[lineage].expert
-        lasting: list[Version | ReleasedVersion] = list(state.releases.versions.get(expert, {}).values())
-        for idle_lineage in filter(is_idle, state.list_lineages(expert)):
-            lasting += state.list_retained_versions(idle_lineage)
-        remainders = (state.remainders[expert].by_id[key] for item in lasting for key in item.remainder_ids)
-        return not any(subject.digest in remainder.list_digests() for remainder in remainders)
-
     def _repair_earlier_version(self, lineage: int, version: PublicSubject) -> None:
         confirmed = self.replicas.find_reporters(lineage, version)
         if sum(self._may_return(name, confirmed, _GRACE_S) for name in version.holders) >= 2:
             return
         intact = [name for name in version.holders if self._may_return(name, confirmed, math.inf)]
-        # Copying eight expiring versions for every paused holder would compete with the merges.
-        if len(intact) >= 2 and self._is_expiring(lineage, version):
-            return
         # Both copies still exist, and most pauses end before a holder's versions could all be copied.
         absence_s = max(map(self._fleet.get_absence_s, intact)) if len(intact) >= 2 else math.inf
         if holders := self.gather_holders(lineage, version, absence_s / _PACING_PERIOD_S):

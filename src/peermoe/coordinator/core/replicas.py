@@ -39,8 +39,6 @@ class ReplicaIndex:
     state is scanned only after a holder's state or the set of lineages and releases has changed."""
 
     def __init__(self, context: Context) -> None:
-        # lineage -> when its head last changed in this epoch
-        self.head_times: dict[int, float] = {}
         # Rises whenever an inbound clinic has become live.
         self.return_count = 0
         self._context = context
@@ -81,11 +79,31 @@ class ReplicaIndex:
         return self._deficits
 
     def list_under_replicated(self) -> list[str]:
-        deficits = self.list_deficits()
-        return [self._describe_subject(item.lineage, item.subject) for item in deficits if not item.is_lost]
+        return list(map(self._describe_deficit, filter(self._is_counted, self.list_deficits())))
 
     def count_under_replicated(self) -> int:
-        return sum(not deficit.is_lost for deficit in self.list_deficits())
+        return sum(map(self._is_counted, self.list_deficits()))
+
+    def list_lost(self) -> list[str]:
+        return [self._describe_deficit(deficit) for deficit in self.list_deficits() if deficit.is_lost]
+
+    def find_lost_versions(self) -> set[tuple[int, str]]:
+        """Return the expert and the digest of each retained or released version without any copy."""
+        return {
+            (self._state.lineages[lineage].expert, subject.digest)
+            for lineage, subject, is_lost, _ in self.list_deficits()
+            if is_lost and isinstance(subject, Version | ReleasedVersion)
+        }
+
+    def list_last_copies(self, clinic: str) -> list[Subject]:
+        """Return what `clinic` holds, or may hold, while no other eligible clinic has reported it."""
+        subjects = []
+        for lineage, subject, _, _ in self.list_deficits():
+            reporters = self.find_reporters(lineage, subject)
+            is_held = clinic in (reporters if self.has_reported(clinic) else subject.holders)
+            if is_held and not any(name != clinic and self.is_eligible(name) for name in reporters):
+                subjects.append(subject)
+        return subjects
 
     def list_holders(self) -> set[str]:
         """Return every holder of record that counts as live."""
@@ -150,10 +168,6 @@ class ReplicaIndex:
         holders = getattr(record, "holders", ())
         self._holders.update(holders)
         self._changed_experts.add(getattr(record, "expert", None))
-        if isinstance(record, records.VersionCommitted | records.VersionRolledBack):
-            self.head_times[record.lineage] = self._fleet.now
-        elif isinstance(record, records.LineageClosed):
-            self.head_times.pop(record.lineage, None)
         # A move may name a holder that is silent.
         is_deficient = holders and sum(map(self.is_eligible, holders)) < 2
         if isinstance(record, records.VersionCommitted) and self._deficits:
@@ -228,7 +242,19 @@ class ReplicaIndex:
             return False
         return all(map(self.has_reported, subject.holders)) and not self.find_reporters(lineage, subject)
 
-    def _describe_subject(self, lineage: int, subject: Subject) -> str:
+    def _is_counted(self, deficit: Deficit) -> bool:
+        """A lost version of a named release counts until the operator deletes that release."""
+        if not (deficit.is_lost and isinstance(deficit.subject, ReleasedVersion)):
+            return not deficit.is_lost
+        return any(
+            item.digest == deficit.subject.digest and item.expert == deficit.lineage
+            for release in self._state.releases.by_name.values()
+            if not release.is_daily
+            for item in release.lineages
+        )
+
+    def _describe_deficit(self, deficit: Deficit) -> str:
+        lineage, subject = deficit.lineage, deficit.subject
         if isinstance(subject, Pending):
             return subject.record.contribution_id
         name = f"blob {subject.digest[:12]}" if isinstance(subject, HeldBlob) else f"version {subject.number}"

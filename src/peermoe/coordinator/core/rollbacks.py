@@ -72,7 +72,9 @@ def roll_back_to_release(context: Context, repairer: Repairer, name: str) -> lis
     )
     changes_cohorts = has_moves or bool(later)
     if not all(holders.values()) or (state.is_round_open and changes_cohorts):
+        context.rollback_times[name] = context.fleet.now
         return None
+    context.rollback_times.pop(name, None)
     restore_version = partial(
         _restore_version, context, repairer, release=name, changes_cohorts=changes_cohorts
     )

@@ -80,6 +80,7 @@ class Scheduler:
         self._requested_round = 0
         # (number, opening time) of recent rounds
         self._openings: deque[tuple[int, float]] = deque(maxlen=64)
+        self._recent_rounds = deque(filter(None, [self._state.round]), maxlen=2)
         if self._is_same_run() and self._state.round:
             # The minimum guards against a wall clock that was set back.
             opened_at = min(self._state.round.opened_at - wall_clock_offset, self._fleet.now)
@@ -229,7 +230,9 @@ class Scheduler:
         self._context.heads.tree.rebuild_tree()
         request_connections(self._context)
         self._context.outbox.append_record(RoundClosed(round=self.round.number))
-        rotate_checkpoints(self._context, self.get_wall_time(), self._config.checkpoint_days)
+        rotate_checkpoints(
+            self._context, self.get_wall_time(), self._config.checkpoint_days, self._recent_rounds
+        )
         popularity = Counter(
             expert for member in self._fleet.members.values() for expert in member.example_counts
         )
@@ -334,6 +337,7 @@ class Scheduler:
             )
         record = self._state.round
         assert record
+        self._recent_rounds.append(record)
         opened_at = min(record.opened_at - self._wall_clock_offset, self._fleet.now)
         self.round = Round(
             self._context, self.merges, record, opened_at, self.deadline_s, self._is_last_round()

@@ -161,6 +161,17 @@ class CoreView:
     def count_under_replicated(self) -> int:
         return self._replicas.count_under_replicated()
 
+    def list_lost(self) -> list[str]:
+        return self._replicas.list_lost()
+
+    def find_lost_releases(self) -> set[str]:
+        lost = self._replicas.find_lost_versions()
+        return {
+            name
+            for name, release in self.state.releases.by_name.items()
+            if any((item.expert, item.digest) in lost for item in release.lineages)
+        }
+
     def list_holders(self) -> set[str]:
         return self._replicas.list_holders()
 
@@ -181,6 +192,7 @@ class CoreView:
 
     def describe_fleet(self) -> FleetView:
         state, user_counts = self.state, count_users(self._context)
+        lost = self._replicas.find_lost_versions()
         lineages = [
             LineageView(
                 expert=format_expert(chain.expert),
@@ -190,9 +202,7 @@ class CoreView:
                 holders=state.get_head(lineage).holders,
                 user_count=user_counts[lineage],
                 unmerged_count=len(chain.pending),
-                oldest_retained_round=max(
-                    state.list_retained_versions(lineage)[0].round, state.min_rollback_round
-                ),
+                oldest_retained_round=self._find_oldest_round(lineage, lost),
             )
             for lineage, chain in state.lineages.items()
         ]
@@ -200,8 +210,17 @@ class CoreView:
             clinics=[self._describe_clinic(name) for name in sorted(state.keys.get("clinic", ()))],
             lineages=lineages,
             under_replicated=self.list_under_replicated(),
+            lost=self.list_lost(),
             problem_counts=dict(self._fleet.problem_counts),
         )
+
+    def _find_oldest_round(self, lineage: int, lost: Set[tuple[int, str]]) -> int:
+        """Return the round from which on a rollback can restore every round."""
+        expert = self.state.lineages[lineage].expert
+        *earlier, oldest = self.state.list_retained_versions(lineage)
+        while earlier and (expert, earlier[-1].digest) not in lost:
+            oldest = earlier.pop()
+        return max(oldest.round, self.state.min_rollback_round)
 
     def list_health(self) -> dict[str, Health | None]:
         members = self._fleet.members

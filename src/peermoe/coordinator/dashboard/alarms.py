@@ -54,6 +54,11 @@ def list_warnings(status: Status, absent_witnesses: Collection[str], hosts: Mapp
             f"The ledger has lost {len(absent_witnesses)} of {status.witness_count} witnesses.{consequence} "
             f"Start or reconnect {describe_witnesses(absent_witnesses, hosts)}."
         )
+    if status.lost_count:
+        warnings.append(
+            f"No clinic has a copy of {status.lost_count} earlier versions or remainders, so a rollback "
+            "cannot restore them. `peermoe release` marks the affected releases."
+        )
     if status.disk_fault:
         warnings.append(f"The coordinator has a disk fault: {status.disk_fault}.")
     if status.version_mismatch:

@@ -1,0 +1,117 @@
+"""The copies of retained and released versions: their loss, their repair and their expiry."""
+
+from peermoe.blobs.store import Pin
+from peermoe.coordinator.core import events, releases
+from peermoe.coordinator.core.cohorts import apply_changes
+from peermoe.ledger import records
+from peermoe.matching.protocol import MatchReport, Split
+from peermoe.model.protocol import SHARED
+from peermoe.protocol import control
+from tests.coordinator.test_machine import Driver
+from tests.coordinator.test_releases import DAY_S
+from tests.coordinator.test_repair_cost import advance_time, create_driver_with_releases, create_merged_driver
+from tests.ledger.builders import CLINICS, create_digest
+
+
+def commit_shared_version(driver, holders, round_number=1):
+    """Return the pin, which `holders` have reported."""
+    number = driver.view.state.last_numbers[SHARED] + 1
+    pin = Pin(SHARED, number - 1, create_digest(("shared", number)), lineage=SHARED)
+    for holder in holders:
+        driver.send_messages(holder, control.Held(pin))
+    record = records.VersionCommitted(
+        expert=SHARED,
+        lineage=SHARED,
+        version=number,
+        parent_version=number - 1,
+        digest=pin.digest,
+        round=round_number,
+        holders=tuple(holders[:2]),
+    )
+    driver.machine._context.outbox.append_record(record)
+    return pin
+
+
+def get_oldest_round(driver):
+    lineages = driver.view.describe_fleet().lineages
+    return next(item.oldest_retained_round for item in lineages if item.lineage == SHARED)
+
+
+def test_version_without_copies_is_reported_and_not_offered_until_a_copy_returns():
+    driver = Driver()
+    commit_shared_version(driver, "ad", 1)
+    pin = commit_shared_version(driver, "bc", 2)
+    driver.send_event(events.ReleaseRequested("approved"))
+    commit_shared_version(driver, "ad", 3)
+    for holder in "bc":
+        driver.connect_clinic(holder)
+    assert get_oldest_round(driver) == 3
+    assert set(driver.view.describe_fleet().lost) == {"expert shared, version 2"}
+    assert driver.view.find_lost_releases() == {"approved"}
+    assert driver.view.list_under_replicated() == ["expert shared, version 2"]
+
+    driver.send_messages("b", control.Held(pin))
+    assert (get_oldest_round(driver), driver.view.list_lost()) == (0, [])
+    assert not driver.view.find_lost_releases()
+
+
+def test_earlier_version_of_a_silent_holder_is_copied_while_its_lineage_merges():
+    driver = Driver()
+    pin = commit_shared_version(driver, "bc")
+    commit_shared_version(driver, "ad")
+    driver.set_liveness("b", False)
+    for _ in range(4):
+        advance_time(driver, 5)
+        commit_shared_version(driver, "ad")
+    assert pin.digest in {request.pins[0].digest for _, request in driver.list_messages(control.Replicate)}
+
+
+def test_clinic_with_the_only_readable_copy_leaves_after_it_is_copied():
+    driver = create_driver_with_releases(1)
+    pin = Pin(1, 0, create_digest(("released", 1)), lineage=1)
+    for holder in "bc":
+        driver.set_liveness(holder, False)
+    driver.send_messages("d", control.Held(pin), control.Leave())
+    advance_time(driver, 12)
+    assert not driver.list_records(records.NodeRevoked)
+    driver.send_messages("a", control.Held(pin))
+    advance_time(driver, 1)
+    assert [record.name for record in driver.list_records(records.NodeRevoked)] == ["d"]
+
+
+def test_rotation_keeps_the_target_of_a_waiting_rollback():
+    driver, _ = create_merged_driver()
+    context, names = driver.machine._context, driver.view.state.releases.by_name
+    for day in range(2):
+        releases.rotate_checkpoints(context, day * DAY_S, 1)
+    apply_changes(context, [Split(0, 0, ["a"])])
+    assert not driver.send_event(events.RollbackRequested("daily-1970-01-01"))
+    releases.rotate_checkpoints(context, 2 * DAY_S, 1)
+    assert list(names) == ["daily-1970-01-01", "daily-1970-01-02", "daily-1970-01-03"]
+    driver.set_clock(60)
+    releases.rotate_checkpoints(context, 2 * DAY_S, 1)
+    assert list(names) == ["daily-1970-01-02", "daily-1970-01-03"]
+
+
+def close_round(driver):
+    """Run the open round, in which no clinic has notes, and open the next."""
+    number = driver.view.state.round_number
+    for clinic in CLINICS:
+        driver.send_messages(clinic, control.Intent(number, {}, [], None))
+    for clinic in CLINICS:
+        driver.send_messages(clinic, control.Finished(number, None, 0, 0, 0, 0, MatchReport()))
+    driver.send_event(events.CohortsDecided([]))
+    advance_time(driver, 2)
+    assert driver.view.state.round_number == number + 1
+
+
+def test_day_gets_its_own_checkpoint_after_a_clock_that_was_ahead():
+    driver = Driver()
+    releases.rotate_checkpoints(driver.machine._context, DAY_S + 1000, 30)
+    for _ in range(2):
+        close_round(driver)
+    driver.machine._scheduler._wall_clock_offset = DAY_S
+    for _ in range(3):
+        close_round(driver)
+    names = ["daily-1970-01-02", "daily-1970-01-01", "daily-1970-01-02.3"]
+    assert list(driver.view.state.releases.by_name) == names
