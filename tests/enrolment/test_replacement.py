@@ -2,6 +2,8 @@
 
 import shutil
 
+import pytest
+
 from tests.support.cluster import COORDINATOR
 from tests.support.commands import wait_until
 from tests.support.deployment import SMALL_MODEL, Deployment
@@ -55,3 +57,26 @@ def test_a_replaced_or_revoked_machine_can_keep_its_saved_contributions(tmp_path
                 }
             )
         )
+
+
+@pytest.mark.long_fault
+def test_a_name_that_is_revoked_and_invited_again_can_contribute(tmp_path):
+    with Deployment(tmp_path, "--witnesses", 3, *SMALL_MODEL, clinic_count=4) as deployment:
+        shutil.rmtree(tmp_path / "data")
+        name = deployment.clinic_names[-1]
+        deployment.start_founders(3)
+
+        def join_and_save(value):
+            deployment.join_clinic(name, deployment.invite_clinics(name)[name])
+            deployment.start_node(name)
+            deployment.wait_for_ready(name)
+            # The next round is an hour away, so no merge advances the head.
+            wait_until(lambda: deployment.read_ledger("round_closed"))
+            return deployment.save_constant_delta(name, 0, value, 10)
+
+        assert join_and_save(1e-3) == f"{name}:0:0"
+        assert "1 unmerged" in deployment.run_command(COORDINATOR, "revoke", name).stdout
+        deployment.kill_node(name)
+        shutil.rmtree(tmp_path / name)
+        wait_until(lambda: any(item["expert"] == 0 for item in deployment.read_ledger("version_committed")))
+        assert join_and_save(2e-3) == f"{name}:0:1"

@@ -4,8 +4,9 @@ from collections import Counter, defaultdict
 from collections.abc import Sequence
 
 from peermoe.coordinator.core.context import Context
+from peermoe.coordinator.core.repair import Repairer
 from peermoe.ledger.records import ClinicsMoved, LineageClosed, LineageSplit, VersionCommitted
-from peermoe.ledger.state import LedgerState
+from peermoe.ledger.state import LedgerState, Version
 from peermoe.matching.protocol import Cohorts, Move, Split
 
 
@@ -37,6 +38,22 @@ def apply_changes(context: Context, changes: Sequence[Split | Move]) -> None:
         if lineage != chain.expert and lineage not in populated and not chain.pending:
             context.outbox.append_record(LineageClosed(expert=chain.expert, lineage=lineage))
             context.holdings.release_obsolete_pins(chain.expert)
+
+
+def renumber_heads(context: Context, repairer: Repairer, *, may_commit: bool) -> None:
+    """Give a new number to each head on which only retired contributions were saved.
+
+    A name has one contribution on each base, so it could not contribute again until another's merge.
+    Without `may_commit`, this only requests the copies that the new version needs.
+    """
+    state = context.state
+    for lineage, chain in state.lineages.items():
+        head = state.get_head(lineage)
+        if chain.pending or all(state.get_lineage(name, chain.expert) != lineage for name in head.authors):
+            continue
+        if (holders := repairer.gather_holders(lineage, head)) and may_commit:
+            _commit_empty_version(context, lineage, head, holders)
+            context.heads.publish_head(lineage)
 
 
 def move_clinics(context: Context, expert: int, lineage: int, clinics: Sequence[str]) -> None:
@@ -83,6 +100,14 @@ def _apply_change(context: Context, change: Split | Move) -> None:
         )
         context.outbox.append_record(record)
         lineage = record.lineage
+    _commit_empty_version(context, lineage, head, holders)
+    move_clinics(context, expert, lineage, clinics)
+    context.heads.publish_head(lineage, clinics)
+
+
+def _commit_empty_version(context: Context, lineage: int, head: Version, holders: Sequence[str]) -> None:
+    state = context.state
+    expert = state.lineages[lineage].expert
     context.outbox.append_record(
         VersionCommitted(
             expert=expert,
@@ -98,5 +123,3 @@ def _apply_change(context: Context, change: Split | Move) -> None:
             package_size=head.package_size,
         )
     )
-    move_clinics(context, expert, lineage, clinics)
-    context.heads.publish_head(lineage, clinics)

@@ -4,7 +4,7 @@ from collections.abc import Iterable, Sequence
 
 from peermoe.config import RoundConfig
 from peermoe.coordinator.core import events, operations, promotions, releases, rollbacks
-from peermoe.coordinator.core.cohorts import describe_cohorts
+from peermoe.coordinator.core.cohorts import describe_cohorts, renumber_heads
 from peermoe.coordinator.core.context import Context
 from peermoe.coordinator.core.fleet import Member
 from peermoe.coordinator.core.repair import Repairer
@@ -77,6 +77,7 @@ class CoordinatorMachine:
             case events.HistoryRead():
                 self._saves.handle_history(event)
             case events.CohortsDecided(changes):
+                renumber_heads(self._context, self._repairer, may_commit=True)
                 self._closed_round, self._is_deciding_cohorts = self._scheduler.close_round(changes), False
             case events.ByteLimitsChanged(standby_count, experts_per_round):
                 self.view.standby_count, self._scheduler.experts_per_round = standby_count, experts_per_round
@@ -123,6 +124,7 @@ class CoordinatorMachine:
         if self._fleet.now - self._repaired_at >= POLL_S:
             self._repaired_at = self._fleet.now
             self._repairer.repair_holdings(self._scheduler.merges.list_merging_lineages())
+            renumber_heads(self._context, self._repairer, may_commit=self._scheduler.round is None)
             self._surplus.release_surplus(self._scheduler.attempts.list_experts())
             for member in self._fleet.members.values():
                 if member.is_leaving and not operations.has_pending_work(
