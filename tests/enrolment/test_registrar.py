@@ -13,7 +13,7 @@ from peermoe.enrolment.genesis import ModelSettings, create_genesis
 from peermoe.enrolment.invitation import create_invitation, encode_token
 from peermoe.enrolment.messages import EnrolmentRequest, WithdrawalRequest
 from peermoe.errors import RefusalError
-from peermoe.ledger.records import ClinicJoined, InvitationsWithdrawn, NodeRevoked
+from peermoe.ledger.records import ClinicJoined, InvitationsWithdrawn, NodeEnrolled, NodeRevoked
 from peermoe.ledger.state import create_state
 from peermoe.transport.tls import Identity
 
@@ -270,3 +270,13 @@ async def test_a_replaced_host_recovers_its_witness(network):
     await network.resolve_claims()
     assert network.state.keys["witness"]["witness-2"] == {get_fingerprint(reply.witness)}
     assert network.state.keys["clinic"]["north"] == {get_fingerprint(reply.clinic)}
+
+
+async def test_a_copy_with_founding_key_files_does_not_give_away_an_enrolled_witness(network):
+    """Release 0.1.0 left the files on a standby that was copied as the witnesses connected."""
+    for name, key in network.state.genesis.witnesses.items():
+        record = NodeEnrolled(name=name, role="witness", key=key, invitation=f"{name}/witness")
+        network.state.apply_record(record)
+    assert await network.get_refusal(invite_host(network, "harbour", "witness-1")) == "name_in_use"
+    await network.resolve_claims()
+    assert not network.founding_key_file.exists()

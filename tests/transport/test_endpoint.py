@@ -4,6 +4,7 @@ import random
 import msgspec
 import pytest
 
+from peermoe.config import split_address
 from peermoe.errors import InputError, RefusalError
 from peermoe.transport.connection import PROTOCOL_VERSION, PeerStalledError
 from peermoe.transport.endpoint import Peer
@@ -161,3 +162,16 @@ async def test_greeting_with_an_invalid_rate_is_refused(network):
     client, server, peer = start_pair(network)
     server.link.greeting = msgspec.structs.replace(server.link.greeting, downlink_bytes_per_s=float("nan"))
     assert (await get_dial_refusal(client, peer))[0] == "malformed_message"
+
+
+async def test_idle_handshakes_are_evicted_at_the_limit_and_a_node_still_connects(network, monkeypatch):
+    monkeypatch.setattr("peermoe.transport.endpoint._MAX_HANDSHAKE_COUNT", 4)
+    monkeypatch.setattr("peermoe.transport.endpoint._BACKGROUND_TIMEOUT_RATIO", 1000)
+    client, _, peer = start_pair(network)
+    streams = [await asyncio.open_connection(*split_address(peer.address)) for _ in range(10)]
+    for reader, _ in streams[:6]:
+        assert await asyncio.wait_for(reader.read(), 60) == b""
+    connection = await client.connect_peer(peer)
+    assert await connection.call_peer(Echo(b"content"), Echo) == Echo(b"content")
+    for _, writer in streams:
+        writer.close()

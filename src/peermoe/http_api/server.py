@@ -1,6 +1,7 @@
 """A node's HTTP server: listeners, authorisation, JSON errors, the access log and metrics."""
 
 import asyncio
+import contextlib
 import logging
 import socket
 import ssl
@@ -17,6 +18,7 @@ from prometheus_client.registry import Collector
 
 from peermoe.config import ApiConfig, NodeConfig, format_address
 from peermoe.errors import InputError, RefusalError
+from peermoe.http_api.acceptor import Acceptor
 from peermoe.http_api.content import PARSER_ERRORS, create_json_response, decode_body
 from peermoe.http_api.operations import Operation, build_openapi, get_operation
 from peermoe.http_api.tls import create_tls_context
@@ -150,7 +152,6 @@ class HttpServer(Collector):
         self._get_metrics = get_metrics
         self._metrics: Mapping[str, float] = {}
         self._tls_contexts: list[ssl.SSLContext | None] = [None]
-        self._sites: list[web.SockSite] = []
         self._loop = self._node_loop = asyncio.get_running_loop()
 
         @web.middleware
@@ -159,7 +160,7 @@ class HttpServer(Collector):
             response, token = await self._answer_request(request, handler, operation)
             if _is_from_child(request) and CLIENT_HEADER not in request.headers:
                 return response
-            if not (self._sites or _is_from_child(request)):
+            if not (self._acceptor.is_accepting or _is_from_child(request)):
                 # The client's next connection reaches the child.
                 response.force_close()
             if not operation.is_polled or response.status in (401, 403):
@@ -186,6 +187,8 @@ class HttpServer(Collector):
         A child passes its parent's `listeners`.
         """
         self._loop = loop = start_loop_thread("api") if has_own_thread else self._node_loop
+        # It goes first, so that it also sees the requests that a child forwards.
+        self.application.middlewares.insert(0, self._authenticate_connection)
         # A request whose client has disconnected must not count as open, or it could override a refusal.
         self._runner = await run_on_loop(loop, create_runner(self.application, cancels_handlers=True))
         addresses = [format_address("127.0.0.1", self._config.port)]
@@ -193,22 +196,22 @@ class HttpServer(Collector):
             addresses.append(tls.listen_address)
             self._tls_contexts.append(create_tls_context(tls))
         self.listeners += listeners or map(_open_listener, addresses)
+
+        async def create_acceptor() -> Acceptor:
+            assert self._runner.server
+            return Acceptor(self._runner.server, zip(self.listeners, self._tls_contexts, strict=True))
+
+        self._acceptor = await run_on_loop(loop, create_acceptor())
         await self.set_accepting(True)
         tasks.start_service(self._clean_up_on_stop(loop, self._runner))
 
     async def set_accepting(self, is_accepting: bool) -> None:
         """The listeners stay open, so no connection is refused while another process takes them over."""
 
-        async def update_sites() -> None:
-            while self._sites:
-                await self._sites.pop().stop()
-            for listener, context in (
-                zip(self.listeners, self._tls_contexts, strict=True) if is_accepting else ()
-            ):
-                self._sites.append(site := web.SockSite(self._runner, listener.dup(), ssl_context=context))
-                await site.start()
+        async def update_acceptor() -> None:
+            self._acceptor.set_accepting(is_accepting)
 
-        await run_on_loop(self._loop, update_sites())
+        await run_on_loop(self._loop, update_acceptor())
 
     async def serve_connection(self, connection: socket.socket) -> None:
         """Answer the requests that the node's child sends through a socket pair."""
@@ -228,6 +231,7 @@ class HttpServer(Collector):
             await asyncio.Event().wait()
         finally:
             self._close_connections()
+            await run_on_loop(loop, self._acceptor.stop_accepting())
             for listener in self.listeners:
                 listener.close()
             await run_on_loop(loop, runner.cleanup())
@@ -268,6 +272,14 @@ class HttpServer(Collector):
         if code in ("unauthorized", "insufficient_scope"):
             response.headers["WWW-Authenticate"] = _format_challenge(request, code)
         return response, token
+
+    @web.middleware
+    async def _authenticate_connection(self, request: web.Request, handler: Handler) -> web.StreamResponse:
+        if request.protocol in self._acceptor.anonymous_handlers:
+            with contextlib.suppress(RefusalError):
+                self._authenticate_request(request)
+                self._acceptor.anonymous_handlers.remove(request.protocol)
+        return await handler(request)
 
     def _authenticate_request(self, request: web.Request) -> Token:
         scheme, _, secret = request.headers.get("Authorization", "").partition(" ")

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import resource
 from collections.abc import Iterator
 from typing import Any
 
@@ -10,7 +11,8 @@ class ConnectionLimit:
     """At the limit, the host with the most connections loses its oldest, so idle ones never block another."""
 
     def __init__(self, max_count: int) -> None:
-        self._free_count = max_count
+        # A node has up to three limits, and a connection can hold two descriptors.
+        self._free_count = min(max_count, resource.getrlimit(resource.RLIMIT_NOFILE)[0] // 8)
         self._tasks_by_host: dict[str, dict[asyncio.Task[Any], None]] = {}
 
     @contextlib.contextmanager

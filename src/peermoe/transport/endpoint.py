@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import resource
 from collections.abc import AsyncIterator, Callable, Mapping
 from typing import Final, Literal
 
@@ -62,9 +61,7 @@ class Endpoint:
         self._source_host = source_host
         self._partition: PartitionScope = "none"
         self._closed_peer_bytes = 0
-        # A handshake can hold two descriptors, and established connections and files need the others.
-        descriptor_count = resource.getrlimit(resource.RLIMIT_NOFILE)[0]
-        self._handshakes = ConnectionLimit(min(_MAX_HANDSHAKE_COUNT, descriptor_count // 4))
+        self._handshakes = ConnectionLimit(_MAX_HANDSHAKE_COUNT)
         uplink_rate, downlink_rate = (
             link.uplink_mbps * BYTES_PER_MEGABIT,
             link.downlink_mbps * BYTES_PER_MEGABIT,
