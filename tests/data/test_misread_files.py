@@ -100,3 +100,14 @@ def test_notes_of_a_test_file_are_not_trained_on(tmp_path, selection):
     assert (len(snapshot.train.texts), len(snapshot.test.texts)) == (80, 20)
     assert set(snapshot.train.texts).isdisjoint(snapshot.test.texts)
     assert "20 of 100 notes repeat a test file" in snapshot.notices[0]
+
+
+def test_second_header_in_another_order_is_refused():
+    with pytest.raises(InputError, match="row 3: a second header"):
+        read_values("text,hr,sbp\ncough,80,120\ntext,sbp,hr\nrash,120,80\n", "text", "hr", "sbp")
+
+
+def test_surname_is_no_caption_of_totals(tmp_path):
+    rows = [("Sum", "chest pain", 1), ("Lee", "cough", 2), ("Sum", "2", 2)]
+    snapshot = read_exports(tmp_path, ("surname", "text", "label"), {"train.csv": rows})
+    assert list(snapshot.train.texts) == ["chest pain", "cough"]

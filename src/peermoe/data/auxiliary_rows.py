@@ -16,11 +16,12 @@ _NUMBER_PATTERN = re.compile(r"-?\d[\d.,]*")
 
 
 def is_totals_row(row: Row, text: str, label: str | None = None) -> bool:
-    """A `label` such as `Average` is no caption."""
-    return bool(
-        _TOTALS_PATTERN.fullmatch(text)
-        or (row.first_cell != label and _TOTALS_PATTERN.fullmatch(row.first_cell))
-    )
+    """A `label` such as `Average` is no caption, nor is a surname such as `Sum` beside a complaint."""
+    if _TOTALS_PATTERN.fullmatch(text):
+        return True
+    if row.first_cell == label or not _TOTALS_PATTERN.fullmatch(row.first_cell):
+        return False
+    return "total" in row.first_cell.lower() or not text[:1].isalpha()
 
 
 def _parse_units(row: Row, text_index: int) -> list[str | None] | None:

@@ -185,6 +185,12 @@ class _RowParser:
         )
         return bool(row.problem or (row.first_cell and not is_header and not is_decoration))
 
+    def is_reordered_header(self, row: Row) -> bool:
+        """Call for a row that is not the same header again."""
+        if not (row.values and row.values[0].lstrip("\ufeff") in map(str.strip, self.header)):
+            return False
+        return {cell.lstrip("\ufeff").strip() for cell in row.cells}.issuperset(self.header_values)
+
     def parse_lines(
         self, lines: io.StringIO, number: int, is_final: bool
     ) -> Generator[Row, None, tuple[int, str]]:
@@ -252,6 +258,11 @@ class TableParser:
         """Yield each non-empty row that `text` completes."""
         for row in self._parse_complete_lines(text, is_final):
             if self._row_parser and self._row_parser.is_content(row):
+                if self._row_parser.is_reordered_header(row):
+                    raise InputError(
+                        f"{self._path}, row {row.number}: a second header has the columns in another order; "
+                        "save the rows from there on as a file of their own"
+                    )
                 yield row
 
     def _parse_complete_lines(self, text: str, is_final: bool) -> Iterator[Row]:
