@@ -1,11 +1,12 @@
 """A typed client of the clinics' HTTP API, which retries safely and never sees a version go backwards."""
 
 import http.client
-import itertools
 import os
+import queue
 import ssl
 import threading
 import time
+from collections import deque
 from collections.abc import Iterable, Mapping, Sequence
 from contextlib import closing
 from typing import NamedTuple
@@ -30,6 +31,8 @@ _FIRST_RETRY_S, _MAX_RETRY_EXPONENT = 0.05, 5
 _TEMPORARY_STATUSES = (502, 503, 504)
 # The key of the channel `approved` in `Client.min_versions`. All of its experts have one version.
 _APPROVED_KEY = "approved"
+
+_Answer = tuple[bytes, http.client.HTTPMessage]
 
 
 class ApiError(Exception):
@@ -139,33 +142,50 @@ class Client:
 
     def _send_request(
         self, path: str, body: bytes | None = None, media_type: str = "application/json"
-    ) -> tuple[bytes, http.client.HTTPMessage]:
-        deadline, first_index, node_count = (
-            time.monotonic() + self._timeout_s,
-            self._node_index,
-            len(self._urls),
-        )
-        for attempt in itertools.count():
-            index = (first_index + attempt) % node_count
+    ) -> _Answer:
+        """Ask the next node after a failure, or in addition once one has used its share of the timeout."""
+        deadline, node_count = time.monotonic() + self._timeout_s, len(self._urls)
+        outcomes: queue.SimpleQueue[tuple[int, _Answer | Exception]] = queue.SimpleQueue()
+
+        def run_attempt(index: int) -> None:
             try:
-                answer = self._call_node(index, path, body, media_type, deadline)
-            except ApiError as error:
-                is_pass_over = (attempt + 1) % node_count == 0
-                delay_s = is_pass_over * _FIRST_RETRY_S * 2 ** min(attempt // node_count, _MAX_RETRY_EXPONENT)
-                if error.status not in (None, *_TEMPORARY_STATUSES) or time.monotonic() + delay_s >= deadline:
-                    raise
-                time.sleep(delay_s)
-            else:
+                outcomes.put((index, self._call_node(index, path, body, media_type, deadline)))
+            except Exception as error:
+                outcomes.put((index, error))
+
+        idle_indices = deque((self._node_index + offset) % node_count for offset in range(node_count))
+        failure: Exception = ApiError(None, "unreachable", f"timed out after {self._timeout_s:g} s")
+        next_attempt_at, failure_count, untrusted_count = 0.0, 0, 0
+        while (now := time.monotonic()) < deadline and untrusted_count < node_count:
+            if idle_indices and now >= next_attempt_at:
+                threading.Thread(target=run_attempt, args=[idle_indices.popleft()], daemon=True).start()
+                next_attempt_at = now + self._timeout_s / node_count
+            try:
+                index, outcome = outcomes.get(
+                    timeout=(min(next_attempt_at, deadline) if idle_indices else deadline) - now
+                )
+            except queue.Empty:
+                continue
+            if not isinstance(outcome, Exception):
                 self._node_index = index
-                break
-        return answer
+                return outcome
+            if isinstance(outcome, ssl.SSLCertVerificationError):
+                untrusted_count += 1
+            elif isinstance(outcome, ApiError) and outcome.status in (None, *_TEMPORARY_STATUSES):
+                idle_indices.append(index)
+            else:
+                raise outcome
+            failure, failure_count = outcome, failure_count + 1
+            pass_count, offset = divmod(failure_count, node_count)
+            delay_s = 0 if offset else _FIRST_RETRY_S * 2 ** min(pass_count - 1, _MAX_RETRY_EXPONENT)
+            next_attempt_at = time.monotonic() + delay_s
+        raise failure
 
     def _call_node(
         self, index: int, path: str, body: bytes | None, media_type: str, deadline: float
-    ) -> tuple[bytes, http.client.HTTPMessage]:
+    ) -> _Answer:
         url = self._urls[index]
-        # A frozen node must leave time for the others.
-        timeout_s = max(min(self._timeout_s / len(self._urls), deadline - time.monotonic()), _FIRST_RETRY_S)
+        timeout_s = max(deadline - time.monotonic(), 0) + _FIRST_RETRY_S
         connection = (
             http.client.HTTPSConnection(url.netloc, timeout=timeout_s, context=self._tls_context)
             if url.scheme == "https"

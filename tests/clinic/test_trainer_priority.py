@@ -11,7 +11,9 @@ from peermoe.runtime.tasks import TaskOwner
 async def test_urgent_job_has_a_higher_cpu_priority_but_never_overlaps_another_job():
     link = SimpleNamespace(report_problem=None)
     context = SimpleNamespace(tasks=TaskOwner(), link=link, environment=HOST_ENVIRONMENT)
-    training = Training(context, SimpleNamespace(experts=[]), None, None, True, None)
+    training = Training(
+        context, SimpleNamespace(experts=[]), None, None, True, None, SimpleNamespace(save_fit=None)
+    )
     has_second_started = threading.Event()
 
     def run_first_job():

@@ -70,9 +70,11 @@ class ClinicApi:
         prediction = PredictionApi(
             spec, self._predictor, model.wait_until_readable, self._select_model, node.config.notes
         )
+        self._predictor.get_rollback_count = model.get_rollback_count
+        self._predictor.is_unfitted = lambda: node.training.is_unfitted
         self.server = ApiServer(node.config, node.endpoint, self._get_metrics)
         self._process = child and PredictionProcess(node, self.server, child)
-        self.server.check_ready = lambda: None if node.approved.check_ready() else model.check_caught_up()
+        self.server.check_ready = self._check_ready
         self.server.application.add_routes(
             [
                 web.get("/v1/status", self._get_status),
@@ -87,6 +89,11 @@ class ClinicApi:
             ]
         )
 
+    def _check_ready(self) -> None:
+        if not self._node.approved.check_ready():
+            self._node.model.check_readable()
+            self._node.training.check_fitted()
+
     async def _select_model(self, channel: Channel | None) -> ApprovedModel | None:
         if self._process:
             self._process.request_start()
@@ -94,11 +101,12 @@ class ClinicApi:
 
     async def _get_metrics(self) -> dict[str, float]:
         note_count, self.server.child_api_bytes = self._process.read_counts() if self._process else (0, 0)
-        node, context = self._node, self._context
+        node, context, model = self._node, self._context, self._node.model
+        is_behind = model.is_rolling_back or model.has_undelivered_experts or context.link.is_revoked
         return {
             "round": node.rounds.round_number,
             "connected": int(context.link.is_welcomed),
-            "caught_up": int(node.model.is_caught_up),
+            "caught_up": int(model.is_caught_up and not (is_behind or node.training.is_unfitted)),
             "served_expert_count": sum(
                 min(expert, node.model.get_version(expert)) >= 0 for expert in node.model.experts
             ),
@@ -131,8 +139,9 @@ class ClinicApi:
             cause = mismatch or self._node.ingestion.progress.description or link.describe_wait()
             raise RefusalError(error.code, f"{error} ({cause})") from None
         # A small model catches up within this wait, so that a clinic that answers here also predicts.
-        with contextlib.suppress(RefusalError):
-            await self._node.model.wait_until_readable({})
+        if not self._node.model.is_rolling_back:
+            with contextlib.suppress(RefusalError):
+                await self._node.model.wait_until_readable({})
         health = self._node.training.reporter.health
         approved = self._node.approved.served
         status = {

@@ -26,6 +26,15 @@ async def export_model(node: ClinicNode, is_personal: bool) -> Export:
 
     Raises RefusalError if no peer delivers a version that is known to be committed.
     """
+    while True:
+        rollback_count = node.model.get_rollback_count()
+        export = await _assemble_export(node, is_personal)
+        # Experts are read one at a time, so a concurrent rollback would mix two models.
+        if rollback_count == node.model.get_rollback_count():
+            return export
+
+
+async def _assemble_export(node: ClinicNode, is_personal: bool) -> Export:
     model = node.model
     served: dict[int, ServedVersion] = {}
     await model.wait_for_versions(dict.fromkeys(model.experts, 0), is_urgent=False)

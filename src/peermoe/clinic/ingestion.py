@@ -5,6 +5,7 @@ See journal/large-sites.md.
 
 import asyncio
 import logging
+import math
 import time
 from collections.abc import Callable
 from functools import partial
@@ -25,6 +26,7 @@ logger = logging.getLogger(__name__)
 T = TypeVar("T")
 
 _POLL_INTERVAL_S = 1.0
+_MAX_RETRY_DELAY_S = 600.0
 # The trainer's. With a higher one, this thread could be descheduled for long while it holds the GIL.
 _NICENESS = 10
 # The share of the time that ingestion gets during a round. It is not zero, because rounds may have no gaps.
@@ -40,6 +42,8 @@ _MAX_TEST_NOTE_COUNT, _MAX_TEST_CHARACTER_COUNT = 500, 1_000_000
 class LoadedNotes(NamedTuple):
     train: PreparedNotes
     test: Notes | None
+    # True for the reduced sample with which a large clinic starts.
+    is_provisional: bool = False
 
 
 class IngestionProgress:
@@ -48,6 +52,7 @@ class IngestionProgress:
     def __init__(self) -> None:
         # Empty while there is nothing to do.
         self.description = ""
+        self.report_count = 0
         self.is_throttled: Callable[[], bool] = lambda: False
         self._logged_at = self._resumed_cpu_s = 0.0
 
@@ -56,6 +61,7 @@ class IngestionProgress:
 
     def report_progress(self, activity: str, completed_count: int, total_count: int) -> None:
         self.description = f"{activity}: {min(completed_count / max(total_count, 1), 1):.0%}"
+        self.report_count += 1
         if time.monotonic() - self._logged_at >= _LOG_INTERVAL_S:
             self._logged_at = time.monotonic()
             logger.info("%s", self.description)
@@ -105,18 +111,22 @@ class NoteIngestion:
 
     async def follow_exports(self, get_round_number: Callable[[], int]) -> None:
         """Prepare the notes again when the exports change, and rotate a sample once per round."""
-        notes, rotation, next_rotation_at = self.train_notes, -1, 0.0
+        notes, rotation, next_rotation_at = self.train_notes if self.loaded else None, -1, 0.0
+        retry_at, retry_delay_s = math.inf, _POLL_INTERVAL_S
         while True:
             is_sampled = self.loaded and not self.loaded.train.is_complete
             is_rotated = (
                 is_sampled and rotation != get_round_number() and time.monotonic() >= next_rotation_at
             )
-            if is_rotated or notes is not self.train_notes:
+            if is_rotated or notes is not self.train_notes or time.monotonic() >= retry_at:
                 notes, rotation = self.train_notes, get_round_number() if is_rotated else max(rotation, 0)
                 start_cpu_s = await self._worker.run_function(time.thread_time)
                 try:
                     await self._load_notes(rotation, is_urgent=False)
+                    retry_at, retry_delay_s = math.inf, _POLL_INTERVAL_S
                 except RefusalError as error:
+                    retry_at = time.monotonic() + retry_delay_s
+                    retry_delay_s = min(2 * retry_delay_s, _MAX_RETRY_DELAY_S)
                     self._context.link.report_problem(error.code, str(error))
                 if is_rotated:
                     cpu_s = await self._worker.run_function(time.thread_time) - start_cpu_s
@@ -141,7 +151,7 @@ class NoteIngestion:
         if train:
             prepared = await self.prepare_notes(self._trainer, train, rotation, is_urgent)
             test = test and await self._run_job(partial(self._sample_test_notes, test))
-            self.loaded = LoadedNotes(prepared, test)
+            self.loaded = LoadedNotes(prepared, test, is_urgent and not prepared.is_complete)
 
     def _sample_test_notes(self, notes: Notes) -> Notes:
         count = len(notes.texts)

@@ -48,6 +48,8 @@ class Slot(IntEnum):
     PERSONAL = 2
     # False without an approved model, else its promotion and its manifest.
     APPROVED = 3
+    # The clinic's rollback count, or None while it carries out a rollback or lacks its personal parts.
+    ROLLBACKS = 4
 
 
 def _get_expert_slot(expert: int) -> int:
@@ -63,6 +65,7 @@ class ModelPublisher:
         node.weights.guard_switch = self._guard_version_switch
         node.approved.guard_switch = lambda: self._guard_switch(Slot.APPROVED, self._pack_approval)
         node.training.on_job_done = self._publish_personal
+        node.model.on_rollback_change = self._publish_rollbacks
 
     async def publish_model(self) -> SharedSlots:
         """Start to mirror the model, once the clinic has caught up. Raises OSError."""
@@ -71,6 +74,7 @@ class ModelPublisher:
         with self._lock:
             self._slots = slots = create_slots(_get_expert_slot(self._node.spec.expert_count), slot_bytes)
             slots.write_packed(Slot.APPROVED, self._pack_approval())
+        self._publish_rollbacks()
         context.tasks.start_task(self._run_empty_job())
         await context.worker.run_function(self._publish_experts, slots)
         return slots
@@ -108,6 +112,12 @@ class ModelPublisher:
             with self._lock:
                 if weights.get_served(expert) is served:
                     slots.write_packed(_get_expert_slot(expert), packed)
+
+    def _publish_rollbacks(self) -> None:
+        model = self._node.model
+        if self._slots:
+            is_pending = model.is_rolling_back or self._node.training.is_unfitted
+            self._slots.write_value(Slot.ROLLBACKS, None if is_pending else model.get_rollback_count())
 
     def _pack_approval(self) -> PackedValue:
         channel = self._node.approved
@@ -155,6 +165,7 @@ class MirroredModel:
         cached_count = _MIN_CACHED_COUNT + int(self._memory_bytes // storage.layout.expert.file_size)
         self._get_reader = functools.lru_cache(cached_count)(self._create_reader)
         self._personal = SlotReader(slots, Slot.PERSONAL, self._import_personal)
+        self._rollbacks = SlotReader(slots, Slot.ROLLBACKS, int)
         self._personal_lock = threading.Lock()
         # Versions never decrease, so these satisfy `min_versions` without a read of their experts.
         self._seen_versions: dict[int, int] = {}
@@ -168,7 +179,12 @@ class MirroredModel:
             return None
         return _require_value(loading.result() if isinstance(loading, Future) and loading.done() else None)
 
+    def get_rollback_count(self) -> int:
+        """Return -1 during a rollback."""
+        return -1 if (count := self._rollbacks.read_value()) is None else count
+
     async def check_versions(self, min_versions: Mapping[int, int]) -> None:
+        _require_value(self._rollbacks.read_value())
         for expert, min_version in min_versions.items():
             if self._seen_versions.get(expert, -1) < min_version > self.load_version(expert).version:
                 raise RefusalError("catching_up", f"expert {expert} is below version {min_version}")

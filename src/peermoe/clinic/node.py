@@ -1,5 +1,6 @@
 """Assembles a clinic, and routes each incoming message to the part that handles it."""
 
+import asyncio
 import contextlib
 import logging
 from collections.abc import Coroutine, Iterable
@@ -21,6 +22,7 @@ from peermoe.clinic.holder import Holder
 from peermoe.clinic.ingestion import NoteIngestion
 from peermoe.clinic.merge_root import MergeRoot
 from peermoe.clinic.model_storage import ModelStorage
+from peermoe.clinic.personal_store import PERSONAL_DIRECTORY_NAME, PersonalStore
 from peermoe.clinic.precomputation import RoundPrecomputation
 from peermoe.clinic.reconnect_record import ReconnectRecordFile
 from peermoe.clinic.release_loader import ReleaseLoader
@@ -40,6 +42,7 @@ from peermoe.protocol import control
 from peermoe.protocol.byte_limits import estimate_byte_limits
 from peermoe.protocol.reconnects import ReconnectRateLimiter, compute_clinic_allowance
 from peermoe.runtime.tasks import TaskOwner
+from peermoe.runtime.timeouts import limit_running_time
 from peermoe.serving.local_model import LocalModel
 from peermoe.transport import tls
 from peermoe.transport.connection import Connection, Response
@@ -56,6 +59,8 @@ _COORDINATOR_REQUEST_DECODER = msgspec.msgpack.Decoder(
 _WORKER_NICENESS, _MERGE_NICENESS, _REMAINDER_NICENESS = 2, 8, 16
 _CACHED_EXPERT_COUNT = 3
 _MIN_CACHE_BYTES = 8 << 20
+# The clinic joins without its notes if reading them makes no progress for this long.
+_INGESTION_STALL_S = 20.0
 
 
 class ClinicNode:
@@ -143,7 +148,15 @@ class ClinicNode:
         self._health = HealthReporter(context.link, witness_name)
         trainer = storage.definition.create_trainer(name)
         self.ingestion = NoteIngestion(context, trainer, exports, config.train, self._health)
-        self.training = Training(context, self.model, trainer, self.ingestion, config.train, self._health)
+        personal_store = PersonalStore(
+            environment.open_cache(config.state_directory / PERSONAL_DIRECTORY_NAME),
+            genesis.network,
+            tasks,
+            environment.create_worker("personal-store"),
+        )
+        self.training = Training(
+            context, self.model, trainer, self.ingestion, config.train, self._health, personal_store
+        )
         self._releases = ReleaseLoader(context, config, storage.definition, self.training)
         self.approved = ApprovedChannel(context, self._releases, self.training)
         self._merge_root = MergeRoot(context, self.reducer, self.holder)
@@ -228,12 +241,30 @@ class ClinicNode:
         for peer in dict.fromkeys(peers):
             self.context.tasks.start_task(connect_peer(peer))
 
-    async def _start_ingestion(self) -> None:
+    async def _wait_for_initial_notes(self) -> None:
+        """A hung export directory must not keep the clinic's replicas, witness and predictions away."""
+        progress, is_loaded, report_count = self.ingestion.progress, asyncio.Event(), -1
+        self.context.tasks.start_service(self._start_ingestion(is_loaded))
+        while report_count != progress.report_count:
+            report_count = progress.report_count
+            with contextlib.suppress(TimeoutError):
+                async with limit_running_time(_INGESTION_STALL_S):
+                    await is_loaded.wait()
+                    return
+        self.context.link.report_problem(
+            "bad_export", f"reading the exports has made no progress for {_INGESTION_STALL_S:g} s"
+        )
+
+    async def _start_ingestion(self, is_loaded: asyncio.Event) -> None:
         def get_round_number() -> int:
             return self.rounds.round_number
 
-        await self.ingestion.load_initial_notes()
-        await self.training.adopt_notes(self.ingestion.loaded)
+        try:
+            await self.ingestion.load_initial_notes()
+            await self.training.adopt_notes(self.ingestion.loaded)
+        except RefusalError as error:
+            self.context.link.report_problem(error.code, str(error))
+        is_loaded.set()
         self.ingestion.progress.is_throttled = lambda: (
             not self.rounds.is_idle() or self.training.watchdog.is_busy
         )
@@ -249,7 +280,8 @@ class ClinicNode:
             await self._read_local_blob(context.genesis.initial_digests[SHARED])
         )
         if config.data_directory:
-            await self._start_ingestion()
+            await self.training.enable_personalisation()
+            await self._wait_for_initial_notes()
         await self.holder.load_access_keys()
         await self.author.resume_submissions()
         for submission in self.author.core.submissions:

@@ -54,6 +54,7 @@ class RoundPrecomputation:
         while self._is_idle() and self._get_round_number() == closed_round:
             if is_finished:
                 await self._training.adopt_notes(notes)
+                await self._training.refresh_personal_parts()
                 return True
             is_finished = bool(await self._training.run_trainer(partial(next, steps, True)))
         return False

@@ -70,6 +70,7 @@ def _create_server(
     predictor.is_inline = settings.is_inline
     prediction = PredictionApi(spec, predictor, model.check_versions, model.select_model, config.notes)
     prediction.delegate_request = proxy.fetch_content
+    predictor.get_rollback_count = model.get_rollback_count
 
     async def get_no_metrics() -> dict[str, float]:
         return {}

@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import logging
 import threading
-from collections.abc import Callable, Collection, Sequence
+from collections.abc import Callable, Collection, Iterator, Sequence
 from functools import partial
 from typing import TypeVar
 
@@ -16,12 +16,14 @@ from peermoe.clinic.context import ClinicContext
 from peermoe.clinic.core.round import Report, Selection
 from peermoe.clinic.health import HealthReporter
 from peermoe.clinic.ingestion import LoadedNotes, NoteIngestion
+from peermoe.clinic.personal_parts import PersonalParts
+from peermoe.clinic.personal_store import PersonalStore
 from peermoe.clinic.watchdog import TrainerWatchdog
 from peermoe.durations import POLL_S
 from peermoe.errors import RefusalError
 from peermoe.matching.profiles import create_signature_report
 from peermoe.matching.protocol import MatchReport
-from peermoe.model.personalisation import copy_personal_parts, personalise_until_converged
+from peermoe.model.personalisation import copy_personal_parts
 from peermoe.model.prediction import compute_predictions
 from peermoe.model.protocol import (
     SHARED,
@@ -50,6 +52,10 @@ _EVALUATION_BATCH = 1024
 _BATCH_BYTES, _BATCH_DELAY_S = 96 << 10, 0.02
 # The watchdog has no deadline until a round opens, and a paused network opens none.
 _INITIAL_FIT_TIMEOUT_S = 30.0
+# Without valid personal parts, predictions get 503 for this long after a fit has failed or has timed out, and
+# then abstain.
+_FAILED_FIT_TIMEOUT_S, _SLOW_FIT_TIMEOUT_S = 10.0, 300.0
+_MAX_RETRY_DELAY_S = 60.0
 
 Update = tuple[Declaration, memoryview]
 
@@ -63,10 +69,13 @@ class Training:
         ingestion: NoteIngestion,
         is_enabled: bool,
         health: HealthReporter,
+        store: PersonalStore,
     ) -> None:
         self.trainer = trainer
         self.is_enabled = is_enabled
         self.ingestion = ingestion
+        # True while the trainer's personal parts are absent or belong to withdrawn weights.
+        self.is_unfitted = False
         # Runs on the trainer's thread.
         self.on_job_done: Callable[[], None] = lambda: None
         self.watchdog = TrainerWatchdog(context.tasks, context.link.report_problem)
@@ -75,14 +84,19 @@ class Training:
         self.adopted: LoadedNotes | None = None
         self.reporter = health
         self._checked_shared: Tensors | None = None
-        self._personal: Tensors | None = None
         self._used_experts: Collection[int] = model.experts
         self._loop = asyncio.get_running_loop()
         self._worker = context.environment.create_worker("trainer", niceness=_BACKGROUND_NICENESS)
         self._urgent_worker = context.environment.create_worker("trainer", niceness=_URGENT_NICENESS)
         self._trainer_lock = asyncio.Lock()
-        self._has_personal_parts = False
-        self._initial_fit_wait: asyncio.Task[None] | None = None
+        self._store = store
+        self._personal = PersonalParts(
+            trainer, model, lambda fit: self._loop.call_soon_threadsafe(store.save_fit, fit)
+        )
+        self._is_personalised = False
+        # The model's count when the personal parts were last discarded.
+        self._rollback_count = 0
+        self._fit_wait: asyncio.Task[None] | None = None
         model.start_personalisation = self._start_personalisation
 
     async def run_trainer(self, function: Callable[[], T], *, is_urgent: bool = False) -> T:
@@ -106,13 +120,38 @@ class Training:
         if notes is not self.adopted:
             await self.run_trainer(partial(self._adopt_notes, notes))
 
+    async def enable_personalisation(self) -> None:
+        """Call this before the clinic joins, if it has exports. It restores the last process's fit."""
+        self._is_personalised = self.is_enabled and self._personal.is_present
+        if self._is_personalised and (fit := self._store.read_fit()):
+            with self._report_failure():
+                await self.run_trainer(partial(self._personal.restore_fit, fit))
+
+    async def refresh_personal_parts(self) -> None:
+        """Follow versions and notes that arrive between rounds, as the fit after a restart would."""
+        model = self._model
+        if (
+            self._needs_fit()
+            and model.is_caught_up
+            and not (model.has_stale_experts or model.is_rolling_back)
+        ):
+            await self.run_trainer(self._fit_personal_parts)
+
+    def check_fitted(self) -> None:
+        if self.is_unfitted:
+            raise RefusalError("catching_up", "this clinic has not fitted its personal parts; see its log")
+
     async def export_personal(self) -> Tensors:
-        """While the trainer is busy, return the parts as they were when it last personalised."""
-        if self._initial_fit_wait:
-            await asyncio.shield(self._initial_fit_wait)
-        if self.watchdog.is_busy and self._personal is not None:
-            return self._personal
-        return await self.run_trainer(self._copy_personal)
+        """While the trainer is busy, return the parts of its last fit. Raises RefusalError."""
+        if self._fit_wait:
+            await asyncio.wait([self._fit_wait], timeout=_INITIAL_FIT_TIMEOUT_S)
+        await self._model.wait_until_readable({})
+        self.check_fitted()
+        if self.watchdog.is_busy and not self._personal.is_present:
+            return {}
+        if self.watchdog.is_busy and (fit := self._personal.fit):
+            return fit[1]
+        return await self.run_trainer(partial(copy_personal_parts, self.trainer))
 
     async def select_experts(self, round_number: int) -> Selection:
         await self._model.wait_until_current(())
@@ -205,14 +244,15 @@ class Training:
         has_all_experts, is_superseded = model.has_all_experts, threading.Event()
 
         def compute_report() -> Report:
-            self._adopt_notes(self.ingestion.loaded)
+            with self._report_failure(), redact_trainer_errors():
+                self._adopt_notes(self.ingestion.loaded)
             snapshot = Snapshot(model.load_version)
             shared, load_expert, report = snapshot[SHARED].tensors, _create_loader(snapshot), MatchReport()
-            self.trainer.personalise_model(closing.round, shared, load_expert)
+            if not self._is_personalised:
+                self.trainer.personalise_model(closing.round, shared, load_expert)
+            elif self.adopted and model.is_caught_up:
+                self._personal.update_fit(self.adopted, snapshot, closing.round)
             self._check_columns(shared)
-            # Only an export reads this copy of the personal parts, and the export reports a failure.
-            with contextlib.suppress(Exception):
-                self._copy_personal()
             if closing.signature_request and not is_superseded.is_set():
                 signatures = self.trainer.compute_signatures(shared, load_expert)
                 report = create_signature_report(
@@ -243,43 +283,73 @@ class Training:
         if not self._model.has_all_experts:
             await self._model.wait_for_versions(dict.fromkeys(self._used_experts, 0))
 
+    @contextlib.contextmanager
+    def _report_failure(self) -> Iterator[None]:
+        """On any thread."""
+        try:
+            yield
+        except RefusalError as error:
+            self._loop.call_soon_threadsafe(self._context.link.report_problem, error.code, str(error))
+
+    def _needs_fit(self) -> bool:
+        return self._is_personalised and any(map(self._model.get_version, self._model.experts))
+
     def _start_personalisation(self) -> asyncio.Task[None] | None:
-        """A new process has no fitted personal parts, so a restart would change the answers."""
-        is_trained = any(map(self._model.get_version, self._model.experts))
-        if self.is_enabled and self._has_personal_parts and is_trained:
-            self._initial_fit_wait = self._context.tasks.start_task(self._wait_for_personal_parts())
-        return self._initial_fit_wait
+        """After a restart or a rollback, the personal parts do not belong to the served weights yet."""
+        if self._needs_fit():
+            self._fit_wait = self._context.tasks.start_task(self._wait_for_personal_parts())
+        return self._fit_wait
 
     async def _wait_for_personal_parts(self) -> None:
-        """A trainer that fails or is overdue must not stop predictions."""
-
-        async def run_fit() -> None:
-            try:
-                await self.run_trainer(self._fit_personal_parts, is_urgent=True)
-            except RefusalError as error:
-                self._context.link.report_problem(error.code, str(error))
-
-        fit = self._context.tasks.start_task(run_fit())
+        """Only the last process's fit can stand in for one that fails or is overdue."""
+        stored, rollback_count = self._personal.fit, self._model.get_rollback_count()
+        is_withdrawn = rollback_count != self._rollback_count or bool(
+            stored and self._model.is_rolled_back(stored[0])
+        )
+        self.is_unfitted, has_failed = is_withdrawn or not stored, asyncio.Event()
+        fit = self._context.tasks.start_task(self._retry_fit(rollback_count, is_withdrawn, has_failed.set))
         try:
             async with limit_running_time(_INITIAL_FIT_TIMEOUT_S):
-                while not (fit.done() or self.watchdog.is_overdue):
+                while not (fit.done() or has_failed.is_set() or self.watchdog.is_overdue):
                     await asyncio.wait([fit], timeout=POLL_S)
         except TimeoutError:
             self._context.link.report_problem(
-                "trainer_overdue",
-                f"the personal parts are not fitted after {_INITIAL_FIT_TIMEOUT_S:g} s; "
-                "predictions no longer wait for them",
+                "trainer_overdue", f"the personal parts are not fitted after {_INITIAL_FIT_TIMEOUT_S:g} s"
             )
+        if self.is_unfitted:
+            timeout_s = _FAILED_FIT_TIMEOUT_S if has_failed.is_set() else _SLOW_FIT_TIMEOUT_S
+            await asyncio.wait([fit], timeout=timeout_s)
+
+    async def _retry_fit(
+        self, rollback_count: int, is_withdrawn: bool, on_failure: Callable[[], None]
+    ) -> None:
+        """End after a successful fit, or once a further rollback has superseded it."""
+
+        def run_fit() -> None:
+            if is_withdrawn:
+                self._personal.discard_fit()
+            self._fit_personal_parts()
+
+        delay_s = POLL_S
+        while rollback_count == self._model.get_rollback_count():
+            with self._report_failure():
+                await self.run_trainer(run_fit, is_urgent=True)
+                if rollback_count == self._model.get_rollback_count():
+                    self._rollback_count, self.is_unfitted = rollback_count, False
+                    self._model.on_rollback_change()
+                return
+            on_failure()
+            await asyncio.sleep(delay_s)
+            delay_s = min(2 * delay_s, _MAX_RETRY_DELAY_S)
 
     # On the trainer's thread
 
     def _fit_personal_parts(self) -> None:
-        load_expert = _create_loader(Snapshot(self._model.load_version))
-        self._personal = personalise_until_converged(self.trainer, load_expert(SHARED), load_expert)
-
-    def _copy_personal(self) -> Tensors:
-        self._personal = copy_personal_parts(self.trainer)
-        return self._personal
+        if self.adopted is None:
+            self._adopt_notes(self.ingestion.loaded)
+        if self.adopted is None:
+            raise RefusalError("catching_up", "the personal parts cannot be fitted: the notes are not loaded")
+        self._personal.update_fit(self.adopted, Snapshot(self._model.load_version))
 
     def _check_columns(self, shared: Tensors) -> None:
         if list_columns := getattr(self.trainer, "list_incompatible_columns", None):
@@ -288,11 +358,8 @@ class Training:
 
     def _adopt_notes(self, notes: LoadedNotes | None) -> None:
         if notes and notes is not self.adopted:
-            self.adopted = notes
             notes.train.adopt_notes()
-            # A trainer that cannot export its personal parts still trains.
-            with contextlib.suppress(Exception):
-                self._has_personal_parts = bool(self.trainer.export_personal())
+            self.adopted = notes
             if self._checked_shared is not None:
                 self._check_columns(self._checked_shared)
 

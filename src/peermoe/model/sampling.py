@@ -49,6 +49,8 @@ class SamplingTrainer(ABC):
     batch_length: int
     # The parts in the first sample of a process, for which its readiness waits.
     urgent_part_count = PART_COUNT
+    # The personal parts follow from the weights and the current sample alone.
+    has_stateless_fit = True
 
     @abstractmethod
     def prepare_sample(self, sample: NoteSample, on_progress: ProgressCallback) -> Any:

@@ -13,6 +13,7 @@ import uvloop
 
 from peermoe.config import NodeConfig
 from peermoe.errors import InputError
+from peermoe.runtime.log_handler import BackgroundLogHandler
 from peermoe.runtime.process_settings import raise_descriptor_limit, set_stop_handler
 from peermoe.runtime.tasks import TaskOwner
 
@@ -43,14 +44,17 @@ def run_node(config: NodeConfig, start_node: Callable[[TaskOwner], Awaitable[Non
 
 def run_process(start_node: Callable[[TaskOwner], Awaitable[None]]) -> None:
     """Call `start_node`, then run its tasks until SIGTERM, SIGINT or the failure of a service."""
-    handler = logging.StreamHandler()
+    handler = BackgroundLogHandler(sys.stderr.fileno())
     handler.setFormatter(_JsonFormatter())
     logging.basicConfig(level=os.environ.get("PEERMOE_LOG_LEVEL", "INFO"), handlers=[handler], force=True)
     raise_descriptor_limit()
     # The event loop reacquires the GIL after every system call, and waits this long behind a training thread.
     sys.setswitchinterval(0.0005)
     configure_allocator()
-    uvloop.run(_serve_until_stopped(start_node))
+    try:
+        uvloop.run(_serve_until_stopped(start_node))
+    finally:
+        handler.flush()
 
 
 def configure_allocator() -> None:

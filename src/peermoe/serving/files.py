@@ -39,7 +39,7 @@ class File(NamedTuple):
 
 
 class ExpertFiles:
-    """The caller serialises all calls, but may read `packages` and `steps` at any time."""
+    """The caller serialises all calls, but may read files and their lists at any time."""
 
     def __init__(self, directory: CacheDirectory, expert: int, files: Iterable[File]) -> None:
         self._directory = directory
@@ -59,10 +59,11 @@ class ExpertFiles:
     def list_chain(self, package: PackageId) -> list[File]:
         """Return a stored package and the steps from it to `package`, or nothing."""
         chain, key = list[File](), package.blob_digest[:_KEY_LENGTH]
+        sources = self._sources
         while key:
-            if key not in self._sources or len(chain) == len(self._files):
+            if key not in sources or len(chain) == len(sources):
                 return []
-            chain.append(self._sources[key])
+            chain.append(sources[key])
             key = chain[-1].parent_key
         return chain[::-1]
 

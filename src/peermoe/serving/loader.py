@@ -1,5 +1,6 @@
 """Reads packages from their files, and weights from packages, verified and through the cache."""
 
+import contextlib
 import threading
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
@@ -49,6 +50,8 @@ class PackageLoader:
         self.cache = MemoryCache()
         # Each guards one expert's files.
         self.locks = {expert: threading.RLock() for expert in files}
+        # A write holds its expert's lock in `locks`, and may hang, so readers have their own.
+        self._read_locks = {expert: threading.RLock() for expert in files}
         self._layout = layout
         self._files = files
         self._packages = packages
@@ -89,12 +92,15 @@ class PackageLoader:
         return entry.tensors
 
     def load_weights(self, package: Package) -> Entry:
-        def materialise_weights() -> Buffer:
-            return self._packages.materialise_weights(package.expert, self.load_package(package).content)
-
         if package.id.digest == package.id.blob_digest:
             return self.load_package(package)
-        return self._load_entry(package, package.id.digest, materialise_weights)
+        if entry := self.cache.find_entry((package.expert, package.id.digest)):
+            return entry
+        # Outside the read lock, because a damaged package takes the lock of the files.
+        content = self.load_package(package).content
+        return self._load_entry(
+            package, package.id.digest, lambda: self._packages.materialise_weights(package.expert, content)
+        )
 
     def load_compact_package(self, package: Package) -> Buffer:
         return self.load_base(package, accepts_package=bool(self._read_factored) and package.expert >= 0)
@@ -130,14 +136,20 @@ class PackageLoader:
         expert = package.expert
         if entry := self.cache.find_entry((expert, digest)):
             return entry
-        with self.locks[expert]:
+        with self._read_locks[expert]:
+            entry = self.cache.find_entry((expert, digest))
+            # A concurrent write may replace the files that the first attempt has listed.
+            with contextlib.suppress(ValueError):
+                entry = entry or Entry(compute_content())
             try:
-                entry = self.cache.find_entry((expert, digest)) or Entry(compute_content())
+                entry = entry or Entry(compute_content())
             except ValueError as cause:
                 error = RefusalError(
                     "corrupt_blob", f"expert {format_expert(expert)} cannot be read: {cause}"
                 )
-                self._on_damage(package, error)
-                raise RefusalError("catching_up", f"{error}; it is being downloaded again") from None
-            self.cache_entry(expert, digest, entry)
-        return entry
+            else:
+                self.cache_entry(expert, digest, entry)
+                return entry
+        with self.locks[expert]:
+            self._on_damage(package, error)
+        raise RefusalError("catching_up", f"{error}; it is being downloaded again")

@@ -18,12 +18,14 @@ from peermoe.runtime.loops import run_on_loop
 from peermoe.runtime.tasks import Signal, TaskOwner
 from peermoe.serving import refresh_events as events
 from peermoe.serving.downloader import Downloader
-from peermoe.serving.refresh import MAX_FAILURE_COUNT, RefreshCore
+from peermoe.serving.refresh import MAX_FAILURE_COUNT, RefreshCore, is_rollback
 from peermoe.serving.updates import Update
 from peermoe.serving.versions import ServedVersion, VersionId
 from peermoe.serving.weights import WeightStore
 
 _WORKER_NICENESS, _BACKGROUND_NICENESS = 2, 10
+# How long a reader waits for the downloads and the fit that follow a rollback.
+_ROLLBACK_TIMEOUT_S = 10.0
 
 
 class ControlLink(Protocol):
@@ -50,11 +52,14 @@ class LocalModel:
         self.experts = list(store.get_stored_versions())
         # Whether every expert has reached a head.
         self.has_all_experts = False
-        # Called then, once. Predictions wait for the task that it returns.
+        # Called then, and once the versions of a rollback are served. Predictions wait for its task.
         self.start_personalisation: Callable[[], asyncio.Task[None] | None] = lambda: None
         self._personalisation: asyncio.Task[None] | None = None
-        # Only then may the clinic predict.
-        self.is_caught_up = False
+        # The versions for which that call waits, if it is due.
+        self._awaited_versions: dict[int, int] | None = dict.fromkeys(self.experts, 0)
+        # The clinic predicts once it has caught up, except while it carries out a rollback.
+        self.is_caught_up = self.is_rolling_back = False
+        self.on_rollback_change: Callable[[], None] = lambda: None
         # Bytes of background downloads.
         self.refresh_bytes = 0
         self.on_failure: Callable[[int], None] = lambda _: None
@@ -99,7 +104,12 @@ class LocalModel:
         self._handle_event(events.Welcomed(min_versions))
 
     def handle_heads(self, heads: Iterable[Head]) -> None:
+        rollback_count = self.get_rollback_count()
         self._handle_event(message := Heads(list(heads)))
+        if rollback_count != self.get_rollback_count():
+            self._awaited_versions = dict.fromkeys(self.experts, 0) | self._core.list_head_versions()
+            self.is_rolling_back = True
+            self.on_rollback_change()
         self._timed_out -= {head.expert for head in message.heads if self.heads.get(head.expert) is head}
 
     def set_relays(self, relays: Relays) -> None:
@@ -212,6 +222,21 @@ class LocalModel:
     def has_joined(self) -> bool:
         return self._core.min_versions is not None
 
+    @property
+    def has_stale_experts(self) -> bool:
+        return bool(self._core.stale)
+
+    @property
+    def has_undelivered_experts(self) -> bool:
+        return bool(self._core.undelivered)
+
+    def get_rollback_count(self) -> int:
+        """If it changes while a reader loads several experts, they may belong to two models."""
+        return self._core.rollback_count
+
+    def is_rolled_back(self, versions: Mapping[int, VersionId]) -> bool:
+        return any(e in self.heads and is_rollback(self.heads[e], *item) for e, item in versions.items())
+
     def check_joined(self) -> None:
         if not self.has_joined:
             raise RefusalError(
@@ -226,6 +251,11 @@ class LocalModel:
         if not self.is_caught_up:
             raise RefusalError("catching_up", "this clinic is still fitting its personal parts")
 
+    def check_readable(self) -> None:
+        self.check_caught_up()
+        if self.is_rolling_back:
+            raise RefusalError("catching_up", "this clinic is still restoring the model of a rollback")
+
     async def wait_until_readable(self, min_versions: Mapping[int, int]) -> None:
         """For a prediction, on any event loop. Raises RefusalError if a version is missing after POLL_S."""
 
@@ -236,14 +266,15 @@ class LocalModel:
         async def wait_for_missing() -> None:
             self.check_joined()
             self._handle_event(events.ReaderWaiting(()))
+            await self._changed.wait_until(lambda: not self.is_rolling_back, _ROLLBACK_TIMEOUT_S)
             missing = await self._wait_for_missing_versions(list_missing)
             if not missing:
                 await self._changed.wait_until(lambda: self.is_caught_up, POLL_S)
-            self.check_caught_up()
+            self.check_readable()
             if missing:
                 raise self._create_missing_error(missing[0], min_versions.get(missing[0], 0))
 
-        if not self.is_caught_up or list_missing():
+        if not self.is_caught_up or self.is_rolling_back or list_missing():
             await run_on_loop(self._loop, wait_for_missing())
 
     def list_version_ids(self) -> dict[int, VersionId]:
@@ -324,15 +355,22 @@ class LocalModel:
             self._timer.cancel()
         if (wake_at := self._core.wake_at) < math.inf:
             self._timer = self._loop.call_at(wake_at, self._flush_core, wake_at)
-        if not self.has_all_experts and min(map(self.get_version, self.experts)) >= 0:
-            self.has_all_experts, self._personalisation = True, self.start_personalisation()
+        if self._awaited_versions and not self._list_missing_experts(self._awaited_versions):
+            if self._personalisation:
+                self._personalisation.cancel()
+            self.has_all_experts, self._awaited_versions = True, None
+            self._personalisation = self.start_personalisation()
             if self._personalisation:
                 self._personalisation.add_done_callback(lambda _: self._update_readiness())
         self._update_readiness()
 
     def _update_readiness(self) -> None:
         is_personalising = self._personalisation and not self._personalisation.done()
-        self.is_caught_up = self.has_all_experts and not is_personalising
+        if not (self._awaited_versions or is_personalising):
+            self.is_caught_up = True
+            if self.is_rolling_back:
+                self.is_rolling_back = False
+                self.on_rollback_change()
         self._changed.notify_waiters()
 
     def _run_effects(self, effects: Iterable[events.Effect]) -> None:

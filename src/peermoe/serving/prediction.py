@@ -5,6 +5,7 @@ import logging
 import traceback
 from bisect import bisect_left
 from collections.abc import Callable, Iterator, Mapping, Sequence
+from dataclasses import replace
 from functools import partial
 
 import msgspec
@@ -12,7 +13,7 @@ import msgspec
 from peermoe.environment import Environment
 from peermoe.errors import RefusalError
 from peermoe.model.columns import Note, count_characters
-from peermoe.model.prediction import Predictions, compute_predictions
+from peermoe.model.prediction import UNFITTED_MODEL, Predictions, compute_predictions
 from peermoe.model.protocol import SHARED, RoutedBatch, Trainer
 from peermoe.serving.release_model import ApprovedModel
 from peermoe.serving.versions import ServedVersion, find_initial_experts
@@ -70,6 +71,9 @@ class Predictor:
         self.note_count = 0
         # Whether small requests skip the hand-off to a thread. Only for a model and weights that never wait.
         self.is_inline = False
+        self.get_rollback_count: Callable[[], int] = lambda: 0
+        # Whether the trainer lacks the personal parts of the channel `latest`.
+        self.is_unfitted: Callable[[], bool] = lambda: False
         self._load_version = load_version
         self._trainer = trainer
         self._labels = labels
@@ -87,6 +91,7 @@ class Predictor:
     ) -> list[bytes]:
         """Return the JSON answer in parts."""
         snapshot, parts = Snapshot(self._load_version), [b'{"predictions":[']
+        rollback_count = self.get_rollback_count()
         for batch, cost in _split_batches(texts):
             worker = self._workers[bisect_left(_COST_LIMITS, cost) if len(batch) == len(texts) else -1]
             is_interactive = worker is self._workers[0]
@@ -99,6 +104,8 @@ class Predictor:
         if approved:
             fields = approved.promotion.version, msgspec.json.encode(approved.promotion.release)
             return [*parts, b'],"shared_version":%d,"channel":"approved","release":%b}' % fields]
+        if rollback_count != self.get_rollback_count():
+            raise RefusalError("catching_up", "the model was rolled back during the request")
         return [*parts, b'],"shared_version":%d,"channel":"latest"}' % snapshot[SHARED].version]
 
     def _predict_approved_batch(self, texts: Sequence[Note], approved: ApprovedModel) -> bytes:
@@ -110,7 +117,7 @@ class Predictor:
 
     def _predict_batch(self, texts: Sequence[Note], snapshot: Snapshot) -> bytes:
         """Return the elements of a JSON array, without its brackets."""
-        shared = snapshot[SHARED].tensors
+        shared, is_unfitted = snapshot[SHARED].tensors, self.is_unfitted()
         if not texts:
             return b""
         with redact_trainer_errors():
@@ -119,6 +126,8 @@ class Predictor:
             versions = {expert: snapshot[expert].version for expert in (SHARED, *experts)}
             initial_experts = snapshot.find_initial_experts(self._initial_digests)
             predictions = compute_predictions(self._trainer, texts, batch, shared, experts, initial_experts)
+            if is_unfitted:
+                predictions = replace(predictions, abstain_reasons=[UNFITTED_MODEL] * len(texts))
             return self._encode_rows(batch, predictions, versions)
 
     def _encode_rows(

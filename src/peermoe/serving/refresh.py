@@ -34,6 +34,15 @@ class Inventory(Protocol):
     def list_packages(self, expert: int) -> list[PackageId]: ...
 
 
+def is_rollback(head: Head, lineage: int, version: int, digest: str) -> bool:
+    """Return whether `head` rolls back `version`.
+
+    A merge has a step, the clinic's own move changes the lineage, and another clinic's keeps the digest.
+    """
+    is_successor = head.expert >= 0 and head.version > version and head.lineage == lineage
+    return is_successor and head.digest != digest and not head.step_digest
+
+
 class RefreshCore:
     def __init__(
         self, file_sizes: Mapping[int, int], inventory: Inventory, downlink_bytes_per_s: float
@@ -53,6 +62,10 @@ class RefreshCore:
         self.unavailable: set[int] = set()
         # The last closed round whose heads are all served.
         self.current_round = 0
+        # It rises with each head that a rollback has created.
+        self.rollback_count = 0
+        # The experts whose last download has failed.
+        self.undelivered: set[int] = set()
         self._file_sizes = file_sizes
         self._inventory = inventory
         self._downlink_bytes_per_s = downlink_bytes_per_s
@@ -151,6 +164,9 @@ class RefreshCore:
             self._outdated.add(expert)
             self._schedule_retry(self._retry_count, now)
             return
+        if known and is_rollback(head, known.lineage, known.version, known.digest):
+            self.rollback_count += 1
+            self._end_deferral()
         self.heads[expert] = head
         self._add_steps(head)
         self._failed.discard(expert)
@@ -164,6 +180,7 @@ class RefreshCore:
     def _check_expert(self, expert: int) -> None:
         if expert in self.heads and self.get_version(expert) == self.heads[expert].version:
             self.stale.pop(expert, None)
+            self.undelivered.discard(expert)
         else:
             self.stale[expert] = None
 
@@ -267,6 +284,7 @@ class RefreshCore:
             self._has_urgent_report |= expert in self._round_experts
         elif not is_replanned:
             self.failure_counts[expert] += 1
+            self.undelivered.add(expert)
             if self.heads[expert] == update.head:
                 self._failed.add(expert)
                 self._schedule_retry(self.failure_counts[expert], now)

@@ -1,0 +1,40 @@
+"""The client's choice of nodes, with the call of one node replaced."""
+
+import ssl
+import threading
+
+import pytest
+
+from peermoe.client import Client
+
+URLS = ["https://first.invalid", "https://second.invalid"]
+ANSWER = b'{"expert": 0, "lineage": 0, "version": 3, "digest": ""}', {}
+
+
+def test_untrusted_certificate_fails_a_call_only_if_every_node_has_one():
+    def call_node(index, *_):
+        if index in untrusted_indices:
+            raise ssl.SSLCertVerificationError("certificate has expired")
+        return ANSWER
+
+    client, untrusted_indices = Client(URLS, "token"), {0}
+    client._call_node = call_node
+    assert client.get_expert(0).version == 3
+    untrusted_indices.add(1)
+    with pytest.raises(ssl.SSLCertVerificationError):
+        client.get_expert(0)
+
+
+def test_slow_node_may_answer_after_the_next_one_has_been_asked():
+    def call_node(index, *_):
+        if index:
+            is_next_asked.set()
+        assert (has_ended if index else is_next_asked).wait(50)
+        return ANSWER
+
+    client, is_next_asked, has_ended = Client(URLS * 50, "token"), threading.Event(), threading.Event()
+    client._call_node = call_node
+    try:
+        assert client.get_expert(0).version == 3
+    finally:
+        has_ended.set()
