@@ -92,7 +92,7 @@ def roll_back_during_initial_personalisation(network):
 
 @register_schedule()
 def block_initial_personalisation_past_timeout(network):
-    """After 30 s a clinic reports its blocked fit, and predicts without personal parts until it ends."""
+    """After 30 s a clinic reports its blocked fit, and predicts with its stored fit, or not at all."""
     clinic = network.outbound_names[0]
     network.wait_for_rounds(2)
     network.pause_training()
@@ -100,15 +100,22 @@ def block_initial_personalisation_past_timeout(network):
     network.kill_nodes(clinic)
     started_at = time.monotonic()
     with start_with_blocked_personalisation(network, clinic):
-        assert read_first_predictions(network, clinic) != expected, "personal parts before the fit"
+        assert read_first_predictions(network, clinic) == expected, "an answer without the stored fit"
         elapsed_s = time.monotonic() - started_at
-        assert elapsed_s >= 30, f"an answer without personal parts after only {elapsed_s:.1f} s"
+        assert elapsed_s >= 30, f"an answer from the stored fit after only {elapsed_s:.1f} s"
         wait_until(
             lambda: "not fitted after 30 s" in str(network.call_coordinator("GET", "/v1/fleet")["clinics"]),
             TIMEOUT_S,
             f"the problem report of {clinic}",
         )
     wait_until(lambda: find_predictions(network, clinic) == expected, TIMEOUT_S, "personalised predictions")
+    network.replace_disks({clinic: None})
+    with start_with_blocked_personalisation(network, clinic):
+        deadline = time.monotonic() + 35
+        while time.monotonic() < deadline:
+            assert not find_predictions(network, clinic), "an answer without personal parts"
+            time.sleep(0.2)
+    assert read_first_predictions(network, clinic) == expected
     return {"first_answer_s": round(elapsed_s)}
 
 
