@@ -66,7 +66,10 @@ def test_records_and_snapshot_give_the_same_state(batches):
     record_types = {type(record) for batch in batches for _, record in batch.decode_records()}
     assert len(record_types & set(get_args(Record))) == 14
     state = replay_batches(batches)
-    assert replay_batches(batches[2:]) == state
+    restored = replay_batches(batches[2:])
+    # Only the records show that the rollback came before the end of round 1.
+    assert (state.legacy.ambiguous_rounds, restored.legacy.ambiguous_rounds.pop()) == (set(), 1)
+    assert restored == state
     assert (state.sequence, state.round_number, state.revoked_keys) == (21, 1, {"key-e"})
     assert {lineage: state.get_head(lineage).number for lineage in state.lineages} == {
         -1: 0,

@@ -48,6 +48,7 @@ class ChainVerifier:
         self.snapshot_count = 0
         self._genesis_batch = create_genesis_batch(genesis)
         self._snapshot_indices = {1}
+        self._follows_legacy_snapshot = False
 
     def verify_batch(self, batch: Batch) -> None:
         """Raises ChainViolationError, after which `state` is undefined."""
@@ -80,6 +81,10 @@ class ChainVerifier:
             return
         snapshot = replay_batches([batch])
         stored = msgspec.msgpack.decode(batch.decompress_payload())
+        if self._follows_legacy_snapshot:
+            # A coordinator may have replayed the records before that snapshot, which state more than it.
+            self.state.legacy, self.state.min_rollback_round = snapshot.legacy, snapshot.min_rollback_round
+        self._follows_legacy_snapshot = "legacy" not in stored
         if differing := _list_differing_fields(stored, snapshot, self.state):
             raise ChainViolationError(
                 f"the snapshot in batch {batch.index} differs from the replay in: {', '.join(differing)}"

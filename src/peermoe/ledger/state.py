@@ -12,6 +12,7 @@ from peermoe.errors import RefusalError
 from peermoe.ledger import records
 from peermoe.ledger.api_tokens import TokenIndex
 from peermoe.ledger.deltas import DeltaIndex
+from peermoe.ledger.legacy import LegacyIndex
 from peermoe.ledger.pending import Pending
 from peermoe.ledger.promotions import Adoption, Promotion, PromotionIndex
 from peermoe.ledger.records import BlobDigestMixin, Record, format_contribution_id
@@ -101,6 +102,23 @@ class LedgerState(msgspec.Struct, kw_only=True):
     remainders: dict[int, RemainderIndex] = {}
     releases: ReleaseIndex = msgspec.field(default_factory=ReleaseIndex)
     promotions: PromotionIndex = msgspec.field(default_factory=PromotionIndex)
+    legacy: LegacyIndex = msgspec.field(default_factory=LegacyIndex)
+
+    def __post_init__(self) -> None:
+        if self.legacy.is_derived:
+            return
+        chains = self.lineages.values()
+        self.legacy.add_ambiguous_rounds(
+            [[self.versions[chain.expert][number] for number in chain.ancestry] for chain in chains],
+            self.round_number if self.is_round_open else None,
+        )
+        # The snapshot does not tell whether its last rollback is the one that moved clinics.
+        for chain in chains if self.assignments else ():
+            if chain.min_base_version and (
+                version := self.versions[chain.expert].get(chain.min_base_version)
+            ):
+                self.min_rollback_round = max(self.min_rollback_round, version.round + 1)
+        self.legacy.is_derived = True
 
     @property
     def round_number(self) -> int:
@@ -433,6 +451,8 @@ class LedgerState(msgspec.Struct, kw_only=True):
         )
         version.remainder_digest, version.remainder_size = record.remainder_digest, record.remainder_size
         version.round += record.is_after_round
+        if not (record.is_after_round or self.is_round_open):
+            self.legacy.rollback_sequences.setdefault(record.round, version.sequence)
         if record.changes_cohorts:
             self.min_rollback_round = version.round
 
@@ -540,6 +560,9 @@ class LedgerState(msgspec.Struct, kw_only=True):
         head = self.get_head(record.lineage)
         # This keeps the version numbers that a moved clinic serves rising.
         _check_rule(head.sequence == self.sequence, "a move must follow a version on its destination", record)
+        if head.number and head.number == self.lineages[record.lineage].min_base_version:
+            # The rollbacks of 0.1.0 have no `changes_cohorts`.
+            self.min_rollback_round = self.round_number + 1
         for clinic in record.clinics:
             # An emptied entry stays, which tells find_pending that the clinic has moved.
             assigned = self.assignments.setdefault(clinic, {})

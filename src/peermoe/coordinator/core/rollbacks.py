@@ -31,10 +31,18 @@ def roll_back_model(
             f"a rollback to a release has changed the cohorts since round {round_number}; `peermoe release` "
             "lists the checkpoints that can be restored",
         )
+    if round_number in state.legacy.ambiguous_rounds:
+        raise RefusalError(
+            "outside_retention",
+            f"the ledger snapshot of release 0.1.0 does not state whether its rollback came before or after "
+            f"the end of round {round_number}; choose another round, or a checkpoint from `peermoe release`",
+        )
     targets = {}
     for lineage, chain in state.lineages.items():
         retained = state.list_retained_versions(lineage)
-        target = next((version for version in reversed(retained) if version.round <= round_number), None)
+        target = next(
+            (item for item in reversed(retained) if state.legacy.is_in_round(item, round_number)), None
+        )
         if target is None:
             raise RefusalError(
                 "outside_retention",
