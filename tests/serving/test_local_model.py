@@ -12,6 +12,9 @@ from peermoe.environment import HOST_ENVIRONMENT
 from peermoe.errors import RefusalError
 from peermoe.runtime.tasks import TaskOwner
 from peermoe.serving.local_model import LocalModel
+from peermoe.serving.served_index import read_index
+from peermoe.serving.weights import WeightStore
+from peermoe.storage.cache import CacheDirectory
 from tests.serving.chains import Chains
 
 
@@ -132,3 +135,15 @@ async def test_retries_wait_even_if_the_experts_have_failed_different_numbers_of
                 for _ in range(8):
                     await asyncio.sleep(0)
         assert failure_count == 2
+
+
+async def test_index_is_written_while_versions_keep_changing(tmp_path, monkeypatch):
+    monkeypatch.setattr("peermoe.serving.local_model.DEFERRAL_S", 0.001)
+    monkeypatch.setattr(WeightStore, "get_index", lambda _: {0: object()})
+    chains, directory = Chains(4096), CacheDirectory(tmp_path)
+    async with open_model(tmp_path, chains) as (model, exchange):
+        model.handle_heads([chains.commit_version(0)])
+        model.set_priorities([0])
+        await exchange.deliver_until(lambda: read_index(directory).get(0, ())[:2] == (0, 1))
+        (store := chains.open_store(tmp_path)).restore_versions()
+        assert store.get_served(0).digest == chains.heads[0].digest

@@ -1,12 +1,13 @@
 import tracemalloc
 from types import SimpleNamespace
+from unittest import mock
 
 import pytest
 from msgspec.structs import replace
 
 from peermoe.blobs.store import compute_digest
 from peermoe.errors import RefusalError
-from peermoe.storage.cache import CACHE_RESERVED_BYTES
+from peermoe.storage.cache import CACHE_RESERVED_BYTES, CacheDirectory
 from tests.serving.chains import EXPERT_COUNT, Chains
 from tests.support.damage import flip_bit
 
@@ -120,6 +121,20 @@ def test_index_restores_the_served_version_and_not_the_newest_file(chains, tmp_p
     flip_bit(*tmp_path.glob("*.index"), 8)
     (store := chains.open_store(tmp_path, resident_count)).restore_versions()
     assert store.get_served(0) is None
+
+
+@each_memory_limit
+def test_crash_before_the_next_index_leaves_the_indexed_version(chains, tmp_path, resident_count):
+    store = chains.open_store(tmp_path, resident_count)
+    head = chains.advance_expert(store, 0)
+    store.save_versions()
+    for _ in range(15):
+        chains.advance_expert(store, 0)
+        store.save_expert(0)
+    with mock.patch.object(CacheDirectory, "write_file", side_effect=SystemExit), pytest.raises(SystemExit):
+        store.save_versions()
+    (store := chains.open_store(tmp_path, resident_count)).restore_versions()
+    check_served(store, head)
 
 
 def test_files_of_format_versions_1_and_2_are_reused_and_replaced(chains, tmp_path):

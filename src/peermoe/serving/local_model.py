@@ -1,6 +1,7 @@
 """Keeps every expert at its head: drives the refresh core, and gives readers the served versions."""
 
 import asyncio
+import itertools
 import math
 from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
 from typing import Protocol
@@ -24,6 +25,8 @@ from peermoe.serving.versions import ServedVersion, VersionId
 from peermoe.serving.weights import WeightStore
 
 _WORKER_NICENESS, _BACKGROUND_NICENESS = 2, 10
+# In periods of DEFERRAL_S. It bounds the age of the weights that a crash leaves for `export --offline`.
+_MAX_INDEX_AGE = 3
 # How long a reader waits for the downloads and the fit that follow a rollback.
 _ROLLBACK_TIMEOUT_S = 10.0
 
@@ -415,13 +418,13 @@ class LocalModel:
             await self._background.run_function(function, expert)
 
     async def _save_experts(self) -> None:
-        """Write one unsaved expert at a time while versions change, and all once they stop or at exit."""
+        """Write one expert at a time while versions change, and all periodically, after that and at exit."""
         store = self._store
         try:
-            while True:
+            for period in itertools.count(1):
                 index = store.get_index()
                 await asyncio.sleep(DEFERRAL_S)
-                if index != store.get_index():
+                if period % _MAX_INDEX_AGE and index != store.get_index():
                     await self._run_for_experts(store.save_expert, list(store.unsaved_experts)[:1])
                 elif not store.is_saved:
                     await self._background.run_function(store.save_versions)

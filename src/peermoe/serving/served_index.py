@@ -20,11 +20,11 @@ def _list_names(directory: CacheDirectory) -> list[str]:
 
 
 def write_index(directory: CacheDirectory, index: Index) -> None:
-    """Raises OSError, and then leaves no index."""
-    for name in _list_names(directory):
-        directory.delete_file(name)
+    """Raises OSError. That, or a crash, leaves the previous index."""
     content = msgspec.json.encode(index)
-    directory.write_file(_format_name(content), content)
+    directory.write_file(name := _format_name(content), content)
+    for other in set(_list_names(directory)) - {name}:
+        directory.delete_file(other)
 
 
 def read_index(directory: CacheDirectory) -> Index:

@@ -43,6 +43,10 @@ class _Replica(NamedTuple):
     served: ServedVersion
 
 
+def _describe_replica(replica: _Replica) -> tuple[int, int, str, str]:
+    return replica.served.lineage, replica.served.version, *replica.package.id
+
+
 def has_small_experts(spec: ModelSpec, memory_bytes: float) -> bool:
     return spec.expert_count * ModelLayout(spec).expert.file_size <= _SMALL_MODEL_SHARE * memory_bytes
 
@@ -73,6 +77,8 @@ class WeightStore:
         self.on_problem: Callable[[int, RefusalError], object] = lambda *_: None
         self._directory = directory
         self._saved_index = read_index(directory)
+        # The files of both indices are kept, because a crash leaves either.
+        self._next_index = dict(self._saved_index)
         self._index_lock = threading.Lock()
         self._memory_bytes = memory_bytes
         self._max_resident_bytes = _PACKAGE_SHARE * memory_bytes / expert_count
@@ -165,15 +171,10 @@ class WeightStore:
     def save_expert(self, expert: int) -> None:
         """Write the files of one of `unsaved_experts`."""
         with self._loader.locks[expert]:
-            self.unsaved_experts.pop(expert, None)
-            if replica := self._replicas.get(expert):
-                self._write_files(replica.package, replica.served.version)
+            self._save_replica(expert)
 
     def get_index(self) -> Index:
-        replicas = list(self._replicas.items())
-        return {
-            expert: (served.lineage, served.version, *package.id) for expert, (package, served) in replicas
-        }
+        return {expert: _describe_replica(replica) for expert, replica in list(self._replicas.items())}
 
     @property
     def is_saved(self) -> bool:
@@ -182,9 +183,12 @@ class WeightStore:
     def save_versions(self) -> None:
         """Write what `restore_versions` needs."""
         with self._index_lock, contextlib.suppress(OSError):
-            for expert in list(self.unsaved_experts):
-                self.save_expert(expert)
-            if (index := self._saved_index | self.get_index()) != self._saved_index:
+            for expert, files in self._files.items():
+                with self._loader.locks[expert]:
+                    replica = self._save_replica(expert)
+                    if replica and files.list_chain(replica.package.id):
+                        self._next_index[expert] = _describe_replica(replica)
+            if (index := dict(self._next_index)) != self._saved_index:
                 write_index(self._directory, index)
                 self._saved_index = index
 
@@ -220,6 +224,13 @@ class WeightStore:
             self._kept[expert], self.unsaved_experts[expert] = {}, None
             self._files[expert].delete_unused((), (), 0)
         return True
+
+    def _save_replica(self, expert: int) -> _Replica | None:
+        """A small expert's version changes without the lock, so this returns the one that it has written."""
+        is_unsaved = self.unsaved_experts.pop(expert, False) is None
+        if (replica := self._replicas.get(expert)) and is_unsaved:
+            self._write_files(replica.package, replica.served.version)
+        return replica
 
     def _is_small(self, expert: int) -> bool:
         return expert == SHARED or (self.has_small_experts and expert != FROZEN)
@@ -314,6 +325,8 @@ class WeightStore:
         kept = self._kept[expert].items()
         self._kept[expert] = {key: other for key, other in kept if other.entry or files.list_chain(other.id)}
         pinned = [other.id for other in self._pinned[expert]]
+        indices = (self._saved_index, self._next_index)
+        pinned += [PackageId(*index[expert][2:]) for index in indices if expert in index]
         files.delete_unused([other.id for other in self._list_kept(expert)], pinned, step_count)
 
     def _open_package(self, package: Package) -> tuple[Callable[[], Buffer], Tensors]:
