@@ -80,6 +80,7 @@ def test_open_round_or_later_merge_dates_the_rollback_in_a_snapshot(state):
 
 @pytest.mark.parametrize("has_snapshot", [False, True])
 def test_rounds_before_a_rollback_that_moved_clinics_are_refused(state, has_snapshot):
+    state.apply_record(records.ReleaseCreated(name="v1", round=3, created_at=0.0))
     split_clinic(state, "a")
     close_round(state)
     apply_released_rollback(state)

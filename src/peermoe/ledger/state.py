@@ -112,8 +112,8 @@ class LedgerState(msgspec.Struct, kw_only=True):
             [[self.versions[chain.expert][number] for number in chain.ancestry] for chain in chains],
             self.round_number if self.is_round_open else None,
         )
-        # The snapshot does not tell whether its last rollback is the one that moved clinics.
-        for chain in chains if self.assignments else ():
+        # The snapshot does not tell whether its last rollback was one to a release, which moved clinics.
+        for chain in chains if self.assignments and self.releases.by_name else ():
             if chain.min_base_version and (
                 version := self.versions[chain.expert].get(chain.min_base_version)
             ):
