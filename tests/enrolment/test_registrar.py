@@ -2,6 +2,7 @@
 
 import asyncio
 
+import msgspec
 import pytest
 from cryptography import x509
 
@@ -56,9 +57,12 @@ class Network:
     def list_connected_witnesses(self):
         return self.connected_witnesses
 
-    async def commit_records(self, *records):
+    def apply_records(self, *records):
         for record in records:
             self.state.apply_record(record)
+
+    async def commit_records(self, *records):
+        self.apply_records(*records)
         await asyncio.sleep(0)
 
     def create_token(self, clinic, witness=None, **keywords):
@@ -198,6 +202,17 @@ def invite_host(network, clinic, witness="witness-2", **keywords):
     return network.create_token(clinic, witness, issued_at_ms=issued_at_ms, **keywords)
 
 
+async def withdraw_on_another_machine(network, name):
+    """As `revoke` does, at a registrar without the claims."""
+    config = msgspec.structs.replace(
+        network.config, ca_key_file=network.config.ca_key_file.parent / "other/ca.key"
+    )
+    other = registrar.Registrar(config, network.authority, network.state.genesis.witnesses, network)
+    await other.withdraw_invitations(
+        WithdrawalRequest({name: CutoffStore(network.config).read_cutoffs()[name]}, True)
+    )
+
+
 async def recover_witness(network, clinic, key=None, **keywords):
     """Leave a claim that the ledger lacks."""
     network.is_running = False
@@ -210,8 +225,7 @@ async def recover_witness(network, clinic, key=None, **keywords):
 async def test_a_late_claim_does_not_displace_the_replacement_witness(network, is_clinic_revoked):
     late = await recover_witness(network, "harbour")
     if is_clinic_revoked:
-        local_ms = CutoffStore(network.config).read_cutoffs()["harbour"]
-        await network.registrar.withdraw_invitations(WithdrawalRequest({"harbour": local_ms}, True))
+        await withdraw_on_another_machine(network, "harbour")
         with pytest.raises(RefusalError, match="has not enrolled this key"):
             network.state.check_key("clinic", "harbour", get_fingerprint(late.clinic))
     network.revoke_node("witness", "witness-2")
@@ -231,8 +245,7 @@ async def test_a_withdrawn_claim_revokes_only_the_keys_that_it_obtained(network,
     if is_member:
         await network.enrol_key(network.create_token("harbour"), key)
     reply = await recover_witness(network, "harbour", key, is_member=True)
-    local_ms = CutoffStore(network.config).read_cutoffs()["harbour"]
-    await network.registrar.withdraw_invitations(WithdrawalRequest({"harbour": local_ms}, True))
+    await withdraw_on_another_machine(network, "harbour")
     network.state.apply_record(ClinicJoined(clinic="harbour", key=get_fingerprint(reply.clinic)))
     await network.resolve_claims()
     assert get_fingerprint(reply.witness) in network.state.revoked_keys
@@ -280,3 +293,11 @@ async def test_a_copy_with_founding_key_files_does_not_give_away_an_enrolled_wit
     assert await network.get_refusal(invite_host(network, "harbour", "witness-1")) == "name_in_use"
     await network.resolve_claims()
     assert not network.founding_key_file.exists()
+
+
+async def test_withdrawing_the_invitations_of_a_witness_revokes_no_key(network):
+    """Only a revocation checks the majority."""
+    reply = await recover_witness(network, "harbour")
+    await withdraw_on_another_machine(network, "witness-2")
+    await network.resolve_claims()
+    assert network.state.keys["witness"]["witness-2"] == {get_fingerprint(reply.witness)}

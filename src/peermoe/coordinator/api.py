@@ -178,9 +178,18 @@ class CoordinatorApi:
         await self._service.ledger.check_majority_without(body.name)
         event = events.RevocationRequested(body.name, body.keep_contributions)
         core = self._service.get_core()
-        ((_, record),) = core.request_effect(event, events.Recorded).records
-        if self._service.config.enrolment:
-            core.send_event(events.EnrolmentDecided((create_claim_withdrawal(core.view.state, body.name),)))
-        self._service.ledger.disconnect_witness(body.name)
+        try:
+            ((_, record),) = core.request_effect(event, events.Recorded).records
+        except RefusalError as error:
+            if error.code == "unknown_node":
+                self._withdraw_claims(body.name)
+            raise
+        self._withdraw_claims(body.name)
         await self._service.wait_for_commit()
         return create_json_response(record)
+
+    def _withdraw_claims(self, name: str) -> None:
+        core = self._service.get_core()
+        if name in core.view.state.invitation_cutoffs_ms:
+            core.send_event(events.EnrolmentDecided((create_claim_withdrawal(core.view.state, name),)))
+            self._service.ledger.disconnect_witness(name)

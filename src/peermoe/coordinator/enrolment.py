@@ -80,8 +80,11 @@ class _ServiceLedger:
     def list_connected_witnesses(self) -> Collection[str]:
         return self._service.ledger.connections
 
-    async def commit_records(self, *records: Record) -> None:
+    def apply_records(self, *records: Record) -> None:
         self._service.get_core().send_event(EnrolmentDecided(records))
+
+    async def commit_records(self, *records: Record) -> None:
+        self.apply_records(*records)
         await self._service.wait_for_commit()
 
 

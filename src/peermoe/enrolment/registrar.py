@@ -50,6 +50,9 @@ class Ledger(Protocol):
 
     def list_connected_witnesses(self) -> Collection[str]: ...
 
+    def apply_records(self, *records: Record) -> None:
+        """Apply `records` without waiting for their commit."""
+
     async def commit_records(self, *records: Record) -> None:
         """Apply `records` at once, and return when they and all earlier ones are committed."""
 
@@ -249,13 +252,18 @@ class Registrar:
         return IssuedCertificate(self._issue_certificate(identity.name, identity.role, key))
 
     async def withdraw_invitations(self, request: WithdrawalRequest) -> WithdrawalReply:
+        # A claim of this machine must not be voided in place of a revocation, which checks the majority.
+        await self.commit_offline_changes(OfflineChanges({}, self._claims))
         state, local_ms = self._require_state(), request.local_cutoffs_ms
         invited_names = [name for name in local_ms if local_ms[name] or name in state.invitation_cutoffs_ms]
         names = invited_names if request.is_revocation else list(local_ms)
         cutoff_ms = compute_next_cutoff(names, local_ms, state.invitation_cutoffs_ms, state.claim_cutoffs_ms)
         records: list[Record] = [InvitationsWithdrawn(cutoffs_ms=dict.fromkeys(names, cutoff_ms))]
-        if request.is_revocation:
-            records.append(ClaimsWithdrawn(names=tuple(names), cutoff_ms=cutoff_ms))
+        # A witness's claims are voided with its keys, because its revocation can be refused.
+        if request.is_revocation and (
+            clinics := tuple(name for name in names if name not in self._founding_keys)
+        ):
+            records.append(ClaimsWithdrawn(names=clinics, cutoff_ms=cutoff_ms))
         await self._ledger.commit_records(*records if names else ())
         return WithdrawalReply(cutoff_ms, sorted(invited_names))
 
@@ -268,12 +276,17 @@ class Registrar:
         return OfflineChanges(cutoffs_ms, claims) if cutoffs_ms or claims else None
 
     async def commit_offline_changes(self, changes: OfflineChanges) -> None:
-        if later_ms := select_later_cutoffs(changes.cutoffs_ms, self._require_state().invitation_cutoffs_ms):
-            await self._ledger.commit_records(InvitationsWithdrawn(cutoffs_ms=later_ms))
+        """Apply all at once, because a name with a cutoff is refused until its claim is enrolled."""
+        state = self._require_state()
+        sequence = state.sequence
+        if later_ms := select_later_cutoffs(changes.cutoffs_ms, state.invitation_cutoffs_ms):
+            self._ledger.apply_records(InvitationsWithdrawn(cutoffs_ms=later_ms))
         # A witness's newest claim goes first, so that no abandoned one is ever enrolled.
         for claim in sorted(changes.claims, key=lambda claim: (-claim.issued_at_ms, claim.claimed_at_ms)):
-            if records := _list_claim_records(self._require_state(), claim):
-                await self._ledger.commit_records(*records)
+            if records := _list_claim_records(state, claim):
+                self._ledger.apply_records(*records)
+        if state.sequence > sequence:
+            await self._ledger.commit_records()
 
     async def resolve_claims(self) -> None:
         """Move claims into the ledger, and delete each founding key once its witness has a host."""
@@ -282,6 +295,8 @@ class Registrar:
             await asyncio.sleep(POLL_S)
             with contextlib.suppress(RefusalError):
                 await self.commit_offline_changes(OfflineChanges({}, self._claims))
+            # A standby deletes its copies too.
+            with contextlib.suppress(RefusalError):
                 for name in list(waiting_names):
                     state = self._ledger.get_known_state()
                     if name in self._ledger.list_connected_witnesses() or not self._is_unclaimed(state, name):
@@ -294,7 +309,7 @@ class Registrar:
             await asyncio.sleep(POLL_S)
             try:
                 local_ms = await asyncio.to_thread(self._cutoffs.read_cutoffs)
-                await self.commit_offline_changes(OfflineChanges(local_ms, []))
+                await self.commit_offline_changes(OfflineChanges(local_ms, self._claims))
                 ledger_ms = self._require_state().invitation_cutoffs_ms
                 if later_ms := select_later_cutoffs(ledger_ms, local_ms):
                     await asyncio.to_thread(self._cutoffs.merge_cutoffs, later_ms)
