@@ -3,7 +3,10 @@
 import asyncio
 import contextlib
 from collections.abc import Coroutine, Iterable, Iterator
+from functools import partial
 from typing import Any
+
+from msgspec.structs import replace
 
 from peermoe.blobs.messages import Priority
 from peermoe.clinic.author import Author
@@ -146,18 +149,20 @@ class RoundDriver:
         self._author.handle_event(RoundStarted(job.round_number, uploads))
 
     async def _train_experts(self, job: core.TrainExperts) -> None:
-        def submit_updates(updates: list[Update]) -> None:
-            for declaration, data in updates:
+        def submit_updates(shared_version: int, updates: list[Update]) -> None:
+            for trained, data in updates:
+                declaration = replace(trained, shared_version=shared_version)
                 with self._report_failure():
                     priority = _get_priority(job, declaration.expert)
                     self._author.submit_contribution(declaration, data, priority, job.round_number)
 
         experts = [expert for expert in job.experts if expert in self._author.core.untrained_experts]
         if (shared := job.selection.shared) and experts:
+            on_updates = partial(submit_updates, shared.version)
             with self._report_failure():
                 await self._training.wait_for_inputs(experts, self._author.core.is_base_used)
                 await self._training.watchdog.run_job(
-                    self._training.train_experts(job.round_number, shared.tensors, experts, submit_updates)
+                    self._training.train_experts(job.round_number, shared.tensors, experts, on_updates)
                 )
         self._author.handle_event(TrainingEnded(job.round_number))
 

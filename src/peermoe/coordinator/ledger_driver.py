@@ -240,7 +240,7 @@ class LedgerDriver:
             self.used_allowance_bytes = recovery.adopted[-1].used_allowance_bytes + recovery.read_bytes
             self._unarchived, self._snapshot_bytes = unarchived, len(recovery.adopted[0].payload)
             self._tail_bytes = count_batch_bytes(recovery.adopted[1:])
-            record = EpochStarted(epoch=recovery.epoch)
+            record = EpochStarted(epoch=recovery.epoch, protocol_version=PROTOCOL_VERSION)
             state.apply_record(record)
             with contextlib.suppress(FencedError):
                 await self.commit_records([record], state)

@@ -23,6 +23,8 @@ class LegacyIndex(msgspec.Struct):
     rollback_sequences: dict[int, int] = {}
     # Rounds with a rollback that such a snapshot dates neither before nor after their end.
     ambiguous_rounds: set[int] = set()
+    # The clinics that had joined at the upgrade. None until then.
+    clinics: set[str] | None = None
 
     def is_in_round(self, version: _Version, round_number: int) -> bool:
         """Return whether `version` existed when the round closed."""

@@ -56,6 +56,8 @@ class NetworkCreated(_Record, frozen=True, kw_only=True, tag="network_created"):
 
 class EpochStarted(_Record, frozen=True, kw_only=True, tag="epoch_started"):
     epoch: int
+    # The coordinator's wire protocol. Release 0.1.0 did not record it.
+    protocol_version: int | None = None
 
 
 class NodeEnrolled(_Record, frozen=True, kw_only=True, tag="node_enrolled"):

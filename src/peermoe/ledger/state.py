@@ -307,6 +307,8 @@ class LedgerState(msgspec.Struct, kw_only=True):
             case records.EpochStarted():
                 _check_rule(record.epoch > self.epoch, f"the epoch is not above {self.epoch}", record)
                 self.epoch = record.epoch
+                if record.protocol_version and self.legacy.clinics is None:
+                    self.legacy.clinics = set(self.joined_sequences)
             case records.NetworkCreated():
                 _check_rule(False, "the network already exists", record)
         self.sequence += 1

@@ -82,6 +82,8 @@ class Declaration(msgspec.Struct, frozen=True, array_like=True, gc=False):
     digest: Digest
     example_count: ExampleCount
     is_external: bool = False
+    # The version of the shared parts with which a trainer has computed the delta.
+    shared_version: int | None = None
 
     def get_pin(self, clinic: str) -> Pin:
         return Pin(self.expert, self.base_version, self.digest, clinic)
@@ -317,6 +319,8 @@ class Welcome(_Message, frozen=True):
     report_delay_s: float = 0.015
     # How long a busy coordinator may take to answer a probe, which waits behind other clinics' frames.
     max_answer_delay_s: float = 0.0
+    # Whether the clinic was a member under release 0.1.0, whose state directories name no network.
+    is_legacy_member: bool = False
 
 
 class ConfirmSession(_Message, frozen=True):

@@ -212,6 +212,7 @@ class CoordinatorMachine:
             promotions.describe_approval(state, name),
             max(_MIN_REPORT_DELAY_S, _REPORT_DELAY_S_PER_CLINIC * clinic_count),
             _ANSWER_DELAY_S_PER_CLINIC * clinic_count,
+            is_legacy_member=name in (state.legacy.clinics or ()),
         )
         context.outbox.send_message(name, welcome)
         self._set_liveness(name, True, is_new_process=is_new_process)

@@ -19,6 +19,7 @@ from peermoe.ledger.records import (
     format_delta_key,
 )
 from peermoe.ledger.state import RuleViolationError
+from peermoe.model.protocol import SHARED
 from peermoe.protocol.control import Declaration, Declare, Held, Holders, Receipt, Refusal
 
 
@@ -164,6 +165,7 @@ class SaveTracker:
             state.check_base(
                 state.get_lineage(pin.clinic, pin.expert), pin.base_version, declaration.base_digest
             )
+            self._check_shared_version(declaration.shared_version)
         except _HistoryMissingError as missing:
             request = ReadHistory(next(self._request_ids), *missing.args)
             self._waiting[request.request_id] = request, _WaitingDeclaration(pin, message, self._answers)
@@ -184,6 +186,11 @@ class SaveTracker:
                 self._send_refusal(pin, message, Refusal(declaration, record.code, reason, sequence))
                 return True
         return False
+
+    def _check_shared_version(self, version: int | None) -> None:
+        """A trainer may load its base after a rollback, and the shared parts before it."""
+        if version is not None and version < self._state.lineages[SHARED].min_base_version:
+            raise RefusalError("stale_base", f"a rollback has withdrawn version {version} of expert shared")
 
     def _record_refusal(self, pin: Pin, base_digest: str, code: str) -> None:
         """Another clinic, or an old disk of this one, may still be trying to save the same delta."""
