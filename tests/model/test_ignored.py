@@ -1,7 +1,9 @@
 """What a model could not read is listed, and yields no reassuring label."""
 
 import random
+from types import SimpleNamespace
 
+import numpy as np
 import pytest
 
 from peermoe.config import NoteFormat
@@ -9,7 +11,10 @@ from peermoe.data.schema import bind_columns, join_records
 from peermoe.matching import DEFAULT_STRATEGY, create_matcher
 from peermoe.model import registry
 from peermoe.model.export import load_offline_model, write_model_file
+from peermoe.model.filtering import FilteredTrainer
+from peermoe.model.prediction import compute_predictions
 from peermoe.simulation.network import SimulatedNetwork
+from peermoe.text import TextFilter, Vocabulary
 
 LABELS, COLUMNS = tuple("12345"), ("complaint", "heartrate")
 ACUITIES = {
@@ -100,3 +105,19 @@ def test_ignored_input_stays_with_its_row_in_a_large_batch(model):
 @pytest.mark.parametrize("text", ["#NAME?", "#REF!", "########", "?????? ???"])
 def test_a_destroyed_complaint_is_not_answered_from_its_vital_signs(model, text):
     assert predict_row(model, text)["abstain_reason"] == "unreadable_input"
+
+
+@pytest.mark.parametrize(
+    ("heart_rate", "reason"), [(1700, "implausible_value"), ("80->170", "unreadable_value")]
+)
+def test_custom_model_gives_no_reassuring_label_beside_an_unusable_cell(heart_rate, reason):
+    custom = SimpleNamespace(
+        route_texts=lambda *_: SimpleNamespace(experts=[[0]]),
+        predict_batch=lambda *_: np.eye(5, dtype=np.float32)[[3]],
+    )
+    trainer = FilteredTrainer(custom, TextFilter(Vocabulary()), COLUMNS, urgent_indices=(0, 1))
+    notes = [create_record("sore throat", heart_rate)]
+    (row,) = compute_predictions(trainer, notes, trainer.route_texts(notes, {}), {}, {}, ()).format_rows(
+        LABELS
+    )
+    assert (row["label"], row["ignored"]) == (None, [{"field": "heartrate", "reason": reason}])

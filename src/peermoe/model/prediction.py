@@ -86,8 +86,10 @@ def compute_predictions(
     """
     trainer_batch = batch
     removals: Sequence[Sequence[Removal]] = ()
+    unusable_cells: Mapping[int, Sequence[tuple[str, str]]] = {}
     if isinstance(batch, FilteredBatch):
         texts, trainer_batch, removals = batch.texts, batch.trainer_batch, batch.removals
+        unusable_cells = batch.unusable_cells
     reasons: Sequence[str | None]
     if find_reasons := getattr(trainer, "find_abstain_reasons", None):
         reasons = find_reasons(trainer_batch, shared, experts)
@@ -108,7 +110,7 @@ def compute_predictions(
     find_untrained = getattr(trainer, "find_untrained_words", None)
     ignored_rows = collect_ignored_input(
         removals,
-        getattr(trainer_batch, "ignored_cells", {}),
+        getattr(trainer_batch, "ignored_cells", unusable_cells),
         find_untrained(trainer_batch, texts, shared) if find_untrained else UntrainedWords(),
         getattr(trainer, "text_field", TEXT_FIELD),
     )
