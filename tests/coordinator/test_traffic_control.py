@@ -105,3 +105,28 @@ async def test_block_survives_a_restart_and_a_damaged_file_blocks_no_other_host(
     for index in range(8 * len(content)):
         path.write_bytes((int.from_bytes(content) ^ 1 << index).to_bytes(len(content)))
         assert create_admission(tmp_path)[1].call_args in (None, mock.call({"192.0.2.1"}))
+
+
+@pytest.mark.parametrize("is_inherited", [False, True])
+def test_open_round_admits_at_most_one_allowance(is_inherited):
+    bucket, total_bytes = ByteBucket(lambda: LIMITS, 0, 0.0, is_round_open=is_inherited), 0
+    if not is_inherited:
+        bucket.open_round()
+    for period_index in range(20):
+        bucket.record_reading(total_bytes, period_index * (LIMITS.period_s + 1))
+        total_bytes += max(bucket.count_optional_bytes(), 0)
+    assert 0 < total_bytes <= LIMITS.allowance_bytes
+
+
+def test_messages_of_the_round_do_not_reduce_the_bytes_for_its_shared_aggregation(bucket):
+    bucket.open_round()
+    bucket.record_reading(LIMITS.round_bytes, 0.0)
+    assert bucket.count_aggregation_bytes(0) == LIMITS.optional_bytes
+    bucket.record_reading(LIMITS.round_bytes + 1000, 0.0)
+    assert bucket.count_aggregation_bytes(1000) == LIMITS.optional_bytes - 1000
+
+
+def test_restart_does_not_deduct_the_earlier_idle_probes_from_the_optional_bytes():
+    probe_bytes, age_s = LIMITS.idle_probe_bytes // 2, LIMITS.refill_interval_s / 2
+    bucket = ByteBucket(lambda: LIMITS, 0, 0.0, probe_bytes, round_age_s=age_s)
+    assert bucket.count_optional_bytes() == LIMITS.optional_bytes

@@ -5,14 +5,17 @@ import logging
 import math
 import random
 import re
+from collections import Counter
 from collections.abc import Awaitable, Callable
 from functools import partial
+from operator import countOf
 
 from peermoe.clinic.reconnect_record import ReconnectRecord, ReconnectRecordFile
 from peermoe.config import Credentials
 from peermoe.durations import OPERATION_TIMEOUT_S
 from peermoe.environment import HOST_ENVIRONMENT, Environment
 from peermoe.errors import RefusalError
+from peermoe.protocol import link
 from peermoe.protocol.byte_limits import ACTIVE_PROBE_RATIO, PROBE_BYTES, STANDBY_PROBE_RATIO
 from peermoe.protocol.reconnects import (
     HANDSHAKE_BYTES,
@@ -49,6 +52,11 @@ def format_limiter_key(address: str, witness: Credentials | None) -> str:
     return f"witness {address}" if witness else address
 
 
+def _format_failure_key(key: str) -> str:
+    """Failed attempts have a limit of their own, so that an outage cannot delay the next handshake."""
+    return f"failures of {key}"
+
+
 class CoordinatorDialer:
     def __init__(
         self,
@@ -80,7 +88,13 @@ class CoordinatorDialer:
         self._started_at = self._outage_started_at = self._loop.time()
         self._paced_until: dict[bool, float] = {}
         self._has_connected = self._was_covered = False
-        self._open_count = 0
+        # open connection -> its address
+        self._addresses: dict[Connection, str] = {}
+        # Since the last report to the active coordinator. The handshakes are counted by address.
+        self._unreported_handshakes: Counter[str] = Counter()
+        self._unreported_failure_bytes = 0
+        # limiter key -> the cost of its last failed attempt
+        self._last_failure_bytes: dict[str, int] = {}
         # The witness's come first, because a recovery needs only those.
         self._link_keys: list[str] = []
         self._environment = environment
@@ -100,11 +114,11 @@ class CoordinatorDialer:
             has_changed = await self.changed.wait_until(
                 lambda: self.limiter.refill_times != stored_times, _RECORD_INTERVAL_S
             )
-            if has_changed or self._open_count:
+            if has_changed or self._addresses:
                 stored_times.clear()
                 stored_times.update(self.limiter.refill_times)
                 record.stored_at = self._environment.get_wall_time()
-                record.connected_at = record.stored_at if self._open_count else record.connected_at
+                record.connected_at = record.stored_at if self._addresses else record.connected_at
                 record.used_bursts = self.limiter.get_used_bursts()
                 await worker.run_function(file.write_record, record)
 
@@ -114,7 +128,7 @@ class CoordinatorDialer:
 
     def count_keepalive_bytes(self) -> int:
         """Return the cost of the keepalives in one `probe_interval_s`."""
-        return self._open_count * _KEEPALIVE_COUNT * PROBE_BYTES
+        return len(self._addresses) * _KEEPALIVE_COUNT * PROBE_BYTES
 
     def reset_limits(self, period_s: float, scale: float = 1.0, clinic_count: int = 1) -> None:
         """The coordinator's token bucket has covered all reconnections so far."""
@@ -125,9 +139,37 @@ class CoordinatorDialer:
     def set_active_address(self, address: str) -> None:
         self._record.active_address = address
 
-    def count_unmetered_bytes(self) -> int:
-        """Return the limiter's bytes, without the handshakes of the connections that are open."""
-        return max(self.limiter.count_bytes() - self._open_count * HANDSHAKE_BYTES, 0)
+    def take_unmetered_bytes(self, address: str) -> int:
+        """Return the limiter's bytes for `OpenSession`, without the handshakes that `address` has metered."""
+        metered_count = min(self._unreported_handshakes[address], countOf(self._addresses.values(), address))
+        self._clear_unreported_bytes()
+        return max(self.limiter.count_bytes() - metered_count * HANDSHAKE_BYTES, 0)
+
+    async def report_reconnections(self, find_connection: Callable[[], Connection | None]) -> None:
+        """Have the active coordinator cover each new connection, such as one to a restarted standby."""
+        while True:
+            await self.changed.wait_until(
+                lambda: self._unreported_handshakes and find_connection() in self._addresses
+            )
+            connection = find_connection()
+            assert connection
+            del self._unreported_handshakes[self._addresses[connection]]
+            handshake_bytes = self._unreported_handshakes.total() * HANDSHAKE_BYTES
+            connection.send_notification(
+                link.ReportReconnects(handshake_bytes + self._unreported_failure_bytes)
+            )
+            self._clear_unreported_bytes()
+
+    def forward_reset(self, source: Connection, message: link.ResetReconnectLimit) -> None:
+        """Send `message` to each coordinator other than the one at `source`."""
+        connections = {address: connection for connection, address in self._addresses.items()}
+        for address, connection in connections.items():
+            if address != self._addresses.get(source):
+                connection.send_notification(message)
+
+    def _clear_unreported_bytes(self) -> None:
+        self._unreported_handshakes.clear()
+        self._unreported_failure_bytes = 0
 
     def start_outage(self) -> None:
         """The active coordinator is gone, so every address is worth frequent attempts again."""
@@ -167,11 +209,15 @@ class CoordinatorDialer:
             min_delay_s = max((self._loop.time() - dialled_at) / 5, _MIN_REDIAL_S)
             if isinstance(result, Exception):
                 error, has_expired = result, False
+                if self.limiter.compute_delay([_format_failure_key(*keys)]):
+                    # Attempts continue at the byte rate of the probes that they replace.
+                    byte_count = self._last_failure_bytes.get(keys[0], 0)
+                    min_delay_s = max(min_delay_s, self.probe_interval_s * byte_count / PROBE_BYTES)
             else:
                 self.idle_drop_count += has_expired and min_delay_s == _MIN_REDIAL_S
-                self._open_count += 1
+                self._addresses[result] = address
                 await serve(result)
-                self._open_count -= 1
+                del self._addresses[result]
                 has_expired = result.lease.has_expired
                 error, closed_at = result.close_reason, self._loop.time()
             self.last_error = f"{address}: {str(error) or type(error).__name__}"
@@ -196,12 +242,14 @@ class CoordinatorDialer:
         self, address: str, credentials: Credentials | None, connect_timeout_s: float = OPERATION_TIMEOUT_S
     ) -> Connection | Exception:
         """Return the reason if `address` is not an accepting coordinator."""
-        is_early = self._compute_early_duration(format_limiter_key(address, credentials)) > 0
+        key, connected = format_limiter_key(address, credentials), asyncio.Event()
+        is_early = self._compute_early_duration(key) > 0
         dial_node = partial(
             self._endpoint.dial_node,
             address,
             credentials,
             handshake_timeout_s=max(OPERATION_TIMEOUT_S, self.min_timeout_s),
+            on_connect=connected.set,
             connect_timeout_s=connect_timeout_s,
         )
         try:
@@ -217,13 +265,10 @@ class CoordinatorDialer:
                 self.version_mismatches[address] = f"{address}: {error}; upgrade the older node"
             # A rejection needs an operator, who must not find the node rate-limited after the repair.
             if not isinstance(error, RefusalError) and not _REJECTED_CERTIFICATE_PATTERN.search(str(error)):
-                is_refused = isinstance(error, ConnectionRefusedError)
-                self.limiter.add_bytes(
-                    format_limiter_key(address, credentials),
-                    REFUSED_BYTES if is_refused else INTERRUPTED_BYTES,
-                )
+                self._count_failure(key, error, connected.is_set())
             return error
-        self.limiter.add_bytes(format_limiter_key(address, credentials), HANDSHAKE_BYTES)
+        self.limiter.add_bytes(key, HANDSHAKE_BYTES)
+        self._unreported_handshakes[address] += 1
         if connection.identity.role == tls.COORDINATOR_ROLE:
             self._has_connected = True
             self.version_mismatches.pop(address, None)
@@ -231,6 +276,16 @@ class CoordinatorDialer:
             return connection
         connection.abort()
         return RefusalError("forbidden", "the node there is not a coordinator")
+
+    def _count_failure(self, key: str, error: Exception, was_connected: bool) -> None:
+        """An unanswered SYN has either not arrived, or the coordinator has dropped and metered it."""
+        byte_count = INTERRUPTED_BYTES if was_connected else 0
+        if isinstance(error, ConnectionRefusedError):
+            byte_count = REFUSED_BYTES
+        self._last_failure_bytes[key] = byte_count
+        if byte_count:
+            self.limiter.add_bytes(_format_failure_key(key), byte_count)
+            self._unreported_failure_bytes += byte_count
 
     async def wait_for_disconnect(
         self,

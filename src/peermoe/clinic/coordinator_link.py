@@ -25,6 +25,7 @@ from peermoe.protocol.control import (
     Problem,
     Refusal,
     Welcome,
+    Withdraw,
 )
 from peermoe.runtime.crash_points import CrashPoint, armed_points, reach_crash_point
 from peermoe.transport.connection import Connection
@@ -58,8 +59,6 @@ class CoordinatorLink:
         self._connected_addresses: dict[Connection, str] = {}
         self._active_epochs: dict[Connection, int] = {}
         self._limit = RequestLimit()
-        # Whether the coordinator's token bucket has covered this session.
-        self._is_covered = False
         self._queue: list[ClinicMessage] = []
         self._flush_due_at = math.inf
 
@@ -75,6 +74,7 @@ class CoordinatorLink:
         self._create_hello = create_hello
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._charge_keepalives())
+            tasks.create_task(self.dialer.report_reconnections(lambda: self.connection))
             for address in dict.fromkeys(self._addresses):
                 tasks.create_task(
                     self.dialer.maintain_connection(address, partial(self._serve_connection, address))
@@ -100,14 +100,14 @@ class CoordinatorLink:
             for waiting in self._limit.add_tokens(message.byte_count):
                 self._queue_message(waiting, 0.0)
             self._request_tokens()
-        elif isinstance(message, link.ResetReconnectLimit) and connection is self.connection:
+        elif isinstance(message, link.ResetReconnectLimit) and (
+            connection is self.connection or self.is_revoked
+        ):
             self.dialer.reset_limits(message.period_s, message.scale, message.clinic_count)
-            self.dialer.set_active_address(self._connected_addresses[connection])
-            self._is_covered = True
+            if connection is self.connection:
+                self.dialer.set_active_address(self._connected_addresses[connection])
             forwarded = msgspec.structs.replace(message, names=message.names + self._witness_names)
-            for standby in self._connected_addresses:
-                if standby is not connection:
-                    standby.send_notification(forwarded)
+            self.dialer.forward_reset(connection, forwarded)
             self.changed.notify_waiters()
         return []
 
@@ -149,6 +149,9 @@ class CoordinatorLink:
             if self._loop.time() + delay_s < self._flush_due_at:
                 self._flush_due_at = self._loop.time() + delay_s
                 self._loop.call_later(delay_s, self._flush_messages)
+        elif isinstance(message, Declare) and message.round is not None and self._limit.is_exhausted:
+            # The round must not wait for a declaration that waits for the round's close.
+            self._queue_message(Withdraw(message.round, message.declaration.expert), 0.0)
 
     async def call_coordinator(self, request: msgspec.Struct, response_type: type[T], byte_count: int) -> T:
         """`byte_count` estimates the call's cost. Raises OSError or RefusalError."""
@@ -190,9 +193,9 @@ class CoordinatorLink:
         self._limit.start_session()
         self.changed.notify_waiters()
         if chosen:
-            self._is_covered = False
             frame = link.compress_frame([self._create_hello()])
-            chosen.send_notification(link.OpenSession(frame, self.dialer.count_unmetered_bytes()))
+            unmetered_bytes = self.dialer.take_unmetered_bytes(self._connected_addresses[chosen])
+            chosen.send_notification(link.OpenSession(frame, unmetered_bytes))
             self._charge_frame(chosen, frame)
 
     async def _charge_keepalives(self) -> None:
@@ -205,8 +208,8 @@ class CoordinatorLink:
             await asyncio.sleep(dialer.probe_interval_s)
 
     def _charge_frame(self, connection: Connection, frame: bytes) -> None:
-        """Transfers of the shared parts are not charged, because the ledger records them in advance."""
-        if not self._is_covered:
+        """Only the Hello and the Welcome are costs of a reconnection. Later frames have other reserves."""
+        if not self.is_welcomed:
             self.dialer.limiter.add_bytes(self._connected_addresses[connection], len(frame))
             self.changed.notify_waiters()
 

@@ -27,6 +27,8 @@ class RequestLimit:
         self._backlog_costs: dict[Hashable, int] = {}
         self._refused_bases: set[tuple[int, int, str]] = set()
         self._sent: set[control.Held | control.Withdraw] = set()
+        # expert -> the last round whose reserve has paid for a query for its holders
+        self._query_rounds: dict[int, int] = {}
 
     @property
     def has_tokens(self) -> bool:
@@ -54,6 +56,15 @@ class RequestLimit:
     def admit_message(self, message: control.ClinicMessage) -> bool:
         """Return whether to send `message` now. Otherwise `add_tokens` may return it later."""
         key, byte_count = _get_key(message), self._estimate_bytes(message)
+        if isinstance(message, control.Declare) and message.round is not None:
+            expert = message.declaration.expert
+            is_blocked = key in self._waiting or (byte_count > 0 and self._balance <= 0)
+            if is_blocked and self._query_rounds.get(expert) != message.round:
+                # The round awaits it, and tokens may follow only once the round has closed.
+                self._query_rounds[expert] = message.round
+                self._waiting.pop(key, None)
+                self._backlog_costs.pop(key, None)
+                return True
         if key not in self._waiting and (byte_count == 0 or self._balance > 0):
             self._balance -= self._backlog_costs.pop(key, byte_count)
             return True

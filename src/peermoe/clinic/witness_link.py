@@ -62,6 +62,8 @@ class WitnessLink:
         for address in self._ranked_addresses:
             serve = partial(self._serve_coordinator, address)
             tasks.start_service(dialer.maintain_connection(address, serve, credentials))
+        # A revoked clinic has no session that could report this witness's connections.
+        tasks.start_service(dialer.report_reconnections(lambda: self._holder if dialer.is_revoked else None))
 
     def require_owner(self, owner: StateOwner) -> None:
         self._store.require_owner(owner)

@@ -13,10 +13,21 @@ class ByteBucket:
     """
 
     def __init__(
-        self, get_limits: Callable[[], ByteLimits], total_bytes: int, now: float, used_bytes: int = 0
+        self,
+        get_limits: Callable[[], ByteLimits],
+        total_bytes: int,
+        now: float,
+        used_bytes: int = 0,
+        is_round_open: bool = False,
+        round_age_s: float = 0.0,
     ) -> None:
-        """`total_bytes` is the meter's reading, and `used_bytes` the level that earlier epochs left."""
+        """`total_bytes` is the meter's reading, and `used_bytes` the level that earlier epochs left.
+
+        `round_age_s` is the time since the last round opened.
+        """
         self.get_limits = get_limits
+        # Returns what the current or the next shared aggregation still needs.
+        self.count_expected_bytes: Callable[[], int] = lambda: 0
         self.used_bytes = used_bytes
         # Of history copies that are about to start or in progress.
         self.reserved_bytes = 0
@@ -24,22 +35,25 @@ class ByteBucket:
         self._total_bytes = total_bytes
         self._refilled_at = self._read_at = now
         self._bytes_before_round = self._carried_bytes = 0
-        self._is_round_open = False
+        self._is_round_open = is_round_open
+        # The idle time whose probes `used_bytes` includes. After a period, a refill may have removed them.
+        self._inherited_idle_s = max(round_age_s, 0) if round_age_s < get_limits().period_s else 0.0
         self._source_bytes: Counter[str] = Counter()
+        self._source_bytes_before_round = 0
         # The part of the tokens' reserve that `used_bytes` includes, or that can no longer be spent.
         self._released_token_bytes = 0
 
     def record_reading(self, total_bytes: int, now: float) -> None:
         self.spend_bytes(total_bytes - self._total_bytes)
         self._read_at = now
-        if now - self._refilled_at > self.get_limits().period_s:
-            # No round closes during a pause or a ledger outage.
+        if not self._is_round_open and now - self._refilled_at > self.get_limits().period_s:
+            # No round opens during a pause. An open round has one allowance, however long it lasts.
             self._refill_tokens(0, now)
 
     def open_round(self) -> None:
         self.used_bytes -= self._carried_bytes
         self._bytes_before_round, self._carried_bytes = self.used_bytes, 0
-        self._is_round_open = True
+        self._is_round_open, self._source_bytes_before_round = True, self._count_all_source_bytes()
 
     def close_round(self, now: float) -> None:
         """The round's optional bytes stay deducted until the next opening, so that P3 holds from one
@@ -69,14 +83,27 @@ class ByteBucket:
         if self._is_round_open:
             released_bytes = min(self._bytes_before_round, limits.idle_probe_bytes)
         else:
-            released_bytes = int(limits.idle_probe_bytes * self._get_elapsed_share(limits.refill_interval_s))
+            idle_share = self._get_elapsed_share(limits.refill_interval_s, self._inherited_idle_s)
+            released_bytes = int(limits.idle_probe_bytes * idle_share)
         # A full burst accrues nothing, and `used_bytes` includes the refills that were spent.
         released_bytes += int(limits.burst_refill_bytes * self._get_elapsed_share(limits.period_s))
         released_bytes += self._released_token_bytes
         return limits.optional_bytes + released_bytes - self.used_bytes - self.reserved_bytes
 
-    def count_source_bytes(self, source: str, expected_bytes: int = 0) -> int:
-        """Return what remains for the requests of `source`, after `expected_bytes` of other traffic.
+    def count_aggregation_bytes(self, received_bytes: int) -> int:
+        """Return what remains for the open round's shared aggregation, which has had `received_bytes`.
+
+        The round's own messages are in `used_bytes`, but have a reserve, so they are not deducted again.
+        """
+        request_bytes = self._count_all_source_bytes() - self._source_bytes_before_round
+        own_bytes = self.used_bytes - self._bytes_before_round - request_bytes - received_bytes
+        reserved_bytes = max(min(own_bytes, self.get_limits().round_bytes), 0)
+        return self.count_optional_bytes() + reserved_bytes + self._count_released_reconnect_bytes()
+
+    def count_source_bytes(self, source: str, leaves_restarts: bool = False) -> int:
+        """Return what remains for the requests of `source`, after the bytes of a shared aggregation.
+
+        A clinic's requests also leave `restart_bytes`.
 
         As much as it has used is withheld for the other sources, so at first it gets at most half of the
         optional bytes. That amount and `reconnect_bytes` fall to 0 over `refill_interval_s`, because a refill
@@ -84,8 +111,14 @@ class ByteBucket:
         """
         limits, own_bytes = self.get_limits(), self._source_bytes[source]
         elapsed_share = self._get_elapsed_share(limits.refill_interval_s)
-        withheld_bytes = int(own_bytes * (1 - elapsed_share) - limits.reconnect_bytes * elapsed_share**2)
-        shared_bytes = self.count_optional_bytes() - expected_bytes - withheld_bytes
+        withheld_bytes = int(own_bytes * (1 - elapsed_share)) - self._count_released_reconnect_bytes()
+        # The next opening returns the last round's bytes to the next aggregation.
+        earlier_bytes = max(self._carried_bytes, self._inherited_bytes)
+        expected_bytes = max(self.count_expected_bytes() - earlier_bytes, 0)
+        # Reconnections take precedence over that aggregation, so one amount is withheld for both.
+        restart_bytes = min(limits.restart_bytes, max(limits.optional_bytes - earlier_bytes, 0) // 2)
+        withheld_bytes += max(expected_bytes, restart_bytes * leaves_restarts)
+        shared_bytes = self.count_optional_bytes() - withheld_bytes
         # Each epoch grants the first tokens again, which must not use the reserves of the round and back-off.
         has_first_tokens = self._inherited_bytes <= max(limits.spare_bytes - limits.backoff_bytes, 0)
         return has_first_tokens * max(limits.request_bytes - own_bytes, 0) + max(shared_bytes, 0)
@@ -94,12 +127,21 @@ class ByteBucket:
         """Reconnections take precedence over other optional traffic. One source gets at most half."""
         return self.count_optional_bytes() + self.get_limits().reconnect_bytes - self._source_bytes[source]
 
-    def _get_elapsed_share(self, duration_s: float) -> float:
-        return min((self._read_at - self._refilled_at) / duration_s, 1)
+    def _count_released_reconnect_bytes(self) -> int:
+        limits = self.get_limits()
+        elapsed_share = self._get_elapsed_share(limits.refill_interval_s)
+        return int(limits.reconnect_bytes * elapsed_share**2)
+
+    def _count_all_source_bytes(self) -> int:
+        """Metered traffic has no source."""
+        return self._source_bytes.total() - self._source_bytes[""]
+
+    def _get_elapsed_share(self, duration_s: float, added_s: float = 0.0) -> float:
+        return min((self._read_at - self._refilled_at + added_s) / duration_s, 1)
 
     def _refill_tokens(self, carried_bytes: int, now: float) -> None:
         self.used_bytes = self._carried_bytes = carried_bytes
         self._bytes_before_round, self._refilled_at = 0, now
         self._inherited_bytes, self._is_round_open = 0, False
         self._source_bytes.clear()
-        self._released_token_bytes = 0
+        self._released_token_bytes, self._inherited_idle_s = 0, 0.0

@@ -1,18 +1,21 @@
-"""The connection handler for the clinic role: it announces epochs, grants tokens and passes sessions on."""
+"""The connection handlers that announce epochs, grant tokens and pass sessions and witnesses on."""
 
 from collections.abc import Callable, Coroutine
 from typing import Any
 
 import msgspec
 
+from peermoe.coordinator.admission import format_unknown_name
+from peermoe.coordinator.ledger_driver import LedgerDriver
 from peermoe.coordinator.sessions import Sessions
 from peermoe.coordinator.traffic_control import TrafficControl
 from peermoe.errors import RefusalError
 from peermoe.protocol import link
-from peermoe.protocol.byte_limits import ByteLimits
+from peermoe.protocol.byte_limits import PROBE_BYTES, ByteLimits
 from peermoe.transport.connection import Connection, Response
 
 _LINK_DECODER = msgspec.msgpack.Decoder(link.ClinicLinkMessage)
+_WITNESS_LINK_DECODER = msgspec.msgpack.Decoder(link.WitnessLinkMessage)
 # Of `request_bytes`. A backlog gets larger grants, so that its messages share frames and commits.
 _MIN_GRANT_RATIO, _MAX_GRANT_RATIO = 8, 32
 
@@ -28,6 +31,8 @@ class ClinicLinks:
         self._epoch = 0
         # connection -> `waiting_bytes` of its request
         self._denied: dict[Connection, int] = {}
+        # node name -> the connection of its `ReportReconnects`, until that is answered
+        self._reporters: dict[str, Connection] = {}
 
     @property
     def has_backlog(self) -> bool:
@@ -69,18 +74,30 @@ class ClinicLinks:
                 if not self._grant_tokens(connection, waiting_bytes):
                     self._denied[connection] = waiting_bytes
                     connection.send_notification(link.Tokens(0))
-            case link.ResetReconnectLimit(names, period_s, scale) if not self._sessions:
-                self._traffic.admission.limiter.reset_keys(names, period_s, scale)
+            case link.ReportReconnects() | link.ResetReconnectLimit() as message:
+                self.handle_reconnect_message(connection, message)
+
+    def handle_reconnect_message(self, connection: Connection, message: link.WitnessLinkMessage) -> None:
+        name = connection.identity.name
+        if isinstance(message, link.ReportReconnects):
+            self._reporters[name] = connection
+            self._traffic.add_reconnect_bytes(name, PROBE_BYTES, message.unmetered_bytes)
+        elif not self._sessions:
+            admission = self._traffic.admission
+            # The node has reported its interrupted handshakes too.
+            names = [*message.names, format_unknown_name(admission.hosts.get(name, ""))]
+            admission.limiter.reset_keys(names, message.period_s, message.scale)
 
     def retry_denied_tokens(self) -> None:
         self._denied = dict(request for request in self._denied.items() if not self._grant_tokens(*request))
 
     def reset_reconnect_limits(self, names: list[str], limits: ByteLimits) -> None:
-        """Reset them here, and at the clinics that have a session."""
+        """Reset them here, and at the nodes that have a session or have sent a report."""
         terms = limits.period_s, limits.backoff_scale
         self._traffic.admission.limiter.reset_keys(names, *terms)
         for name in names:
-            if connection := self._get_sessions().connections.get(name):
+            reporter = self._reporters.pop(name, None)
+            if connection := self._get_sessions().connections.get(name, reporter):
                 connection.send_notification(link.ResetReconnectLimit([name], *terms, limits.clinic_count))
 
     def _get_sessions(self) -> Sessions:
@@ -91,7 +108,7 @@ class ClinicLinks:
     def _grant_tokens(self, connection: Connection, waiting_bytes: int) -> bool:
         sessions, name = self._get_sessions(), connection.identity.name
         byte_count = sessions.bucket.get_limits().request_bytes
-        available_bytes = sessions.bucket.count_source_bytes(name, sessions.shared.count_expected_bytes())
+        available_bytes = sessions.bucket.count_source_bytes(name, leaves_restarts=True)
         # After the first tokens, a backlog waits for a grant that is worth its frames and its commit.
         min_bytes = min(waiting_bytes, _MIN_GRANT_RATIO * byte_count, sessions.bucket.get_spent_bytes(name))
         if max(byte_count, min_bytes) > available_bytes:
@@ -104,3 +121,22 @@ class ClinicLinks:
     def _forget_connection(self, connection: Connection) -> None:
         del self._connections[connection]
         self._denied.pop(connection, None)
+
+
+class WitnessLinks:
+    """Passes a witness's messages to the ledger, except those about its host's reconnections."""
+
+    def __init__(self, ledger: LedgerDriver, clinic_links: ClinicLinks) -> None:
+        self.max_frame_bytes = ledger.max_frame_bytes
+        self._ledger, self._clinic_links = ledger, clinic_links
+
+    def handle_request(self, connection: Connection, body: bytes) -> None:
+        self._ledger.handle_request(connection, body)
+
+    def handle_notification(self, connection: Connection, body: bytes) -> None:
+        try:
+            message = _WITNESS_LINK_DECODER.decode(body)
+        except msgspec.ValidationError:
+            self._ledger.handle_notification(connection, body)
+        else:
+            self._clinic_links.handle_reconnect_message(connection, message)

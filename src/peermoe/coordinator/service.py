@@ -10,7 +10,7 @@ from collections.abc import AsyncIterator
 from peermoe.config import CoordinatorConfig, split_address
 from peermoe.coordinator.archive import Archive
 from peermoe.coordinator.byte_bucket import ByteBucket
-from peermoe.coordinator.clinic_links import ClinicLinks
+from peermoe.coordinator.clinic_links import ClinicLinks, WitnessLinks
 from peermoe.coordinator.core import events
 from peermoe.coordinator.core.machine import CoordinatorMachine
 from peermoe.coordinator.core.views import CoreView, Progress
@@ -25,6 +25,7 @@ from peermoe.coordinator.read_confirmation import (
     ReadConfirmation,
 )
 from peermoe.coordinator.sessions import Sessions
+from peermoe.coordinator.shared_cache import SharedWeightsCache
 from peermoe.coordinator.shared_reducer import AggregatorFactory
 from peermoe.coordinator.standby_feed import StandbyFeed
 from peermoe.coordinator.traffic_control import EpochLimits, TrafficControl
@@ -43,7 +44,6 @@ from peermoe.ledger.records import (
 )
 from peermoe.matching.protocol import Matcher
 from peermoe.model import registry
-from peermoe.model.layout import ModelLayout
 from peermoe.protocol.control import CoordinatorMessage, Welcome
 from peermoe.protocol.link import compress_frame
 from peermoe.protocol.reports import RoundResult
@@ -64,6 +64,8 @@ _MIN_FLUSH_PAUSE_S, _MAX_FLUSH_PAUSE_S = 0.003, 2 * TICK_S
 _RESULT_COUNT = 64
 # The token bucket's level is committed, even without records, once it has changed by this much.
 _USE_COMMIT_SHARE, _MIN_USE_COMMIT_BYTES = 0.02, 32 << 10
+# The next epoch would inherit estimates that the meter has since lowered.
+_MAX_OVERCOUNT_BYTES = 12 << 10
 UNCONFIRMED_EPOCH = "unconfirmed: the byte allowance has no room to ask the witnesses; ask again later"
 
 
@@ -105,7 +107,7 @@ class CoordinatorService:
         self._traffic = TrafficControl(config, genesis, self.endpoint, environment, self.archive)
         self.meter, self.ledger.limit_append = self._traffic.meter, self._traffic.limit_append
         self._clinic_links = ClinicLinks(self.ledger.describe_wait, self._traffic)
-        self._shared_bytes = ModelLayout(genesis.model).shared.file_size
+        self._shared_cache = SharedWeightsCache(config.state_directory, environment, tasks)
         self._reported_bytes, self._reported_cpu_s = 0, 0.0
         self._taken_count = self._committed_count = 0
         self._committed = Signal()
@@ -116,7 +118,7 @@ class CoordinatorService:
         self.confirm_reads, self.poll_witnesses = confirmation.confirm_reads, confirmation.poll_witnesses
         self.endpoint.handlers = {
             tls.CLINIC_ROLE: self._clinic_links,
-            tls.WITNESS_ROLE: self.ledger,
+            tls.WITNESS_ROLE: WitnessLinks(self.ledger, self._clinic_links),
             tls.COORDINATOR_ROLE: StandbyFeed(self.ledger, self._copier),
         }
         tasks.start_service(self._traffic.apply_limits(self._handle_meter_reading))
@@ -200,7 +202,12 @@ class CoordinatorService:
             self._reported_cpu_s = time.process_time()
             limits = EpochLimits(core, self.ledger)
             self._traffic.bucket = bucket = ByteBucket(
-                limits.get_limits, start_bytes, now, self.ledger.used_allowance_bytes
+                limits.get_limits,
+                start_bytes,
+                now,
+                self.ledger.used_allowance_bytes,
+                state.is_round_open,
+                now + wall_clock_offset - state.round.opened_at if state.round else 0.0,
             )
             bucket.record_reading(self.meter.count_bytes(), now)
             sessions = Sessions(
@@ -211,6 +218,7 @@ class CoordinatorService:
                 self._worker,
                 self._create_aggregator,
                 self.wait_for_commit,
+                self._shared_cache,
             )
             self._epoch = core, sessions
             self.progress = view.get_progress()
@@ -271,12 +279,13 @@ class CoordinatorService:
                 sessions.bucket.record_reading(self.meter.count_bytes(), started_at)
                 sessions.bucket.close_round(started_at)
             covered_names = self._traffic.list_covered_nodes()
-            used_bytes = self._count_used_bytes(view, sessions)
+            used_bytes = self._count_used_bytes(sessions)
             if (
                 output.needs_commit
                 or covered_names
                 or self._has_new_reservation
-                or abs(used_bytes - self.ledger.used_allowance_bytes) > _compute_commit_step(sessions.bucket)
+                or used_bytes - self.ledger.used_allowance_bytes > _compute_commit_step(sessions.bucket)
+                or self.ledger.used_allowance_bytes - used_bytes > _MAX_OVERCOUNT_BYTES
             ):
                 self.ledger.used_allowance_bytes, self._has_new_reservation = used_bytes, False
                 await self._commit_records(view, output.records)
@@ -368,12 +377,10 @@ class CoordinatorService:
                 byte_count = len(compress_frame(messages))
                 self._traffic.add_reconnect_bytes(connection.identity.name, byte_count)
 
-    def _count_used_bytes(self, view: CoreView, sessions: Sessions) -> int:
+    def _count_used_bytes(self, sessions: Sessions) -> int:
         """Includes the transfers of the shared parts that may come before the next commit."""
         bucket = sessions.bucket
-        transfer_count = sessions.shared.has_allowance_for_load() + 2 * len(view.shared_sample)
-        planned_bytes = min(transfer_count * self._shared_bytes, max(bucket.count_optional_bytes(), 0))
-        return bucket.used_bytes + bucket.reserved_bytes + int(planned_bytes)
+        return bucket.used_bytes + bucket.reserved_bytes + sessions.shared.count_planned_bytes()
 
     def _get_bucket(self) -> ByteBucket:
         self.get_core()

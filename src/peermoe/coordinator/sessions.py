@@ -14,6 +14,7 @@ from peermoe.coordinator.byte_bucket import ByteBucket
 from peermoe.coordinator.core import events
 from peermoe.coordinator.core_driver import CoreDriver
 from peermoe.coordinator.holder_confirmation import HolderConfirmation
+from peermoe.coordinator.shared_cache import SharedWeightsCache
 from peermoe.coordinator.shared_reducer import AggregatorFactory, SharedReducer
 from peermoe.errors import RefusalError
 from peermoe.model.layout import ModelLayout
@@ -50,6 +51,7 @@ class Sessions:
         worker: Worker,
         create_aggregator: AggregatorFactory,
         wait_for_commit: Callable[[], Awaitable[None]],
+        shared_cache: SharedWeightsCache,
     ) -> None:
         self.connections: dict[str, Connection] = {}
         # Notified after each commit.
@@ -71,7 +73,14 @@ class Sessions:
             slot_count=0,
         )
         self.shared = SharedReducer(
-            core, bucket, self.connections, self._exchange, worker, self.flushed, create_aggregator
+            core,
+            bucket,
+            self.connections,
+            self._exchange,
+            worker,
+            self.flushed,
+            create_aggregator,
+            shared_cache,
         )
         self.confirmation = HolderConfirmation(core.view, bucket, self.connections, endpoint.detector)
         tasks.start_service(self.shared.run_rounds())

@@ -16,6 +16,7 @@ from peermoe.blobs.upload import request_store
 from peermoe.coordinator.byte_bucket import ByteBucket
 from peermoe.coordinator.core import events
 from peermoe.coordinator.core_driver import CoreDriver
+from peermoe.coordinator.shared_cache import SharedWeightsCache
 from peermoe.coordinator.unmasking import fetch_mask_sum
 from peermoe.errors import RefusalError
 from peermoe.model import aggregation
@@ -35,6 +36,8 @@ _LOAD_ATTEMPTS = 3
 _MASK_SUM_COUNT = 2
 # Shared updates use at most this share of the optional bytes. The rest is left for API requests.
 _MAX_SAMPLE_SHARE = 0.7
+# For headers, and for the commits of requests whose tokens are already granted.
+_EXPECTED_BYTES_RATIO = 1.25
 
 
 class _MaskedUpdate(NamedTuple):
@@ -53,7 +56,9 @@ class SharedReducer:
         worker: Worker,
         changed: Signal,
         create_aggregator: AggregatorFactory,
+        cache: SharedWeightsCache,
     ) -> None:
+        self._cache = cache
         self._core = core
         self._view = view = core.view
         self._create_aggregator = create_aggregator
@@ -66,7 +71,6 @@ class SharedReducer:
         self._aggregator = create_aggregator(view.state.genesis.model)
         # The head on which the aggregator's state, such as momentum, is valid.
         self._aggregator_version = view.state.get_head(SHARED).number
-        self._weights: Transfer | None = None
         # The version on which the round's updates must be based, and their tensors.
         self._base_version = -1
         self._update_layout = Layout({})
@@ -76,7 +80,7 @@ class SharedReducer:
         self._available_bytes = 0.0
         self._sample_size: int | None = 0
         self._set_sample_size(None)
-        core.on_shared_update = self._collect_update
+        core.on_shared_update, bucket.count_expected_bytes = self._collect_update, self._count_expected_bytes
 
     def _collect_update(self, effect: events.CollectSharedUpdate) -> None:
         clinic, offer = effect.clinic, effect.offer
@@ -97,9 +101,7 @@ class SharedReducer:
             return
         size, accepted = 4 * layout.element_count, list(filter(None, self._updates.values()))
         # Later readings of the meter include the accepted updates, which must not count twice.
-        available_bytes = self._bucket.count_optional_bytes() + sum(
-            item.transfer.received for item in accepted
-        )
+        available_bytes = self._count_available_bytes() + self._count_received_bytes()
         self._available_bytes = min(available_bytes, self._available_bytes) if accepted else available_bytes
         if size * (len(accepted) + 1 + _MASK_SUM_COUNT) > self._available_bytes:
             self._core.send_event(events.ProblemFound("shared_update_declined"))
@@ -108,10 +110,32 @@ class SharedReducer:
         transfer = self._exchange.start_transfer(offer.digest, size, sources, Priority.SHARED_UPDATE)
         self._updates[clinic] = _MaskedUpdate(header, offer.envelopes, transfer)
 
-    def count_expected_bytes(self) -> int:
-        transfers = [update.transfer for update in self._updates.values() if update]
-        mask_bytes = _MASK_SUM_COUNT * transfers[0].size if transfers else 0
-        return mask_bytes + sum(transfer.size - transfer.received for transfer in transfers)
+    def _count_received_bytes(self) -> int:
+        return sum(update.transfer.received for update in self._updates.values() if update)
+
+    def _count_available_bytes(self) -> int:
+        return self._bucket.count_aggregation_bytes(self._count_received_bytes())
+
+    def _count_expected_bytes(self) -> int:
+        """Return what requests must leave for the smallest aggregation, or for the accepted updates."""
+        if self._view.get_round() and not self._view.shared_sample:
+            return 0
+        accepted_count = sum(map(bool, self._updates.values()))
+        transfer_count = max(accepted_count, aggregation.MIN_TERM_COUNT) + _MASK_SUM_COUNT
+        byte_count = transfer_count * 4 * self._update_layout.element_count
+        # A reserve for an aggregation that cannot fit would only stop the requests.
+        if not accepted_count and byte_count > self._bucket.get_limits().optional_bytes:
+            return 0
+        return int(_EXPECTED_BYTES_RATIO * byte_count) - self._count_received_bytes()
+
+    def count_planned_bytes(self) -> int:
+        """Return the bytes of the transfers that may precede the next commit."""
+        sample_count = len(self._view.shared_sample)
+        if sample_count:
+            byte_count = 2 * sample_count * self._layout.file_size - self._count_received_bytes()
+            return max(min(byte_count, self._count_available_bytes()), 0)
+        needs_load = not self._cache.find_weights(self._view.state.get_head(SHARED).digest)
+        return self._layout.file_size if needs_load and self._has_allowance_for_load() else 0
 
     async def run_rounds(self) -> None:
         view, state = self._view, self._view.state
@@ -147,7 +171,9 @@ class SharedReducer:
             head = self._view.state.get_head(SHARED)
             if head.number != self._base_version:
                 requested_size = 0
-            if head.number != self._base_version and self.has_allowance_for_load(head.digest):
+            if head.number != self._base_version and (
+                self._cache.find_weights(head.digest) or self._has_allowance_for_load()
+            ):
                 self._set_sample_size(None)
                 if weights := await self._load_head():
                     tensors = self._layout.view_tensors(weights.data)
@@ -158,11 +184,9 @@ class SharedReducer:
             await self._changed.wait_for_change()
         return current.number
 
-    def has_allowance_for_load(self, digest: str | None = None) -> bool:
+    def _has_allowance_for_load(self) -> bool:
         """Whether the shared head takes at most half of the optional bytes. A sum may be a round later."""
-        is_loaded = self._weights is not None and self._weights.digest == digest
-        min_bytes = 2 * self._layout.file_size
-        return is_loaded or self._bucket.count_optional_bytes() >= min_bytes
+        return self._bucket.count_optional_bytes() >= 2 * self._layout.file_size
 
     def _limit_sample_size(self, size: int) -> int:
         available_bytes = _MAX_SAMPLE_SHARE * self._bucket.get_limits().optional_bytes
@@ -172,7 +196,7 @@ class SharedReducer:
     async def _load_head(self) -> Transfer | None:
         head = self._view.state.get_head(SHARED)
         for _ in range(_LOAD_ATTEMPTS):
-            if self._weights and self._weights.digest == head.digest:
+            if self._cache.find_weights(head.digest):
                 break
             # If the head's holders are absent, any clinic that serves it is a source.
             names = self._view.list_shared_sources()
@@ -184,11 +208,11 @@ class SharedReducer:
             )
             try:
                 await transfer.wait_for_data()
-                self._weights = transfer
+                self._cache.store_weights(transfer)
             except RefusalError as error:
                 logger.info("the shared parts are not available yet: %s", error)
                 await asyncio.sleep(0.5)
-        return self._weights if self._weights and self._weights.digest == head.digest else None
+        return self._cache.find_weights(head.digest)
 
     async def _collect_updates(self) -> None:
         view, timer = self._view, self._view.create_straggler_timer()
@@ -209,7 +233,7 @@ class SharedReducer:
         await self._changed.wait_until(is_collected)
 
     async def _merge_updates(self, round_number: int) -> None:
-        view, parent, parent_version = self._view, self._weights, self._base_version
+        view, parent, parent_version = self._view, self._cache.weights, self._base_version
         await self._collect_updates()
         updates = [item for _, item in sorted(self._updates.items()) if item and item.transfer.is_verified]
         current, unmaskers = view.get_round(), view.list_unmaskers()
@@ -232,7 +256,8 @@ class SharedReducer:
         if result.digest != parent.digest and await self._commit_weights(
             round_number, parent_version, result
         ):
-            self._weights, self._aggregator = result, aggregator
+            self._cache.store_weights(result)
+            self._aggregator = aggregator
             self._aggregator_version = view.state.get_head(SHARED).number
             logger.info(
                 "round %d: %d shared updates were collected after %.2f s, and merged after %.2f s",
@@ -274,7 +299,7 @@ class SharedReducer:
                 SumTerms(round_number, [update.envelopes[index] for update in updates], sizes, multipliers)
                 for index in range(len(unmaskers))
             ],
-            lambda byte_count: byte_count <= self._bucket.count_optional_bytes(),
+            lambda byte_count: byte_count <= self._count_available_bytes(),
         )
 
         def compute_weights() -> Transfer:

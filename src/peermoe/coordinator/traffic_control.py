@@ -119,11 +119,9 @@ class TrafficControl:
         return msgspec.structs.replace(request, batches=batches)
 
     def _record_handshake(self, host: str, name: str | None) -> None:
-        # A restarted node connects to the standbys too.
-        standby_count = self.bucket.get_limits().standby_count if self.bucket and name else 0
         name = name or format_unknown_name(host)
         self.admission.hosts[name] = host
-        self.add_reconnect_bytes(name, HANDSHAKE_BYTES, standby_count * HANDSHAKE_BYTES)
+        self.add_reconnect_bytes(name, HANDSHAKE_BYTES)
 
 
 def _format_source(name: str) -> str:

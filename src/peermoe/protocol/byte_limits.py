@@ -61,6 +61,8 @@ _REQUEST_SHARE = 0.025
 _MARGIN_SHARE = 0.03
 # Reconnections that still fit once other optional traffic has stopped.
 _RECONNECT_SHARE = 0.06
+# Requests leave the sessions of one coordinator restart for each such part of a period.
+_RESTART_INTERVAL_S, _MAX_RESTART_COUNT = 600.0, 6
 # Probes and bursts above their minimum leave at least this much to the optional traffic.
 _OPTIONAL_SHARE = 0.3
 
@@ -93,6 +95,8 @@ class ByteLimits(NamedTuple):
     # The result of `count_ledger_bytes` is deducted first.
     optional_bytes: int
     reconnect_bytes: int
+    # The optional bytes that requests leave for reconnections and repair, if the network has enough.
+    restart_bytes: int
     # These two are for each clinic.
     request_bytes: int
     burst_bytes: int
@@ -306,6 +310,7 @@ def compute_byte_limits(
         idle_probe_bytes=int((idle_bytes + lease_bytes / 2) * (1 - deadline_s / max(interval_s, deadline_s))),
         optional_bytes=int(free_bytes - reconnect_bytes),
         reconnect_bytes=int(reconnect_bytes),
+        restart_bytes=int(min(period_s // _RESTART_INTERVAL_S, _MAX_RESTART_COUNT) * session_bytes),
         request_bytes=max(int(token_bytes / clinic_count), 1),
         burst_bytes=int(scale * burst_bytes),
         backoff_scale=scale,

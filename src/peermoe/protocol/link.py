@@ -47,6 +47,12 @@ class Tokens(_LinkMessage, frozen=True):
     byte_count: int
 
 
+class ReportReconnects(_LinkMessage, frozen=True):
+    """Connections have opened since `OpenSession`. The witness of a revoked clinic sends this too."""
+
+    unmetered_bytes: Annotated[int, msgspec.Meta(ge=0, le=1 << 40)]
+
+
 class ResetReconnectLimit(_LinkMessage, frozen=True):
     """The token bucket has covered these nodes' reconnections. A clinic forwards this to the standbys."""
 
@@ -56,7 +62,8 @@ class ResetReconnectLimit(_LinkMessage, frozen=True):
     clinic_count: Annotated[int, msgspec.Meta(ge=1)]
 
 
-ClinicLinkMessage = Connected | OpenSession | CompressedFrame | RequestTokens | ResetReconnectLimit
+WitnessLinkMessage = ReportReconnects | ResetReconnectLimit
+ClinicLinkMessage = Connected | OpenSession | CompressedFrame | RequestTokens | WitnessLinkMessage
 CoordinatorLinkMessage = Active | CompressedFrame | Tokens | ResetReconnectLimit
 
 

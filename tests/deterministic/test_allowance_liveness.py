@@ -1,0 +1,104 @@
+"""The byte allowance of the built-in model with hourly rounds must not stop the network."""
+
+import pytest
+
+from peermoe.model.protocol import SHARED
+from tests.deterministic.failover import find_active
+from tests.deterministic.hourly_network import open_network
+from tests.deterministic.restart_loops import CLINIC_ALLOWANCE_BYTES, ServerByteCounter
+
+# An update of 160 kB, like the built-in model's.
+SHARED_LENGTH = 40_000
+
+
+def open_hourly_network(clinic_count, shared_length=SHARED_LENGTH):
+    return open_network(
+        0, clinic_count, 8, clinic_allowance_bytes=CLINIC_ALLOWANCE_BYTES, shared_length=shared_length
+    )
+
+
+def count_live_clinics(network):
+    active = find_active(network)
+    return active.service.get_core().view.count_live_clinics()[0] if active else 0
+
+
+def restart_node(network, node):
+    node.start_process(node.stop_process())
+    network.advance_time(5)
+
+
+def spend_request_tokens(network):
+    """Use all that the bucket grants to the clinics' requests."""
+    active = find_active(network)
+    for _ in range(200):
+        for node in network.clinics.values():
+            link = node.service.context.link
+            byte_count = max(link._limit._balance, 0)
+            link._limit.spend_bytes(byte_count)
+            network.world.count_bytes([active.name], byte_count)
+            node.process.run_function(link._request_tokens)
+        network.advance_time(0.2)
+    assert all(node.service.context.link._limit.is_exhausted for node in network.clinics.values())
+
+
+def test_clinics_reconnect_after_restarts_that_follow_a_flood_of_requests():
+    with open_hourly_network(7) as network:
+        counter = ServerByteCounter(network)
+        network.run_round()
+        spend_request_tokens(network)
+        for _ in range(7):
+            restart_node(network, find_active(network))
+            network.run_until(lambda: count_live_clinics(network) == 7, timeout_s=10)
+        assert counter.max_byte_count < 7 * CLINIC_ALLOWANCE_BYTES
+
+
+def test_standby_takes_over_after_its_own_restarts():
+    with open_hourly_network(5) as network:
+        active = find_active(network)
+        (standby,) = (node for node in network.coordinators if node is not active)
+        for _ in range(8):
+            restart_node(network, standby)
+            network.advance_time(5)
+        active.stop_process()
+        network.run_until(lambda: count_live_clinics(network) == 5, timeout_s=10)
+
+
+@pytest.mark.parametrize("fault", ["stopped", "unreachable"])
+def test_outage_of_the_coordinators_does_not_delay_the_reconnection(fault):
+    with open_hourly_network(5) as network:
+        world, images = network.world, {}
+        for node in network.coordinators:
+            if fault == "stopped":
+                images[node] = node.stop_process()
+            for name in network.clinics if fault == "unreachable" else ():
+                world.blocked_until[node.name, name] = world.blocked_until[name, node.name] = world.now + 1500
+        world.run_until(world.now + 1500)
+        assert not count_live_clinics(network)
+        for node, image in images.items():
+            node.start_process(image)
+        network.run_until(lambda: count_live_clinics(network) == 5, timeout_s=70)
+
+
+def test_restart_does_not_load_the_shared_parts_again():
+    with open_hourly_network(5) as network:
+        active, counter = find_active(network), ServerByteCounter(network)
+        next(node for node in network.coordinators if node is not active).stop_process()
+        network.run_round()
+        network.advance_time(5)
+        start_bytes = counter.byte_count
+        restart_node(network, active)
+        assert count_live_clinics(network) == 5
+        assert counter.byte_count - start_bytes < 4 * SHARED_LENGTH
+
+
+@pytest.mark.parametrize("clinic_count", [5, 8])
+def test_requests_and_probes_of_an_hour_leave_room_for_the_shared_aggregation(clinic_count):
+    with open_hourly_network(clinic_count) as network:
+        counter, state = ServerByteCounter(network), find_active(network).service.get_core().view.state
+        network.run_round()
+        version, next_round = state.get_head(SHARED).number, state.round_number + 1
+        network.world.run_until(network.world.now + 3500)
+        spend_request_tokens(network)
+        network.run_until(lambda: network.find_result(next_round))
+        assert state.get_head(SHARED).number == version + 1
+        assert counter.max_byte_count < clinic_count * CLINIC_ALLOWANCE_BYTES
