@@ -155,8 +155,8 @@ class Client:
 
         idle_indices = deque((self._node_index + offset) % node_count for offset in range(node_count))
         failure: Exception = ApiError(None, "unreachable", f"timed out after {self._timeout_s:g} s")
-        next_attempt_at, failure_count, untrusted_count = 0.0, 0, 0
-        while (now := time.monotonic()) < deadline and untrusted_count < node_count:
+        next_attempt_at, failure_count, skipped_count = 0.0, 0, 0
+        while (now := time.monotonic()) < deadline and skipped_count < node_count:
             if idle_indices and now >= next_attempt_at:
                 threading.Thread(target=run_attempt, args=[idle_indices.popleft()], daemon=True).start()
                 next_attempt_at = now + self._timeout_s / node_count
@@ -169,8 +169,11 @@ class Client:
             if not isinstance(outcome, Exception):
                 self._node_index = index
                 return outcome
-            if isinstance(outcome, ssl.SSLCertVerificationError):
-                untrusted_count += 1
+            # These failures concern one node, and last.
+            if isinstance(outcome, ssl.SSLCertVerificationError) or (
+                isinstance(outcome, ApiError) and outcome.code == "not_promoted"
+            ):
+                skipped_count += 1
             elif isinstance(outcome, ApiError) and outcome.status in (None, *_TEMPORARY_STATUSES):
                 idle_indices.append(index)
             else:

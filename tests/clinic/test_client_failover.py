@@ -5,7 +5,7 @@ import threading
 
 import pytest
 
-from peermoe.client import Client
+from peermoe.client import ApiError, Client
 
 URLS = ["https://first.invalid", "https://second.invalid"]
 ANSWER = b'{"expert": 0, "lineage": 0, "version": 3, "digest": ""}', {}
@@ -23,6 +23,20 @@ def test_untrusted_certificate_fails_a_call_only_if_every_node_has_one():
     untrusted_indices.add(1)
     with pytest.raises(ssl.SSLCertVerificationError):
         client.get_expert(0)
+
+
+def test_client_that_has_seen_a_release_skips_a_clinic_without_one():
+    def call_node(index, *_):
+        if index in unpromoted_indices:
+            raise ApiError(409, "not_promoted", "")
+        return b'{"predictions": [], "shared_version": 9, "channel": "approved"}', {}
+
+    client, unpromoted_indices = Client(URLS, "token", min_versions={"approved": 7}), {0}
+    client._call_node = call_node
+    assert (client.predict_texts([]), client.min_versions) == ([], {"approved": 9})
+    unpromoted_indices.add(1)
+    with pytest.raises(ApiError, match="not_promoted"):
+        client.predict_texts([])
 
 
 def test_slow_node_may_answer_after_the_next_one_has_been_asked():

@@ -191,15 +191,21 @@ def test_offline_export_of_a_stopped_clinic_answers_as_each_channel_did(deployme
     }
     deployment.stop_node(CLINIC)
     model_file, config_file = tmp_path / "model.safetensors", deployment.get_config_file(CLINIC)
+    api = load_node_config(config_file).api
     arguments = ("export", "--offline", "--output", model_file)
-    for channel, options in [("approved", ()), ("latest", ("--channel", "latest"))]:
+    for channel, options, address_options in [
+        ("approved", (), ("--config", config_file)),
+        ("latest", ("--channel", "latest"), ("--port", str(api.port), "--token-file", api.token_file)),
+    ]:
         output = deployment.run_command(CLINIC, *arguments, *options).stdout
         assert ("release v2" in output) == (channel == "approved")
-        command = [*PEERMOE, "serve", "--model-file", model_file, "--config", config_file]
+        command = [*PEERMOE, "serve", "--model-file", model_file, *address_options]
         deployment.processes["serve"] = subprocess.Popen(command, stderr=subprocess.DEVNULL)
         assert wait_for_predictions(deployment) == answers[channel]
         deployment.stop_node("serve")
     assert f"Versions: shared={answers['latest']['shared_version']} 0=" in output
+    refusal = deployment.run_command(CLINIC, "serve", "--model-file", model_file, expected_code=2)
+    assert "is not an approved release" in refusal.stderr
 
     paths = list((deployment.directory / CLINIC / "state" / "checkpoints").glob("v?.0.*"))
     for path in paths:

@@ -170,3 +170,19 @@ def test_frequent_readers_do_not_keep_a_download_from_failing():
         (update,) = driver.handle_events(events.ReaderWaiting([0]))
     assert driver.core.failure_counts[0] >= MAX_FAILURE_COUNT
     assert driver.effects.count(events.ReportUnavailable(0)) == 1
+
+
+def test_initial_weights_are_reported_as_undelivered_only_once_they_have_a_holder():
+    def fail_downloads(head):
+        updates = driver.handle_events(Heads([head]))
+        for _ in range(MAX_FAILURE_COUNT):
+            driver.finish_update((updates or list(driver.core.active.values()))[0], "not_found")
+            driver.now += 60
+            updates = driver.handle_events()
+        return [effect.code for effect in driver.effects if isinstance(effect, events.ReportProblem)]
+
+    driver = Driver(1)
+    driver.served[0] = create_head(0, -1)
+    head = Head(0, 0, 0, "v0", (), None, None, 0, fast_holder_count=0)
+    assert fail_downloads(head) == []
+    assert fail_downloads(replace(head, fast_holder_count=2)) == ["download_failed"]

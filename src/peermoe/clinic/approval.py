@@ -9,6 +9,8 @@ import logging
 from collections.abc import Callable, Mapping
 from contextlib import AbstractContextManager, nullcontext
 
+import msgspec
+
 from peermoe.clinic.context import ClinicContext
 from peermoe.clinic.release_loader import ReleaseLoader
 from peermoe.clinic.training import Training
@@ -23,6 +25,7 @@ from peermoe.runtime.loops import run_on_loop
 from peermoe.runtime.tasks import Signal
 from peermoe.serving.release_model import ApprovedModel
 from peermoe.serving.release_store import Manifest, compute_release_key
+from peermoe.serving.version_bounds import BoundsRecorder
 
 logger = logging.getLogger(__name__)
 
@@ -33,7 +36,9 @@ _MIN_TEST_NOTE_COUNT = 5
 class ApprovedChannel:
     """Only `select_model` may be called from another thread."""
 
-    def __init__(self, context: ClinicContext, loader: ReleaseLoader, training: Training) -> None:
+    def __init__(
+        self, context: ClinicContext, loader: ReleaseLoader, training: Training, bounds: BoundsRecorder
+    ) -> None:
         self.served: ApprovedModel | None = None
         # Encloses each change of `served`.
         self.guard_switch: Callable[[], AbstractContextManager[None]] = nullcontext
@@ -43,9 +48,11 @@ class ApprovedChannel:
         self._store = loader.store
         self._run_function = loader.worker.run_function
         self._training = training
+        self._bounds = bounds
         self._loop = asyncio.get_running_loop()
         self._has_joined = False
-        # Whether an earlier process may have answered in this channel, which makes it the default.
+        # Whether this channel is the default from the start. Only a clinic that answered from `latest` before
+        # its first promotion goes on doing so until it has the release.
         self._was_default = False
         self._approval: Approval | None = None
         self.served_manifest: Manifest | None = None
@@ -67,7 +74,11 @@ class ApprovedChannel:
 
     def handle_approval(self, approval: Approval | None) -> None:
         if not self._has_joined:
-            self._was_default = bool(approval and approval.adoption)
+            previous = self._bounds.previous
+            has_served_latest = previous is not None and previous.approved_version is None
+            self._was_default = bool(approval and (approval.adoption or not has_served_latest))
+            if self._was_default:
+                self._bounds.record_approval(0)
         self._approval, self._has_joined = approval, True
         self._report_version()
         self._request_update()
@@ -109,9 +120,7 @@ class ApprovedChannel:
         async with self._lock:
             self._evaluated_blobs = blobs = await self._loader.fetch_release(request.release)
             stored = await self._find_manifest(blobs)
-            manifest = (
-                stored if stored and self._is_in_use(stored) else await self._loader.fit_manifest(blobs)
-            )
+            manifest = stored if stored and self._is_in_use(stored) else await self._fit_manifest(blobs)
             await self._run_function(self._store.write_manifest, manifest)
             await self._delete_unused_files()
             return await self._loader.score_manifest(manifest, notes, request.urgent_indices)
@@ -142,8 +151,19 @@ class ApprovedChannel:
         key = compute_release_key(blobs)
         found = next((m for m in self._list_open_manifests() if compute_release_key(m.blobs) == key), None)
         found = found or await self._run_function(lambda: self._store.find_manifest(key=key))
+        if found is None or (not found.has_notes and self._training.expects_notes()):
+            return None
         # Equal weights may be stored as different blobs.
-        return found and Manifest(blobs, found.personal)
+        return msgspec.structs.replace(found, blobs=blobs)
+
+    async def _fit_manifest(self, blobs: dict[int, ReleaseBlob]) -> Manifest:
+        """An approved fit never changes, so it is not made while the notes are missing."""
+        manifest = await self._loader.fit_manifest(blobs)
+        if not manifest.has_notes and self._training.expects_notes():
+            raise RefusalError(
+                "bad_export", "a release cannot be fitted while the exports have no training notes"
+            )
+        return manifest
 
     async def _follow_approvals(self) -> None:
         retry_delay_s = POLL_S
@@ -181,7 +201,7 @@ class ApprovedChannel:
         if self._prepared is None or self._prepared[0] != promotion:
             blobs = await self._loader.fetch_release(promotion.release)
             await self._training.ingestion.read_exports()
-            manifest = await self._find_manifest(blobs) or await self._loader.fit_manifest(blobs)
+            manifest = await self._find_manifest(blobs) or await self._fit_manifest(blobs)
             await self._run_function(self._store.write_manifest, manifest)
             self._prepared = promotion, manifest
         self._link.send_message(AdoptPromotion(promotion.version, self._prepared[1].compute_digest()))
@@ -203,6 +223,7 @@ class ApprovedChannel:
         if manifest and model:
             await self._run_function(self._store.write_manifest, manifest)
             await self._run_function(self._store.write_adoption, adoption)
+            await self._bounds.record_approval(adoption.promotion.version).wait()
             with self.guard_switch():
                 self.served, self.served_manifest = ApprovedModel(adoption.promotion, model), manifest
             self._is_damaged = False
@@ -214,7 +235,7 @@ class ApprovedChannel:
         """Fetch the blobs again, and without `manifest` repeat the fit of the personal parts."""
         name = adoption.promotion.release
         if manifest:
-            return Manifest(await self._loader.fetch_release(name), manifest.personal)
+            return msgspec.structs.replace(manifest, blobs=await self._loader.fetch_release(name))
         await self._training.ingestion.read_exports()
         if (attempt := (adoption, self._training.ingestion.train_notes)) != self._failed_refit:
             manifest = await self._loader.fit_manifest(await self._loader.fetch_release(name))

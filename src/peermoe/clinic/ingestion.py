@@ -83,6 +83,7 @@ class NoteIngestion:
         # All notes of the exports, as last read.
         self.train_notes: Notes | None = None
         self.test_notes: Notes | None = None
+        self.has_had_notes = False
         # The latest notes that are ready for the trainer.
         self.loaded: LoadedNotes | None = None
         self.progress = IngestionProgress()
@@ -175,6 +176,7 @@ class NoteIngestion:
 
     def _handle_snapshot(self, snapshot: ExportSnapshot) -> None:
         self.train_notes, self.test_notes = snapshot.train, snapshot.test
+        self.has_had_notes |= bool(snapshot.train.texts)
         self._health.handle_exports(snapshot, self._is_training)
         logger.info("the exports have %d training notes", len(snapshot.train.texts))
         for error in snapshot.errors:

@@ -44,6 +44,7 @@ from peermoe.protocol.reconnects import ReconnectRateLimiter, compute_clinic_all
 from peermoe.runtime.tasks import TaskOwner
 from peermoe.runtime.timeouts import limit_running_time
 from peermoe.serving.local_model import LocalModel
+from peermoe.serving.version_bounds import BOUNDS_DIRECTORY_NAME, BoundsRecorder
 from peermoe.transport import tls
 from peermoe.transport.connection import Connection, Response
 from peermoe.transport.endpoint import Endpoint, Peer
@@ -126,8 +127,14 @@ class ClinicNode:
         )
         self.weights = weights = storage.open_weights(environment.open_cache)
         store.free_cache_space = weights.free_disk_space
-        self.model = LocalModel(
-            weights, exchange, link, tasks, environment, config.link.downlink_mbps * BYTES_PER_MEGABIT
+        bounds = BoundsRecorder(
+            environment.open_cache(config.state_directory / BOUNDS_DIRECTORY_NAME),
+            tasks,
+            environment.create_worker("bounds"),
+            lambda expert: self.model.get_version(expert),
+        )
+        self.model: LocalModel = LocalModel(
+            weights, exchange, link, tasks, environment, config.link.downlink_mbps * BYTES_PER_MEGABIT, bounds
         )
         self.holder = Holder(context)
         self.author = Author(context, self.holder)
@@ -158,7 +165,7 @@ class ClinicNode:
             context, self.model, trainer, self.ingestion, config.train, self._health, personal_store
         )
         self._releases = ReleaseLoader(context, config, storage.definition, self.training)
-        self.approved = ApprovedChannel(context, self._releases, self.training)
+        self.approved = ApprovedChannel(context, self._releases, self.training, bounds)
         self._merge_root = MergeRoot(context, self.reducer, self.holder)
         self.rounds = RoundDriver(context, self.model, self.training, self.author)
         self.witness = config.witness and WitnessLink(

@@ -1,5 +1,7 @@
 """Assembles a clinic's own model from its state directory, without any process or network."""
 
+import time
+from collections.abc import Mapping
 from functools import partial
 
 from peermoe.blobs.codec import Buffer
@@ -17,8 +19,13 @@ from peermoe.model.tensor_file import FileContent
 from peermoe.protocol.answers import Channel
 from peermoe.serving.prediction import redact_trainer_errors
 from peermoe.serving.release_store import RELEASE_DIRECTORY_NAME, ReleaseStore
+from peermoe.serving.version_bounds import read_bounds
 from peermoe.serving.versions import find_initial_experts, stream_dense_model
+from peermoe.serving.weights import WeightStore
 from peermoe.storage.cache import CacheDirectory
+
+# How long a running clinic may take to store the weights of a rollback.
+_ROLLBACK_TIMEOUT_S, _POLL_INTERVAL_S = 10.0, 0.2
 
 
 class _ReadOnlyDirectory(CacheDirectory):
@@ -36,11 +43,39 @@ def export_stored_model(config: ClinicConfig, channel: Channel | None) -> FileCo
     storage = ModelStorage(config, load_genesis(config.genesis_file))
     path = config.state_directory / RELEASE_DIRECTORY_NAME
     releases = ReleaseStore(path, _ReadOnlyDirectory(path))
-    if channel != "latest" and (adoption := releases.read_adoption()):
-        return _export_approved_model(storage, releases, adoption)
+    bounds = read_bounds(config.state_directory)
+    if channel != "latest":
+        adoption = releases.read_adoption()
+        if adoption and adoption.promotion.version >= (bounds.approved_version or 0):
+            return _export_approved_model(storage, releases, adoption)
+        if bounds.approved_version is not None:
+            raise InputError(
+                f"{path} lacks the release that is promoted for this clinic; start the clinic to fetch it, "
+                "or export the unapproved model with --channel latest"
+            )
     if channel == "approved":
         raise InputError(f"{path} has no approved model")
-    return _export_latest_model(config, storage)
+    return _export_latest_model(config, storage, _open_restored_weights(storage, bounds.min_versions))
+
+
+def _open_restored_weights(storage: ModelStorage, min_versions: Mapping[int, int]) -> WeightStore:
+    """Raises RefusalError if the disk has only versions that a rollback has withdrawn."""
+    deadline = time.monotonic() + _ROLLBACK_TIMEOUT_S
+    while True:
+        store = storage.open_weights(_ReadOnlyDirectory)
+        store.restore_versions()
+        withdrawn = [e for e, served, _ in store.list_replicas() if served.version < min_versions.get(e, 0)]
+        is_complete = len(store.list_replicas()) == len(store.get_stored_versions())
+        is_expired = time.monotonic() >= deadline
+        if not withdrawn and (is_complete or is_expired or not min_versions):
+            return store
+        if is_expired:
+            raise RefusalError(
+                "catching_up",
+                f"a rollback has withdrawn the stored version of expert {format_expert(withdrawn[0])}, "
+                "and the clinic has not stored the restored one yet",
+            )
+        time.sleep(_POLL_INTERVAL_S)
 
 
 def _export_approved_model(storage: ModelStorage, releases: ReleaseStore, adoption: Adoption) -> FileContent:
@@ -62,9 +97,8 @@ def _export_approved_model(storage: ModelStorage, releases: ReleaseStore, adopti
     )
 
 
-def _export_latest_model(config: ClinicConfig, storage: ModelStorage) -> FileContent:
-    store, served = storage.open_weights(_ReadOnlyDirectory), {}
-    store.restore_versions()
+def _export_latest_model(config: ClinicConfig, storage: ModelStorage, store: WeightStore) -> FileContent:
+    served = {}
     for expert in store.get_stored_versions():
         store.verify_expert(expert)
         if (version := store.get_served(expert)) is None:

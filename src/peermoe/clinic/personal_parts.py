@@ -3,6 +3,8 @@
 import contextlib
 from collections.abc import Callable
 
+import numpy as np
+
 from peermoe.clinic.ingestion import LoadedNotes
 from peermoe.clinic.personal_store import Fit
 from peermoe.model.personalisation import copy_personal_parts, has_stateless_fit, personalise_until_converged
@@ -28,6 +30,9 @@ class PersonalParts:
         with contextlib.suppress(Exception):
             self._initial = copy_personal_parts(trainer)
         self.is_present = bool(self._initial)
+
+    def is_initial(self, fit: Fit) -> bool:
+        return all(np.array_equal(tensor, self._initial.get(name, ())) for name, tensor in fit[1].items())
 
     def restore_fit(self, fit: Fit) -> None:
         self._trainer.import_personal({name: tensor.copy() for name, tensor in fit[1].items()})

@@ -104,7 +104,7 @@ class ReleaseLoader:
                 prepared.adopt_notes,
             )
             weights.evict_experts()
-            return create_manifest(blobs, personal)
+            return create_manifest(blobs, personal, bool(texts))
 
         # A model's training code may use process-wide state, such as PyTorch's random generator.
         return await self._training.run_trainer(fit_parts)

@@ -93,7 +93,7 @@ class Training:
         self._personal = PersonalParts(
             trainer, model, lambda fit: self._loop.call_soon_threadsafe(store.save_fit, fit)
         )
-        self._is_personalised = False
+        self._is_personalised = self._has_had_notes = False
         # The model's count when the personal parts were last discarded.
         self._rollback_count = 0
         self._fit_wait: asyncio.Task[None] | None = None
@@ -124,8 +124,13 @@ class Training:
         """Call this before the clinic joins, if it has exports. It restores the last process's fit."""
         self._is_personalised = self.is_enabled and self._personal.is_present
         if self._is_personalised and (fit := self._store.read_fit()):
+            self._has_had_notes = not self._personal.is_initial(fit)
             with self._report_failure():
                 await self.run_trainer(partial(self._personal.restore_fit, fit))
+
+    def expects_notes(self) -> bool:
+        """Return whether the clinic has personal parts, and has or has had the notes to fit them."""
+        return self._is_personalised and (self._has_had_notes or self.ingestion.has_had_notes)
 
     async def refresh_personal_parts(self) -> None:
         """Follow versions and notes that arrive between rounds, as the fit after a restart would."""

@@ -27,7 +27,9 @@ class Downloader:
         choose_worker: Callable[[Update], Worker],
         tasks: TaskOwner,
         on_finished: Callable[[Update, ServedVersion | RefusalError], None],
+        record_update: Callable[[Update, Callable[[], None]], None],
     ) -> None:
+        """An update is installed once `record_update` has called its second argument."""
         self.relays = Relays((), False)
         # A relay's recent steps of small experts, by digest and in order of arrival.
         self._cached_steps: dict[str, Buffer] = {}
@@ -41,6 +43,7 @@ class Downloader:
         self._choose_worker = choose_worker
         self._tasks = tasks
         self._on_finished = on_finished
+        self._record_update = record_update
 
     def start_update(self, update: Update) -> None:
         sources = self._list_sources(update)
@@ -52,10 +55,17 @@ class Downloader:
         def count_transfer(_: Transfer | None) -> None:
             nonlocal remaining_count
             remaining_count -= 1
-            if not remaining_count:
-                if not self._downloaded:
-                    self._loop.call_soon(self._install_downloaded)
-                self._downloaded.append((update, transfers))
+            if remaining_count:
+                return
+            if any(transfer.error for transfer in transfers):
+                queue_update()
+            else:
+                self._record_update(update, queue_update)
+
+        def queue_update() -> None:
+            if not self._downloaded:
+                self._loop.call_soon(self._install_downloaded)
+            self._downloaded.append((update, transfers))
 
         for transfer in transfers:
             transfer.add_done_callback(count_transfer)

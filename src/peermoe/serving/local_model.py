@@ -21,6 +21,7 @@ from peermoe.serving import refresh_events as events
 from peermoe.serving.downloader import Downloader
 from peermoe.serving.refresh import MAX_FAILURE_COUNT, RefreshCore, is_rollback
 from peermoe.serving.updates import Update
+from peermoe.serving.version_bounds import BoundsRecorder
 from peermoe.serving.versions import ServedVersion, VersionId
 from peermoe.serving.weights import WeightStore
 
@@ -50,6 +51,7 @@ class LocalModel:
         tasks: TaskOwner,
         environment: Environment,
         downlink_bytes_per_s: float,
+        bounds: BoundsRecorder | None = None,
     ) -> None:
         self.has_small_experts = store.has_small_experts
         self.experts = list(store.get_stored_versions())
@@ -68,6 +70,7 @@ class LocalModel:
         self.on_failure: Callable[[int], None] = lambda _: None
         self.is_uploading: Callable[[], bool] = lambda: False
         self._store = store
+        self._bounds = bounds
         self._link = link
         self._tasks = tasks
         self._loop = asyncio.get_running_loop()
@@ -79,6 +82,7 @@ class LocalModel:
             lambda update: self._worker if update.is_urgent else self._background,
             tasks,
             self._finish_update,
+            self._record_update,
         )
         sizes = {expert: store.layout.get_layout(expert).file_size for expert in self.experts}
         self._core = RefreshCore(sizes, store, downlink_bytes_per_s)
@@ -89,7 +93,7 @@ class LocalModel:
         self._prefetches: dict[Head, asyncio.Future[ServedVersion | RefusalError]] = {}
         # Experts for which a reader has timed out since their last head. Further readers do not wait.
         self._timed_out: set[int] = set()
-        self._is_flush_scheduled = False
+        self._is_flush_scheduled = self._is_save_due = False
         self._timer: asyncio.TimerHandle | None = None
         self._verification: asyncio.Task[None] | None = None
         self._disk_reported_at = -math.inf
@@ -107,12 +111,17 @@ class LocalModel:
         self._handle_event(events.Welcomed(min_versions))
 
     def handle_heads(self, heads: Iterable[Head]) -> None:
-        rollback_count = self.get_rollback_count()
+        rollback_count, is_first = self.get_rollback_count(), not self.heads
         self._handle_event(message := Heads(list(heads)))
         if rollback_count != self.get_rollback_count():
             self._awaited_versions = dict.fromkeys(self.experts, 0) | self._core.list_head_versions()
             self.is_rolling_back = True
             self.on_rollback_change()
+        # A new process learns of a rollback by comparing the heads with its disk.
+        is_disk_withdrawn = is_first and self.is_rolled_back(self._store.get_saved_versions())
+        if self._bounds and (is_disk_withdrawn or rollback_count != self.get_rollback_count()):
+            self._bounds.record_rollback(self._core.list_head_versions())
+            self._is_save_due = True
         self._timed_out -= {head.expert for head in message.heads if self.heads.get(head.expert) is head}
 
     def set_relays(self, relays: Relays) -> None:
@@ -362,6 +371,10 @@ class LocalModel:
             if self._personalisation:
                 self._personalisation.cancel()
             self.has_all_experts, self._awaited_versions = True, None
+            if self._is_save_due:
+                # `export --offline` waits for the restored weights.
+                self._is_save_due = False
+                self._tasks.start_task(self._background.run_function(self._store.save_versions))
             self._personalisation = self.start_personalisation()
             if self._personalisation:
                 self._personalisation.add_done_callback(lambda _: self._update_readiness())
@@ -392,6 +405,14 @@ class LocalModel:
                 case events.LoadTensors() if not self.has_small_experts:
                     self._store.cache.hot_experts = effect.experts
                     self._tasks.start_task(self._run_for_experts(self._store.load_tensors, effect.experts))
+
+    def _record_update(self, update: Update, on_recorded: Callable[[], None]) -> None:
+        bounds, head = self._bounds, update.head
+        if bounds is None or update.is_prefetch or bounds.is_recorded(head.expert, head.version):
+            on_recorded()
+        else:
+            # One write then covers the other downloads too.
+            bounds.record_heads(self._core.list_head_versions(), on_recorded)
 
     def _finish_update(self, update: Update, result: ServedVersion | RefusalError) -> None:
         error = result if isinstance(result, RefusalError) else None

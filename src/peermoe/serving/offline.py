@@ -9,7 +9,7 @@ from aiohttp import web
 
 from peermoe.config import ApiConfig, NoteFormat
 from peermoe.environment import HOST_ENVIRONMENT
-from peermoe.errors import RefusalError
+from peermoe.errors import InputError, RefusalError
 from peermoe.http_api.content import create_json_response
 from peermoe.http_api.operations import Operation
 from peermoe.http_api.server import HttpServer
@@ -24,6 +24,7 @@ from peermoe.runtime.tasks import TaskOwner
 from peermoe.serving.api import PredictionApi
 from peermoe.serving.prediction import Predictor
 from peermoe.serving.release_model import ApprovedModel, ReleaseModel
+from peermoe.serving.version_bounds import VersionBounds
 from peermoe.serving.versions import UNCONFIRMED, ServedVersion
 
 logger = logging.getLogger(__name__)
@@ -56,6 +57,18 @@ class OfflineServer:
         self._predictor = Predictor(
             self._versions.__getitem__, model.trainer, model.spec.labels, HOST_ENVIRONMENT, initial_digests
         )
+
+    def check_bounds(self, bounds: VersionBounds) -> None:
+        """Raises InputError if the clinic's clients would see a version go backwards."""
+        model = self._model
+        if regression := bounds.describe_regression(
+            model.versions, model.promotion[1] if model.promotion else None
+        ):
+            raise InputError(
+                f"{self._path.name} is behind what the clinic has served at this address: {regression}; "
+                "serve a newer export, as from `peermoe export --offline`, "
+                "or omit --config and use another address"
+            )
 
     def serve_until_stopped(self, config: ApiConfig) -> None:
         """Run until SIGTERM or SIGINT. Raises InputError."""

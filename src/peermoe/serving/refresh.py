@@ -43,6 +43,11 @@ def is_rollback(head: Head, lineage: int, version: int, digest: str) -> bool:
     return is_successor and head.digest != digest and not head.step_digest
 
 
+def _awaits_first_upload(head: Head) -> bool:
+    """Return whether these are initial weights that no clinic has uploaded yet."""
+    return head.version == 0 and not head.fast_holder_count
+
+
 class RefreshCore:
     def __init__(
         self, file_sizes: Mapping[int, int], inventory: Inventory, downlink_bytes_per_s: float
@@ -167,6 +172,9 @@ class RefreshCore:
         if known and is_rollback(head, known.lineage, known.version, known.digest):
             self.rollback_count += 1
             self._end_deferral()
+        if known and _awaits_first_upload(known) and not _awaits_first_upload(head):
+            self._reset_failures([expert])
+            self.unavailable.discard(expert)
         self.heads[expert] = head
         self._add_steps(head)
         self._failed.discard(expert)
@@ -290,7 +298,8 @@ class RefreshCore:
                 self._schedule_retry(self.failure_counts[expert], now)
             if self.failure_counts[expert] == MAX_FAILURE_COUNT and expert not in self.unavailable:
                 self.unavailable.add(expert)
-                if sum(count >= MAX_FAILURE_COUNT for count in self.failure_counts.values()) == 1:
+                failed_count = sum(count >= MAX_FAILURE_COUNT for count in self.failure_counts.values())
+                if failed_count == 1 and not _awaits_first_upload(update.head):
                     yield events.ReportProblem("download_failed", f"expert {format_expert(expert)}: {error}")
                 yield events.ReportUnavailable(expert)
 

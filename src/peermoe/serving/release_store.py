@@ -39,6 +39,8 @@ class Manifest(msgspec.Struct, frozen=True):
     blobs: dict[int, ReleaseBlob]
     # A safetensors file.
     personal: bytes
+    # False if `personal` was fitted without notes. It does not enter the digest.
+    has_notes: bool = True
 
     def compute_digest(self) -> str:
         return compute_digest(compute_release_key(self.blobs).encode() + self.personal)
@@ -51,9 +53,9 @@ class _AdoptionFile(msgspec.Struct):
     adoption: Adoption
 
 
-def create_manifest(blobs: dict[int, ReleaseBlob], personal: Tensors) -> Manifest:
+def create_manifest(blobs: dict[int, ReleaseBlob], personal: Tensors, has_notes: bool = True) -> Manifest:
     layout = Layout({name: tensor.shape for name, tensor in personal.items()})
-    return Manifest(blobs, bytes(layout.build_file(personal)))
+    return Manifest(blobs, bytes(layout.build_file(personal)), has_notes)
 
 
 def compute_release_key(blobs: Mapping[int, ReleaseBlob]) -> str:

@@ -26,7 +26,7 @@ from peermoe.serving.loader import Package, PackageLoader
 from peermoe.serving.memory import Entry
 from peermoe.serving.served_index import Index, read_index, write_index
 from peermoe.serving.updates import Update, get_package_id
-from peermoe.serving.versions import LazyTensors, PackageId, ServedVersion
+from peermoe.serving.versions import LazyTensors, PackageId, ServedVersion, VersionId
 from peermoe.storage.cache import CacheDirectory
 
 # Shares of the memory limit: that which all dense experts of a small model fit in, and that of the packages.
@@ -106,6 +106,9 @@ class WeightStore:
 
     def get_stored_versions(self) -> dict[int, int]:
         return {expert: files.get_version() for expert, files in self._files.items()}
+
+    def get_saved_versions(self) -> dict[int, VersionId]:
+        return {expert: VersionId(*entry[:3]) for expert, entry in self._saved_index.items()}
 
     def get_served(self, expert: int) -> ServedVersion | None:
         replica = self._replicas.get(expert)

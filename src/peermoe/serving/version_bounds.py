@@ -1,0 +1,94 @@
+"""What a clinic has served, for the commands that act in its place: the file `served/v1.bounds`."""
+
+import asyncio
+from collections.abc import Callable, Mapping
+from pathlib import Path
+from typing import Final
+
+import msgspec
+
+from peermoe.ledger.records import format_expert
+from peermoe.runtime.tasks import TaskOwner, Worker
+from peermoe.storage.cache import CacheDirectory
+from peermoe.storage.cached_record import RecordWriter, read_record
+
+BOUNDS_DIRECTORY_NAME: Final = "served"
+_FILE_NAME: Final = "v1.bounds"
+
+
+class VersionBounds(msgspec.Struct, frozen=True):
+    # No answer in the channel `latest` has had a higher version.
+    max_versions: dict[int, int] = {}
+    # A rollback has withdrawn the lower versions.
+    min_versions: dict[int, int] = {}
+    # Set once `approved` is the default channel: its version, or 0 before it has one.
+    approved_version: int | None = None
+
+    def describe_regression(self, versions: Mapping[int, int], approved_version: int | None) -> str | None:
+        """Return how a model with these versions is behind the clinic's answers, or None."""
+        if approved_version is not None:
+            if approved_version < (self.approved_version or 0):
+                return f"its approved version is {approved_version}, below {self.approved_version}"
+        elif self.approved_version is not None:
+            return "it is not an approved release"
+        for expert, bound in sorted(self.max_versions.items()) if approved_version is None else ():
+            if (version := versions.get(expert, 0)) < bound:
+                return f"expert {format_expert(expert)} is at version {version}, below {bound}"
+        return None
+
+
+def read_bounds(state_directory: Path) -> VersionBounds:
+    directory = CacheDirectory(state_directory / BOUNDS_DIRECTORY_NAME)
+    return read_record(directory, _FILE_NAME, VersionBounds) or VersionBounds()
+
+
+class BoundsRecorder:
+    """A version is recorded before it is served, unless the disk fails or stalls."""
+
+    def __init__(
+        self, directory: CacheDirectory, tasks: TaskOwner, worker: Worker, get_version: Callable[[int], int]
+    ) -> None:
+        """`get_version` returns an expert's served version."""
+        # The record of the previous process.
+        self.previous = read_record(directory, _FILE_NAME, VersionBounds)
+        self._bounds = self._written = self.previous or VersionBounds()
+        self._writer = RecordWriter(directory, _FILE_NAME, tasks, worker)
+        self._get_version = get_version
+        tasks.start_service(self._write_at_exit())
+
+    def is_recorded(self, expert: int, version: int) -> bool:
+        return version <= self._written.max_versions.get(expert, 0)
+
+    def record_heads(self, versions: Mapping[int, int], on_recorded: Callable[[], object]) -> None:
+        self._write_bounds(on_recorded, max_versions=_merge_versions(self._bounds.max_versions, versions))
+
+    def record_rollback(self, versions: Mapping[int, int]) -> None:
+        self._write_bounds(lambda: None, min_versions=_merge_versions(self._bounds.min_versions, versions))
+
+    def record_approval(self, version: int) -> asyncio.Event:
+        """The event is set once `version` may be served."""
+        is_recorded = asyncio.Event()
+        self._write_bounds(is_recorded.set, approved_version=max(version, self._bounds.approved_version or 0))
+        return is_recorded
+
+    def _write_bounds(self, on_recorded: Callable[[], object], **fields: object) -> None:
+        def finish_write() -> None:
+            self._written = bounds
+            on_recorded()
+
+        self._bounds = bounds = msgspec.structs.replace(self._bounds, **fields)
+        self._writer.request_write(lambda: bounds, finish_write)
+
+    async def _write_at_exit(self) -> None:
+        """Heads that were never served must not keep `peermoe serve` from replacing a stopped clinic."""
+        try:
+            await asyncio.Event().wait()
+        finally:
+            served = {expert: self._get_version(expert) for expert in self._bounds.max_versions}
+            versions = _merge_versions((self.previous or VersionBounds()).max_versions, served)
+            if versions != self._bounds.max_versions:
+                self._writer.write_record(msgspec.structs.replace(self._bounds, max_versions=versions))
+
+
+def _merge_versions(first: Mapping[int, int], second: Mapping[int, int]) -> dict[int, int]:
+    return {expert: max(first.get(expert, 0), second.get(expert, 0)) for expert in (*first, *second)}
