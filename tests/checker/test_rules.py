@@ -276,3 +276,22 @@ def test_expert_bytes_inside_the_allowance(builder, byte_count, expected):
     builder.events.append(history.TrafficSample(0, 1, 1, 0, 2 * 10**8, 0, 0))
     builder.events.append(history.TrafficSample(1, 1, 1, 3, 2 * 10**8, byte_count, byte_count))
     assert builder.get_violated_rules() == expected
+
+
+@pytest.mark.parametrize(
+    ("promotions", "expected"),
+    [
+        ([None, 4, 4, 6], set()),
+        ([5], {"P4 uncommitted_version"}),
+        ([6, 4], {"P2 went_backwards"}),
+        ([4, None], {"P2 went_backwards"}),
+    ],
+)
+def test_default_channel_serves_adopted_promotions_in_order(builder, promotions, expected):
+    for _ in range(2):
+        version = builder.append_record("release_promoted", name="v1", clinics=[])["sequence"]
+        builder.append_record("promotion_adopted", clinic="a", version=version)
+    for promotion in promotions:
+        fields = {"clinic": "a", "status": 200, "promotion": promotion, **builder.advance_clock()}
+        builder.events.append(history.Prediction(min_versions={}, versions=[], **fields))
+    assert builder.get_violated_rules() == expected

@@ -45,6 +45,7 @@ class ExpertRead(Exchange, kw_only=True):
 class Prediction(Exchange, kw_only=True):
     min_versions: dict[int, int]
     versions: list[tuple[int, int]]  # (expert, version)
+    promotion: int | None = None  # the version of an answer from the channel `approved`
 
 
 class Tracer(msgspec.Struct, frozen=True):

@@ -109,14 +109,20 @@ class Recorder:
                 self.write_event(history.TrainingSample(expert, version, rows))
 
     async def predict_text(self, clinic: str, text: str, min_versions: dict[int, int]) -> history.Prediction:
-        body = {"texts": [text], "min_versions": min_versions, "channel": "latest"}
+        body: dict[str, object] = {"texts": [text], "min_versions": min_versions}
+        # The minimum versions are those of `latest`. Other requests go to the clinic's default channel.
+        body |= {"channel": "latest"} if min_versions else {}
         response = await self.client.send_request(
             self.clinics[clinic], "/v1/predict", READ_TIMEOUT_S, json=body
         )
-        used = response.decode_json()["predictions"][0]["experts"] if response.status == 200 else []
+        answer = response.decode_json() if response.status == 200 else {}
+        promotion = answer["shared_version"] if answer.get("channel") == "approved" else None
+        used = answer["predictions"][0]["experts"] if answer and promotion is None else []
         versions = [(item["expert"], item["version"]) for item in used]
         fields = response.get_exchange_fields()
-        prediction = history.Prediction(clinic=clinic, min_versions=min_versions, versions=versions, **fields)
+        prediction = history.Prediction(
+            clinic=clinic, min_versions=min_versions, versions=versions, promotion=promotion, **fields
+        )
         self.served_versions[clinic].update(versions)
         self.write_event(prediction)
         return prediction

@@ -1,10 +1,12 @@
 """Served versions are committed, respect `min_version` and the heads at a restart, and never go backwards."""
 
+import math
 from bisect import bisect_left
 from collections import defaultdict
 from itertools import accumulate
 from typing import NamedTuple
 
+from peermoe.model.protocol import SHARED
 from peermoe.testing.checker.history import Delivery, Event, Exchange, ExpertRead, Prediction, select_events
 from peermoe.testing.checker.ledger_model import LedgerModel
 from peermoe.testing.checker.report import Report
@@ -70,6 +72,28 @@ def check_monotonicity(served_versions: list[ServedVersion], report: Report) -> 
                 report.add_violation("P2 went_backwards", f"{served}, after {earlier}")
 
 
+def check_default_channel(
+    predictions: list[Prediction], ledger: LedgerModel, timeline: LedgerTimeline, report: Report
+) -> None:
+    """`approved` serves only adopted promotions, and a clinic returns to no earlier one, nor to `latest`."""
+    adoptions = {
+        (record["clinic"], record["version"]): record["sequence"]
+        for record in ledger.records
+        if record["type"] == "promotion_adopted"
+    }
+    groups = defaultdict(list)
+    for item in predictions:
+        if item.status == 200 and not item.min_versions:
+            groups[item.clinic].append(served := ServedVersion(item, SHARED, item.promotion or 0, 0, None))
+            upper_bound = timeline.get_upper_bound(item.end_s)
+            sequence = adoptions.get((item.clinic, served.version), math.inf)
+            if served.version and upper_bound is not None and sequence > upper_bound:
+                report.add_violation("P4 uncommitted_version", f"{served}; it has not adopted that promotion")
+    for group in groups.values():
+        if any(served.version for served in group):
+            check_monotonicity(group, report)
+
+
 def check_reads(events: list[Event], ledger: LedgerModel, timeline: LedgerTimeline, report: Report) -> None:
     groups = defaultdict(list)
     for served in collect_served_versions(events):
@@ -77,6 +101,7 @@ def check_reads(events: list[Event], ledger: LedgerModel, timeline: LedgerTimeli
         groups[served.exchange.clinic, served.expert].append(served)
     for group in groups.values():
         check_monotonicity(group, report)
+    check_default_channel(select_events(events, Prediction), ledger, timeline, report)
     for read in select_events(events, ExpertRead):
         if read.body_digest not in (None, read.digest):
             report.add_violation("P4 wrong_weights", f"the body does not hash to X-Digest: {read}")
