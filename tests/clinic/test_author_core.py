@@ -14,7 +14,7 @@ from peermoe.clinic.core.author import (
     Upload,
     Uploaded,
 )
-from peermoe.protocol.control import Assignment, Declaration, Holders, Welcome
+from peermoe.protocol.control import Assignment, Declaration, Declare, Holders, Refusal, Welcome
 from peermoe.transport.endpoint import Peer
 
 ROUND_NUMBER, EXPERT = 2, 7
@@ -63,3 +63,34 @@ def test_declaration_is_repeated_later_in_a_large_fleet(max_answer_delay_s, expe
     core.step(Welcome(1, {}, [], 8.0, max_answer_delay_s=max_answer_delay_s), 0.0)
     core.step(Uploaded(submission, 2), 0.0)
     assert submission.due_at == expected_due_at
+
+
+def submit_external_contribution(core, index):
+    declaration = Declaration(EXPERT, 0, "a" * 64, f"{index:064}", 10, is_external=True)
+    submission = Submission(declaration, Pin(EXPERT, 0, declaration.digest, "north"), Priority.UPLOAD)
+    return submission, core.step(Submitted(submission), 0.0)
+
+
+def list_declarations(effects):
+    return [item.message for item in effects if isinstance(item, Send) and isinstance(item.message, Declare)]
+
+
+def test_round_repeats_the_waiting_query_of_a_contribution_that_it_awaits():
+    core = AuthorCore()
+    submit_external_contribution(core, 0)
+    effects = core.step(RoundStarted(ROUND_NUMBER, {EXPERT: (0, Priority.UPLOAD)}), 1.0)
+    assert [message.round for message in list_declarations(effects)] == [ROUND_NUMBER]
+
+
+def test_declarations_that_wait_for_the_history_share_one_backoff():
+    core, query_count = AuthorCore(), 0
+    for index in range(20):
+        submission, _ = submit_external_contribution(core, index)
+        core.step(Refusal(submission.declaration, "catching_up", ""), 0.0)
+    while core.submissions:
+        now = core.due_at
+        assert now < 4000
+        for message in list_declarations(core.step(Tick(now), now)):
+            query_count += 1
+            core.step(Refusal(message.declaration, "catching_up" if now < 3600 else "stale_base", ""), now)
+    assert query_count < 50

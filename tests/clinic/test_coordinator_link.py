@@ -19,7 +19,7 @@ from peermoe.clinic.reconnect_record import ReconnectRecord, ReconnectRecordFile
 from peermoe.clinic.request_limit import RequestLimit
 from peermoe.errors import RefusalError
 from peermoe.protocol import control
-from peermoe.protocol.link import Active
+from peermoe.protocol.link import Active, Tokens
 from peermoe.protocol.reconnects import HANDSHAKE_BYTES, SYN_BYTES, ReconnectRateLimiter
 from tests.deterministic.runtime import Process, World
 from tests.deterministic.substitutes import Disk, SimulatedEnvironment
@@ -294,3 +294,15 @@ def test_all_kinds_of_request_share_the_tokens_and_a_round_needs_none():
     replaced = [control.Problem("download_failed", "first"), control.Declare(declaration, False, True)]
     assert not any(map(limit.admit_message, [*replaced, *waiting, *first_reports, control.RequestHeads([])]))
     assert limit.add_tokens(10_000) == [*waiting, first_reports[1]]
+
+
+async def test_round_waits_for_no_declaration_without_tokens():
+    link = CoordinatorLink(mock.Mock(), ["primary"])
+    link.connection, link.is_welcomed = mock.Mock(), True
+    link.receive_frame(link.connection, msgspec.msgpack.encode(Tokens(0)))
+    declaration = control.Declaration(7, 0, "base", "0" * 64, 1)
+    awaited = control.Declare(declaration, False, True, round=2)
+    for message in control.Declare(declaration, False, True), awaited, awaited:
+        link.send_message(message, 0.0)
+    await asyncio.sleep(0.01)
+    link.connection.send_notification.assert_called_with([awaited, control.Withdraw(2, 7)])

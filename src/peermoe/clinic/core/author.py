@@ -29,6 +29,7 @@ _MAX_BACKOFF_EXPONENT = 3
 # After this many passes over the candidates without two holders, the round stops waiting.
 _BLOCKED_ATTEMPT_COUNT = 2
 _ATTEMPTS_PER_QUERY = 16
+_MAX_HISTORY_DELAY_S = 300.0
 
 
 class Stage(enum.Enum):
@@ -169,6 +170,9 @@ class AuthorCore:
         self._round_saves: set[int] = set()
         # Experts whose contribution to this round was submitted in an earlier session.
         self._resumed_experts: set[int] = set()
+        # Refused with `catching_up`. Each repeat costs tokens, so only the first one has a timer.
+        self._history_queue: list[Submission] = []
+        self._history_delay_s = POLL_S
         self._upload_timeout = AdaptiveTimeout()
         self._answer_delay_s = POLL_S
         self._effects: list[Effect] = []
@@ -198,6 +202,8 @@ class AuthorCore:
                 submission.open_request_count += 1 if is_open else -1
                 if is_open:
                     self._restart_attempts(submission)
+                    if submission in self._history_queue and submission.stage == Stage.WAITING:
+                        self._request_holders(submission)
                     submission.may_override_refusal = submission.stage == Stage.REQUESTING_HOLDERS
             case RoundStarted():
                 self._start_round(event)
@@ -226,6 +232,8 @@ class AuthorCore:
                 for submission in self.submissions:
                     if submission.is_fsynced or submission.stage == Stage.REQUESTING_HOLDERS:
                         self._send_declaration(submission, is_urgent=True)
+                self._history_delay_s = POLL_S
+                self._schedule_history_query(0.0)
             case Tick(due_at):
                 for submission in [item for item in self.submissions if item.due_at <= due_at]:
                     self._retry_submission(submission)
@@ -247,7 +255,9 @@ class AuthorCore:
             elif submission.round_number is not None:
                 submission.round_number, submission.priority = None, Priority.BACKLOG
             self._effects.append(Reprioritise(submission))
-            if submission.stage == Stage.UNASSIGNED:
+            # A query that waits for tokens is repeated with the round's number, which exempts it.
+            is_query = submission.stage == Stage.REQUESTING_HOLDERS or submission in self._history_queue
+            if submission.stage == Stage.UNASSIGNED or (is_query and submission.round_number):
                 self._request_holders(submission)
             self._restart_attempts(submission)
 
@@ -290,11 +300,12 @@ class AuthorCore:
         may_override = submission.may_override_refusal and submission.open_request_count
         submission.may_override_refusal = False
         if isinstance(message, Holders):
+            self._leave_history_queue(submission)
             if submission.stage != Stage.UPLOADING:
                 self._start_upload(submission, message.candidates)
         elif message.code == "catching_up":
             if submission.stage == Stage.REQUESTING_HOLDERS:
-                submission.stage, submission.due_at = Stage.WAITING, self._now + POLL_S
+                self._wait_for_history(submission)
         elif 0 < message.sequence <= submission.overridden_sequence:
             return
         elif message.sequence and may_override:
@@ -302,6 +313,29 @@ class AuthorCore:
             self._send_declaration(submission, is_urgent=True)
         else:
             self._resolve_submission(submission, RefusalError(message.code, message.message))
+
+    def _wait_for_history(self, submission: Submission) -> None:
+        """The queue rotates, because the coordinator may have copied the history that another base needs."""
+        queue = self._history_queue
+        submission.stage, submission.due_at = Stage.WAITING, math.inf
+        if submission not in queue:
+            queue.append(submission)
+        # Only a declaration that cannot be saved needs the history.
+        self._withdraw_from_round(submission)
+        if submission is queue[0]:
+            queue.append(queue.pop(0))
+            self._schedule_history_query(self._history_delay_s)
+            self._history_delay_s = min(2 * self._history_delay_s, _MAX_HISTORY_DELAY_S)
+
+    def _leave_history_queue(self, submission: Submission) -> None:
+        if submission in self._history_queue:
+            self._history_queue.remove(submission)
+            self._history_delay_s = POLL_S
+            self._schedule_history_query(0.0)
+
+    def _schedule_history_query(self, delay_s: float) -> None:
+        if self._history_queue and self._history_queue[0].stage == Stage.WAITING:
+            self._history_queue[0].due_at = self._now + delay_s
 
     def _start_upload(self, submission: Submission, candidates: Sequence[Peer]) -> None:
         submission.stage, submission.candidates, submission.due_at = Stage.UPLOADING, candidates, math.inf
@@ -377,6 +411,7 @@ class AuthorCore:
     def _resolve_submission(self, submission: Submission, outcome: Receipt | RefusalError) -> None:
         submission.outcome = outcome
         self.submissions.remove(submission)
+        self._leave_history_queue(submission)
         is_original = isinstance(outcome, Receipt) and outcome.original_id is None
         if is_original:
             self._saved_bases[submission.pin.expert] = submission.pin.base_version
