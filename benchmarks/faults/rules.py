@@ -37,23 +37,15 @@ def check_records(records: list[Record], plan: Plan, report: Report) -> None:
 
 
 def _check_selection(records: list[Record], report: Report) -> None:
-    """A trainer saves at most 8 contributions a round, and 8 more if it restarts while that is open.
-
-    Late work makes only the total decidable.
-    """
+    """A trainer saves at most 8 contributions a round. Late work makes only the total decidable."""
     save_counts: Counter[str] = Counter()
-    restart_counts: dict[str, int] = {}
-    round_number, is_round_open = 0, False
+    round_number = 0
     for record in records:
-        if record["type"] in ("round_opened", "round_closed"):
-            round_number, is_round_open = record["round"], record["type"] == "round_opened"
+        if record["type"] == "round_opened":
+            round_number = record["round"]
         elif record["type"] == "contribution_saved" and not record["is_external"]:
-            save_counts[name := record["clinic"]] += 1
-            limit = 8 * (round_number + restart_counts[name])
-            check_rule(report, "at_most_8_experts", save_counts[name] <= limit, record)
-        elif record["type"] == "clinic_joined":
-            name = record["clinic"]
-            restart_counts[name] = restart_counts[name] + is_round_open if name in restart_counts else 0
+            save_counts[record["clinic"]] += 1
+            check_rule(report, "at_most_8_experts", save_counts[record["clinic"]] <= 8 * round_number, record)
 
 
 def _check_moves(records: list[Record], report: Report) -> None:
