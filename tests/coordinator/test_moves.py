@@ -2,6 +2,7 @@
 
 import pytest
 
+from peermoe.blobs.store import Pin
 from peermoe.config import RoundConfig
 from peermoe.coordinator.core import events
 from peermoe.durations import DEFERRAL_S
@@ -91,4 +92,21 @@ def test_paused_network_commits_no_move(driver):
     driver.send_event(events.PauseRequested(True))
     for clinic in "ab":
         answer_prefetch(driver, clinic)
+    assert list_moved_clinics(driver) == []
+
+
+def test_rollback_drops_the_moves_that_were_proposed_before_it(driver):
+    state = driver.view.state
+    for lineage, chain in state.lineages.items():
+        head = state.get_head(lineage)
+        for clinic in "cd":
+            driver.send_messages(
+                clinic, control.Held(Pin(chain.expert, head.number, head.digest, lineage=lineage))
+            )
+    driver.send_event(events.ReleaseRequested("first"))
+    answer_prefetch(driver, "a")
+    (recorded,) = driver.send_event(events.RollbackRequested("first"))
+    assert isinstance(recorded, events.Recorded)
+    driver.set_clock(DEFERRAL_S)
+    answer_prefetch(driver, "b")
     assert list_moved_clinics(driver) == []

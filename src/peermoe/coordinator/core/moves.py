@@ -74,6 +74,10 @@ class MoveTracker:
             if proposal := self._proposals.get((clinic, expert)):
                 proposal.digest = None
 
+    def drop_proposals(self) -> None:
+        """Call this after a rollback: they compare withdrawn weights, and would undo a release's cohorts."""
+        self._proposals, self._unanswered, self.commit_at = {}, set(), math.inf
+
     def take_ready_moves(self) -> list[Move]:
         """Return the moves whose clinics lack at most the last step, like any member of the destination."""
         self._drop_obsolete_proposals()

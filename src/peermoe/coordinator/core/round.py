@@ -207,6 +207,24 @@ class Round:
         if absence_s > STALL_S or is_new_process:
             self._interrupted.add(clinic)
 
+    def list_contributed_experts(self, clinic: str) -> set[int]:
+        """Return those for which the ledger has the clinic's work on the head, or in this round's merge."""
+        state = self._state
+        return {
+            entry.expert
+            for lineage, entry in self._lineages.items()
+            if self._is_merged(clinic, lineage)
+            or (
+                state.get_lineage(clinic, entry.expert) == lineage
+                and clinic in state.get_head(lineage).authors
+            )
+        }
+
+    def is_contribution_due(self, clinic: str, expert: int) -> bool:
+        """Whether a participant has announced a contribution that this round's merge can still include."""
+        entry = self._lineages[self._state.get_lineage(clinic, expert)]
+        return entry.stage is _COLLECTING and clinic in entry.unsaved
+
     def handle_intent(self, member: Member, intent: Intent) -> None:
         clinic = member.name
         self._awaiting_intent.discard(clinic)

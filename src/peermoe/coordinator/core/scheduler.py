@@ -70,6 +70,8 @@ class Scheduler:
         self._remainders = RemainderTracker(context, self.attempts)
         self._wall_clock_offset = wall_clock_offset
         self._has_started = False
+        # Whether another coordinator opened the round, and has received its first intents.
+        self._is_round_resumed = False
         self._delayed_until = self._fleet.now
         self._closing: _Closing | None = None
         self._upload_order = list(range(self._state.genesis.model.expert_count))
@@ -115,6 +117,7 @@ class Scheduler:
     def finish_rollback(self) -> None:
         """Between rounds, clinics refit their personal parts now, rather than after the next round."""
         self.delay_rounds(0.0)
+        self.moves.drop_proposals()
         for member in self._fleet.list_live_members() if self.round is None else ():
             self._context.heads.send_pending(member.name)
             self.send_round_state(member)
@@ -326,7 +329,8 @@ class Scheduler:
         if self._state.is_round_open and not self._is_same_run():
             self._context.outbox.append_record(RoundClosed(round=self._state.round_number))
             return
-        if not self._state.is_round_open:
+        self._is_round_resumed = self._state.is_round_open
+        if not self._is_round_resumed:
             self._context.outbox.append_record(
                 RoundOpened(
                     round=self._state.round_number + 1,
@@ -362,10 +366,15 @@ class Scheduler:
             order.sort()
             if count < len(self._fleet.members) * self._max_expert_count:
                 order = random.Random(current.number).sample(order, count)
+        # A restarted clinic has forgotten what it trained in this round, and may select other experts.
+        max_count = self._max_expert_count
+        if (participant := current.participants.get(clinic)) and participant.experts:
+            order = [expert for expert in order if current.is_contribution_due(clinic, expert)]
+        elif self._is_round_resumed and (contributed := current.list_contributed_experts(clinic)):
+            max_count = max(self.experts_per_round - len(contributed), 0)
+            order = [expert for expert in order if max_count and expert not in contributed]
         keys = list(self.unmasking_keys.values()) if clinic in self.shared_sample else []
-        message = RoundOpen(
-            current.number, current.record.training, order, keys, self.deadline_s, self._max_expert_count
-        )
+        message = RoundOpen(current.number, current.record.training, order, keys, self.deadline_s, max_count)
         self._context.outbox.send_message(clinic, message)
 
     def _start_closing(self, current: Round) -> None:
