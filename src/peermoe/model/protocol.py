@@ -9,6 +9,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from peermoe.model.factors import Factors
+from peermoe.model.fingerprint import Fingerprint
 from peermoe.text import Vocabulary
 
 Vector = NDArray[np.float32]
@@ -50,6 +51,8 @@ class ModelSpec(msgspec.Struct, frozen=True, kw_only=True):
     columns: tuple[str, ...] | msgspec.UnsetType = msgspec.UNSET
     # True if version 0 is the export of an earlier network, and therefore trained.
     is_restored: bool | msgspec.UnsetType = msgspec.UNSET
+    # Set by the PyTorch adapter. Two models with fingerprints must compute the same function.
+    fingerprint: Fingerprint | msgspec.UnsetType = msgspec.UNSET
     # True if every clinic can compute the initial weights; otherwise they spread through peers.
     seeded: bool = True
     seed: int = 0

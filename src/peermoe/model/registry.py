@@ -15,6 +15,7 @@ from peermoe.config import ClinicConfig
 from peermoe.errors import InputError
 from peermoe.model import builtin, neural, synthetic
 from peermoe.model.filtering import FilteredModel
+from peermoe.model.fingerprint import describe_code_mismatch
 from peermoe.model.frozen import InlineModel, inline_frozen_shapes
 from peermoe.model.mean_aggregator import MeanAggregator
 from peermoe.model.protocol import Model, ModelSpec, SharedAggregator
@@ -146,11 +147,15 @@ def describe_spec_mismatch(expected: ModelSpec, actual: ModelSpec) -> str | None
     actual = msgspec.structs.replace(
         actual, vocabulary=expected.vocabulary, columns=actual.columns or expected.columns
     )
+    code_mismatch = None
+    if expected.fingerprint and actual.fingerprint:
+        code_mismatch = describe_code_mismatch(expected.fingerprint, actual.fingerprint)
+    actual = msgspec.structs.replace(actual, fingerprint=expected.fingerprint)
     # The round trip makes lists and tuples equal.
     expected_fields, actual_fields = (
         msgspec.json.decode(msgspec.json.encode(spec)) for spec in (expected, actual)
     )
-    return _describe_difference("", expected_fields, actual_fields)
+    return _describe_difference("", expected_fields, actual_fields) or code_mismatch
 
 
 def _describe_difference(field: str, expected: object, actual: object) -> str | None:

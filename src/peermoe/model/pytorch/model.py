@@ -13,6 +13,7 @@ from peermoe.model.mean_aggregator import SAMPLE_SIZE_OPTION
 from peermoe.model.protocol import FROZEN, SHARED, ModelSpec, Tensors, Trainer
 from peermoe.model.pytorch.binding import BoundModule
 from peermoe.model.pytorch.declaration import Declaration
+from peermoe.model.pytorch.probe import compute_fingerprint
 from peermoe.model.pytorch.trainer import TorchTrainer
 
 
@@ -36,6 +37,7 @@ class TorchModel:
             shared_shapes=module.get_shapes(SHARED),
             frozen_shapes=module.get_shapes(FROZEN) or msgspec.UNSET,
             exact_tensors=tuple(buffer_names) or msgspec.UNSET,
+            fingerprint=compute_fingerprint(declaration, module) or msgspec.UNSET,
             # PyTorch's initialisers are not bit-reproducible across releases and processors.
             seeded=False,
             seed=declaration.seed,
