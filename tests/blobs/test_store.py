@@ -342,3 +342,30 @@ async def test_failed_allocation_drops_no_blob(tmp_path, size):
         BlobStore(tmp_path, None, TaskOwner())
     async with open_store(tmp_path) as store:
         assert await store.read_blob(entry.pin.digest) == entry.data
+
+
+async def test_new_pin_of_a_listed_blob_replaces_its_damaged_file(tmp_path):
+    first, second = (create_entry(100_000, clinic=clinic) for clinic in "ab")
+    async with open_store(tmp_path) as store:
+        await store.put_blobs([first])
+        corrupt_blob(tmp_path, first)
+        await store.put_blobs([second])
+        assert await store.read_blob(second.pin.digest) == second.data
+
+
+@for_both_sizes
+async def test_database_that_is_restored_while_running_loses_no_pin_at_the_next_start(tmp_path, size):
+    first, second = (create_entry(size, seed) for seed in range(2))
+    async with open_store(tmp_path) as store:
+        await store.put_blobs([first])
+        with (
+            contextlib.closing(sqlite3.connect(tmp_path / "blobs.sqlite")) as database,
+            contextlib.closing(sqlite3.connect(tmp_path / "backup.sqlite")) as backup,
+        ):
+            database.backup(backup)
+        await store.put_blobs([second])
+        (tmp_path / "backup.sqlite").replace(tmp_path / "blobs.sqlite")
+        assert await store.check_files()
+    async with open_store(tmp_path) as store:
+        assert store.pins.keys() == {first.pin, second.pin}
+        assert await store.read_blob(second.pin.digest) == second.data

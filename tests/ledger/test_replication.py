@@ -123,7 +123,7 @@ def test_commit_needs_a_majority_and_recovery_one_more(witnesses):
     assert exchange_requests(Recovery(NAMES, [GENESIS], "x"), witnesses, "abc").adopted is None
     writer = Writer(witnesses, "abcd")
     assert not writer.commit_join("x", "ab")
-    assert writer.replicate_log("c")
+    assert writer.replicate_log("abc")
 
 
 @pytest.mark.parametrize("absent", NAMES)
@@ -318,3 +318,30 @@ def test_witness_that_replaces_its_database_on_a_live_connection_is_admitted_onl
     assert isinstance(replication.get_request("a"), Append)
     writer.replicate_log(NAMES)
     assert read_log(witnesses["a"]) == writer.batches
+
+
+def test_replaced_coordinator_gets_no_majority_from_witnesses_that_are_restored_in_turn(witnesses):
+    replaced = Writer(witnesses)
+    assert replaced.replicate_log(NAMES)
+    successor = Writer(witnesses, "abcd")
+    assert successor.replicate_log("abcd")
+    poll = replaced.replication.start_poll()
+    replaced.replication.require_poll()
+    replaced.append_record(ClinicJoined(clinic="x", key="x"))
+    for name in "ab":
+        witnesses[name] = create_witness()
+        for writer in (replaced, successor):
+            writer.replication.handle_failure(name)
+        assert not replaced.replicate_log([name, "e"])
+        assert replaced.replication.confirmed_poll < poll
+        assert successor.commit_join(name, "abcd")
+
+
+def test_commit_and_read_complete_although_a_witness_returns_meanwhile(witnesses):
+    writer = Writer(witnesses)
+    assert writer.replicate_log("abd")
+    poll = writer.replication.start_poll()
+    writer.replication.require_poll()
+    assert not writer.commit_join("x", "ab")
+    assert writer.replicate_log("abc")
+    assert writer.replication.confirmed_poll >= poll

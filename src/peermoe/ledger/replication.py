@@ -22,8 +22,8 @@ class _Progress:
     promised_epoch: int = 0
     # The last poll in which the witness confirmed that this epoch is its highest.
     confirmed_poll: int = 0
-    # For a witness that is not a voter: the poll and the index that its admission requires.
-    admission: tuple[int, int] | None = None
+    # For a witness that is not a voter: the index, at least 1, that its admission requires.
+    admission: int | None = None
 
 
 class Replication:
@@ -38,6 +38,11 @@ class Replication:
         self._page_bytes = page_bytes
         # Every request carries the current poll. One up to `required_poll` gets a request of its own.
         self._poll = self.required_poll = 0
+        # A majority of voters had no higher epoch after this poll began, so none had started by then.
+        self.confirmed_poll = 0
+        # The poll that began when a witness last returned. Only replies from this one on form a majority,
+        # or else a superseded coordinator could collect one from witnesses that were restored in turn.
+        self._return_poll = 0
         self.epoch = epoch
         # Advances only through a batch of this epoch, as in Raft.
         self.committed_index = 0
@@ -66,11 +71,6 @@ class Replication:
             for progress in self._progress.values()
         )
         return self.superseded_count > 0 and usable_count < self._majority
-
-    @property
-    def confirmed_poll(self) -> int:
-        """A majority of voters had no higher epoch after this poll began, so none had started by then."""
-        return self._compute_majority_value(lambda progress: progress.confirmed_poll)
 
     def start_poll(self) -> int:
         """The next batch confirms the returned poll at no cost."""
@@ -136,7 +136,13 @@ class Replication:
             return Append(self.epoch, self._slice_tail(self._snapshot_index), True, self._poll)
         if progress.next_index <= self.last_index:
             return Append(self.epoch, self._slice_tail(progress.next_index), False, self._poll)
-        return promise if progress.confirmed_poll < self.required_poll else None
+        is_awaited = (
+            progress.acknowledged_index > self.committed_index
+            or self.confirmed_poll < self.required_poll
+            or any(other.admission for other in self._progress.values())
+        )
+        min_poll = max(self.required_poll, self._return_poll if is_awaited else 0)
+        return promise if progress.confirmed_poll < min_poll else None
 
     def handle_reply(self, witness: str, request: WitnessRequest, reply: WitnessReply) -> None:
         progress = self._progress[witness]
@@ -145,14 +151,19 @@ class Replication:
             if isinstance(request, Admit):
                 self.handle_failure(witness)
             return
+        if progress.next_index is None:
+            self._return_poll = self.start_poll()
         if reply.is_voter:
             progress.admission = None
         elif not progress.admission:
-            progress.admission = (self.start_poll(), self.last_index)
+            self._return_poll = self.start_poll()
+            progress.admission = self.last_index
             self.require_poll()
         progress.first_index = reply.position.first_index
         if isinstance(request, Promise | Append):
             progress.confirmed_poll = request.poll
+        majority_poll = self._compute_majority_value(lambda other: other.confirmed_poll)
+        self.confirmed_poll = max(self.confirmed_poll, majority_poll)
         if isinstance(request, Append) and request.epoch == self.epoch and reply.is_accepted:
             progress.acknowledged_index = request.batches[-1].index
             progress.next_index, progress.needs_snapshot = progress.acknowledged_index + 1, False
@@ -187,11 +198,9 @@ class Replication:
     def _can_admit(self, progress: _Progress) -> bool:
         """The witness may have forgotten a promise to a newer epoch, or a batch that it acknowledged. So it
         needs the log as of its return, and the others must confirm this epoch after its return."""
-        if not progress.admission or progress.acknowledged_index < progress.admission[1]:
+        if not progress.admission or progress.acknowledged_index < progress.admission:
             return False
-        confirmed = [
-            other for other in self._progress.values() if other.confirmed_poll >= progress.admission[0]
-        ]
+        confirmed = [other for other in self._progress.values() if other.confirmed_poll >= self._return_poll]
         voter_count = sum(not other.admission for other in confirmed)
         return voter_count >= self._majority or len(confirmed) == len(self._progress)
 
@@ -209,7 +218,10 @@ class Replication:
 
     def _compute_majority_value(self, get_value: Callable[[_Progress], int]) -> int:
         """Return the highest value that a majority has reached. Only voters count."""
-        values = (0 if progress.admission else get_value(progress) for progress in self._progress.values())
+        values = (
+            0 if progress.admission or progress.confirmed_poll < self._return_poll else get_value(progress)
+            for progress in self._progress.values()
+        )
         return sorted(values, reverse=True)[self._majority - 1]
 
     def _advance_commit(self) -> None:
