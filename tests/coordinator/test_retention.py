@@ -115,3 +115,56 @@ def test_day_gets_its_own_checkpoint_after_a_clock_that_was_ahead():
         close_round(driver)
     names = ["daily-1970-01-02", "daily-1970-01-01", "daily-1970-01-02.3"]
     assert list(driver.view.state.releases.by_name) == names
+
+
+def fill_disks(driver, names, is_at_limit=True):
+    """Each refuses a blob. Return the retained version numbers of the shared parts afterwards."""
+    for name in names:
+        driver.send_messages(name, control.Problem("disk_full", "no space", is_at_limit))
+    advance_time(driver, 5)
+    return [version.number for version in driver.view.state.list_retained_versions(SHARED)]
+
+
+def test_disk_limits_release_third_copies_and_then_the_oldest_versions():
+    driver = Driver()
+    pins = [commit_shared_version(driver, "abc", number) for number in range(1, 4)]
+    driver.send_messages("d", control.Held(failed_pin := Pin(0, 0, create_digest("uncommitted"))))
+    assert fill_disks(driver, CLINICS) == [0, 1, 2, 3]
+    discarded = {(name, *message.pins) for name, message in driver.list_messages(control.Discard)}
+    assert discarded == {("d", failed_pin), *(("c", pin) for pin in pins)}
+
+    assert [fill_disks(driver, CLINICS) for _ in range(2)] == [[1, 2, 3], [2, 3]]
+    released = {(name, *message.pins) for name, message in driver.list_messages(control.Release)}
+    assert released == {("a", pins[0]), ("b", pins[0])}
+    assert get_oldest_round(driver) == 2
+    assert driver.machine._fleet.can_hold(*CLINICS)
+
+    driver.connect_clinic("d")
+    advance_time(driver, 1)
+    commit_shared_version(driver, "ab")
+    assert fill_disks(driver, ()) == [2, 3, 4]
+
+
+def test_retention_is_unchanged_while_two_clinics_have_space_or_the_disks_fail():
+    driver = Driver()
+    commit_shared_version(driver, "ab")
+    fill_disks(driver, CLINICS[2:])
+    fill_disks(driver, CLINICS, is_at_limit=False)
+    assert not driver.list_records(records.RetentionChanged)
+
+
+def test_repeated_rollbacks_retain_a_bounded_number_of_versions():
+    driver = Driver()
+    state = driver.view.state
+    for expert in (0, 1, SHARED):
+        for holder in "ab":
+            driver.send_messages(
+                holder, control.Held(Pin(expert, 0, state.get_head(expert).digest, lineage=expert))
+            )
+    commit_shared_version(driver, "ab")
+    for _ in range(100):
+        assert driver.send_event(events.RollbackRequested(1))
+    assert [version.number for version in state.list_retained_versions(SHARED)] == [0, 1, 101]
+    assert len(state.versions[SHARED]) == 3
+    assert driver.send_event(events.RollbackRequested(0))
+    assert state.get_head(SHARED).digest == state.genesis.initial_digests[SHARED]

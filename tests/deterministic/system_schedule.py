@@ -333,7 +333,7 @@ class SystemSchedule:
         node = self.choose_node(self.clinics.values())
         if self._loss or self.oracle.counts["revoke_clinic"]:
             return None
-        if not self.call_coordinator(RevocationRequested(node.name)):
+        if not self.call_coordinator(RevocationRequested(node.name, discards_copies=True)):
             return None
         node.is_unrepaired, self._loss = True, (node, lambda: node.name in self.oracle.revoked)
         return node.name

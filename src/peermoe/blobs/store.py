@@ -75,6 +75,10 @@ class Entry(NamedTuple):
     metadata: bytes = b""
 
 
+class DiskLimitError(RefusalError):
+    """The blobs would exceed the configured limit, so releasing pins makes room for them."""
+
+
 def compute_digest(data: bytes | memoryview) -> str:
     return blake3(data).hexdigest()
 
@@ -375,7 +379,7 @@ class BlobStore:
                 break
         available = min(free_bytes, allowed_bytes)
         if new_bytes > max(available, 0):
-            return RefusalError(
+            return (DiskLimitError if new_bytes > allowed_bytes else RefusalError)(
                 "disk_full", f"{new_bytes} bytes do not fit in the {available} bytes available"
             )
         return None

@@ -1,5 +1,6 @@
 """`peermoe revoke`: withdraw a name's unused invitations, and revoke its keys."""
 
+import time
 from collections.abc import Collection
 from pathlib import Path
 from typing import Annotated
@@ -13,6 +14,7 @@ from peermoe.cli.node_api import (
     find_coordinator,
     load_coordinator_config,
 )
+from peermoe.durations import POLL_S
 from peermoe.enrolment.cutoffs import CutoffStore
 from peermoe.enrolment.withdrawal import commit_withdrawal
 from peermoe.errors import RefusalError
@@ -36,19 +38,32 @@ def _commit_withdrawal(config: Path | None, names: Collection[str]) -> list[str]
     return reply.invited_names
 
 
-def _revoke_keys(api: NodeApi, name: str, keeps_contributions: bool) -> bool:
-    """Return whether `name` had a key."""
-    try:
-        answer = api.request_json(
-            "POST", "/v1/revocations", {"name": name, "keep_contributions": keeps_contributions}
-        )
-    except RefusalError as error:
-        if error.code != "unknown_node":
-            raise
-        return False
-    retired_count = len(answer["retired_contributions"])
-    typer.echo(f"Revoked the {answer['role']} {name}; {retired_count} unmerged contributions were retired.")
-    return True
+def _revoke_keys(api: NodeApi, names: list[str], options: dict[str, bool]) -> list[str]:
+    """Return those of `names` that had no key. One that waits or is refused delays no other."""
+    keyless_names, waiting_names, remaining_names = [], set(), list(names)
+    refusals = []
+    while remaining_names:
+        name = remaining_names.pop(0)
+        if name in waiting_names:
+            time.sleep(POLL_S)
+        try:
+            answer = api.request_json("POST", "/v1/revocations", {"name": name, "wait_s": 0, **options})
+        except RefusalError as error:
+            if error.code == "unknown_node":
+                keyless_names.append(name)
+            elif error.code == "peers_unreachable":
+                if name not in waiting_names:
+                    typer.echo(f"{name} is excluded from training. Waiting for its last copies.", err=True)
+                waiting_names.add(name)
+                remaining_names.append(name)
+            else:
+                refusals.append(error)
+        else:
+            count = len(answer["retired_contributions"])
+            typer.echo(f"Revoked the {answer['role']} {name}; {count} unmerged contributions were retired.")
+    if refusals:
+        raise refusals[0]
+    return keyless_names
 
 
 def revoke_nodes(
@@ -57,6 +72,9 @@ def revoke_nodes(
     cluster: ClusterOption = None,
     keeps_contributions: Annotated[
         bool, typer.Option("--keep-contributions", help="Still merge their saved contributions.")
+    ] = False,
+    discards_copies: Annotated[
+        bool, typer.Option("--discard-copies", help="Do not first copy what only these clinics hold.")
     ] = False,
 ) -> None:
     """Refuse these nodes' keys and unused invitations permanently, and rebuild their replicas."""
@@ -74,7 +92,8 @@ def revoke_nodes(
         invited_names = _commit_withdrawal(config, names)
     finally:
         # A full disk on this machine must not keep a stolen key valid.
-        keyless_names = [name for name in names if not _revoke_keys(api, name, keeps_contributions)]
+        options = {"keep_contributions": keeps_contributions, "discard_copies": discards_copies}
+        keyless_names = _revoke_keys(api, names, options)
     if invited_names:
         typer.echo(f"Withdrew the unused invitations of {', '.join(invited_names)}.")
     if unknown_names := ", ".join(repr(name) for name in keyless_names if name not in invited_names):

@@ -12,7 +12,7 @@ from peermoe.blobs.download import Transfer
 from peermoe.blobs.exchange import Offer
 from peermoe.blobs.messages import OfferedBlob, Priority, Store, Stored
 from peermoe.blobs.package import read_weights_digest
-from peermoe.blobs.store import Entry, Pin
+from peermoe.blobs.store import DiskLimitError, Entry, Pin
 from peermoe.blobs.upload import place_blobs
 from peermoe.clinic.context import ClinicContext
 from peermoe.durations import POLL_S, STALL_S
@@ -71,7 +71,9 @@ class Holder:
         try:
             await self._context.store.put_blobs(list(map(_label_package, entries)))
         except RefusalError as error:
-            self._context.link.report_problem(error.code, str(error))
+            self._context.link.report_problem(
+                error.code, str(error), is_at_limit=isinstance(error, DiskLimitError)
+            )
             raise
 
     def report_blobs(self, reports: list[Held]) -> None:

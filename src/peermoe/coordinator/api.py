@@ -1,5 +1,6 @@
 """The coordinator's HTTP API."""
 
+import asyncio
 import contextlib
 from typing import Annotated
 
@@ -15,13 +16,14 @@ from peermoe.coordinator.monitor import Monitor
 from peermoe.coordinator.release_api import ReleaseApi
 from peermoe.coordinator.service import UNCONFIRMED_EPOCH, CoordinatorService
 from peermoe.coordinator.token_api import LedgerTokenStore
+from peermoe.durations import HTTP_TIMEOUT_S, POLL_S
 from peermoe.enrolment.claims import create_claim_withdrawal
 from peermoe.errors import RefusalError
 from peermoe.http_api.content import create_json_response, decode_body, decode_query
 from peermoe.http_api.operations import Operation
 from peermoe.http_api.server import STATUS_BY_CODE, ApiServer
 from peermoe.http_api.tokens import Scope
-from peermoe.ledger.records import encode_record_json
+from peermoe.ledger.records import Record, encode_record_json
 from peermoe.protocol.reports import FleetView, RoundResult, Status
 
 _PAGE_BYTES = 256 << 10
@@ -47,6 +49,9 @@ class _StatusQuery(msgspec.Struct):
 class _Revocation(msgspec.Struct):
     name: str
     keep_contributions: bool = False
+    discard_copies: bool = False
+    # How long to wait for the repair of the clinic's last copies.
+    wait_s: Annotated[float, msgspec.Meta(ge=0, le=600)] = HTTP_TIMEOUT_S
 
 
 class CoordinatorApi:
@@ -171,15 +176,33 @@ class CoordinatorApi:
         self.dashboard.add_alarms(self._monitor.build_status(), fleet)
         return create_json_response(fleet)
 
+    async def _record_revocation(self, body: _Revocation) -> Record:
+        event = events.RevocationRequested(body.name, body.keep_contributions, body.discard_copies)
+        get_time = asyncio.get_running_loop().time
+        deadline = get_time() + body.wait_s
+        while True:
+            match self._service.get_core().send_event(event):
+                case [events.Recorded([(_, record)])]:
+                    return record
+            # An idle clinic's lease outlasts a pause.
+            if connection := self._service.get_connections().get(body.name):
+                connection.probe_peer()
+            if get_time() >= deadline:
+                raise RefusalError(
+                    "peers_unreachable",
+                    f"{body.name} is excluded from training, but keeps its key until its last copies of "
+                    "saved or released data are copied; repeat the request, or give them up with "
+                    "--discard-copies",
+                )
+            await asyncio.sleep(POLL_S)
+
     @Operation("Revoke a clinic or a witness", body=_Revocation)
     async def _revoke_node(self, request: web.Request) -> web.Response:
         body = await decode_body(request, _Revocation)
         self._service.get_core()
         await self._service.ledger.check_majority_without(body.name)
-        event = events.RevocationRequested(body.name, body.keep_contributions)
-        core = self._service.get_core()
         try:
-            ((_, record),) = core.request_effect(event, events.Recorded).records
+            record = await self._record_revocation(body)
         except RefusalError as error:
             if error.code == "unknown_node":
                 self._withdraw_claims(body.name)

@@ -115,6 +115,7 @@ class Monitor:
             unmerged_contribution_count=sum(len(chain.pending) for chain in state.lineages.values()),
             under_replicated_count=view.count_under_replicated() + len(service.list_ledger_gaps()),
             lost_count=len(view.list_lost()),
+            retention_limit=state.retention_limit,
             full_model_exchange_bytes=limits.full_exchange_bytes,
             allowance_bytes=limits.allowance_bytes,
             is_paused=state.is_paused,

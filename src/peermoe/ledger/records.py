@@ -237,6 +237,15 @@ class VersionRolledBack(_Record, frozen=True, kw_only=True, tag="version_rolled_
     remainder_ids: tuple[str, ...] = ()
     # True if the rollback also moves clinics or closes lineages, which a rollback to a round cannot undo.
     changes_cohorts: bool = False
+    # True if the lineage keeps only the first and the last of consecutive equal versions.
+    prunes_repeats: bool = False
+
+
+class RetentionChanged(_Record, frozen=True, kw_only=True, tag="retention_changed"):
+    """How many merges behind each head stay held while the clinics' disk limits are reached."""
+
+    # None restores the genesis record's value. Versions that have expired do not return.
+    retained_versions: int | None
 
 
 class HoldersChanged(_Record, frozen=True, kw_only=True, tag="holders_changed"):
@@ -331,6 +340,7 @@ Record = (
     | RemainderSaved
     | RemainderHoldersChanged
     | RemainderLost
+    | RetentionChanged
     | HoldersChanged
     | LineageSplit
     | ClinicsMoved

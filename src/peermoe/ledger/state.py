@@ -56,6 +56,8 @@ class Lineage(msgspec.Struct, kw_only=True):
     created_round: int = 0
     # No lower version is a valid base. Raised by a rollback.
     min_base_version: int = 0
+    # No version with a lower merge count is retained, whatever the current retention.
+    min_merge_count: int = 0
     merged_round: int = 0
     # Clinics whose contribution on the parent entered the latest merge.
     merged_authors: set[str] = set()
@@ -98,6 +100,8 @@ class LedgerState(msgspec.Struct, kw_only=True):
     is_paused: bool = False
     # The model of an earlier round had cohorts that a rollback to a release has changed.
     min_rollback_round: int = 0
+    # Replaces `genesis.retained_versions` while the clinics' disk limits are reached.
+    retention_limit: int | None = None
     # By expert, for those that have had a deferred remainder.
     remainders: dict[int, RemainderIndex] = {}
     releases: ReleaseIndex = msgspec.field(default_factory=ReleaseIndex)
@@ -161,7 +165,7 @@ class LedgerState(msgspec.Struct, kw_only=True):
         return [version for version in versions if version.merge_count >= oldest]
 
     def find_retained_version(self, lineage: int, number: int) -> Version | None:
-        """A search, because rollbacks to unchanged weights make the ancestry grow without a bound."""
+        """A search, because earlier releases let rollbacks to unchanged weights grow the ancestry."""
         chain = self.lineages[lineage]
         index = bisect.bisect_left(chain.ancestry, number)
         if chain.ancestry[index : index + 1] != [number]:
@@ -170,7 +174,8 @@ class LedgerState(msgspec.Struct, kw_only=True):
         return version if version.merge_count >= self._get_min_retained_count(lineage) else None
 
     def _get_min_retained_count(self, lineage: int) -> int:
-        return self.get_head(lineage).merge_count - self.genesis.retained_versions
+        limit = self.genesis.retained_versions if self.retention_limit is None else self.retention_limit
+        return max(self.get_head(lineage).merge_count - limit, self.lineages[lineage].min_merge_count)
 
     def are_heads_available(self) -> bool:
         """False while initial weights that no clinic can compute from the seed have no holders."""
@@ -241,6 +246,12 @@ class LedgerState(msgspec.Struct, kw_only=True):
                 _check_rule(record.digest in blobs, "no deferred remainder needs the blob", record)
                 self._check_holders(record.holders, None, record)
                 blobs[record.digest].holders = record.holders
+            case records.RetentionChanged():
+                limit = record.retained_versions
+                _check_rule(0 <= (limit or 0) <= self.genesis.retained_versions, "bad retention", record)
+                for lineage, chain in self.lineages.items():
+                    chain.min_merge_count = self._get_min_retained_count(lineage)
+                self.retention_limit = limit
             case records.HoldersChanged():
                 self._change_holders(record)
             case records.LineageSplit():
@@ -457,6 +468,21 @@ class LedgerState(msgspec.Struct, kw_only=True):
             self.legacy.rollback_sequences.setdefault(record.round, version.sequence)
         if record.changes_cohorts:
             self.min_rollback_round = version.round
+        if record.prunes_repeats:
+            self._prune_repeats(chain)
+
+    def _prune_repeats(self, chain: Lineage) -> None:
+        """After a rollback none but the head is a base, and the first of equal versions restores them all."""
+        versions = [self.versions[chain.expert][number] for number in chain.ancestry]
+        contents = [
+            (item.merge_count, item.digest, item.remainder_digest, item.remainder_ids) for item in versions
+        ]
+        chain.ancestry = [
+            number
+            for index, number in enumerate(chain.ancestry)
+            if index in (0, len(contents) - 1) or contents[index] != contents[index - 1]
+        ]
+        self._prune_versions(chain.expert)
 
     def _append_version(
         self,
@@ -554,6 +580,7 @@ class LedgerState(msgspec.Struct, kw_only=True):
             ancestry=list(source.ancestry),
             created_round=record.round,
             min_base_version=source.min_base_version,
+            min_merge_count=source.min_merge_count,
             norm_history=source.norm_history,
         )
 

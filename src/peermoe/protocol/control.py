@@ -138,6 +138,8 @@ class Health(_Message, frozen=True):
 class Problem(_Message, frozen=True):
     code: Annotated[str, Meta(max_length=40)]
     message: ShortText
+    # A blob was refused only because of `disk_limit_mb`.
+    is_at_limit: bool = False
 
 
 class RequestHeads(_Message, frozen=True):

@@ -82,6 +82,8 @@ class Status(msgspec.Struct, kw_only=True):
     under_replicated_count: int
     # Earlier and released versions, and parts of remainders, of which no clinic has a copy.
     lost_count: int = 0
+    # The merges that a rollback can undo, if the clinics' disk limits have reduced them.
+    retention_limit: int | None = None
     full_model_exchange_bytes: int
     allowance_bytes: int
     is_paused: bool = False

@@ -98,8 +98,12 @@ class ProblemFound(_Item, frozen=True):
 
 
 class RevocationRequested(_Item, frozen=True):
+    """Without `Recorded` in the answer, the clinic is excluded from everything but the repair of its last
+    copies, and the driver repeats the event."""
+
     name: str
     keeps_contributions: bool = False
+    discards_copies: bool = False
 
 
 class EnrolmentDecided(_Item, frozen=True):

@@ -39,6 +39,8 @@ class Member:
     slow_round_count: int = 0
     slow_until_round: int = 0
     disk_full_until: float = -math.inf
+    # Whether its last refusal of a blob was due to `disk_limit_mb`.
+    is_at_limit: bool = False
     # Peers with which it has been asked to keep a connection.
     connected_names: set[str] = field(default_factory=set)
     # From its latest Intent.
@@ -56,6 +58,15 @@ class Member:
         return min(self.uplink_mbps, self.downlink_mbps)
 
 
+@dataclass(slots=True)
+class PendingRevocation:
+    """The clinic counts as absent, except as a source of repair."""
+
+    keeps_contributions: bool
+    # None while it answers.
+    silent_since: float | None
+
+
 class Fleet:
     def __init__(self, now: float) -> None:
         self.now = now
@@ -66,6 +77,7 @@ class Fleet:
         # The members that are not live.
         self.absent_names: set[str] = set()
         self.inbound_names: set[str] = set()
+        self.revocations: dict[str, PendingRevocation] = {}
         self.problem_counts: Counter[str] = Counter()
 
     def connect_member(self, name: str, hello: Hello) -> Member:
@@ -88,6 +100,14 @@ class Fleet:
     def is_live(self, name: str) -> bool:
         member = self.members.get(name)
         return member is not None and member.is_live
+
+    def can_send_copies(self, name: str) -> bool:
+        revocation = self.revocations.get(name)
+        return revocation.silent_since is None if revocation else self.is_live(name)
+
+    def is_retiring(self, author: str) -> bool:
+        """Whether a pending revocation will retire the unmerged contributions of `author`."""
+        return author in self.revocations and not self.revocations[author].keeps_contributions
 
     def can_hold(self, *names: str) -> bool:
         for name in names:

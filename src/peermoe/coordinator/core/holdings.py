@@ -87,6 +87,13 @@ class Holdings:
         self._discarding[clinic].update(pins)
         self._outbox.send_message(clinic, Discard(pins))
 
+    def discard_uncommitted(self, expert: int) -> None:
+        """Discard the results of failed merges. No plan of `expert` may be running."""
+        digests = {pin.digest for pin in self._versions[expert]}
+        for digest in sorted(digests.difference(self._list_retained_digests(expert))):
+            for clinic in sorted(self.find_digest_holders(expert, digest)):
+                self.discard_copy(clinic, expert, digest)
+
     def handle_discarded(self, clinic: str, pins: Iterable[Pin]) -> None:
         self._discarding[clinic].difference_update(pins)
 

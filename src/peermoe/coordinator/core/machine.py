@@ -6,8 +6,9 @@ from peermoe.config import RoundConfig
 from peermoe.coordinator.core import events, operations, promotions, releases, rollbacks
 from peermoe.coordinator.core.cohorts import describe_cohorts, renumber_heads
 from peermoe.coordinator.core.context import Context
-from peermoe.coordinator.core.fleet import Member
+from peermoe.coordinator.core.fleet import Member, PendingRevocation
 from peermoe.coordinator.core.repair import Repairer
+from peermoe.coordinator.core.retention import RetentionLimiter
 from peermoe.coordinator.core.saves import SaveTracker
 from peermoe.coordinator.core.scheduler import Scheduler
 from peermoe.coordinator.core.surplus import SurplusCollector
@@ -27,6 +28,7 @@ from peermoe.protocol.reports import RoundResult
 _MIN_REPORT_DELAY_S, _REPORT_DELAY_S_PER_CLINIC = 0.015, 0.00003
 # Twice the CPU time that a clinic costs in a whole round.
 _ANSWER_DELAY_S_PER_CLINIC = 0.004
+_HOLDER_MESSAGES = (control.Held, control.Lost, control.Discarded)
 
 
 class CoordinatorMachine:
@@ -48,6 +50,7 @@ class CoordinatorMachine:
         self._scheduler = Scheduler(self._context, config, matcher, wall_clock_offset)
         self._repairer = Repairer(self._context)
         self._surplus = SurplusCollector(self._context, self._repairer)
+        self._retention = RetentionLimiter(self._context)
         self._effects: list[events.Effect] = []
         self._saves = SaveTracker(self._context, self._effects.append, self._handle_decided_contribution)
         self._repaired_at = now
@@ -125,6 +128,7 @@ class CoordinatorMachine:
             self._repaired_at = self._fleet.now
             self._repairer.repair_holdings(self._scheduler.merges.list_merging_lineages())
             renumber_heads(self._context, self._repairer, may_commit=self._scheduler.round is None)
+            self._retention.adjust_limit()
             self._surplus.release_surplus(self._scheduler.attempts.list_experts())
             for member in self._fleet.members.values():
                 if member.is_leaving and not operations.has_pending_work(
@@ -148,7 +152,11 @@ class CoordinatorMachine:
         """Return False if it has to be repeated later."""
         context = self._context
         match event:
-            case events.RevocationRequested(name, keeps_contributions):
+            case events.RevocationRequested(name, keeps_contributions, discards_copies):
+                if name in self._state.joined_sequences and not discards_copies:
+                    self._exclude_clinic(name, keeps_contributions)
+                    if operations.awaits_copies(context, self._repairer, name):
+                        return False
                 self._revoke_node(name, "revoked", keeps_contributions=keeps_contributions)
             case events.EnrolmentDecided(records):
                 for record in records:
@@ -231,6 +239,13 @@ class CoordinatorMachine:
     def _set_liveness(self, name: str, is_live: bool, *, is_new_process: bool = False) -> None:
         """The clinic's lease expired, or was renewed."""
         member = self._fleet.members[name]
+        if revocation := self._fleet.revocations.get(name):
+            self._fleet.absent_names.add(name)
+            if is_live and member.is_connected:
+                revocation.silent_since = None
+            elif revocation.silent_since is None:
+                revocation.silent_since = self._fleet.now
+            return
         if member.is_live == is_live or (is_live and not member.is_connected):
             return
         absence_s = self._fleet.get_absence_s(name)
@@ -252,6 +267,8 @@ class CoordinatorMachine:
         member = self._fleet.members[name]
         if not member.is_live:
             self._set_liveness(name, True)
+            if name in self._fleet.revocations:
+                messages = [message for message in messages if isinstance(message, _HOLDER_MESSAGES)]
         # Nine in ten messages are of these two types, and each class pattern takes about 0.2 us to fail.
         for message in messages if member.is_connected else ():
             if type(message) is control.Held:
@@ -305,6 +322,8 @@ class CoordinatorMachine:
                 self._context.holdings.handle_discarded(name, message.pins)
             case control.Problem():
                 self._fleet.record_problem(member, self._state.round_number, message.code, message.message)
+                if message.code == "disk_full":
+                    member.is_at_limit = message.is_at_limit
             case control.Health():
                 member.health = message
             case control.AdoptPromotion():
@@ -337,12 +356,23 @@ class CoordinatorMachine:
         self._context.heads.publish_head(SHARED)
         self._shared_weights, self._scheduler.shared_sample = None, set()
 
+    def _exclude_clinic(self, name: str, keeps_contributions: bool) -> None:
+        fleet = self._fleet
+        if name not in fleet.revocations:
+            silent_since = None if fleet.is_live(name) else fleet.now - fleet.get_absence_s(name)
+            if name in fleet.members:
+                self._set_liveness(name, False)
+            fleet.revocations[name] = PendingRevocation(keeps_contributions, silent_since)
+        fleet.revocations[name].keeps_contributions = keeps_contributions
+
     def _revoke_node(self, name: str, reason: str, *, keeps_contributions: bool = False) -> None:
         self._apply_revocation(operations.create_revocation(self._state, name, reason, keeps_contributions))
 
     def _apply_revocation(self, record: NodeRevoked) -> None:
         name = record.name
         operations.commit_revocation(self._context, record)
+        if record.role == "clinic":
+            self._fleet.revocations.pop(name, None)
         if record.role == "clinic" and (member := self._fleet.members.get(name)):
             self._disconnect_clinic(name)
             self._context.holdings.forget_clinic(name)

@@ -88,9 +88,10 @@ class MergeTracker:
     ) -> list[HeldContribution]:
         """Return the lineage's saved contributions that a live peer holds."""
         pending = self._state.lineages[lineage].pending
-        return list_held_contributions(
-            self._context, [item for key, item in pending.items() if key not in excluded]
-        )
+        items = [item for key, item in pending.items() if key not in excluded]
+        if (fleet := self._context.fleet).revocations:
+            items = [item for item in items if not fleet.is_retiring(item.record.clinic)]
+        return list_held_contributions(self._context, items)
 
     def lacks_norm_history(self, lineage: int) -> bool:
         """Whether the lineage has only API contributions, and no merge by trainers yet bounds their norm."""
@@ -325,7 +326,10 @@ class MergeTracker:
         plan, pending = merge.plan, self._state.lineages[merge.plan.lineage].pending
         coefficients = {term.contribution_id: term.coefficient for term in merge.attempt.terms}
         is_current = self._state.get_head(plan.lineage).number == plan.parent_version
-        if not (is_current and coefficients.keys() <= pending.keys()):
+        fleet = self._context.fleet
+        if not (is_current and coefficients.keys() <= pending.keys()) or (
+            fleet.revocations and any(fleet.is_retiring(pending[key].record.clinic) for key in coefficients)
+        ):
             self._replan_merge(merge, "a rollback or a revocation overtook the plan")
             return
         self._registry.end_attempt(self._merges.pop(plan.lineage).attempt, is_decided=True)

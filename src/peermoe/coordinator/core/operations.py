@@ -2,10 +2,15 @@
 
 from peermoe.coordinator.core.context import Context
 from peermoe.coordinator.core.repair import Repairer
+from peermoe.durations import OPERATION_TIMEOUT_S
 from peermoe.errors import RefusalError
+from peermoe.ledger.pending import Pending
 from peermoe.ledger.records import NodeRevoked
 from peermoe.ledger.state import LedgerState
 from peermoe.protocol.control import KeysRevoked
+
+# After this silence a clinic is revoked with its last copies, because it may be stolen or destroyed.
+_MAX_SILENCE_S = 2 * OPERATION_TIMEOUT_S
 
 
 def create_revocation(state: LedgerState, name: str, reason: str, keeps_contributions: bool) -> NodeRevoked:
@@ -29,6 +34,18 @@ def commit_revocation(context: Context, record: NodeRevoked) -> None:
         context.holdings.release_obsolete_pins(expert)
     for clinic in context.fleet.members:
         context.outbox.send_message(clinic, KeysRevoked(record.keys))
+
+
+def awaits_copies(context: Context, repairer: Repairer, clinic: str) -> bool:
+    """Whether the pending revocation of `clinic` would lose something that repair can still copy."""
+    fleet = context.fleet
+    silent_since = fleet.revocations[clinic].silent_since
+    if silent_since is not None and fleet.now - silent_since >= _MAX_SILENCE_S:
+        return False
+    return any(
+        not (isinstance(subject, Pending) and fleet.is_retiring(subject.record.clinic))
+        for subject in repairer.replicas.list_last_copies(clinic)
+    )
 
 
 def has_pending_work(context: Context, repairer: Repairer, clinic: str) -> bool:

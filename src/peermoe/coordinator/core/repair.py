@@ -109,7 +109,7 @@ class Repairer:
         digests = list(filter(None, (version.blob_digest, self.replicas.find_remainder(lineage, version))))
         confirmed = set.intersection(*(holdings.find_digest_holders(expert, digest) for digest in digests))
         ordered = sorted(confirmed, key=lambda name: (name not in version.holders, name))
-        sources = list(filter(self._fleet.is_live, ordered))
+        sources = list(filter(self._fleet.can_send_copies, ordered))
         if not sources and len(digests) == 1 and not isinstance(version, HeldBlob):
             is_initial = version.blob_digest == self._state.genesis.initial_digests[expert]
             sources = [
@@ -127,6 +127,8 @@ class Repairer:
     def _may_return(self, holder: str, confirmed: Collection[str], grace_s: float) -> bool:
         """Whether repair should still wait for the holder, rather than replace it."""
         member, absence_s = self._fleet.members.get(holder), self._fleet.get_absence_s(holder)
+        if holder in self._fleet.revocations:
+            return False
         if member is None:
             # Clinics need seconds to reconnect to a restarted coordinator.
             return holder in self._state.joined_sequences and absence_s < max(grace_s, _GRACE_S)
@@ -186,7 +188,9 @@ class Repairer:
             return
         eligible = [name for name in confirmed if name != record.clinic and self.replicas.is_eligible(name)]
         # The author is the last source, because its uplink may be slow.
-        sources = sorted(filter(self._fleet.is_live, confirmed), key=lambda name: name == record.clinic)
+        sources = sorted(
+            filter(self._fleet.can_send_copies, confirmed), key=lambda name: name == record.clinic
+        )
         if holders := self._replicate_pins([pin], eligible, sources):
             self._context.outbox.append_record(
                 HoldersChanged(

@@ -21,6 +21,7 @@ _STRUCTURAL_RECORDS = (
     records.NodeRevoked,
     records.ReleaseCreated,
     records.ReleaseDeleted,
+    records.RetentionChanged,
 )
 
 

@@ -145,6 +145,7 @@ def _restore_version(
         package_size=target.package_size,
         remainder_ids=target.remainder_ids,
         changes_cohorts=changes_cohorts,
+        prunes_repeats=True,
         is_after_round=not state.is_round_open,
     )
     context.outbox.append_record(record)

@@ -29,6 +29,9 @@ class SurplusCollector:
             if expert not in busy_experts:
                 self._balance_released_tails(expert)
                 self._release_copies(expert)
+                # The shared weights are stored before their commit, outside any plan.
+                if self._context.state.retention_limit is not None and expert >= 0:
+                    self._context.holdings.discard_uncommitted(expert)
                 continue
             # With back-to-back rounds, an expert can stay busy indefinitely.
             for lineage, subject in list(self._repairer.replicas.iterate_public_subjects([expert])):
@@ -72,7 +75,7 @@ class SurplusCollector:
     def _keeps_third_copy(self, lineage: int, version: Version) -> bool:
         state = self._context.state
         is_released = state.releases.find_version(state.lineages[lineage].expert, version.digest)
-        return version is state.get_head(lineage) or not is_released
+        return state.retention_limit is None and (version is state.get_head(lineage) or not is_released)
 
     def _release_copies(self, expert: int) -> None:
         replicas, holdings, state = self._repairer.replicas, self._context.holdings, self._context.state

@@ -59,6 +59,11 @@ def list_warnings(status: Status, absent_witnesses: Collection[str], hosts: Mapp
             f"No clinic has a copy of {status.lost_count} earlier versions or remainders, so a rollback "
             "cannot restore them. `peermoe release` marks the affected releases."
         )
+    if status.retention_limit is not None:
+        warnings.append(
+            f"The clinics have reached `disk_limit_mb`, so versions have no third copy, and a rollback to a "
+            f"round reaches back {status.retention_limit} merges. Raise the limit, or delete releases."
+        )
     if status.disk_fault:
         warnings.append(f"The coordinator has a disk fault: {status.disk_fault}.")
     if status.version_mismatch:
