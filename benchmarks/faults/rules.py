@@ -100,10 +100,10 @@ def check_host_outputs(directory: Path, plan: Plan, report: Report) -> None:
         # These samples replace the checker's, which have no outside count.
         del report.counts["server bytes by the coordinator's meter"]
     samples.sort(key=lambda sample: (sample.epoch, sample.time_s))
+    if samples:
+        check_allowance(samples, report)
     for _, group in groupby(samples, lambda sample: sample.epoch):
-        epoch_samples = list(group)
-        check_allowance(epoch_samples, report)
-        check_meter(epoch_samples, report)
+        check_meter(list(group), report)
     for path in directory.rglob("*.log"):
         if path.stem in plan.hosts:
             log = path.read_text()

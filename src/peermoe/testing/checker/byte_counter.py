@@ -25,19 +25,24 @@ def run_nft(*arguments: str, script: str | None = None) -> str:
 
 
 @contextmanager
-def open_byte_counter(coordinator: Node) -> Iterator[Callable[[], int]]:
-    """Yield a function that returns the bytes from and to the coordinator's address, except its API."""
+def open_byte_counter(*coordinators: Node) -> Iterator[Callable[[], int]]:
+    """Yield a function that returns the bytes from and to the coordinators' addresses, except their APIs."""
     try:
-        address = IPv4Address(coordinator.address)
+        nodes = {IPv4Address(node.address): node for node in coordinators}
     except ValueError as error:
         raise InputError(f"--count-bytes needs the coordinator's IPv4 address: {error}") from error
-    table, api = f"peermoe_check_{os.getpid()}_{int(address)}", urlsplit(coordinator.api_url)
-    api_port = api.port if api.hostname == coordinator.address else 0  # no connection uses port 0
+    table = f"peermoe_check_{os.getpid()}_{int(min(nodes))}_{len(coordinators)}"
+    rules = {"input": "", "output": ""}
+    for address, node in nodes.items():
+        api = urlsplit(node.api_url)
+        api_port = api.port if api.hostname == node.address else 0  # no connection uses port 0
+        # A packet between two coordinators counts once, at its receiver.
+        others = "".join(f" ip daddr != {other}" for other in nodes if other != address)
+        rules["input"] += f" ip daddr {address} tcp dport != {api_port} counter name server;"
+        rules["output"] += f" ip saddr {address}{others} tcp sport != {api_port} counter name server;"
     # Priority 100 runs after the usual filter chains, so packets that a partition drops are not counted.
     chains = (
-        f"chain {hook} {{ type filter hook {hook} priority 100;"
-        f" ip {side}addr {address} tcp {side}port != {api_port} counter name server; }}"
-        for hook, side in (("input", "d"), ("output", "s"))
+        f"chain {hook} {{ type filter hook {hook} priority 100;{text} }}" for hook, text in rules.items()
     )
     run_nft("-f", "-", script="\n".join([f"table ip {table} {{", "counter server {}", *chains, "}"]))
 

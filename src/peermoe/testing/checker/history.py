@@ -126,6 +126,8 @@ class TrafficSample(Event):
     # The outside counts just before and just after the meter was read.
     outside_bytes: int | None = None
     later_outside_bytes: int | None = None
+    # The outside count of all coordinators, which continues across epochs.
+    total_outside_bytes: int | None = None
 
 
 class Delivery(Event):

@@ -154,16 +154,23 @@ class Recorder:
             self.missing_holdings[clinic] = missing
             self.write_event(history.HoldingProbe(clinic, response.end_s, listed, missing))
 
-    async def sample_traffic(self, get_outside_bytes: Callable[[], int] | None) -> None:
+    async def sample_traffic(
+        self, get_outside_bytes: Callable[[], int] | None, get_total_bytes: Callable[[], int] | None = None
+    ) -> None:
+        """`get_outside_bytes` counts for the active coordinator, and `get_total_bytes` for all of them."""
+
         async def read_status(has_exact_bytes: bool = False) -> history.Record | None:
             path = f"/v1/status?confirm=false&exact_bytes={int(has_exact_bytes)}"
             response = await self._query_coordinator(path, READ_TIMEOUT_S)
             return response.decode_json() if response.status == 200 else None
 
         status, outside_bytes, later_outside_bytes = await read_status(), None, None
+        total_bytes = None
         if status and get_outside_bytes:
             # The count belongs to a round only if the same round is open before and after it.
+            total_bytes = await asyncio.to_thread(get_total_bytes) if get_total_bytes else None
             outside_bytes = await asyncio.to_thread(get_outside_bytes)
+            total_bytes = outside_bytes if total_bytes is None else total_bytes
             later = await read_status(has_exact_bytes=True)
             if later is None or (later["epoch"], later["round"]) != (status["epoch"], status["round"]):
                 return
@@ -178,5 +185,6 @@ class Recorder:
                 metered_bytes=status["server_bytes"],
                 outside_bytes=outside_bytes,
                 later_outside_bytes=later_outside_bytes,
+                total_outside_bytes=total_bytes,
             )
             self.write_event(sample)

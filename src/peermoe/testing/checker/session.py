@@ -149,7 +149,10 @@ async def run_clients(workload: Workload, options: RecordingOptions) -> None:
 
 
 async def run_workload(
-    recorder: Recorder, options: RecordingOptions, get_outside_bytes: Callable[[], int] | None
+    recorder: Recorder,
+    options: RecordingOptions,
+    get_outside_bytes: Callable[[], int] | None,
+    get_total_bytes: Callable[[], int] | None,
 ) -> None:
     with suppress(TimeoutError):
         await asyncio.wait_for(catch_up_ledger(recorder), options.settle_timeout_s)
@@ -159,7 +162,7 @@ async def run_workload(
     workload = Workload(recorder, options.traced_expert_count, options.seed, options.is_counting_bytes)
     observers: list[tuple[Step, float]] = [
         (partial(catch_up_ledger, recorder), POLL_INTERVAL_S / 2),
-        (partial(recorder.sample_traffic, get_outside_bytes), POLL_INTERVAL_S),
+        (partial(recorder.sample_traffic, get_outside_bytes, get_total_bytes), POLL_INTERVAL_S),
         *[(workload.step_weight_sampler, POLL_INTERVAL_S / 2)] * (2 * options.traced_expert_count),
     ]
     async with asyncio.TaskGroup() as group:
@@ -189,11 +192,15 @@ async def record_history(cluster: Cluster, path: Path, options: RecordingOptions
     with file, ExitStack() as stack:
         servers = [cluster.coordinator, *cluster.standbys] if options.is_counting_bytes else []
         counters = {node.name: stack.enter_context(open_byte_counter(node)) for node in servers}
+        get_total_bytes = stack.enter_context(open_byte_counter(*servers)) if servers[1:] else None
         # A short keep-alive bounds the open descriptors when clients move between 1,000 clinics.
         connector = aiohttp.TCPConnector(limit=0, keepalive_timeout=1)
         async with aiohttp.ClientSession(connector=connector) as session:
             recorder = Recorder(cluster, ApiClient(session, cluster.token), file)
             recorder.write_event(Header(FORMAT_VERSION, len(cluster.clinics), options.seed))
             await run_workload(
-                recorder, options, (lambda: counters[recorder.coordinator.name]()) if counters else None
+                recorder,
+                options,
+                (lambda: counters[recorder.coordinator.name]()) if counters else None,
+                get_total_bytes,
             )

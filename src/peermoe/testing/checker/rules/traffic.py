@@ -31,15 +31,25 @@ def count_bytes(first: TrafficSample, last: TrafficSample) -> int:
     return last.outside_bytes - first.outside_bytes
 
 
+def count_span_bytes(samples: list[TrafficSample]) -> int:
+    """Return the bytes of all coordinators if they were counted, or else the sum over the active epochs."""
+    first_bytes, last_bytes = samples[0].total_outside_bytes, samples[-1].total_outside_bytes
+    if first_bytes is not None and last_bytes is not None:
+        return last_bytes - first_bytes
+    epochs = (list(group) for _, group in groupby(samples, lambda sample: sample.epoch))
+    return sum(count_bytes(group[0], group[-1]) for group in epochs)
+
+
 def check_allowance(samples: list[TrafficSample], report: Report) -> None:
     """Check each round by its own samples, and each span of rounds for the bytes between samples."""
     allowance = ALLOWANCE_FRACTION * max(sample.full_model_exchange_bytes for sample in samples)
     rounds = [list(group) for _, group in groupby(samples, lambda sample: sample.round)]
-    for first, last in [*((group[0], group[-1]) for group in rounds), (samples[0], samples[-1])]:
-        if (byte_count := count_bytes(first, last)) > allowance * (last.round - first.round + 1):
+    for span in [*rounds, samples]:
+        first, last = span[0], span[-1]
+        if (byte_count := count_span_bytes(span)) > allowance * (last.round - first.round + 1):
             message = f"{byte_count} bytes in rounds {first.round} to {last.round}; {allowance:.0f} a round"
             report.add_violation("P3 allowance_exceeded", message)
-    largest = max(count_bytes(group[0], group[-1]) for group in rounds)
+    largest = max(map(count_span_bytes, rounds))
     report.counts["server bytes in the largest round"] = max(
         largest, report.counts["server bytes in the largest round"]
     )
@@ -111,11 +121,11 @@ def check_traffic(events: list[Event], ledger: LedgerModel, report: Report) -> N
     }
     if samples:
         report.counts["rounds"] = samples[-1].round - samples[0].round
+        check_allowance(samples, report)
     for _, group in groupby(samples, lambda sample: sample.epoch):
         epoch_samples = list(group)
         first, last = epoch_samples[0], epoch_samples[-1]
         report.counts["coordinator epochs"] += 1
-        check_allowance(epoch_samples, report)
         check_meter(epoch_samples, report)
         if not weight_samples:
             continue
