@@ -2,6 +2,7 @@
 
 import gc
 import sys
+from functools import partial
 from pathlib import Path
 
 import msgspec
@@ -9,7 +10,13 @@ import msgspec
 from peermoe.clinic.api import ClinicApi
 from peermoe.clinic.node import ClinicNode
 from peermoe.clinic.prediction_process import fork_prediction_process, is_small_builtin_model
-from peermoe.clinic.state_owner import create_owner, record_state_owner, verify_state_owner
+from peermoe.clinic.state_owner import (
+    adopt_legacy_state,
+    create_owner,
+    mark_legacy_state,
+    record_state_owner,
+    verify_state_owner,
+)
 from peermoe.config import ClinicConfig, load_config
 from peermoe.enrolment.authority import get_issue_time, load_certificate, verify_certificate
 from peermoe.ledger.records import load_genesis
@@ -36,11 +43,15 @@ def run_clinic(config_path: Path, api_port: int | None = None) -> None:
             sys.setswitchinterval(0.002)
             # Reference cycles can hold only small blobs.
             gc.set_threshold(10_000)
+        is_legacy = not has_owner and mark_legacy_state(config.state_directory)
         node = ClinicNode(config, genesis, tasks, enrolled_at=enrolled_at, storage=storage)
         # None of the node's tasks has run yet.
         if node.witness:
             node.witness.require_owner(create_owner(genesis))
-        if not has_owner:
+        # A clinic that 0.1.0 started, but that never joined, has stored nothing.
+        if is_legacy and (node.context.store.pins or any(node.weights.get_stored_versions().values())):
+            node.adopt_state = partial(adopt_legacy_state, config.state_directory, genesis)
+        elif not has_owner:
             record_state_owner(config.state_directory, genesis)
         await ClinicApi(node, child).server.start_serving(tasks, has_own_thread=True)
 

@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import logging
-from collections.abc import Coroutine, Iterable
+from collections.abc import Callable, Coroutine, Iterable
 from typing import Any
 
 import msgspec
@@ -177,6 +177,8 @@ class ClinicNode:
             environment,
         )
         self.is_leaving = False
+        # Set until the first Welcome if the state directory names no network. Raises InputError.
+        self.adopt_state: Callable[[bool], None] | None = None
         self.endpoint.handlers = {
             tls.CLINIC_ROLE: _PeerHandler(self),
             tls.COORDINATOR_ROLE: _CoordinatorHandler(self),
@@ -367,4 +369,13 @@ class _CoordinatorHandler:
 
     def handle_notification(self, connection: Connection, body: bytes) -> None:
         for message in self._node.context.link.receive_frame(connection, body):
+            if isinstance(message, control.Welcome) and self._node.adopt_state:
+                try:
+                    self._node.adopt_state(message.is_legacy_member)
+                except InputError as error:
+                    # Later messages would declare the other network's contributions, and release its blobs.
+                    connection.abort()
+                    self._node.context.tasks.stop_node(error)
+                    return
+                self._node.adopt_state = None
             self._node.handle_message(message)

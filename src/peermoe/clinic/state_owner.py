@@ -1,6 +1,8 @@
 """Records which network a clinic's state directory belongs to."""
 
+import contextlib
 import logging
+import sqlite3
 from pathlib import Path
 from typing import Literal
 
@@ -8,12 +10,16 @@ import msgspec
 
 from peermoe.errors import InputError
 from peermoe.ledger.records import NetworkCreated
+from peermoe.storage.database import DATABASE_ERRORS
 from peermoe.storage.files import replace_file
 from peermoe.storage.json_files import compute_json_digest, encode_json_file, read_json_file
 
 logger = logging.getLogger(__name__)
 
 _FILE_NAME = "owner.json"
+# An empty file in a directory of release 0.1.0, from its migration until the ledger has been asked.
+_PENDING_NAME = "owner.pending"
+_MOVE_ADVICE = "move it away, or set another state_directory"
 
 
 class StateOwner(msgspec.Struct, frozen=True):
@@ -32,7 +38,7 @@ def check_owner(path: Path, stored: StateOwner, expected: StateOwner) -> None:
         raise InputError(
             f"{path} belongs to another network, {stored.network!r} ({stored.witnesses_digest[:8]}), than "
             f"the configured genesis file, {expected.network!r} ({expected.witnesses_digest[:8]}); "
-            "move it away, or set another state_directory"
+            f"{_MOVE_ADVICE}"
         )
 
 
@@ -49,6 +55,35 @@ def verify_state_owner(directory: Path, genesis: NetworkCreated) -> bool:
 def record_state_owner(directory: Path, genesis: NetworkCreated) -> None:
     try:
         replace_file(directory / _FILE_NAME, encode_json_file(create_owner(genesis)))
-    except InputError as error:
+        (directory / _PENDING_NAME).unlink(missing_ok=True)
+    except (InputError, OSError) as error:
         # A clinic with a full disk must still start and serve.
         logger.error("%s", error)
+
+
+def mark_legacy_state(directory: Path) -> bool:
+    """Return whether release 0.1.0 wrote `directory`. Call it before the blob store migrates its database."""
+    if (directory / _PENDING_NAME).exists():
+        return True
+    uri = f"{(directory / 'blobs.sqlite').absolute().as_uri()}?mode=rw"
+    try:
+        with contextlib.closing(sqlite3.connect(uri, uri=True)) as database:
+            if database.execute("PRAGMA user_version").fetchone() != (1,):
+                return False
+    except DATABASE_ERRORS:
+        return False
+    try:
+        replace_file(directory / _PENDING_NAME, b"")
+    except InputError as error:
+        logger.error("%s", error)
+    return True
+
+
+def adopt_legacy_state(directory: Path, genesis: NetworkCreated, is_legacy_member: bool) -> None:
+    """Raises InputError unless the clinic was a member of this network under release 0.1.0."""
+    if not is_legacy_member:
+        raise InputError(
+            f"{directory} belongs to another network: release 0.1.0 wrote it, and this clinic never joined "
+            f"{genesis.network!r} with that release; {_MOVE_ADVICE}"
+        )
+    record_state_owner(directory, genesis)
