@@ -301,3 +301,13 @@ async def test_withdrawing_the_invitations_of_a_witness_revokes_no_key(network):
     await withdraw_on_another_machine(network, "witness-2")
     await network.resolve_claims()
     assert network.state.keys["witness"]["witness-2"] == {get_fingerprint(reply.witness)}
+
+
+async def test_an_invited_name_is_refused_while_its_claim_is_only_on_another_machine(network):
+    """The ledger cannot tell whether that claim's invitation was withdrawn."""
+    key = get_fingerprint((await recover_witness(network, "harbour")).clinic)
+    network.state.apply_record(InvitationsWithdrawn(cutoffs_ms=CutoffStore(network.config).read_cutoffs()))
+    with pytest.raises(RefusalError, match="has not enrolled this key"):
+        network.state.check_key("clinic", "harbour", key)
+    await network.resolve_claims()
+    network.state.check_key("clinic", "harbour", key)

@@ -132,12 +132,13 @@ class LedgerState(msgspec.Struct, kw_only=True):
         return self.keys.get(role, {}).get(name, set()) - self.unenrolled_keys
 
     def check_key(self, role: str, name: str, key: str) -> None:
-        """Raise RefusalError for a key that was certified without the ledger, for a name with a history."""
+        """Raise RefusalError for a key that was certified without the ledger, which may have withdrawn it."""
         keys = self.keys.get(role, {}).get(name, ())
-        if key not in keys and (
-            name in self.claim_cutoffs_ms or (keys and name in self.invitation_cutoffs_ms)
-        ):
-            raise RefusalError("forbidden", f"the ledger has not enrolled this key of {name}")
+        # The ledger needs the founding witnesses even if the machine that has their claims is lost.
+        is_invited = name in self.invitation_cutoffs_ms and (bool(keys) or role == "clinic")
+        if key not in keys and (is_invited or name in self.claim_cutoffs_ms):
+            remedy = "start the coordinator that accepted its `join`, or `invite` and `join` again"
+            raise RefusalError("forbidden", f"the ledger has not enrolled this key of {name}; {remedy}")
 
     def get_lineage(self, clinic: str, expert: int) -> int:
         assigned = self.assignments.get(clinic)
