@@ -9,4 +9,6 @@ outage it sees only the latest head.
 
 Cost: one to three bytes in each declaration, and the rest of that round's training is discarded.
 
-Test: `tests/coordinator/test_rollback_during_training.py`.
+The same mistake let a trainer read withdrawn versions of experts that it uses but does not train. It now waits for the restored ones.
+
+Tests: `tests/coordinator/test_rollback_during_training.py`, `tests/clinic/test_training_after_rollback.py`.

@@ -26,6 +26,8 @@ from peermoe.transport.endpoint import Peer
 # A release's cached experts, as a share of `expert_memory_mb`.
 _MEMORY_SHARE = 0.25
 _EVALUATION_BATCH_LENGTH = 4096
+# The names of a month's checkpoints and of some named releases.
+_NAMES_BYTES = 1024
 
 
 class ReleaseLoader:
@@ -52,7 +54,7 @@ class ReleaseLoader:
     async def fetch_release(self, name: str) -> dict[int, ReleaseBlob]:
         """Return the release's blobs, once the store has an intact copy of each."""
         context = self._context
-        byte_count = MESSAGE_BYTES + HEAD_BYTES * len(context.genesis.initial_digests)
+        byte_count = MESSAGE_BYTES + HEAD_BYTES * len(context.genesis.initial_digests) + _NAMES_BYTES
         try:
             async with limit_running_time(HTTP_TIMEOUT_S):
                 contents = await context.link.call_coordinator(
@@ -69,6 +71,7 @@ class ReleaseLoader:
                 contents.blobs[expert] = await self._store_initial_package(expert, blob)
             elif await self.read_blob(blob.blob_digest) is None:
                 await self._fetch_blob(expert, blob, Sources(self.relay_path, contents.holders[expert]))
+        await self.worker.run_function(self.store.pin_release, name, contents.blobs, contents.release_names)
         return contents.blobs
 
     async def _store_initial_package(self, expert: int, blob: ReleaseBlob) -> ReleaseBlob:

@@ -284,7 +284,9 @@ class Training:
         return await self.run_trainer(compute_scores)
 
     async def _wait_for_used_experts(self) -> None:
-        """After a restart. The trainer's loader never waits for the network."""
+        """After a restart or a rollback. The trainer's loader never waits for the network."""
+        if self._model.is_rolling_back:
+            await self._model.wait_until_current(self._used_experts)
         if not self._model.has_all_experts:
             await self._model.wait_for_versions(dict.fromkeys(self._used_experts, 0))
 

@@ -299,6 +299,8 @@ class ReleaseContents(msgspec.Struct, frozen=True, array_like=True):
 
     blobs: dict[int, ReleaseBlob]
     holders: dict[int, tuple[Peer, ...]]
+    # Of all releases, so that the caller keeps its personal parts for them.
+    release_names: list[str]
 
 
 class EvaluateRelease(_Message, frozen=True):

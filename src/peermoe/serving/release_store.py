@@ -2,6 +2,7 @@
 
 v1.DIGEST.blob         an expert's weights as their holders store them, which can be fetched again
 v1.KEY.COPY.manifest   the digest and the content of a `Manifest`, fsynced
+v1.KEY.NAME.pin        keeps the manifests of KEY while the release NAME exists; only its name is read
 v1.adoption.json       what the clinic last served, for `export --offline`
 """
 
@@ -29,7 +30,7 @@ _ADOPTION_NAME = "v1.adoption.json"
 _DIGEST_LENGTH = 64
 # No peer has the personal parts, so one damaged file must not destroy them.
 _MANIFEST_COPY_COUNT = 2
-# The personal parts of this many releases are kept, so that a promotion serves what was evaluated.
+# The personal parts of this many releases are kept without a pin, in case their weights are released again.
 _MAX_UNUSED_RELEASE_COUNT = 16
 
 
@@ -89,7 +90,18 @@ class ReleaseStore:
             self.blob_digests.remove(digest)
             self._directory.delete_file(f"v1.{digest}.blob")
 
+    def pin_release(
+        self, name: str, blobs: Mapping[int, ReleaseBlob], release_names: Collection[str]
+    ) -> None:
+        """Keep the personal parts of `name`, and no longer those of releases outside `release_names`."""
+        self._replace_file(pin := f"v1.{compute_release_key(blobs)}.{name}.pin", name.encode())
+        for other in self._list_names("v1.", ".pin"):
+            other_name = other.removesuffix(".pin").split(".", 2)[-1]
+            if other != pin and (other_name == name or other_name not in release_names):
+                self._directory.delete_file(other)
+
     def delete_old_manifests(self, kept_keys: Collection[str]) -> None:
+        kept_keys = {*kept_keys, *(name.split(".")[1] for name in self._list_names("v1.", ".pin"))}
         names = self._list_names("v1.", ".manifest")
         paths = [self._path / name for name in names if name.split(".")[1] not in kept_keys]
         with contextlib.suppress(OSError):

@@ -48,7 +48,7 @@ def describe_release(context: Context, name: str, clinic: str) -> ReleaseContent
             context.holdings.find_digest_holders(expert, version.blob_digest).union(version.holders)
         )
         holders[expert] = tuple(context.fleet.list_peers(filter(context.fleet.is_live, names))[:3])
-    return ReleaseContents(blobs, holders)
+    return ReleaseContents(blobs, holders, list(context.state.releases.by_name))
 
 
 def _send_approval(context: Context, clinic: str) -> None:
