@@ -5,11 +5,12 @@ from unittest import mock
 import msgspec
 import pytest
 
+from peermoe.audit.network import iterate_holdings
 from peermoe.coordinator.core.rollbacks import roll_back_model
 from peermoe.errors import RefusalError
 from peermoe.ledger import records
 from peermoe.ledger.state import LedgerState
-from tests.ledger.builders import create_joined_state
+from tests.ledger.builders import build_commit, build_save, create_joined_state
 from tests.ledger.test_state import build_rollback, merge_contribution, split_clinic
 
 
@@ -87,3 +88,18 @@ def test_rounds_before_a_rollback_that_moved_clinics_are_refused(state, has_snap
     state.apply_record(records.ClinicsMoved(expert=0, lineage=0, clinics=("a",)))
     with pytest.raises(RefusalError, match="changed the cohorts"):
         find_restored_version(load_released_snapshot(state) if has_snapshot else state, 2)
+
+
+def test_upgrade_forgets_the_remainders_that_peers_have_released(state):
+    for name in ("earlier", "head"):
+        state.apply_record(build_save(state))
+        state.apply_record(build_commit(state, remainder_digest=name))
+        state.apply_record(records.ReleaseCreated(name=name, round=3, created_at=0.0))
+    state.apply_record(records.EpochStarted(epoch=1, protocol_version=3))
+    state.apply_record(build_save(state))
+    state.apply_record(build_commit(state, remainder_digest="later"))
+    state.apply_record(records.EpochStarted(epoch=2, protocol_version=3))
+    assert {item.digest for item in iterate_holdings(state) if "rounding" in item.subject} == {
+        "head",
+        "later",
+    }

@@ -320,11 +320,22 @@ class LedgerState(msgspec.Struct, kw_only=True):
                 _check_rule(record.epoch > self.epoch, f"the epoch is not above {self.epoch}", record)
                 self.epoch = record.epoch
                 if record.protocol_version and self.legacy.clinics is None:
-                    self.legacy.clinics = set(self.joined_sequences)
+                    self._record_upgrade()
             case records.NetworkCreated():
                 _check_rule(False, "the network already exists", record)
         self.sequence += 1
         return self.sequence
+
+    def _record_upgrade(self) -> None:
+        """Under release 0.1.0, peers held only the remainders of heads."""
+        self.legacy.clinics = set(self.joined_sequences)
+        held_digests = {self.get_head(lineage).remainder_digest for lineage in self.lineages}
+        for expert, retained in self.versions.items():
+            released = self.releases.versions.get(expert, {})
+            versions: list[Version | ReleasedVersion] = [*retained.values(), *released.values()]
+            for version in versions:
+                if version.remainder_digest not in held_digests:
+                    version.remainder_digest, version.remainder_size = None, 0
 
     def _add_key(self, role: str, name: str, key: str) -> None:
         _check_rule(key not in self.revoked_keys, "the key is revoked", name)
