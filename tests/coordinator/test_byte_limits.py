@@ -5,10 +5,11 @@ import pytest
 from msgspec.structs import replace
 
 from peermoe.config import RoundConfig
-from peermoe.enrolment.genesis import ModelSettings
+from peermoe.enrolment.genesis import ModelSettings, compute_update_layout
 from peermoe.enrolment.genesis import create_genesis as create_network_genesis
 from peermoe.errors import InputError
 from peermoe.protocol.byte_limits import (
+    check_aggregation_size,
     check_model_size,
     check_reserve_sum,
     compute_byte_limits,
@@ -249,3 +250,25 @@ def test_reserve_covers_a_measured_round_with_deferred_remainders(clinic_count, 
     spec = replace(FULL_SIZE.model, expert_shapes={"weight": (500, 10_000)})
     limits = compute_byte_limits(replace(FULL_SIZE, model=spec, encoding="lowrank"), clinic_count, 0, 30)
     assert limits.allowance_bytes - limits.spare_bytes >= measured_bytes
+
+
+@pytest.mark.parametrize("interval_s", [0, 3600])
+def test_new_network_without_room_for_a_shared_aggregation_is_refused(interval_s):
+    def check_size(expert_bytes):
+        witnesses = {f"witness-{index}": "key" for index in range(3)}
+        genesis = create_network_genesis("test", ModelSettings(expert_bytes=expert_bytes), witnesses)
+        rounds = RoundConfig(interval_s=interval_s)
+        check_aggregation_size(genesis, rounds, 1, compute_update_layout(genesis.model))
+
+    check_size(None)
+    with pytest.raises(InputError, match=r"training the shared parts takes \d+ bytes.*--expert-size"):
+        check_size(32_000)
+
+
+def test_round_shrinks_only_if_that_makes_room_for_the_shared_aggregation():
+    genesis = create_genesis(expert_count=64, expert_length=16_384)
+    limits = compute_byte_limits(genesis, 6, 3600, 30)
+    shrunk = shrink_round(genesis, limits, 0, aggregation_bytes := limits.optional_bytes + 100_000)
+    assert shrunk.optional_bytes >= aggregation_bytes
+    assert 1 < shrunk.experts_per_round < limits.experts_per_round
+    assert shrink_round(genesis, limits, 0, limits.allowance_bytes) == limits

@@ -30,7 +30,7 @@ from peermoe.enrolment.authority import check_clinic_name, load_authority
 from peermoe.enrolment.client import NoCoordinatorError
 from peermoe.enrolment.cutoffs import CutoffStore
 from peermoe.enrolment.founding import NetworkOptions, initialise_network
-from peermoe.enrolment.genesis import ModelSettings
+from peermoe.enrolment.genesis import ModelSettings, compute_update_layout
 from peermoe.enrolment.invitation import create_invitation, encode_token, format_time
 from peermoe.enrolment.joining import SiteOptions, join_network
 from peermoe.enrolment.withdrawal import commit_withdrawal
@@ -38,7 +38,7 @@ from peermoe.errors import InputError
 from peermoe.ledger.records import NetworkCreated, load_genesis
 from peermoe.matching import create_matcher
 from peermoe.model.registry import resolve_factory
-from peermoe.protocol.byte_limits import check_model_size, check_reserve_sum
+from peermoe.protocol.byte_limits import check_aggregation_size, check_model_size, check_reserve_sum
 from peermoe.storage.files import replace_file
 from peermoe.text_files import read_text
 
@@ -155,6 +155,7 @@ def create_network(
             create_matcher(matching, genesis.model)
         check_model_size(genesis, rounds.minimum_clinics, rounds)
         check_reserve_sum(genesis, rounds, standby_count=len(host) - 1)
+        check_aggregation_size(genesis, rounds, len(host) - 1, compute_update_layout(genesis.model))
 
     network_options = NetworkOptions(
         name=name,

@@ -5,6 +5,9 @@ from collections.abc import Callable
 
 from peermoe.protocol.byte_limits import ByteLimits
 
+# Of the allowance. Below this level, repair continues in a network that is too small for optional bytes.
+_MIN_REPAIR_SHARE = 1 / 3
+
 
 class ByteBucket:
     """Its capacity is P3's limit. The meter drains it, and the close of a round refills it.
@@ -103,7 +106,7 @@ class ByteBucket:
     def count_source_bytes(self, source: str, leaves_restarts: bool = False) -> int:
         """Return what remains for the requests of `source`, after the bytes of a shared aggregation.
 
-        A clinic's requests also leave `restart_bytes`.
+        Clinics' requests and history copies also leave `restart_bytes`.
 
         As much as it has used is withheld for the other sources, so at first it gets at most half of the
         optional bytes. That amount and `reconnect_bytes` fall to 0 over `refill_interval_s`, because a refill
@@ -126,6 +129,12 @@ class ByteBucket:
     def count_reconnect_bytes(self, source: str) -> int:
         """Reconnections take precedence over other optional traffic. One source gets at most half."""
         return self.count_optional_bytes() + self.get_limits().reconnect_bytes - self._source_bytes[source]
+
+    def allows_repair(self) -> bool:
+        """Whether the copies of a holder that is only silent may be replaced."""
+        limits = self.get_limits()
+        has_optional_bytes = self.count_optional_bytes() + limits.reconnect_bytes // 2 > 0
+        return has_optional_bytes or self.used_bytes < _MIN_REPAIR_SHARE * limits.allowance_bytes
 
     def _count_released_reconnect_bytes(self) -> int:
         limits = self.get_limits()

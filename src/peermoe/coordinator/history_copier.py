@@ -39,7 +39,7 @@ class HistoryCopier:
 
     def count_page_bytes(self) -> int:
         """Return how much may be copied now, which may be nothing."""
-        byte_count = min(_PAGE_BYTES, self._get_bucket().count_source_bytes(_SOURCE))
+        byte_count = min(_PAGE_BYTES, self._get_bucket().count_source_bytes(_SOURCE, leaves_restarts=True))
         return byte_count if byte_count >= _MIN_PAGE_BYTES else 0
 
     def can_send_snapshot(self) -> bool:

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import math
 import random
 import secrets
 import time
@@ -54,6 +55,8 @@ _CANDIDATE_DELAY_S = 1.0
 # A failing witness is retried after this share of the time for which it has failed.
 _RETRY_SHARE, _MAX_RETRY_DELAY_S = 0.1, 300.0
 _MAX_LISTED_COUNT = 10
+# TLS and TCP/IP headers, and acknowledgements.
+_IP_BYTES_RATIO = 1.08
 # Until the ledger runs, a witness keeps its connection this long against another key of its name.
 _KEY_TURN_S = 15.0
 
@@ -78,6 +81,9 @@ class LedgerDriver:
         self.recovery_bytes = 0
         # Returns the part of a request that the token bucket admits now.
         self.limit_append: Callable[[str, Append], Append | None] = lambda _, request: request
+        # Returns the bytes that the token bucket has for a snapshot, given whether that is overdue.
+        self.count_spare_bytes: Callable[[bool], float] = lambda _: math.inf
+        self._is_snapshot_overdue = False
         self.mirror = HistoryMirror()
         self._get_time = get_time
         self._min_tail_bytes = min_tail_bytes
@@ -98,6 +104,8 @@ class LedgerDriver:
         # The start of the call that each witness has yet to answer.
         self._call_times: dict[Connection, float] = {}
         self._tail_bytes = self._snapshot_bytes = 0
+        # The last result of `count_reserve_bytes`, without the holders' reports.
+        self._read_reserve_bytes = 0
         self._recovery_keys: set[str] = set()
         self._non_voters: set[str] = set()
         self._admitted_times: dict[str, float] = {}
@@ -285,13 +293,28 @@ class LedgerDriver:
             self._archive.add_batch(earlier, earlier_records, starts_at_snapshot=starts_at_snapshot)
         self._archive.add_batch(batch, numbered)
         self._unarchived = []
-        if snapshot_content:
+        if snapshot_content and self._admit_snapshot(len(payload := compress_content(snapshot_content))):
             # Nothing waits for it; it is known to be committed once the next batch is.
-            payload = compress_content(snapshot_content)
             self._unarchived = [
                 (self._append_batch(replication, payload, batch.last_sequence, True), (), False)
             ]
             self._tail_bytes, self._snapshot_bytes = 0, len(payload)
+
+    def _admit_snapshot(self, byte_count: int) -> bool:
+        """Return whether the round's allowance has room for its copies. Otherwise the next round retries."""
+        copy_bytes = int(_IP_BYTES_RATIO * byte_count * (len(self._witnesses) + self.standby_count))
+        was_overdue = self._is_snapshot_overdue
+        # Afterwards a recovery reads only the new snapshot, and an overdue one precedes even that.
+        spare_bytes = self.count_spare_bytes(was_overdue) + self._read_reserve_bytes
+        self._is_snapshot_overdue = copy_bytes + (not was_overdue) * byte_count > spare_bytes
+        if was_overdue and self._is_snapshot_overdue:
+            logger.warning(
+                "the ledger's snapshot is postponed: its copies take %d bytes, and the byte allowance has "
+                "%d; deleting releases makes it smaller",
+                copy_bytes,
+                max(spare_bytes, 0),
+            )
+        return not self._is_snapshot_overdue
 
     def count_reserve_bytes(self, state: LedgerState) -> int:
         # Rollbacks repeat digests, which holders report once and a snapshot compresses.
@@ -302,9 +325,10 @@ class LedgerDriver:
         )
         snapshot_bytes = max(self._snapshot_bytes, estimate_snapshot_bytes(version_count))
         copy_count = self._is_tail_long() * (len(self._witnesses) + self.standby_count)
-        return count_ledger_bytes(
-            snapshot_bytes, self._tail_bytes, version_count, self.standby_count, copy_count
-        )
+        # The copies replace the tail, and wait for a later round if a recovery has read that in this one.
+        tail_bytes = max(self._tail_bytes - copy_count * snapshot_bytes, 0)
+        self._read_reserve_bytes = count_ledger_bytes(snapshot_bytes, tail_bytes, 0, 0, copy_count)
+        return count_ledger_bytes(snapshot_bytes, tail_bytes, version_count, self.standby_count, copy_count)
 
     def _is_tail_long(self) -> bool:
         return self._tail_bytes > max(self._min_tail_bytes, SNAPSHOT_RATIO * self._snapshot_bytes)

@@ -23,6 +23,7 @@ from peermoe.model import aggregation
 from peermoe.model.layout import Layout, ModelLayout
 from peermoe.model.masking import SumTerms
 from peermoe.model.protocol import SHARED, ModelSpec, SharedAggregator, UpdateSummary
+from peermoe.protocol.byte_limits import MASK_SUM_COUNT, count_min_aggregation_bytes
 from peermoe.runtime.tasks import Signal, Worker
 from peermoe.runtime.timeouts import limit_running_time
 from peermoe.transport.connection import Connection
@@ -32,8 +33,6 @@ logger = logging.getLogger(__name__)
 AggregatorFactory = Callable[[ModelSpec], SharedAggregator]
 
 _LOAD_ATTEMPTS = 3
-# Without a failure, two unmaskers each send a vector of an update's size.
-_MASK_SUM_COUNT = 2
 # Shared updates use at most this share of the optional bytes. The rest is left for API requests.
 _MAX_SAMPLE_SHARE = 0.7
 # For headers, and for the commits of requests whose tokens are already granted.
@@ -103,7 +102,7 @@ class SharedReducer:
         # Later readings of the meter include the accepted updates, which must not count twice.
         available_bytes = self._count_available_bytes() + self._count_received_bytes()
         self._available_bytes = min(available_bytes, self._available_bytes) if accepted else available_bytes
-        if size * (len(accepted) + 1 + _MASK_SUM_COUNT) > self._available_bytes:
+        if size * (len(accepted) + 1 + MASK_SUM_COUNT) > self._available_bytes:
             self._core.send_event(events.ProblemFound("shared_update_declined"))
             return
         sources = [Source(self._sessions[clinic], None)]
@@ -121,12 +120,18 @@ class SharedReducer:
         if self._view.get_round() and not self._view.shared_sample:
             return 0
         accepted_count = sum(map(bool, self._updates.values()))
-        transfer_count = max(accepted_count, aggregation.MIN_TERM_COUNT) + _MASK_SUM_COUNT
+        transfer_count = max(accepted_count, aggregation.MIN_TERM_COUNT) + MASK_SUM_COUNT
         byte_count = transfer_count * 4 * self._update_layout.element_count
         # A reserve for an aggregation that cannot fit would only stop the requests.
         if not accepted_count and byte_count > self._bucket.get_limits().optional_bytes:
             return 0
         return int(_EXPECTED_BYTES_RATIO * byte_count) - self._count_received_bytes()
+
+    def count_min_bytes(self) -> int:
+        """Return the optional bytes that the next aggregation needs at least, or else its load."""
+        if not self._cache.weights:
+            return 2 * self._layout.file_size
+        return count_min_aggregation_bytes(self._update_layout)
 
     def count_planned_bytes(self) -> int:
         """Return the bytes of the transfers that may precede the next commit."""
@@ -177,11 +182,18 @@ class SharedReducer:
                 self._set_sample_size(None)
                 if weights := await self._load_head():
                     tensors = self._layout.view_tensors(weights.data)
-                    self._update_layout = Layout(self._aggregator.get_update_shapes(tensors))
                     requested_size = self._aggregator.get_sample_size(round_number, tensors)
+                    shapes = self._aggregator.get_update_shapes(tensors) if requested_size else {}
+                    self._update_layout = Layout(shapes)
                 self._base_version = head.number
             self._set_sample_size(requested_size and self._limit_sample_size(requested_size))
             await self._changed.wait_for_change()
+        if self._base_version < 0 and not self._has_allowance_for_load():
+            self._core.send_event(events.ProblemFound("shared_update_declined"))
+            message = (
+                "the shared parts stay unchanged in round %d: the byte allowance has no room to load them"
+            )
+            logger.warning(message, current.number)
         return current.number
 
     def _has_allowance_for_load(self) -> bool:
@@ -190,7 +202,7 @@ class SharedReducer:
 
     def _limit_sample_size(self, size: int) -> int:
         available_bytes = _MAX_SAMPLE_SHARE * self._bucket.get_limits().optional_bytes
-        max_size = int(available_bytes / (4 * self._update_layout.element_count)) - _MASK_SUM_COUNT
+        max_size = int(available_bytes / (4 * self._update_layout.element_count)) - MASK_SUM_COUNT
         return max(min(size, max_size), aggregation.MIN_TERM_COUNT)
 
     async def _load_head(self) -> Transfer | None:

@@ -37,14 +37,17 @@ class EpochLimits:
     def get_limits(self) -> ByteLimits:
         return self._limits
 
-    def update_limits(self) -> None:
+    def update_limits(self, aggregation_bytes: int = 0, allows_repair: bool = True) -> None:
         view, ledger = self._core.view, self._ledger
         ledger_bytes = ledger.count_reserve_bytes(view.state)
-        self._limits = shrink_round(view.state.genesis, view.get_byte_limits(), ledger_bytes)
-        if (event := ByteLimitsChanged(ledger.standby_count, self._limits.experts_per_round)) != self._event:
+        self._limits = shrink_round(
+            view.state.genesis, view.get_byte_limits(), ledger_bytes, aggregation_bytes
+        )
+        event = ByteLimitsChanged(ledger.standby_count, self._limits.experts_per_round, allows_repair)
+        if event != self._event:
             self._event = event
             self._core.send_event(event)
-            self.update_limits()
+            self.update_limits(aggregation_bytes, allows_repair)
 
 
 class TrafficControl:
@@ -101,6 +104,13 @@ class TrafficControl:
     def list_covered_nodes(self) -> list[str]:
         """Return the nodes whose limit can be reset once the bucket's level is in the ledger."""
         return [name for name in self.admission.limiter.refill_times if self.count_reconnect_bytes(name) > 0]
+
+    def count_spare_bytes(self, is_overdue: bool) -> int:
+        """Return what a snapshot may use besides the ledger's reserve. An overdue one uses the back-off's."""
+        if self.bucket is None:
+            return 0
+        limits = self.bucket.get_limits()
+        return self.bucket.count_optional_bytes() + limits.reconnect_bytes + is_overdue * limits.backoff_bytes
 
     def limit_append(self, witness: str, request: Append) -> Append | None:
         """Return the part of `request` that may be sent now. Only a batch's first transmission is free."""

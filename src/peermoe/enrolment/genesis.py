@@ -4,6 +4,7 @@ from collections.abc import Mapping
 from pathlib import Path
 
 import msgspec
+import numpy as np
 
 from peermoe.blobs.codec import DEFAULT_ENCODING, get_encoding
 from peermoe.blobs.store import compute_digest
@@ -12,9 +13,9 @@ from peermoe.data.notes import DEFAULT_LABELS, index_labels
 from peermoe.data.schema import check_columns
 from peermoe.errors import InputError
 from peermoe.ledger.records import NetworkCreated, format_expert
-from peermoe.model.layout import ModelLayout
+from peermoe.model.layout import Layout, ModelLayout
 from peermoe.model.protocol import FROZEN, SHARED, ModelSpec
-from peermoe.model.registry import BUILTIN_MODEL, PACKAGED_MODELS, create_spec, load_model
+from peermoe.model.registry import BUILTIN_MODEL, PACKAGED_MODELS, create_aggregator, create_spec, load_model
 from peermoe.storage.files import replace_file
 from peermoe.storage.json_files import encode_json_file
 from peermoe.text import Vocabulary
@@ -78,3 +79,11 @@ def create_genesis(network: str, settings: ModelSettings, witnesses: Mapping[str
 
 def write_genesis(path: Path, genesis: NetworkCreated) -> None:
     replace_file(path, msgspec.json.format(encode_json_file(genesis)) + b"\n", 0o644)
+
+
+def compute_update_layout(spec: ModelSpec) -> Layout:
+    """Return the tensors of the first shared update, which has none if the shared parts do not train."""
+    # An aggregator's counters start at zero, and no other value determines a shape.
+    tensors = {name: np.zeros(shape, np.float32) for name, shape in spec.shared_shapes.items()}
+    aggregator = create_aggregator(spec)
+    return Layout(aggregator.get_update_shapes(tensors) if aggregator.get_sample_size(1, tensors) else {})

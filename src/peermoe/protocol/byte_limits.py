@@ -9,7 +9,8 @@ from peermoe.blobs.update_codec import UpdateCodec
 from peermoe.config import BYTES_PER_MEGABIT, RoundConfig
 from peermoe.errors import InputError
 from peermoe.ledger.records import NetworkCreated
-from peermoe.model.layout import ModelLayout
+from peermoe.model.aggregation import MIN_TERM_COUNT
+from peermoe.model.layout import Layout, ModelLayout
 from peermoe.model.protocol import ModelSpec
 from peermoe.protocol.reconnects import (
     EARLY_ATTEMPT_COUNT,
@@ -37,6 +38,9 @@ _SNAPSHOT_VERSION_BYTES, _SNAPSHOT_CLINIC_BYTES = 130, 450
 SNAPSHOT_RATIO = 4
 # A version's holders report it in each epoch.
 _HOLDING_BYTES = 350
+
+# Without a failure, two unmaskers each send a vector of an update's size.
+MASK_SUM_COUNT = 2
 
 # Of `idle_probe_s`: when a clinic or a witness probes the active coordinator, and when it probes a standby.
 ACTIVE_PROBE_RATIO, STANDBY_PROBE_RATIO = 1.25, 5.0
@@ -325,11 +329,18 @@ def compute_byte_limits(
     )
 
 
-def shrink_round(genesis: NetworkCreated, limits: ByteLimits, ledger_bytes: int) -> ByteLimits:
-    """Deduct `ledger_bytes` from the optional bytes, and train fewer experts if too few of those remain."""
+def shrink_round(
+    genesis: NetworkCreated, limits: ByteLimits, ledger_bytes: int, aggregation_bytes: int = 0
+) -> ByteLimits:
+    """Deduct `ledger_bytes` from the optional bytes, and train fewer experts if too few of those remain.
+
+    The round also shrinks if that makes room for `aggregation_bytes`.
+    """
     optional_bytes, experts_per_round = limits.optional_bytes - ledger_bytes, limits.experts_per_round
     missing_bytes = _MIN_OPTIONAL_SHARE * limits.allowance_bytes - optional_bytes - limits.reconnect_bytes
     count_bytes, saved_bytes = partial(_count_commit_bytes, genesis, limits.clinic_count), 0
+    if aggregation_bytes - optional_bytes <= count_bytes(experts_per_round) - count_bytes(1):
+        missing_bytes = max(missing_bytes, (aggregation_bytes - optional_bytes) * (aggregation_bytes > 0))
     while saved_bytes < missing_bytes and experts_per_round > 1:
         experts_per_round -= 1
         saved_bytes = count_bytes(limits.experts_per_round) - count_bytes(experts_per_round)
@@ -370,6 +381,35 @@ def check_reserve_sum(
             f"{'with a standby, ' * bool(standby_count)}a round and the reconnections of {clinic_count} "
             f"clinics exceed the coordinator's allowance of {limits.allowance_bytes} bytes a round by "
             f"{excess_bytes}; use a larger expert size"
+        )
+
+
+def count_min_aggregation_bytes(update_layout: Layout) -> int:
+    """Return the size of the fewest updates that conceal each other, and of their two mask sums."""
+    return (MIN_TERM_COUNT + MASK_SUM_COUNT) * 4 * update_layout.element_count
+
+
+def check_aggregation_size(
+    genesis: NetworkCreated, rounds: RoundConfig, standby_count: int, update_layout: Layout
+) -> None:
+    """Refuse a new network in which even the smallest round leaves no room to train the shared parts."""
+    clinic_count = max(rounds.minimum_clinics, len(genesis.witnesses))
+    deadline_s = compute_deadline(genesis, rounds, slowest_uplink_mbps=10.0)
+    limits = compute_byte_limits(genesis, clinic_count, rounds.interval_s, deadline_s, standby_count)
+    # The coordinator loads the shared parts only if they take at most half of the optional bytes.
+    needed_bytes = max(
+        count_min_aggregation_bytes(update_layout), 2 * ModelLayout(genesis.model).shared.file_size
+    )
+    version_count = _count_max_versions(genesis, clinic_count)
+    snapshot_bytes = estimate_snapshot_bytes(version_count, clinic_count)
+    # A new snapshot's ledger, after which at least the next round must have room.
+    ledger_bytes = count_ledger_bytes(snapshot_bytes, 0, version_count, standby_count, 0)
+    available_bytes = shrink_round(genesis, limits, ledger_bytes, needed_bytes).optional_bytes
+    if update_layout.element_count and available_bytes < needed_bytes:
+        raise InputError(
+            f"training the shared parts takes {needed_bytes} bytes a round, but the coordinator's allowance "
+            f"for {clinic_count} clinics leaves {max(available_bytes, 0)}; use a larger --expert-size or "
+            "more clinics"
         )
 
 

@@ -68,6 +68,7 @@ class CohortsDecided(_Item, frozen=True):
 class ByteLimitsChanged(_Item, frozen=True):
     standby_count: int
     experts_per_round: int
+    allows_repair: bool = True
 
 
 class SharedSampleSized(_Item, frozen=True):

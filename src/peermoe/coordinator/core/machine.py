@@ -82,7 +82,8 @@ class CoordinatorMachine:
             case events.CohortsDecided(changes):
                 renumber_heads(self._context, self._repairer, may_commit=True)
                 self._closed_round, self._is_deciding_cohorts = self._scheduler.close_round(changes), False
-            case events.ByteLimitsChanged(standby_count, experts_per_round):
+            case events.ByteLimitsChanged(standby_count, experts_per_round, allows_repair):
+                self._repairer.has_allowance = allows_repair
                 self.view.standby_count, self._scheduler.experts_per_round = standby_count, experts_per_round
             case events.SharedSampleSized(size):
                 self._scheduler.shared_sample_size = size

@@ -48,6 +48,8 @@ class Repairer:
         self._context = context
         self._state = context.state
         self._fleet = context.fleet
+        # Without it, a silent holder keeps its copies, unless the open round may need them.
+        self.has_allowance = True
         self._return_count = 0
         # Keyed by the first pin of a repair.
         self._requests: dict[Pin, _Request] = {}
@@ -134,10 +136,14 @@ class Repairer:
             return holder in self._state.joined_sequences and absence_s < max(grace_s, _GRACE_S)
         return absence_s < grace_s and holder in confirmed and bool(member.peer) and not member.is_leaving
 
+    def _get_grace_s(self, grace_s: float, is_merge_input: bool) -> float:
+        return grace_s if self.has_allowance or (is_merge_input and self._state.is_round_open) else math.inf
+
     def _repair_head(self, lineage: int, head: Version) -> None:
         confirmed = self.replicas.find_reporters(lineage, head)
         # No merge can start while both holders of a head are away, so a head gets a shorter grace period.
-        if head.holders and all(self._may_return(name, confirmed, POLL_S) for name in head.holders):
+        grace_s = self._get_grace_s(POLL_S, is_merge_input=True)
+        if head.holders and all(self._may_return(name, confirmed, grace_s) for name in head.holders):
             return
         is_remainder_lost = self.replicas.find_remainder(lineage, head) != head.remainder_digest
         if holders := self.gather_holders(lineage, head):
@@ -145,7 +151,8 @@ class Repairer:
 
     def _repair_earlier_version(self, lineage: int, version: PublicSubject) -> None:
         confirmed = self.replicas.find_reporters(lineage, version)
-        if sum(self._may_return(name, confirmed, _GRACE_S) for name in version.holders) >= 2:
+        grace_s = self._get_grace_s(_GRACE_S, is_merge_input=False)
+        if sum(self._may_return(name, confirmed, grace_s) for name in version.holders) >= 2:
             return
         intact = [name for name in version.holders if self._may_return(name, confirmed, math.inf)]
         # Both copies still exist, and most pauses end before a holder's versions could all be copied.
@@ -184,7 +191,8 @@ class Repairer:
     def _repair_contribution(self, lineage: int, pending: Pending) -> None:
         record, pin = pending.record, get_pending_pin(pending)
         confirmed = self._context.holdings.get_reports(pin)
-        if all(self._may_return(name, confirmed, _GRACE_S) for name in pending.holders):
+        grace_s = self._get_grace_s(_GRACE_S, is_merge_input=True)
+        if all(self._may_return(name, confirmed, grace_s) for name in pending.holders):
             return
         eligible = [name for name in confirmed if name != record.clinic and self.replicas.is_eligible(name)]
         # The author is the last source, because its uplink may be slow.

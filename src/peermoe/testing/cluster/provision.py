@@ -17,11 +17,11 @@ from peermoe.config import ApiConfig, ClinicConfig, CoordinatorConfig, LinkConfi
 from peermoe.data.links import Link
 from peermoe.enrolment.authority import AUTHORITY_LIFETIME_DAYS, COORDINATOR_NAME, load_authority
 from peermoe.enrolment.config_file import write_config
-from peermoe.enrolment.genesis import ModelSettings
+from peermoe.enrolment.genesis import ModelSettings, compute_update_layout
 from peermoe.errors import InputError
 from peermoe.ledger.records import NetworkCreated, load_genesis
 from peermoe.matching import create_matcher
-from peermoe.protocol.byte_limits import check_model_size, check_reserve_sum
+from peermoe.protocol.byte_limits import check_aggregation_size, check_model_size, check_reserve_sum
 from peermoe.storage.files import read_file
 from peermoe.testing.cluster import addresses, network
 from peermoe.testing.cluster.manifest import MANIFEST_NAME, Manifest, Node
@@ -195,6 +195,7 @@ def provision_cluster(options: ClusterOptions, resources: ExitStack) -> Provisio
     check_model_size(genesis, len(options.clinics), rounds)
     if is_new_network:
         check_reserve_sum(genesis, rounds, options.standby_count, allows_shrinking=True)
+        check_aggregation_size(genesis, rounds, options.standby_count, compute_update_layout(genesis.model))
     stored.settings = settings
     stored.address_blocks = addresses.reserve_blocks(
         len(options.clinics) + 1 + options.standby_count, stored.address_blocks, resources
