@@ -2,10 +2,12 @@
 
 import pytest
 
+from peermoe.ledger.records import ContributionRefused
 from peermoe.model.protocol import SHARED
 from tests.deterministic.failover import find_active
 from tests.deterministic.hourly_network import open_network
 from tests.deterministic.restart_loops import CLINIC_ALLOWANCE_BYTES, ServerByteCounter
+from tests.ledger.builders import create_digest
 
 # An update of 160 kB, like the built-in model's.
 SHARED_LENGTH = 40_000
@@ -102,3 +104,50 @@ def test_requests_and_probes_of_an_hour_leave_room_for_the_shared_aggregation(cl
         network.run_until(lambda: network.find_result(next_round))
         assert state.get_head(SHARED).number == version + 1
         assert counter.max_byte_count < clinic_count * CLINIC_ALLOWANCE_BYTES
+
+
+def create_refusals(state, count):
+    base_digest = state.get_head(0).digest
+    return [
+        ContributionRefused(
+            clinic="clinic-0",
+            expert=0,
+            base_digest=base_digest,
+            digest=create_digest(index),
+            code="conflicting_contribution",
+        )
+        for index in range(count)
+    ]
+
+
+def test_snapshot_waits_until_its_copies_fit_in_a_round():
+    with open_hourly_network(5) as network:
+        counter, service = ServerByteCounter(network), find_active(network).service
+        state, snapshot_sizes = service.get_core().view.state, set()
+        # They stay in the state until their base is too stale.
+        for record in create_refusals(state, 25_000):
+            state.deltas.add_record(state.sequence, record)
+        for _ in range(state.genesis.max_staleness + 6):
+            network.run_round()
+            network.advance_time(1)
+            snapshot_sizes.add(service.ledger._snapshot_bytes)
+        assert counter.max_byte_count < 5 * CLINIC_ALLOWANCE_BYTES
+        assert len(snapshot_sizes) > 1
+
+
+@pytest.mark.parametrize("is_drained", [False, True])
+def test_repair_for_a_paused_holder_waits_for_the_next_round_if_the_bucket_is_empty(is_drained):
+    with open_hourly_network(7) as network:
+        ServerByteCounter(network)
+        active, state = find_active(network), network.get_context().state
+        bucket, holder = active.service._get_bucket(), state.get_head(0).holders[0]
+        free_bytes = bucket.count_optional_bytes() + bucket.get_limits().reconnect_bytes
+        network.world.count_bytes([active.name], is_drained * int(free_bytes + CLINIC_ALLOWANCE_BYTES))
+        network.advance_time(1)
+        sequence = state.sequence
+        network.pause_clinics([holder], 1000)
+        network.advance_time(120)
+        assert (state.sequence == sequence) == is_drained
+        network.run_round()
+        network.run_round()
+        network.run_until(lambda: not active.service.get_core().view.list_under_replicated())

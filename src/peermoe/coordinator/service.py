@@ -106,6 +106,7 @@ class CoordinatorService:
         self._epoch: tuple[CoreDriver, Sessions] | None = None
         self._traffic = TrafficControl(config, genesis, self.endpoint, environment, self.archive)
         self.meter, self.ledger.limit_append = self._traffic.meter, self._traffic.limit_append
+        self.ledger.count_spare_bytes = self._traffic.count_spare_bytes
         self._clinic_links = ClinicLinks(self.ledger.describe_wait, self._traffic)
         self._shared_cache = SharedWeightsCache(config.state_directory, environment, tasks)
         self._reported_bytes, self._reported_cpu_s = 0, 0.0
@@ -293,7 +294,7 @@ class CoordinatorService:
                 superseded_at = (
                     (superseded_at or started_at) if self.ledger.is_superseded_by_minority else None
                 )
-            limits.update_limits()
+            limits.update_limits(sessions.shared.count_min_bytes(), sessions.bucket.allows_repair())
             self._clinic_links.reset_reconnect_limits(covered_names, limits.get_limits())
             for connection, messages in deliveries:
                 sessions.deliver_messages(connection, messages)
