@@ -1,6 +1,7 @@
 """The clinic's HTTP API."""
 
 import contextlib
+import time
 from typing import Annotated, Literal
 
 import msgspec
@@ -13,7 +14,7 @@ from peermoe.clinic.export import export_model
 from peermoe.clinic.node import ClinicNode
 from peermoe.clinic.prediction_process import PredictionProcess, is_small_builtin_model
 from peermoe.errors import RefusalError
-from peermoe.http_api.content import create_json_response, decode_query, read_body
+from peermoe.http_api.content import create_json_response, decode_query, get_arrival_time, read_body
 from peermoe.http_api.operations import BINARY, Operation
 from peermoe.http_api.server import ApiServer
 from peermoe.http_api.tokens import Scope
@@ -202,7 +203,7 @@ class ClinicApi:
         context, expert = self._context, self._parse_expert(request)
         if expert == SHARED:
             raise RefusalError("unknown_expert", "the shared parts take no contributions")
-        query = decode_query(request, _ContributionQuery)
+        query, arrived_at = decode_query(request, _ContributionQuery), get_arrival_time(request)
         body = await read_body(request, 2 * context.layout.expert.file_size + (1 << 20))
         data = await context.worker.run_sized(len(body), self._encode_delta, body)
         self._node.model.check_joined()
@@ -211,7 +212,8 @@ class ClinicApi:
             expert, query.base_version, query.base_digest, compute_digest(data), query.example_count, True
         )
         self._node.rounds.follow_expert(expert)
-        receipt, is_repeat = await self._node.author.request_save(declaration, data)
+        age_s = time.monotonic() - arrived_at
+        receipt, is_repeat = await self._node.author.request_save(declaration, data, age_s)
         answer = {
             "contribution_id": receipt.original_id
             or format_contribution_id(context.name, expert, query.base_version),

@@ -5,16 +5,18 @@ import contextlib
 import functools
 import logging
 import sqlite3
-from collections import deque
+from collections import Counter, deque
 from collections.abc import Callable, Sequence
 from itertools import chain
 from pathlib import Path
-from typing import TypeGuard, TypeVar
+from typing import TypeVar
 
 from peermoe.coordinator import save_index
 from peermoe.environment import HOST_ENVIRONMENT, Environment
 from peermoe.errors import InputError, RefusalError
 from peermoe.ledger.batch import Batch, replay_batches
+from peermoe.ledger.delta_history import NumberedRecords as NumberedRecords
+from peermoe.ledger.delta_history import list_lookup_keys
 from peermoe.ledger.log import LOG_SCHEMA, SCRUB_PERIOD_S, BatchLog, check_log_tail
 from peermoe.ledger.records import ContributionSaved, Record
 from peermoe.ledger.recovery import PAGE_BYTES
@@ -34,8 +36,6 @@ _SCHEMA = (
 WRITE_PERIOD_S = 0.5
 _CACHED_BATCH_COUNT = 32
 _UNLIMITED_BYTES = 1 << 62
-
-NumberedRecords = Sequence[tuple[int, Record]]
 
 
 class Archive:
@@ -66,7 +66,7 @@ class Archive:
         self.disk_fault = ""
         self._unwritten: list[tuple[Batch, NumberedRecords, bool]] = []
         # By batch index and lookup key. After an outage, the whole fleet repeats its declarations at once.
-        self._unwritten_saves: dict[int, dict[str, tuple[int, ContributionSaved]]] = {}
+        self._unwritten_saves: dict[int, dict[str, list[tuple[int, Record]]]] = {}
         # The entries of the last write, until the next attempt.
         self._last_written: list[tuple[Batch, NumberedRecords, bool]] = []
         # Set from the detection of damage until the database is replaced.
@@ -110,9 +110,7 @@ class Archive:
     async def prepend_history(self, batches: Sequence[Batch]) -> None:
         """After a failed write `first_index` is unchanged, so the caller fetches the batches again."""
         try:
-            await self._run_transaction(
-                lambda: _index_batches(self._database, self._log.prepend_history(batches))
-            )
+            await self._add_rows(lambda: _index_batches(self._database, self._log.prepend_history(batches)))
         except RefusalError as error:
             logger.error("%s", error)
 
@@ -127,33 +125,43 @@ class Archive:
             return []
         if records := self._list_recent_records(after_sequence, max_bytes):
             return records
+        if not self._tail:
+            raise _create_incomplete_error()
         await self._write_batches()
         return await self._run_transaction(lambda: self._read_records(after_sequence, max_bytes))
 
     def lookup_identity(self, key: str, max_sequence: int) -> tuple[int, ContributionSaved] | None:
-        # Read before the query, so that a concurrent write cannot make an absence look certain.
-        has_history = self.has_history
-        for batch, records, _ in self._unwritten:
-            if batch.index not in self._unwritten_saves:
-                self._unwritten_saves[batch.index] = _map_saves(records)
-            if saved := self._unwritten_saves[batch.index].get(key):
-                return saved
-        try:
-            if not self._corruption and (
-                saved := _find_save(self._lookup_database, key, self._recent_records)
-            ):
-                return saved
-        except DATABASE_ERRORS as error:
-            self._failed_lookup_key = key
-            raise _create_incomplete_error() from error
-        if (
-            self._corruption
-            or not has_history
-            or not self._tail
-            or self._tail[-1].last_sequence < max_sequence
-        ):
+        found, is_complete = self._find_records(key, max_sequence)
+        for sequence, record in found:
+            assert isinstance(record, ContributionSaved)
+            return sequence, record
+        if not is_complete:
             raise _create_incomplete_error()
         return None
+
+    def list_records(self, key: str, max_sequence: int) -> NumberedRecords:
+        found, is_complete = self._find_records(key, max_sequence)
+        if not is_complete:
+            raise _create_incomplete_error()
+        return found
+
+    def _find_records(self, key: str, max_sequence: int) -> tuple[NumberedRecords, bool]:
+        """Return the records with `key`, and whether those are all up to `max_sequence`."""
+        # Read before the query, so that a concurrent write cannot make an absence look certain.
+        is_complete = self.has_history and bool(self._tail) and self._tail[-1].last_sequence >= max_sequence
+        found: dict[int, Record] = {}
+        try:
+            if not self._corruption:
+                found = _read_indexed_records(
+                    self._lookup_database, key, self._row_counts, self._recent_records
+                )
+        except DATABASE_ERRORS:
+            self._failed_lookup_key, is_complete = key, False
+        for batch, records, _ in self._unwritten:
+            if batch.index not in self._unwritten_saves:
+                self._unwritten_saves[batch.index] = _map_records(records)
+            found.update(self._unwritten_saves[batch.index].get(key, ()))
+        return sorted(found.items()), is_complete and not self._corruption
 
     def _list_recent_records(self, after_sequence: int, max_bytes: int) -> list[tuple[int, Record]]:
         """A reader that follows the ledger's end then causes no write, read or decoding."""
@@ -175,7 +183,12 @@ class Archive:
         open_database = functools.partial(
             self._environment.open_database, self._path, _SCHEMA, is_durable=False
         )
-        self._database = open_database(check=_check_content)
+
+        def check_content(database: sqlite3.Connection) -> None:
+            _check_content(database)
+            self._row_counts = save_index.count_rows(database)
+
+        self._database = open_database(check=check_content)
         # The event loop's own connection, for lookups that must answer within a state machine step.
         self._lookup_database = open_database()
         self._log = BatchLog(self._database)
@@ -206,6 +219,11 @@ class Archive:
 
         return await self._worker.run_function(run_operation)
 
+    async def _add_rows(self, operation: Callable[[], Counter[int]]) -> None:
+        """`operation` returns its new index rows, which count for the database that it has written to."""
+        row_counts, added = await self._run_transaction(lambda: (self._row_counts, operation()))
+        row_counts.update(added)
+
     def _read_batches(self, index: int, max_bytes: int, is_backward: bool) -> list[Batch]:
         batches = self._log.read_batches(index, max_bytes, is_backward=is_backward)
         if index < (first_index := self._log.get_first_index()) or not batches:
@@ -213,10 +231,14 @@ class Archive:
         return [batch for batch in batches if batch.index >= first_index]
 
     def _read_records(self, after_sequence: int, max_bytes: int) -> list[tuple[int, Record]]:
-        if not (first := self._log.find_batch_after(after_sequence)):
+        first = self._log.find_batch_after(after_sequence)
+        batches = self._log.read_batches(first.index, max_bytes) if first else []
+        records = [pair for batch in batches for pair in batch.decode_records() if pair[0] > after_sequence]
+        if not records and self._log.get_first_index() == 1:
+            raise sqlite3.DatabaseError(f"the records after sequence {after_sequence} have been lost")
+        if not records:
             raise _create_incomplete_error()
-        batches = self._log.read_batches(first.index, max_bytes)
-        return [pair for batch in batches for pair in batch.decode_records() if pair[0] > after_sequence]
+        return records
 
     async def _write_periodically(self) -> None:
         while True:
@@ -239,7 +261,7 @@ class Archive:
         async with self._write_lock:
             await self._repair_database()
             if entries := list(self._unwritten):
-                await self._run_transaction(lambda: self._store_batches(entries))
+                await self._add_rows(lambda: self._store_batches(entries))
                 del self._unwritten[: len(entries)]
                 self._unwritten_saves.clear()
             self._last_written = entries
@@ -260,17 +282,19 @@ class Archive:
     def _repeat_lookup(self, key: str) -> None:
         # This connection's page cache would hide damage to the file.
         self._database.execute("PRAGMA shrink_memory")
-        _find_save(self._database, key, deque())
+        _read_indexed_records(self._database, key, self._row_counts, deque())
 
-    def _store_batches(self, entries: list[tuple[Batch, NumberedRecords, bool]]) -> None:
+    def _store_batches(self, entries: list[tuple[Batch, NumberedRecords, bool]]) -> Counter[int]:
         for batch, _, starts_at_snapshot in entries:
             if not self._log.extend_chain([batch], starts_at_snapshot=starts_at_snapshot):
                 raise sqlite3.DatabaseError(f"committed batch {batch.index} does not extend the stored chain")
-        save_index.index_saves(self._database, chain.from_iterable(records for _, records, _ in entries))
+        return save_index.index_saves(
+            self._database, chain.from_iterable(records for _, records, _ in entries)
+        )
 
 
-def _index_batches(database: sqlite3.Connection, batches: Sequence[Batch]) -> None:
-    save_index.index_saves(database, chain.from_iterable(map(Batch.decode_records, batches)))
+def _index_batches(database: sqlite3.Connection, batches: Sequence[Batch]) -> Counter[int]:
+    return save_index.index_saves(database, chain.from_iterable(map(Batch.decode_records, batches)))
 
 
 def _check_content(database: sqlite3.Connection) -> None:
@@ -289,31 +313,27 @@ def _check_content(database: sqlite3.Connection) -> None:
         log.run_transaction(index_history)
 
 
-def _map_saves(records: NumberedRecords) -> dict[str, tuple[int, ContributionSaved]]:
-    return {
-        key: (sequence, record)
-        for sequence, record in records
-        if isinstance(record, ContributionSaved)
-        for key in record.list_lookup_keys()
-    }
+def _map_records(records: NumberedRecords) -> dict[str, list[tuple[int, Record]]]:
+    mapping: dict[str, list[tuple[int, Record]]] = {}
+    for pair in records:
+        for key in list_lookup_keys(pair[1]):
+            mapping.setdefault(key, []).append(pair)
+    return mapping
 
 
-def _is_save_of(record: Record, key: str) -> TypeGuard[ContributionSaved]:
-    return isinstance(record, ContributionSaved) and key in record.list_lookup_keys()
-
-
-def _find_save(
-    database: sqlite3.Connection, key: str, recent_records: deque[dict[int, Record]]
-) -> tuple[int, ContributionSaved] | None:
-    for sequence in save_index.list_candidate_sequences(database, key):
+def _read_indexed_records(
+    database: sqlite3.Connection, key: str, row_counts: Counter[int], recent_records: deque[dict[int, Record]]
+) -> dict[int, Record]:
+    found = {}
+    for sequence in save_index.list_candidate_sequences(database, key, row_counts):
         records = next((records for records in recent_records if sequence in records), None)
         if records is None:
             if not (batch := BatchLog(database).find_batch_after(sequence - 1)):
                 raise _create_incomplete_error()
             recent_records.append(records := dict(batch.decode_records()))
-        if _is_save_of(record := records[sequence], key):
-            return sequence, record
-    return None
+        if key in list_lookup_keys(records[sequence]):
+            found[sequence] = records[sequence]
+    return found
 
 
 def _create_write_error(error: Exception) -> RefusalError:

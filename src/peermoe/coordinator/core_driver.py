@@ -4,25 +4,22 @@ import asyncio
 from collections.abc import Callable
 from typing import TypeVar
 
+from peermoe.coordinator.archive import Archive
 from peermoe.coordinator.core import events
 from peermoe.coordinator.core.machine import CoordinatorMachine
 from peermoe.errors import RefusalError
-from peermoe.ledger.records import ContributionSaved
 
 EffectT = TypeVar("EffectT", bound=events.Effect)
 
-# Raises RefusalError if the history up to the given sequence is not available yet.
-HistoryLookup = Callable[[str, int], tuple[int, ContributionSaved] | None]
-
 
 class CoreDriver:
-    def __init__(self, machine: CoordinatorMachine, lookup_history: HistoryLookup) -> None:
+    def __init__(self, machine: CoordinatorMachine, archive: Archive) -> None:
         self.view = machine.view
         # Set while the core may have output.
         self.has_input = asyncio.Event()
         self.on_shared_update: Callable[[events.CollectSharedUpdate], None] = lambda _: None
         self._step = machine.step
-        self._lookup_history = lookup_history
+        self._archive = archive
         self._get_time = asyncio.get_running_loop().time
 
     def send_event(self, event: events.Event) -> list[events.Effect]:
@@ -47,8 +44,10 @@ class CoreDriver:
 
     def _read_history(self, request: events.ReadHistory) -> events.HistoryRead:
         try:
-            return events.HistoryRead(
-                request.request_id, self._lookup_history(request.key, request.max_sequence)
-            )
+            if request.lists_records:
+                records = self._archive.list_records(request.key, request.max_sequence)
+                return events.HistoryRead(request.request_id, None, records=records)
+            saved = self._archive.lookup_identity(request.key, request.max_sequence)
+            return events.HistoryRead(request.request_id, saved)
         except RefusalError as error:
             return events.HistoryRead(request.request_id, None, str(error))

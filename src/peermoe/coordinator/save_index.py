@@ -1,14 +1,15 @@
-"""Finds the ledger sequence of any saved contribution, for retries whose base has left the state."""
+"""Finds the ledger sequences of the records with a lookup key, for retries that the state cannot decide."""
 
 import sqlite3
 import struct
 import zlib
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterable
 
 from blake3 import blake3
 
-from peermoe.ledger.records import ContributionSaved, Record
+from peermoe.ledger.delta_history import list_lookup_keys
+from peermoe.ledger.records import Record
 
 # Format 1 has a row for each contribution.
 VERSION_1_SCHEMA = """
@@ -41,12 +42,23 @@ def _hash_entries(entries: bytes | bytearray) -> int:
     return int.from_bytes(blake3(entries).digest(8)) % _CHECKSUM_MODULUS
 
 
-def index_saves(database: sqlite3.Connection, records: Iterable[tuple[int, Record]]) -> None:
+def parse_key(key: str) -> tuple[int, int]:
+    """Return the expert and the base of the key's rows."""
+    _, expert, base = key.rsplit(":", 2)
+    return int(expert), int(base)
+
+
+def count_rows(database: sqlite3.Connection) -> Counter[int]:
+    """By expert."""
+    return Counter(dict(database.execute("SELECT expert, COUNT(*) FROM saves GROUP BY expert")))
+
+
+def index_saves(database: sqlite3.Connection, records: Iterable[tuple[int, Record]]) -> Counter[int]:
+    """Return the number of new rows, by expert."""
     entries: dict[tuple[int, int], bytearray] = defaultdict(bytearray)
     for sequence, record in records:
-        if isinstance(record, ContributionSaved):
-            for key in record.list_lookup_keys():
-                entries[record.expert, record.base_version] += _ENTRY.pack(zlib.crc32(key.encode()), sequence)
+        for key in list_lookup_keys(record):
+            entries[parse_key(key)] += _ENTRY.pack(zlib.crc32(key.encode()), sequence)
     database.executemany(
         "INSERT INTO saves VALUES (?, ?, ?)", [(*base, row) for base, row in entries.items()]
     )
@@ -55,11 +67,16 @@ def index_saves(database: sqlite3.Connection, records: Iterable[tuple[int, Recor
         f"DO UPDATE SET checksum = (checksum + excluded.checksum) % {_CHECKSUM_MODULUS}",
         [(*base, _hash_entries(row)) for base, row in entries.items()],
     )
+    return Counter(expert for expert, _ in entries)
 
 
-def list_candidate_sequences(database: sqlite3.Connection, key: str) -> list[int]:
+def list_candidate_sequences(database: sqlite3.Connection, key: str, row_counts: Counter[int]) -> list[int]:
     """The caller checks each candidate's record, because two keys can have the same CRC-32."""
-    _, *base = key.rsplit(":", 2)
+    base = parse_key(key)
+    # The checksums are also valid in an older file that was copied over the open one.
+    (row_count,) = database.execute("SELECT COUNT(*) FROM saves WHERE expert = ?", base[:1]).fetchone()
+    if row_count < row_counts[base[0]]:
+        raise sqlite3.DatabaseError(f"the index has {row_count} of the {row_counts[base[0]]} rows written")
     key_crc, condition = zlib.crc32(key.encode()), "WHERE expert = ?1 AND base_version = ?2"
     # One statement reads both tables as of the same transaction.
     query = f"""SELECT IFNULL((SELECT checksum FROM save_checksums {condition}), 0)
@@ -68,4 +85,4 @@ def list_candidate_sequences(database: sqlite3.Connection, key: str) -> list[int
     has_blobs = all(isinstance(row, bytes) for row in rows)
     if not has_blobs or sum(map(_hash_entries, rows)) % _CHECKSUM_MODULUS != checksum:
         raise sqlite3.DatabaseError(f"the saves on the base of {key} do not have their stored checksum")
-    return [sequence for row in rows for crc, sequence in _ENTRY.iter_unpack(row) if crc == key_crc]
+    return sorted({sequence for row in rows for crc, sequence in _ENTRY.iter_unpack(row) if crc == key_crc})

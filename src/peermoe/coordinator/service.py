@@ -191,7 +191,7 @@ class CoordinatorService:
             now = self._loop.time()
             wall_clock_offset = self._environment.get_wall_time() - now
             machine = CoordinatorMachine(state, self.config.rounds, self._matcher, now, wall_clock_offset)
-            core, view = CoreDriver(machine, self.archive.lookup_identity), machine.view
+            core, view = CoreDriver(machine, self.archive), machine.view
             epoch_tasks = TaskOwner()
             # The ledger has the bytes used in this period. A new process adds the rest of its meter. A former
             # standby or leader adds its uncovered handshakes, and its predecessor's uncommitted bytes.

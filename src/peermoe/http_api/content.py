@@ -1,7 +1,9 @@
 """Decodes the query and the body of an HTTP request within limits, and encodes JSON responses."""
 
 import codecs
+import contextlib
 import math
+import time
 from typing import TypeVar
 
 import msgspec
@@ -12,10 +14,13 @@ from peermoe.durations import HTTP_TIMEOUT_S
 from peermoe.errors import RefusalError
 from peermoe.runtime.loops import run_on_loop
 from peermoe.runtime.timeouts import limit_running_time
+from peermoe.transport.meter import read_idle_time_s
 
 T = TypeVar("T")
 
 PARSER_ERRORS = (HttpProcessingError, web.RequestPayloadError)
+# `get_arrival_time` of a request that the node's child forwards.
+ARRIVAL_HEADER = "X-Arrived-At"
 
 
 def create_json_response(content: object, status: int = 200) -> web.Response:
@@ -27,6 +32,17 @@ def decode_query(request: web.Request, query_type: type[T]) -> T:
         return msgspec.convert(dict(request.query), query_type, strict=False)
     except msgspec.ValidationError as error:
         raise RefusalError("bad_request", f"invalid query {request.query_string[:200]!r}: {error}") from error
+
+
+def get_arrival_time(request: web.Request) -> float:
+    """Return the `time.monotonic` at which the request reached this host, also if the process was paused."""
+    if request.remote == "":
+        return float(request.headers.get(ARRIVAL_HEADER, -math.inf))
+    now = time.monotonic()
+    with contextlib.suppress(OSError, ValueError):
+        if connection := request.get_extra_info("socket"):
+            return now - read_idle_time_s(connection)
+    return -math.inf
 
 
 async def read_body(request: web.Request, max_bytes: int) -> bytes:

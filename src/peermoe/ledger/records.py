@@ -1,5 +1,6 @@
 """The ledger's record types. A record's sequence is its position in the log, starting at 1."""
 
+import zlib
 from pathlib import Path
 from typing import Any, Final, Literal, Protocol
 
@@ -136,7 +137,7 @@ class ContributionSaved(_Record, frozen=True, kw_only=True, gc=False, tag="contr
     def list_lookup_keys(self) -> list[str]:
         """A retry finds the record by its identity, or from another clinic by its delta."""
         delta_keys = (
-            [format_delta_key(self.digest, self.expert, self.base_version)] if self.is_external else []
+            [format_delta_key(self.digest, self.expert, self.base_digest)] if self.is_external else []
         )
         return [self.contribution_id, *delta_keys]
 
@@ -363,9 +364,9 @@ def format_contribution_id(clinic: str, expert: int, base_version: int) -> str:
     return f"{clinic}:{expert}:{base_version}"
 
 
-def format_delta_key(digest: str, expert: int, base_version: int) -> str:
-    """No clinic's name has a slash."""
-    return format_contribution_id(f"/{digest}", expert, base_version)
+def format_delta_key(digest: str, expert: int, base_digest: str) -> str:
+    """No clinic's name has a slash. The index groups keys by their last field, so that is the base's hash."""
+    return format_contribution_id(f"/{digest}/{base_digest}", expert, -1 - zlib.crc32(base_digest.encode()))
 
 
 def format_expert(expert: int) -> int | str:

@@ -89,17 +89,19 @@ class Declaration(msgspec.Struct, frozen=True, array_like=True, gc=False):
         return Pin(self.expert, self.base_version, self.digest, clinic)
 
 
-class Declare(_Message, frozen=True, gc=False):
+class Declare(_Message, frozen=True, gc=False, omit_defaults=True):
     """Without `is_fsynced` this only checks the identity and the base, and cannot lead to a save."""
 
     declaration: Declaration
     is_fsynced: bool
     needs_holders: bool
     # The sequence of a recorded refusal of this delta that no longer applies, because a client's request for
-    # the delta was still open after it.
+    # the delta arrived after it.
     overridden_sequence: int = 0
     # The round for which the trainer made it. Its base may be older than the head.
     round: int | None = None
+    # For an API delta, its position among this process's declarations. The answer returns it.
+    number: int = 0
 
 
 class Intent(_Message, frozen=True):
@@ -442,12 +444,14 @@ class Assignment(_Message, frozen=True):
     holders: dict[int, list[Peer]]
 
 
-class Holders(_Message, frozen=True):
+class Holders(_Message, frozen=True, omit_defaults=True):
     declaration: Declaration
     candidates: list[Peer]
+    # That of the `Declare` which this answers.
+    number: int = 0
 
 
-class Receipt(_Message, frozen=True, gc=False):
+class Receipt(_Message, frozen=True, gc=False, omit_defaults=True):
     pin: Pin
     holders: tuple[str, ...]
     sequence: int
@@ -455,14 +459,22 @@ class Receipt(_Message, frozen=True, gc=False):
     is_awaited: bool = True
     # Set if the same delta on the same base was saved under another identity.
     original_id: str | None = None
+    # Set for an API delta, because a request with another base digest has the same pin.
+    base_digest: str | None = None
 
 
-class Refusal(_Message, frozen=True):
+class Refusal(_Message, frozen=True, omit_defaults=True):
     declaration: Declaration
     code: str
     message: str
-    # Set if the only reason is this earlier refusal, which a client's open request overrides.
+    # Set if the only reason is this earlier refusal, which a client's later request overrides.
     sequence: int = 0
+    # That of the `Declare` which this answers.
+    number: int = 0
+    # Whether a `contribution_refused` record has ended the delta's other submissions.
+    is_recorded: bool = False
+    # A lower bound of the time since the refusal at `sequence`.
+    age_s: float = 0.0
 
 
 class Release(_Message, frozen=True):

@@ -11,6 +11,7 @@ from peermoe.transport.syn_counter import SynCounter
 
 # The fields of Linux's struct tcp_info that `TcpStatistics` lists.
 _TCP_INFO = struct.Struct("=16xI4xII36xI48xQQIIIII4xQ32xQQ")
+_LAST_DATA_RECEIVED = struct.Struct("=52xI")
 # IPv4 and TCP headers with the timestamp option. IPv6 adds 20 bytes.
 _SEGMENT_HEADER_BYTES = 52
 _SYN_BYTES, _SACK_OPTION_BYTES, _TLS_RECORD_OVERHEAD_BYTES, _ETHERNET_SEGMENT_BYTES = 60, 12, 22, 1448
@@ -138,6 +139,12 @@ class ByteMeter:
 def read_statistics(connection: socket.socket) -> TcpStatistics:
     info = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
     return TcpStatistics._make(_TCP_INFO.unpack(info))
+
+
+def read_idle_time_s(connection: socket.socket) -> float:
+    """Return the time since the kernel last received data, whether or not this process has read it."""
+    info = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _LAST_DATA_RECEIVED.size)
+    return float(_LAST_DATA_RECEIVED.unpack(info)[0]) / 1000
 
 
 def is_established(connection: socket.socket) -> bool:

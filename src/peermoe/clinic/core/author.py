@@ -3,7 +3,7 @@
 import enum
 import math
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import NamedTuple
 
 from peermoe.blobs.messages import Priority
@@ -30,6 +30,11 @@ _MAX_BACKOFF_EXPONENT = 3
 _BLOCKED_ATTEMPT_COUNT = 2
 _ATTEMPTS_PER_QUERY = 16
 _MAX_HISTORY_DELAY_S = 300.0
+# A client gets a recorded refusal this late, so that its next request is measurably later than the record.
+REFUSAL_DELAY_S = 0.5
+# Of this clinic's monotonic clock to the coordinator's.
+_MIN_CLOCK_RATE = 0.999
+_MAX_AGE_QUERY_COUNT = 4
 
 
 class Stage(enum.Enum):
@@ -62,10 +67,16 @@ class Submission:
     retry_candidates: Sequence[Peer] = ()
     started_at: float = 0.0
     due_at: float = math.inf
+    # The arrival times of the requests that may follow a recorded refusal, and are not abandoned.
+    request_times: list[float] = field(default_factory=list)
     open_request_count: int = 0
-    # True from a request's start until the coordinator's next answer. A later refusal may be the client's
-    # answer to its retry at another clinic.
-    may_override_refusal: bool = False
+    # That of the last request.
+    joined_at: float = -math.inf
+    is_refusal_recorded: bool = False
+    # By `Declare.number`.
+    declared_times: dict[int, float] = field(default_factory=dict)
+    # Answers since `joined_at` that were too slow to order the requests and a recorded refusal.
+    age_query_count: int = 0
     overridden_sequence: int = 0
 
     @property
@@ -97,11 +108,17 @@ class Uploaded(NamedTuple):
     holder_count: int
 
 
-class RequestChanged(NamedTuple):
-    """A client's request for the submission's outcome has opened or ended."""
-
+class RequestOpened(NamedTuple):
     submission: Submission
-    is_open: bool
+    # The earliest and the latest time at which it may have reached this clinic.
+    arrived_at: float
+    joined_at: float
+
+
+class RequestEnded(NamedTuple):
+    request: RequestOpened
+    # Whether its client has closed the connection, which may have been before the request arrived.
+    is_abandoned: bool
 
 
 class Tick(NamedTuple):
@@ -114,7 +131,8 @@ Event = (
     | Submitted
     | Fsynced
     | Uploaded
-    | RequestChanged
+    | RequestOpened
+    | RequestEnded
     | Tick
     | Welcome
     | Assignment
@@ -177,6 +195,7 @@ class AuthorCore:
         self._answer_delay_s = POLL_S
         self._effects: list[Effect] = []
         self._now = 0.0
+        self._declaration_count = 0
 
     @property
     def due_at(self) -> float:
@@ -198,13 +217,17 @@ class AuthorCore:
                 self._handle_fsync(submission, error)
             case Uploaded(submission, holder_count) if submission.outcome is None:
                 self._handle_upload(submission, holder_count)
-            case RequestChanged(submission, is_open):
-                submission.open_request_count += 1 if is_open else -1
-                if is_open:
-                    self._restart_attempts(submission)
-                    if submission in self._history_queue and submission.stage == Stage.WAITING:
-                        self._request_holders(submission)
-                    submission.may_override_refusal = submission.stage == Stage.REQUESTING_HOLDERS
+            case RequestOpened(submission, arrived_at, joined_at):
+                submission.request_times.append(arrived_at)
+                submission.open_request_count += 1
+                submission.joined_at, submission.age_query_count = joined_at, 0
+                self._restart_attempts(submission)
+                if submission in self._history_queue and submission.stage == Stage.WAITING:
+                    self._request_holders(submission)
+            case RequestEnded(request, is_abandoned):
+                request.submission.open_request_count -= 1
+                if is_abandoned and request.arrived_at in request.submission.request_times:
+                    request.submission.request_times.remove(request.arrived_at)
             case RoundStarted():
                 self._start_round(event)
             case TrainingEnded(self._round_number):
@@ -219,7 +242,8 @@ class AuthorCore:
                 self._withdraw_unsubmitted()
             case Receipt():
                 for submission in [item for item in self.submissions if item.pin == event.pin]:
-                    self._resolve_submission(submission, event)
+                    if event.base_digest in (None, submission.declaration.base_digest):
+                        self._resolve_submission(submission, event)
             case Holders() | Refusal():
                 for submission in [
                     item for item in self.submissions if item.declaration == event.declaration
@@ -297,21 +321,28 @@ class AuthorCore:
         return [item for item in self.submissions if item.round_number == self._round_number]
 
     def _handle_answer(self, submission: Submission, message: Holders | Refusal) -> None:
-        may_override = submission.may_override_refusal and submission.open_request_count
-        submission.may_override_refusal = False
         if isinstance(message, Holders):
             self._leave_history_queue(submission)
+            # The ledger had no refusal at this declaration, so any later one follows the requests before it.
+            if submission.declared_times.get(message.number, -math.inf) >= submission.joined_at:
+                submission.request_times.clear()
             if submission.stage != Stage.UPLOADING:
                 self._start_upload(submission, message.candidates)
         elif message.code == "catching_up":
             if submission.stage == Stage.REQUESTING_HOLDERS:
                 self._wait_for_history(submission)
-        elif 0 < message.sequence <= submission.overridden_sequence:
-            return
-        elif message.sequence and may_override:
-            submission.overridden_sequence = message.sequence
+        elif message.sequence:
+            if message.sequence > submission.overridden_sequence:
+                self._handle_recorded_refusal(submission, message)
+        elif (
+            submission.open_request_count
+            and (message.is_recorded or message.code == "unknown_base")
+            and submission.declared_times.get(message.number, -math.inf) < submission.joined_at
+        ):
+            # Before the last request, the base may have been committed or the delta submitted elsewhere.
             self._send_declaration(submission, is_urgent=True)
         else:
+            submission.is_refusal_recorded = message.is_recorded
             self._resolve_submission(submission, RefusalError(message.code, message.message))
 
     def _wait_for_history(self, submission: Submission) -> None:
@@ -336,6 +367,23 @@ class AuthorCore:
     def _schedule_history_query(self, delay_s: float) -> None:
         if self._history_queue and self._history_queue[0].stage == Stage.WAITING:
             self._history_queue[0].due_at = self._now + delay_s
+
+    def _handle_recorded_refusal(self, submission: Submission, message: Refusal) -> None:
+        """Only a request that certainly arrived after the record keeps the submission alive."""
+        declared_at = submission.declared_times.get(message.number, -math.inf)
+        # The record is `age_s` older than some time between `declared_at` and now.
+        shifted_at = max(submission.request_times, default=-math.inf) + _MIN_CLOCK_RATE * message.age_s
+        may_follow_answer = shifted_at >= declared_at + REFUSAL_DELAY_S
+        if shifted_at > self._now:
+            submission.overridden_sequence = message.sequence
+        elif may_follow_answer and submission.age_query_count < _MAX_AGE_QUERY_COUNT:
+            submission.age_query_count += 1
+        else:
+            # A 409 would state another clinic's reason, and would not end the submissions since the record.
+            reason = f"{message.message}, which has ended this submission; a new request is checked again"
+            self._resolve_submission(submission, RefusalError("catching_up", reason))
+            return
+        self._send_declaration(submission, is_urgent=True)
 
     def _start_upload(self, submission: Submission, candidates: Sequence[Peer]) -> None:
         submission.stage, submission.candidates, submission.due_at = Stage.UPLOADING, candidates, math.inf
@@ -430,12 +478,17 @@ class AuthorCore:
             self._effects.append(Send(Withdraw(submission.round_number, submission.pin.expert)))
 
     def _send_declaration(self, submission: Submission, *, is_urgent: bool) -> None:
+        number = 0
+        if submission.declaration.is_external:
+            number = self._declaration_count = self._declaration_count + 1
+            submission.declared_times[number] = self._now
         message = Declare(
             submission.declaration,
             submission.is_fsynced,
             submission.stage == Stage.REQUESTING_HOLDERS,
             submission.overridden_sequence,
             submission.round_number,
+            number,
         )
         # Early declarations let the largest cohorts seal while their members still train other experts.
         self._effects.append(Send(message, 0.0 if is_urgent else POLL_S / 2))

@@ -59,6 +59,8 @@ class HistoryRead(_Item, frozen=True):
     saved: tuple[int, ContributionSaved] | None
     # Set if that part of the history is not available, so that an absence proves nothing.
     error: str | None = None
+    # The answer to a request with `lists_records`.
+    records: Sequence[tuple[int, Record]] = ()
 
 
 class CohortsDecided(_Item, frozen=True):
@@ -198,6 +200,8 @@ class ReadHistory(_Item, frozen=True):
     request_id: int
     key: str
     max_sequence: int
+    # Whether every record with the key is needed, rather than the save of one identity.
+    lists_records: bool = False
 
 
 class CollectSharedUpdate(_Item, frozen=True):

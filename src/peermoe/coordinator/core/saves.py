@@ -11,16 +11,17 @@ from peermoe.coordinator.core.context import Context
 from peermoe.coordinator.core.events import HistoryRead, ReadHistory
 from peermoe.coordinator.core.holdings import Reports
 from peermoe.errors import RefusalError
+from peermoe.ledger.delta_history import DeltaSave, NumberedRecords, find_delta_save
 from peermoe.ledger.pending import Pending
-from peermoe.ledger.records import (
-    ContributionRefused,
-    ContributionSaved,
-    format_contribution_id,
-    format_delta_key,
-)
+from peermoe.ledger.records import ContributionRefused, ContributionSaved, format_contribution_id
 from peermoe.ledger.state import RuleViolationError
 from peermoe.model.protocol import SHARED
 from peermoe.protocol.control import Declaration, Declare, Held, Holders, Receipt, Refusal
+
+_MAX_REFUSAL_TIME_COUNT = 1 << 16
+# A split or a rollback can give known weights one of the next numbers. Records of refusals of any higher
+# `base_version` would only use up the byte allowance.
+_MAX_VERSION_LEAD = 64
 
 
 class _WaitingDeclaration(NamedTuple):
@@ -33,7 +34,7 @@ class _WaitingDeclaration(NamedTuple):
 
 
 class _HistoryMissingError(Exception):
-    """Its arguments are the key and the max_sequence that must be read."""
+    """Its arguments are those of the `ReadHistory` that is needed, after `request_id`."""
 
 
 def get_pending_pin(pending: Pending) -> Pin:
@@ -65,6 +66,11 @@ class SaveTracker:
         self._answers: dict[str, tuple[ReadHistory, HistoryRead]] = {}
         self._on_decided = on_decided
         self._declarations: dict[str, dict[Pin, Declare]] = defaultdict(dict)
+        # By sequence, oldest first. Every other refusal was recorded at or before `_untimed_refusals_at`.
+        self._refusal_times: dict[int, float] = {}
+        self._untimed_refusals_at = context.fleet.now
+        # A history that ends before the last revocation would show a retired save as valid.
+        self._revoked_sequence = 0
 
     def handle_declare(self, clinic: str, message: Declare) -> None:
         declaration = message.declaration
@@ -81,7 +87,7 @@ class SaveTracker:
             if pin not in declarations:
                 return
         if message.needs_holders:
-            self._send_holders(pin, declaration)
+            self._send_holders(pin, message)
 
     def handle_held(self, clinic: str, held: Held) -> None:
         reports = self._holdings.add_report(clinic, held.pin, held.norm, held.access_key, held.size)
@@ -92,19 +98,20 @@ class SaveTracker:
         """A holder has failed, perhaps between its answer to the author and its report."""
         for pin, message in self._declarations[clinic].items():
             if pin.expert == expert:
-                self._send_holders(pin, message.declaration)
+                self._send_holders(pin, message)
 
     def forget_clinic(self, clinic: str) -> None:
+        if clinic not in self._state.joined_sequences:
+            self._revoked_sequence = self._state.sequence
         self._declarations.pop(clinic, None)
         self._waiting = {key: item for key, item in self._waiting.items() if item[1].pin.clinic != clinic}
 
     def handle_history(self, answer: HistoryRead) -> None:
-        """Only a used identity or a pruned base needs the history, so the declaration cannot be saved."""
         if waiting := self._waiting.pop(answer.request_id, None):
             request, declaration = waiting
             self._answers = declaration.answers | {request.key: (request, answer)}
             try:
-                self._answer_if_decided(declaration.pin, declaration.message)
+                self.handle_declare(declaration.pin.clinic, declaration.message)
             finally:
                 self._answers = {}
 
@@ -140,26 +147,33 @@ class SaveTracker:
         else:
             self._send_receipt(pin, message, sequence, record, record.is_external)
 
-    def _send_holders(self, pin: Pin, declaration: Declaration) -> None:
+    def _send_holders(self, pin: Pin, message: Declare) -> None:
         fleet, placement = self._context.fleet, self._context.placement
         # A peer that already holds the blob streams it on, so the author need not upload it again.
         holding = fleet.list_peers(self._context.holdings.list_contribution_holders(pin))
         ranked = placement.rank_holders(pin.clinic, self._state.get_lineage(pin.clinic, pin.expert))
         others = placement.choose_peers(2, {pin.clinic, *(peer.name for peer in ranked)})
         candidates = dict.fromkeys([*holding[:1], *ranked, *fleet.list_peers(others)])
-        self._context.outbox.send_message(pin.clinic, Holders(declaration, list(candidates)))
+        self._context.outbox.send_message(
+            pin.clinic, Holders(message.declaration, list(candidates), message.number)
+        )
 
     def _answer_if_decided(self, pin: Pin, message: Declare) -> bool:
         """Send the receipt or the refusal if the ledger decides the declaration, now or from its history."""
-        declaration, state = message.declaration, self._state
+        declaration, state, fleet = message.declaration, self._state, self._context.fleet
+        same_delta = None
         try:
             saved = self._find_saved(pin)
             if declaration.is_external and not (saved and saved[1].digest == pin.digest):
-                saved = self._find_same_delta(pin, declaration.base_digest) or saved
+                same_delta = self._find_same_delta(pin, declaration.base_digest)
+                saved = same_delta[:2] if same_delta and not same_delta.is_revoked else saved
             if saved:
                 if saved[1].digest != pin.digest:
                     reason = f"{saved[1].contribution_id} is already saved with digest {saved[1].digest}"
                     raise RefusalError("conflicting_contribution", reason)
+                if saved[1].base_digest != declaration.base_digest:
+                    reason = f"the base of {saved[1].contribution_id} has digest {saved[1].base_digest}"
+                    raise RefusalError("forked_base", reason)
                 self._send_receipt(pin, message, *saved, True)
                 return True
             state.check_base(
@@ -172,18 +186,25 @@ class SaveTracker:
             self._read_history(request)
             return True
         except RefusalError as error:
-            fleet = self._context.fleet
+            if same_delta:
+                # This request may have had the receipt before its author was revoked.
+                self._send_receipt(pin, message, same_delta.sequence, same_delta.record, True)
+                return True
             fleet.record_problem(fleet.members[pin.clinic], state.round_number, error.code, str(error))
-            if declaration.is_external and error.code != "catching_up":
-                self._record_refusal(pin, declaration.base_digest, error.code)
-            self._send_refusal(pin, message, Refusal(declaration, error.code, str(error)))
+            is_recorded = error.code != "catching_up" and self._record_refusal(pin, declaration, error.code)
+            refusal = Refusal(
+                declaration, error.code, str(error), number=message.number, is_recorded=is_recorded
+            )
+            self._send_refusal(pin, message, refusal)
             return True
         if declaration.is_external:
-            refusal = state.deltas.get_history(pin.expert, declaration.base_digest, pin.digest).refusal
-            if refusal and refusal[0] > message.overridden_sequence:
-                sequence, record = refusal
+            recorded = state.deltas.get_history(pin.expert, declaration.base_digest, pin.digest).refusal
+            if recorded and recorded[0] > message.overridden_sequence:
+                sequence, record = recorded
                 reason = f"record {sequence} refused this delta at {record.clinic}"
-                self._send_refusal(pin, message, Refusal(declaration, record.code, reason, sequence))
+                age_s = fleet.now - self._refusal_times.get(sequence, self._untimed_refusals_at)
+                refusal = Refusal(declaration, record.code, reason, sequence, message.number, age_s=age_s)
+                self._send_refusal(pin, message, refusal)
                 return True
         return False
 
@@ -192,19 +213,25 @@ class SaveTracker:
         if version is not None and version < self._state.lineages[SHARED].min_base_version:
             raise RefusalError("stale_base", f"a rollback has withdrawn version {version} of expert shared")
 
-    def _record_refusal(self, pin: Pin, base_digest: str, code: str) -> None:
-        """Another clinic, or an old disk of this one, may still be trying to save the same delta."""
-        base = self._state.versions[pin.expert].get(pin.base_version)
-        if base and base.digest == base_digest:
-            self._context.outbox.append_record(
-                ContributionRefused(
-                    clinic=pin.clinic,
-                    expert=pin.expert,
-                    base_digest=base_digest,
-                    digest=pin.digest,
-                    code=code,
-                )
-            )
+    def _record_refusal(self, pin: Pin, declaration: Declaration, code: str) -> bool:
+        """Record it if another clinic, or an old disk of this one, could still save the same delta."""
+        if not 0 <= pin.base_version <= self._state.last_numbers[pin.expert] + _MAX_VERSION_LEAD:
+            return False
+        versions = self._state.versions[pin.expert]
+        bases = [versions[pin.base_version]] if pin.base_version in versions else list(versions.values())
+        if not declaration.is_external or all(base.digest != declaration.base_digest for base in bases):
+            return False
+        record = ContributionRefused(
+            clinic=pin.clinic,
+            expert=pin.expert,
+            base_digest=declaration.base_digest,
+            digest=pin.digest,
+            code=code,
+        )
+        self._refusal_times[self._context.outbox.append_record(record)] = self._context.fleet.now
+        if len(self._refusal_times) > _MAX_REFUSAL_TIME_COUNT:
+            self._untimed_refusals_at = self._refusal_times.pop(next(iter(self._refusal_times)))
+        return True
 
     def _send_refusal(self, pin: Pin, message: Declare, refusal: Refusal) -> None:
         waiting = self._declarations[pin.clinic].get(pin)
@@ -214,20 +241,10 @@ class SaveTracker:
         self._context.outbox.send_message(pin.clinic, refusal)
         self._on_decided(pin.clinic, message, False)
 
-    def _find_same_delta(self, pin: Pin, base_digest: str) -> tuple[int, ContributionSaved] | None:
-        """Return the save of this delta on these base weights, by any clinic."""
-        state, base = self._state, self._state.versions[pin.expert].get(pin.base_version)
-        if base is None and 0 <= pin.base_version <= state.last_numbers[pin.expert]:
-            key = format_delta_key(pin.digest, pin.expert, pin.base_version)
-            saved = self._lookup_history(key, state.pruned_sequences[pin.expert])
-            if saved and saved[1].base_digest == base_digest:
-                return saved
-        elif base is None or base.digest != base_digest:
-            return None
-        saved = state.deltas.get_history(pin.expert, base_digest, pin.digest).save
-        # A rollback republishes the base's weights without the delta, which can then count again.
-        min_base_version = state.lineages[state.get_lineage(pin.clinic, pin.expert)].min_base_version
-        return None if saved and saved[1].base_version < min_base_version <= pin.base_version else saved
+    def _find_same_delta(self, pin: Pin, base_digest: str) -> DeltaSave | None:
+        return find_delta_save(
+            self._state, self._list_records, pin.expert, pin.base_version, base_digest, pin.digest
+        )
 
     def _find_saved(self, pin: Pin) -> tuple[int, ContributionSaved] | None:
         is_used = self._state.is_identity_used(pin.clinic, pin.expert, pin.base_version)
@@ -237,18 +254,20 @@ class SaveTracker:
             return pending.sequence, pending.record
         # No save on a base follows the record that pruned the base from the state.
         max_sequence = self._state.sequence if is_used else self._state.pruned_sequences[pin.expert]
-        return self._lookup_history(
-            format_contribution_id(pin.clinic, pin.expert, pin.base_version), max_sequence
-        )
+        key = format_contribution_id(pin.clinic, pin.expert, pin.base_version)
+        return self._lookup_history(key, max_sequence, False).saved
 
-    def _lookup_history(self, key: str, max_sequence: int) -> tuple[int, ContributionSaved] | None:
+    def _list_records(self, key: str, max_sequence: int) -> NumberedRecords:
+        return self._lookup_history(key, max(max_sequence, self._revoked_sequence), True).records
+
+    def _lookup_history(self, key: str, max_sequence: int, lists_records: bool) -> HistoryRead:
         request, answer = self._answers.get(key, (None, None))
         if answer and answer.error:
             raise RefusalError("catching_up", answer.error)
         # A read that found no save is valid only up to the `max_sequence` of its request.
         if request and answer and (answer.saved or request.max_sequence >= max_sequence):
-            return answer.saved
-        raise _HistoryMissingError(key, max_sequence)
+            return answer
+        raise _HistoryMissingError(key, max_sequence, lists_records)
 
     def _send_receipt(
         self, pin: Pin, message: Declare, sequence: int, record: ContributionSaved, is_awaited: bool
@@ -256,7 +275,8 @@ class SaveTracker:
         self._declarations[pin.clinic].pop(pin, None)
         is_original = record.clinic == pin.clinic and record.base_version == pin.base_version
         original_id = None if is_original else record.contribution_id
+        base_digest = record.base_digest if record.is_external else None
         self._context.outbox.send_message(
-            pin.clinic, Receipt(pin, record.holders, sequence, is_awaited, original_id)
+            pin.clinic, Receipt(pin, record.holders, sequence, is_awaited, original_id, base_digest)
         )
         self._on_decided(pin.clinic, message, True)

@@ -1,0 +1,125 @@
+"""Finds the save of an API delta in the ledger's history, by the keys of the coordinator's index.
+
+Versions with one digest are one base, unless a rollback lies between their numbers: a rollback republishes
+the weights without the delta, which can then count again. Every rollback starts with the root lineage.
+"""
+
+from collections.abc import Callable, Sequence
+from typing import NamedTuple
+
+from peermoe.ledger.records import (
+    ContributionSaved,
+    NodeRevoked,
+    Record,
+    VersionCommitted,
+    VersionRolledBack,
+    format_contribution_id,
+    format_delta_key,
+)
+from peermoe.ledger.state import LedgerState
+
+NumberedRecords = Sequence[tuple[int, Record]]
+# Returns every record with the key, oldest first. The answer is complete up to the given sequence.
+RecordLookup = Callable[[str, int], NumberedRecords]
+
+
+class DeltaSave(NamedTuple):
+    sequence: int
+    record: ContributionSaved
+    # Retired with its author, so that another clinic may save the delta.
+    is_revoked: bool = False
+
+
+def list_lookup_keys(record: Record) -> list[str]:
+    """Each key has the form of a contribution's identity."""
+    match record:
+        case ContributionSaved():
+            return record.list_lookup_keys()
+        case VersionCommitted() | VersionRolledBack() if record.expert >= 0:
+            keys = [_format_version_key(record.expert, record.version)]
+            if isinstance(record, VersionRolledBack) and record.lineage == record.expert:
+                keys.append(_format_rollback_key(record.expert))
+            return keys
+        case NodeRevoked():
+            return list(map(_format_revocation_key, record.retired_contributions))
+    return []
+
+
+def find_delta_save(
+    state: LedgerState,
+    list_records: RecordLookup,
+    expert: int,
+    base_version: int,
+    base_digest: str,
+    digest: str,
+) -> DeltaSave | None:
+    """Return the latest save of the delta `digest` on the base, by any clinic."""
+    base, rollback_version = state.versions[expert].get(base_version), state.lineages[expert].min_base_version
+    if not 0 <= base_version <= state.last_numbers[expert] or (base and base.digest != base_digest):
+        return None
+    is_current = base_version >= rollback_version
+    latest = state.deltas.get_history(expert, base_digest, digest).save
+    if latest and (not is_current or latest[1].base_version < rollback_version):
+        latest = None
+    if base and latest:
+        return DeltaSave(*latest)
+    if base and is_current and not _may_lack_save(state, expert, base_digest, digest):
+        return None
+    # Any save after both the last pruning and the last rollback would be `latest`.
+    rollback = state.versions[expert].get(rollback_version)
+    max_sequence = max(state.pruned_sequences.get(expert, 0), rollback.sequence if rollback else 0)
+    for sequence, record in reversed(
+        [latest] if latest else list_records(format_delta_key(digest, expert, base_digest), max_sequence)
+    ):
+        assert isinstance(record, ContributionSaved)
+        if _has_base(state, list_records, max_sequence, record, base_version):
+            revocations = list_records(_format_revocation_key(record.contribution_id), max_sequence)
+            return DeltaSave(sequence, record, bool(revocations))
+    return None
+
+
+def _may_lack_save(state: LedgerState, expert: int, base_digest: str, digest: str) -> bool:
+    """`state.deltas` has no save that precedes a snapshot of the first 0.1.0 release, or that was revoked."""
+    histories = state.deltas.histories.get(expert, {}).get(base_digest, {}).values()
+    known = {(item.save[1].clinic, item.save[1].base_version) for item in histories if item.save}
+    for version in state.versions[expert].values():
+        if version.digest == base_digest and version.number >= state.lineages[expert].min_base_version:
+            for clinic in version.authors:
+                if expert in state.followed.get(clinic, ()) and (clinic, version.number) not in known:
+                    pending = state.find_pending(clinic, expert, version.number)
+                    if pending is None or pending.record.digest == digest:
+                        return True
+    return False
+
+
+def _has_base(
+    state: LedgerState, list_records: RecordLookup, max_sequence: int, saved: ContributionSaved, number: int
+) -> bool:
+    """Whether the version `number` is the base of `saved`, under that or another number."""
+    expert = saved.expert
+    if number == saved.base_version:
+        return True
+    if version := state.versions[expert].get(number):
+        digest = version.digest
+    else:
+        digest = state.genesis.initial_digests[expert]
+        for _, record in list_records(_format_version_key(expert, number), max_sequence):
+            assert isinstance(record, VersionCommitted | VersionRolledBack)
+            digest = record.digest
+    low, high = sorted((number, saved.base_version))
+    return digest == saved.base_digest and not any(
+        isinstance(record, VersionRolledBack) and low < record.version <= high
+        for _, record in list_records(_format_rollback_key(expert), max_sequence)
+    )
+
+
+def _format_version_key(expert: int, number: int) -> str:
+    return format_contribution_id("/version", expert, number)
+
+
+def _format_rollback_key(expert: int) -> str:
+    return format_contribution_id("/rollback", expert, -1)
+
+
+def _format_revocation_key(contribution_id: str) -> str:
+    return f"/revoked/{contribution_id}"
