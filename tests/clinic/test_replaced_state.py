@@ -9,7 +9,7 @@ from unittest import mock
 import msgspec
 import pytest
 
-from peermoe.clinic.state_owner import create_owner, record_state_owner, verify_state_owner
+from peermoe.clinic.state_owner import check_pin_owner, create_owner, record_state_owner, verify_state_owner
 from peermoe.clinic.witness_store import WitnessStore
 from peermoe.environment import Environment
 from peermoe.errors import InputError, RefusalError
@@ -17,6 +17,7 @@ from peermoe.ledger.batch import replay_batches
 from peermoe.ledger.witness import Admit, Append, Promise
 from peermoe.runtime.tasks import TaskOwner
 from tests.blobs.test_store import corrupt_blob, create_entry, open_store
+from tests.coordinator.test_machine import DECLARATION
 from tests.ledger.test_segments import build_chain
 
 CHAIN = build_chain(clinic_count=3, round_count=4)
@@ -63,11 +64,26 @@ async def test_witness_refuses_the_log_of_another_network(tmp_path):
 
 
 def test_state_directory_of_another_network_is_refused(tmp_path):
-    assert not verify_state_owner(tmp_path, GENESIS)
-    record_state_owner(tmp_path, GENESIS)
-    assert verify_state_owner(tmp_path, GENESIS)
+    owner = create_owner(GENESIS, "a")
+    assert not verify_state_owner(tmp_path, owner)
+    record_state_owner(tmp_path, owner)
+    assert verify_state_owner(tmp_path, owner)
     with pytest.raises(InputError, match="belongs to another network"):
-        verify_state_owner(tmp_path, OTHER_GENESIS)
+        verify_state_owner(tmp_path, create_owner(OTHER_GENESIS, "a"))
+
+
+def test_state_directory_of_another_clinic_is_refused(tmp_path):
+    record_state_owner(tmp_path, create_owner(GENESIS, "a"))
+    with pytest.raises(InputError, match="belongs to a, not to b"):
+        verify_state_owner(tmp_path, create_owner(GENESIS, "b"))
+
+
+@pytest.mark.parametrize(("author", "metadata"), [("a", DECLARATION), ("b", 1.0)])
+def test_pins_identify_the_clinic_of_a_directory_without_a_record(tmp_path, author, metadata):
+    pins = {DECLARATION.get_pin(author): msgspec.msgpack.encode(metadata), DECLARATION.get_pin(""): b""}
+    check_pin_owner(tmp_path, pins, "a")
+    with pytest.raises(InputError, match="belongs to another clinic than b"):
+        check_pin_owner(tmp_path, pins, "b")
 
 
 async def test_emptied_store_lists_only_what_the_next_start_finds(tmp_path):

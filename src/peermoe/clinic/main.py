@@ -12,6 +12,7 @@ from peermoe.clinic.node import ClinicNode
 from peermoe.clinic.prediction_process import fork_prediction_process, is_small_builtin_model
 from peermoe.clinic.state_owner import (
     adopt_legacy_state,
+    check_pin_owner,
     create_owner,
     mark_legacy_state,
     record_state_owner,
@@ -19,6 +20,7 @@ from peermoe.clinic.state_owner import (
 )
 from peermoe.config import ClinicConfig, load_config
 from peermoe.enrolment.authority import get_issue_time, load_certificate, verify_certificate
+from peermoe.environment import HOST_ENVIRONMENT
 from peermoe.ledger.records import load_genesis
 from peermoe.runtime.process import run_node
 from peermoe.runtime.tasks import TaskOwner
@@ -34,7 +36,8 @@ def run_clinic(config_path: Path, api_port: int | None = None) -> None:
         verify_certificate(credentials.certificate_file, credentials.ca_file)
     enrolled_at = get_issue_time(load_certificate(config.credentials.certificate_file))
     genesis = load_genesis(config.genesis_file)
-    has_owner = verify_state_owner(config.state_directory, genesis)
+    owner = create_owner(genesis, HOST_ENVIRONMENT.network.load_identity(config.credentials).name)
+    has_owner = verify_state_owner(config.state_directory, owner)
     child, storage = fork_prediction_process(config, genesis)
 
     async def start_node(tasks: TaskOwner) -> None:
@@ -47,12 +50,14 @@ def run_clinic(config_path: Path, api_port: int | None = None) -> None:
         node = ClinicNode(config, genesis, tasks, enrolled_at=enrolled_at, storage=storage)
         # None of the node's tasks has run yet.
         if node.witness:
-            node.witness.require_owner(create_owner(genesis))
+            node.witness.require_owner(owner)
+        if not has_owner:
+            check_pin_owner(config.state_directory, node.context.store.pins, owner.clinic)
         # A clinic that 0.1.0 started, but that never joined, has stored nothing.
         if is_legacy and (node.context.store.pins or any(node.weights.get_stored_versions().values())):
-            node.adopt_state = partial(adopt_legacy_state, config.state_directory, genesis)
+            node.adopt_state = partial(adopt_legacy_state, config.state_directory, owner)
         elif not has_owner:
-            record_state_owner(config.state_directory, genesis)
+            record_state_owner(config.state_directory, owner)
         await ClinicApi(node, child).server.start_serving(tasks, has_own_thread=True)
 
     run_node(config, start_node)

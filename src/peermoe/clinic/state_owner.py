@@ -1,13 +1,15 @@
-"""Records which network a clinic's state directory belongs to."""
+"""Records which network and clinic a state directory belongs to."""
 
 import contextlib
 import logging
 import sqlite3
+from collections.abc import Mapping
 from pathlib import Path
 from typing import Literal
 
 import msgspec
 
+from peermoe.blobs.store import Pin
 from peermoe.errors import InputError
 from peermoe.ledger.records import NetworkCreated
 from peermoe.storage.database import DATABASE_ERRORS
@@ -26,35 +28,46 @@ class StateOwner(msgspec.Struct, frozen=True):
     network: str
     # The founding witnesses' keys differ even between networks with one name and one model.
     witnesses_digest: str
+    # Empty for a witness's log, which may move to another clinic.
+    clinic: str = ""
     format_version: Literal[1] = 1
 
 
-def create_owner(genesis: NetworkCreated) -> StateOwner:
-    return StateOwner(genesis.network, compute_json_digest(genesis.witnesses))
+def create_owner(genesis: NetworkCreated, clinic: str = "") -> StateOwner:
+    return StateOwner(genesis.network, compute_json_digest(genesis.witnesses), clinic)
 
 
 def check_owner(path: Path, stored: StateOwner, expected: StateOwner) -> None:
-    if stored != expected:
+    if (stored.network, stored.witnesses_digest) != (expected.network, expected.witnesses_digest):
         raise InputError(
             f"{path} belongs to another network, {stored.network!r} ({stored.witnesses_digest[:8]}), than "
             f"the configured genesis file, {expected.network!r} ({expected.witnesses_digest[:8]}); "
             f"{_MOVE_ADVICE}"
         )
+    if stored.clinic not in ("", expected.clinic):
+        raise InputError(f"{path} belongs to {stored.clinic}, not to {expected.clinic}; {_MOVE_ADVICE}")
 
 
-def verify_state_owner(directory: Path, genesis: NetworkCreated) -> bool:
-    """Return False if the record is missing or damaged. Raises InputError if it names another network."""
+def check_pin_owner(directory: Path, pins: Mapping[Pin, bytes], clinic: str) -> None:
+    """For a directory without a record. A contribution's metadata is a list only at its author."""
+    for pin, metadata in pins.items():
+        if pin.clinic and isinstance(msgspec.msgpack.decode(metadata), list) != (pin.clinic == clinic):
+            raise InputError(f"{directory} belongs to another clinic than {clinic}; {_MOVE_ADVICE}")
+
+
+def verify_state_owner(directory: Path, owner: StateOwner) -> bool:
+    """Return False if the record is missing or damaged. Raises InputError if it names another owner."""
     try:
         stored = read_json_file(directory / _FILE_NAME, StateOwner, "it is written again")
     except InputError:
         return False
-    check_owner(directory, stored, create_owner(genesis))
+    check_owner(directory, stored, owner)
     return True
 
 
-def record_state_owner(directory: Path, genesis: NetworkCreated) -> None:
+def record_state_owner(directory: Path, owner: StateOwner) -> None:
     try:
-        replace_file(directory / _FILE_NAME, encode_json_file(create_owner(genesis)))
+        replace_file(directory / _FILE_NAME, encode_json_file(owner))
         (directory / _PENDING_NAME).unlink(missing_ok=True)
     except (InputError, OSError) as error:
         # A clinic with a full disk must still start and serve.
@@ -79,11 +92,11 @@ def mark_legacy_state(directory: Path) -> bool:
     return True
 
 
-def adopt_legacy_state(directory: Path, genesis: NetworkCreated, is_legacy_member: bool) -> None:
+def adopt_legacy_state(directory: Path, owner: StateOwner, is_legacy_member: bool) -> None:
     """Raises InputError unless the clinic was a member of this network under release 0.1.0."""
     if not is_legacy_member:
         raise InputError(
             f"{directory} belongs to another network: release 0.1.0 wrote it, and this clinic never joined "
-            f"{genesis.network!r} with that release; {_MOVE_ADVICE}"
+            f"{owner.network!r} with that release; {_MOVE_ADVICE}"
         )
-    record_state_owner(directory, genesis)
+    record_state_owner(directory, owner)
