@@ -217,6 +217,17 @@ def test_offline_export_of_a_stopped_clinic_answers_as_each_channel_did(deployme
     wait_for_predictions(deployment)
 
 
+def test_running_clinic_stores_a_removed_release_again(deployment, tmp_path):
+    deployment.run_command(COORDINATOR, "promote", "v2")
+    expected = wait_for_predictions(deployment, channel="approved")
+    releases = deployment.directory / CLINIC / "state" / "releases"
+    releases.rename(tmp_path / "removed")
+    # One for each of the 64 experts, and one for the shared parts.
+    wait_until(lambda: len(list(releases.glob("*.blob"))) == 65, 120)
+    deployment.run_command(CLINIC, "export", "--offline", "--output", tmp_path / "model.safetensors")
+    assert wait_for_predictions(deployment, channel="approved") == expected
+
+
 def test_promotions_survive_a_takeover(deployment):
     deployment.run_command(COORDINATOR, "promote", "v1")
     expected = wait_for_predictions(deployment)

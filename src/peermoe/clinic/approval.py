@@ -5,9 +5,10 @@ no disk, whether old, damaged or empty, can make it answer differently under the
 """
 
 import asyncio
+import itertools
 import logging
 from collections.abc import Callable, Mapping
-from contextlib import AbstractContextManager, nullcontext
+from contextlib import AbstractContextManager, nullcontext, suppress
 
 import msgspec
 
@@ -31,6 +32,8 @@ logger = logging.getLogger(__name__)
 
 # The counts of fewer test notes would reveal single notes' labels.
 _MIN_TEST_NOTE_COUNT = 5
+# In periods of `file_check_period_s`. Each check reads the personal parts and one expert.
+_SCRUB_PERIOD_COUNT = 5
 
 
 class ApprovedChannel:
@@ -66,6 +69,8 @@ class ApprovedChannel:
         self._lock = asyncio.Lock()
         self._changed = Signal()
         context.tasks.start_service(self._follow_approvals())
+        if period_s := context.environment.file_check_period_s:
+            context.tasks.start_service(self._scrub_served_release(_SCRUB_PERIOD_COUNT * period_s))
 
     @property
     def is_default_determined(self) -> bool:
@@ -184,6 +189,24 @@ class ApprovedChannel:
             if not await self._changed.wait_until(lambda: self._is_update_due, HTTP_TIMEOUT_S):
                 async with self._lock:
                     await self._delete_unused_files()
+
+    async def _scrub_served_release(self, period_s: float) -> None:
+        """Requests read the memory, so only a restart or an offline export would find the files damaged."""
+        for index in itertools.count():
+            await asyncio.sleep(period_s)
+            async with self._lock:
+                manifest, served = self.served_manifest, self.served
+                # A write would create a state directory in the place of one that is only unmounted.
+                has_directory = await self._run_function(self._store.has_parent_directory)
+                if not (manifest and served and has_directory):
+                    continue
+                adoption = Adoption(served.promotion, manifest.compute_digest())
+                with suppress(RefusalError):
+                    await self._run_function(self._store.write_manifest, manifest)
+                    await self._run_function(self._store.write_adoption, adoption)
+                blob = list(manifest.blobs.values())[index % len(manifest.blobs)]
+                if await self._run_function(self._store.read_blob, blob.blob_digest) is None:
+                    self._request_update(is_damaged=True)
 
     async def _wait_for_new_approval(self, timeout_s: float) -> None:
         approval = self._approval

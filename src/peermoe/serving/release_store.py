@@ -74,6 +74,9 @@ class ReleaseStore:
             name.removeprefix("v1.").removesuffix(".blob") for name in self._list_names("v1.", ".blob")
         }
 
+    def has_parent_directory(self) -> bool:
+        return self._path.parent.is_dir()
+
     def read_blob(self, digest: str) -> bytes | None:
         content = self._read_file(f"v1.{digest}.blob")
         return content if compute_digest(content) == digest else None
