@@ -14,7 +14,7 @@ figures are single runs on a 32-vCPU VM that other jobs kept at a load average o
 | 1c02170: term frequencies "below 3", not equal | Equal to 1e-4 | The restored assertion failed: an update scaled by 1,000 raised the bias term's frequency to 1.17. Scaling outliers to the median still left 7e-4. A one-element tensor now shows each clinic's own count in its clear norm. The scaled update in the test keeps its scalars, which did not exist before. |
 | 1c02170: the square-root weights to 1e-3 | 1e-4 | Nothing. |
 | f9be46c: six rules of the load harness | Checked again | 16 clinics for 130 s: `cut_off_clinic_serves` and `cut_off_clinic_cannot_save` 11 times, `listens_as_documented` 140, `upload_slots` and `reported_bytes_in_allowance` 335, no violation. That harness writes its own `cluster.json`, so the directed schedules also check the launcher's. |
-| d8544d8: the meter bracketed by its neighbours | The original rule | The cause was a cached reading. Both checks ask for a fresh one with `?exact_bytes=true`. Not repeated at 1,000 clinics. |
+| d8544d8: the meter bracketed by its neighbours | Not the original rule: `compute_meter_error` excuses the bytes between the outside counts just before and after each reading, which 0.1.0 did not. It is stricter in covering every span of an epoch. | The cause was a cached reading. Both checks ask for a fresh one with `?exact_bytes=true`, so the bracket is one request long. Not repeated at 1,000 clinics. |
 | ca6b893: a verdict 3 s after the link returns | 0.1 s | Nothing: it comes after 0.05 s. |
 | 297523c: the kill moved from 0 s to 1.5 s | Both | Nothing. At 0 s the test now requires rounds 2 to 5 in the report; it had required only round 5. |
 | Served weights read after 60% of the updates | After each, in two of four variants | A read applies pending steps, so the sampled reads remain as variants of their own. |
