@@ -7,6 +7,7 @@ import json
 import logging
 import os
 import sys
+import threading
 from collections.abc import Awaitable, Callable
 
 import uvloop
@@ -16,6 +17,8 @@ from peermoe.errors import InputError
 from peermoe.runtime.log_handler import BackgroundLogHandler
 from peermoe.runtime.process_settings import raise_descriptor_limit, set_stop_handler
 from peermoe.runtime.tasks import TaskOwner
+
+logger = logging.getLogger(__name__)
 
 _M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD, _M_ARENA_MAX = -1, -3, -8
 
@@ -47,6 +50,7 @@ def run_process(start_node: Callable[[TaskOwner], Awaitable[None]]) -> None:
     handler = BackgroundLogHandler(sys.stderr.fileno())
     handler.setFormatter(_JsonFormatter())
     logging.basicConfig(level=os.environ.get("PEERMOE_LOG_LEVEL", "INFO"), handlers=[handler], force=True)
+    _log_interpreter_messages()
     raise_descriptor_limit()
     # The event loop reacquires the GIL after every system call, and waits this long behind a training thread.
     sys.setswitchinterval(0.0005)
@@ -55,6 +59,13 @@ def run_process(start_node: Callable[[TaskOwner], Awaitable[None]]) -> None:
         uvloop.run(_serve_until_stopped(start_node))
     finally:
         handler.flush()
+
+
+def _log_interpreter_messages() -> None:
+    """Python would print warnings and the errors of finalisers and threads as plain text."""
+    logging.captureWarnings(True)
+    sys.unraisablehook = lambda event: logger.error("an exception was ignored", exc_info=event.exc_value)
+    threading.excepthook = lambda event: logger.error("a thread failed", exc_info=event.exc_value)
 
 
 def configure_allocator() -> None:
