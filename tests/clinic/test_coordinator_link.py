@@ -2,6 +2,7 @@
 
 import asyncio
 import math
+import os
 import random
 import time
 from collections import defaultdict
@@ -157,6 +158,16 @@ def test_start_detects_lost_counts(tmp_path, disk):
     ):
         record = file.load_record(enrolled_at=7)
     assert record.has_lost_counts == (record.connected_at == 7) == (disk not in ("current", "upgraded"))
+
+
+@pytest.mark.parametrize("is_copy", [False, True])
+def test_idle_time_before_the_upgrade_is_not_an_outage(tmp_path, is_copy):
+    (store_path := tmp_path / "blobs.sqlite").touch()
+    if is_copy:
+        os.utime(store_path, (1000, 1000))
+    file, started_at = ReconnectRecordFile(tmp_path), time.time() + 3600
+    with mock.patch.object(file, "_environment", mock.Mock(get_wall_time=lambda: started_at)):
+        assert file.load_record(enrolled_at=7).connected_at == (1000 if is_copy else started_at)
 
 
 def test_restart_after_a_short_outage_waits_a_tenth_of_the_outage():

@@ -37,8 +37,11 @@ class ReconnectRecordFile:
         """Return the record for a new process. Call this before the blob store is created."""
         record, path = self.read_record(), self._directory / _FILE_NAME
         if record is None and (store_path := self._directory.with_name("blobs.sqlite")).exists():
-            # Earlier releases stored no record.
-            record = ReconnectRecord(store_path.stat().st_mtime)
+            # Earlier releases stored no record, and wrote nothing while idle. Only a copy of their state,
+            # which a restart loop could restore each time, counts as disconnected since its last write.
+            status = store_path.stat()
+            is_copy = status.st_ctime > status.st_mtime + _MAX_WRITE_S
+            record = ReconnectRecord(status.st_mtime if is_copy else self._environment.get_wall_time())
         elif record and path.exists() and path.stat().st_ctime > record.written_at + _MAX_WRITE_S:
             record = None
         if record is None or not self.write_record(record):
