@@ -1,6 +1,7 @@
 """The byte allowance of the built-in model with hourly rounds must not stop the network."""
 
 import pytest
+from msgspec.structs import replace
 
 from peermoe.ledger.records import ContributionRefused
 from peermoe.model.protocol import SHARED
@@ -151,3 +152,27 @@ def test_repair_for_a_paused_holder_waits_for_the_next_round_if_the_bucket_is_em
         network.run_round()
         network.run_round()
         network.run_until(lambda: not active.service.get_core().view.list_under_replicated())
+
+
+def measure_old_disk_loop(network, certificate_age_s, duration_s):
+    """Restart every node from one snapshot as soon as the ledger runs, and return the server bytes."""
+    world, counter = network.world, ServerByteCounter(network)
+    interval_s, ends_at = network.coordinators[0].config.rounds.interval_s, world.now + duration_s
+    for node in network.clinics.values():
+        node.enrolled_at = world.now - certificate_age_s
+        node.config = replace(node.config, round_interval_s=interval_s)
+    images = {node: node.copy_disk() for node in network.list_nodes()}
+    while world.now < ends_at:
+        for node, image in images.items():
+            node.stop_process()
+            node.start_process(image, 0.05)
+        while world.now < ends_at and not find_active(network):
+            world.run_until(world.now + 0.5)
+        world.run_until(world.now + 2)
+    return counter.max_byte_count
+
+
+def test_restart_loop_of_all_nodes_from_old_disks_stays_within_the_allowance():
+    with open_network(0, 3, interval_s=300, clinic_allowance_bytes=CLINIC_ALLOWANCE_BYTES) as network:
+        byte_count = measure_old_disk_loop(network, certificate_age_s=86_400, duration_s=280)
+    assert 0 < byte_count < 3 * CLINIC_ALLOWANCE_BYTES

@@ -10,7 +10,11 @@ from peermoe.protocol.byte_limits import (
 from tests.deterministic.failover import find_active
 from tests.deterministic.hourly_network import open_network
 from tests.deterministic.restart_loops import ServerByteCounter
-from tests.deterministic.test_allowance_liveness import create_refusals
+from tests.deterministic.test_allowance_liveness import (
+    count_live_clinics,
+    create_refusals,
+    measure_old_disk_loop,
+)
 from tests.ledger.builders import create_genesis
 from tests.support.known_bugs import expect_known_bug, mark_known_bug
 
@@ -36,19 +40,24 @@ def test_ledger_outage_of_many_round_intervals_stays_within_one_allowance():
 
 
 @mark_known_bug("Undetected restart loops exceed the byte allowance")
-def test_all_nodes_restarting_from_old_disks_stay_within_the_allowance():
+def test_restart_loop_from_old_disks_with_new_certificates_stays_within_the_allowance():
     with open_small_network() as network:
-        counter = ServerByteCounter(network)
-        images = {node: node.copy_disk() for node in network.list_nodes()}
-        for _ in range(25):
-            for node, image in images.items():
-                node.stop_process()
-                node.start_process(image, 0.05)
-            restarted_at = network.world.now
-            network.run_until(lambda at=restarted_at: find_active(network) or network.world.now > at + 60)
-            network.advance_time(1)
+        byte_count = measure_old_disk_loop(network, certificate_age_s=0, duration_s=300)
     with expect_known_bug():
-        assert counter.max_byte_count < ALLOWANCE_BYTES
+        assert byte_count < ALLOWANCE_BYTES
+
+
+@mark_known_bug("Many restarts in one round interval lock clinics out")
+def test_clinics_reconnect_after_each_of_many_restarts():
+    with open_network(0, CLINIC_COUNT, 8, clinic_allowance_bytes=CLINIC_ALLOWANCE_BYTES) as network:
+        ServerByteCounter(network)
+        for _ in range(20):
+            for node in network.coordinators:
+                node.start_process(node.stop_process())
+            network.advance_time(5)
+        network.advance_time(60)
+        with expect_known_bug():
+            assert count_live_clinics(network) == CLINIC_COUNT
 
 
 @mark_known_bug("Recovering a large ledger exceeds the byte allowance")

@@ -104,7 +104,7 @@ class CoordinatorService:
         self._loop = asyncio.get_running_loop()
         self._worker = environment.create_worker("coordinator", 2)
         self._epoch: tuple[CoreDriver, Sessions] | None = None
-        self._traffic = TrafficControl(config, genesis, self.endpoint, environment, self.archive)
+        self._traffic = TrafficControl(config, genesis, self.endpoint, environment, self._lacks_ledger)
         self.meter, self.ledger.limit_append = self._traffic.meter, self._traffic.limit_append
         self.ledger.count_spare_bytes = self._traffic.count_spare_bytes
         self._clinic_links = ClinicLinks(self.ledger.describe_wait, self._traffic)
@@ -382,6 +382,10 @@ class CoordinatorService:
         """Includes the transfers of the shared parts that may come before the next commit."""
         bucket = sessions.bucket
         return bucket.used_bytes + bucket.reserved_bytes + sessions.shared.count_planned_bytes()
+
+    def _lacks_ledger(self) -> bool:
+        """True until this process has had an epoch, or has a copy and follows another coordinator."""
+        return self.archive.is_empty or not (self._epoch or self._taken_count or self.ledger.has_followed)
 
     def _get_bucket(self) -> ByteBucket:
         self.get_core()

@@ -7,7 +7,6 @@ import msgspec
 
 from peermoe.config import CoordinatorConfig
 from peermoe.coordinator.admission import HostAdmission, format_unknown_name
-from peermoe.coordinator.archive import Archive
 from peermoe.coordinator.byte_bucket import ByteBucket
 from peermoe.coordinator.core.events import ByteLimitsChanged
 from peermoe.coordinator.core_driver import CoreDriver
@@ -57,19 +56,17 @@ class TrafficControl:
         genesis: NetworkCreated,
         endpoint: Endpoint,
         environment: Environment,
-        archive: Archive,
+        lacks_ledger: Callable[[], bool],
     ) -> None:
-        """Starts the listener of `endpoint`."""
+        """Starts the listener of `endpoint`, which postpones early handshakes while `lacks_ledger()`."""
         self.meter = ByteMeter()
         # None unless this coordinator is the active one.
         self.bucket: ByteBucket | None = None
         self._endpoint = endpoint
         # witness -> the highest batch index sent to it
         self._sent_indices: dict[str, int] = {}
-        # With an empty disk, this coordinator cannot tell how often a restarted node has connected before.
-        endpoint.start_listening(
-            config.listen_address, self.meter, self._record_handshake, lambda: archive.is_empty
-        )
+        # Its own disk may be empty or old, so only the ledger tells how often a node has connected before.
+        endpoint.start_listening(config.listen_address, self.meter, self._record_handshake, lacks_ledger)
         limiter = ReconnectRateLimiter(
             compute_clinic_allowance(genesis), config.rounds.interval_s, environment.get_precise_time
         )

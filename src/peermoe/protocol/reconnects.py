@@ -13,7 +13,7 @@ from peermoe.model.layout import ModelLayout
 SYN_BYTES, REFUSED_BYTES, INTERRUPTED_BYTES, HANDSHAKE_BYTES = 60, 120, 800, 5000
 # Before a handshake, if the stored counts appear current. They may still come from a filesystem snapshot.
 MAX_ORDINARY_WAIT_S = 60.0
-# A handshake that an empty coordinator ends after the ClientHello.
+# A handshake that a coordinator without the ledger ends after the ClientHello.
 POSTPONED_BYTES = 1100
 # While a wait of a tenth of the outage grows from 0.1 s to its maximum.
 EARLY_ATTEMPT_COUNT = 70
