@@ -369,3 +369,28 @@ async def test_database_that_is_restored_while_running_loses_no_pin_at_the_next_
     async with open_store(tmp_path) as store:
         assert store.pins.keys() == {first.pin, second.pin}
         assert await store.read_blob(second.pin.digest) == second.data
+
+
+@for_both_sizes
+@pytest.mark.parametrize("leaves_mount_point", [False, True])
+async def test_blobs_survive_a_directory_that_is_absent_for_a_while(tmp_path, size, leaves_mount_point):
+    directory, entry, events = tmp_path / "state", create_entry(size), []
+    directory.mkdir()
+    async with open_store(directory) as store:
+        store.on_lost, store.on_readable = (
+            lambda _: events.append("lost"),
+            lambda _: events.append("readable"),
+        )
+        await store.put_blobs([entry])
+        directory.rename(tmp_path / "absent")
+        if leaves_mount_point:
+            directory.mkdir()
+        await store.check_files()
+        assert events == ["lost"] or (leaves_mount_point and await store.read_blob(entry.pin.digest))
+        shutil.rmtree(directory, ignore_errors=True)
+        (tmp_path / "absent").rename(directory)
+        await store.check_files()
+        assert events in ([], ["lost", "readable"])
+        assert await store.read_blob(entry.pin.digest) == entry.data
+    async with open_store(directory) as store:
+        assert await store.read_blob(entry.pin.digest) == entry.data

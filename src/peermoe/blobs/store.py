@@ -141,6 +141,8 @@ class BlobStore:
         self._stalled: asyncio.Future[None] = asyncio.get_running_loop().create_future()
         try:
             self._directory.mkdir(exist_ok=True)
+            # Of the directory at the start, and at the last check.
+            self._directory_id = self._checked_directory_id = self._identify_directory()
             self._database = self._open_database()
             self._load_verified_blobs()
         except (OSError, sqlite3.OperationalError) as error:
@@ -204,8 +206,12 @@ class BlobStore:
         """Report the blobs that another program has removed. Return whether there are none."""
         files = {digest for digest, size in self.sizes.items() if size > _MAX_INLINE_BYTES}
         files -= await self._writer.run_function(self._list_files)
+        directory_id = await self._writer.run_function(self._identify_directory)
+        digests = (files | self._unverified_digests) - self.unreadable_digests
+        if directory_id != self._checked_directory_id:
+            self._checked_directory_id, digests = directory_id, set(self.sizes)
         is_intact = True
-        for digest in (files | self._unverified_digests) - self.unreadable_digests:
+        for digest in digests:
             is_pinned = any(pin.digest == digest for pin in self.pins)
             if is_pinned and await self.read_blob(digest) is None:
                 is_intact = False
@@ -221,17 +227,28 @@ class BlobStore:
                     await self._writer.run_function(self._directory.parent.mkdir, 0o700)
             await self.check_files()
 
-    def _list_files(self) -> set[str]:
-        self._restore_database()
+    def _identify_directory(self) -> tuple[int, int] | None:
         try:
+            status = self._directory.stat()
+        except OSError:
+            return None
+        return status.st_dev, status.st_ino
+
+    def _list_files(self) -> set[str]:
+        try:
+            self._restore_database()
             self._directory.mkdir(exist_ok=True)
             return set(os.listdir(self._directory))
         except OSError:
             return set()
 
     def _restore_database(self) -> bool:
-        """Rebuild the database if another program has changed its files. Return whether one has."""
+        """Rebuild the database if another program has changed its files. Return whether one has.
+
+        Raises OSError while the state directory is missing, because it may return with the files.
+        """
         if has_changed := self._files.has_changed():
+            self._database_file.parent.stat()
             self._rebuild_database(sqlite3.DatabaseError("the file was removed or replaced"))
         return has_changed
 
@@ -244,7 +261,9 @@ class BlobStore:
                 query = "SELECT content FROM blobs WHERE digest = ?"
                 (data,) = self._database.execute(query, (digest,)).fetchone() or (b"",)
         except OSError as error:
-            if error.errno not in _DAMAGE_ERRNOS:
+            # The files of a volume that is unmounted for a moment must not be deleted once it returns.
+            is_absent = error.errno == errno.ENOENT and self._identify_directory() != self._directory_id
+            if is_absent or error.errno not in _DAMAGE_ERRNOS:
                 raise
             return None
         except DATABASE_ERRORS as error:
@@ -252,6 +271,11 @@ class BlobStore:
                 raise
             return None
         return data if isinstance(data, bytes) and compute_digest(data) == digest else None
+
+    def _is_intact(self, digest: str, size: int) -> bool:
+        with contextlib.suppress(FileNotFoundError):
+            return self._read_verified(digest, size) is not None
+        return False
 
     def _load_verified_blobs(self) -> None:
         stored = dict(self._database.execute("SELECT digest, CAST(ifnull(size, 0) AS INTEGER) FROM blobs"))
@@ -287,7 +311,7 @@ class BlobStore:
             new_blobs = {
                 entry.pin.digest: entry.data for entry in entries if entry.pin.digest not in self.sizes
             }
-            used_bytes = sum(self.sizes.values())
+            used_bytes = sum(self.sizes.values()) - sum(map(self.sizes.__getitem__, self.unreadable_digests))
             # After `timeout_s` the waiting puts are refused, so that their senders use another holder. The
             # commit may still complete.
             timeout_s = OPERATION_TIMEOUT_S + sum(map(len, new_blobs.values())) / _MIN_WRITE_BYTES_PER_S
@@ -310,10 +334,14 @@ class BlobStore:
 
     def _write_checked_batch(self, write_batch: Callable[[], RefusalError | None]) -> RefusalError | None:
         """A commit counts only if it went to the files that the next start will open."""
-        was_changed = self._restore_database()
-        refusal = write_batch()
-        self._files.accept_writes()
-        if self._restore_database() or was_changed:
+        try:
+            was_changed = self._restore_database()
+            refusal = write_batch()
+            self._files.accept_writes()
+            was_changed |= self._restore_database()
+        except OSError as error:
+            return RefusalError("disk_full", f"cannot write to {self._directory.parent}: {error}")
+        if was_changed:
             return RefusalError("disk_full", f"{self._database_file} was removed or replaced")
         return refusal
 
@@ -335,7 +363,7 @@ class BlobStore:
                 damaged = {
                     pin.digest: data
                     for pin, data, _ in entries
-                    if pin.digest not in new_blobs and self._read_verified(pin.digest, len(data)) is None
+                    if pin.digest not in new_blobs and not self._is_intact(pin.digest, len(data))
                 }
                 # A concurrent reader would take a truncated file for a corrupt one.
                 self._delete_files(freed & new_blobs.keys())

@@ -16,7 +16,7 @@ from peermoe.blobs.store import DiskLimitError, Entry, Pin
 from peermoe.blobs.upload import place_blobs
 from peermoe.clinic.context import ClinicContext
 from peermoe.durations import POLL_S, STALL_S
-from peermoe.errors import RefusalError
+from peermoe.errors import InputError, RefusalError
 from peermoe.protocol.control import Held, Lost, Replicate
 from peermoe.runtime.crash_points import reach_crash_point
 from peermoe.runtime.tasks import discard_futures, wait_for_first_result
@@ -27,6 +27,14 @@ logger = logging.getLogger(__name__)
 
 class Holder:
     def __init__(self, context: ClinicContext) -> None:
+        for pin, metadata in context.store.pins.items():
+            # Only an author stores its declaration, which is an array, where holders store a norm.
+            if pin.clinic and isinstance(msgspec.msgpack.decode(metadata), list) != (
+                pin.clinic == context.name
+            ):
+                raise InputError(
+                    f"state_directory belongs to another clinic than {context.name}; move it away"
+                )
         self._context = context
         self._replicating: set[Pin] = set()
         self._access_keys: dict[Pin, bytes] = {}
