@@ -120,4 +120,6 @@ def export_model(
     replace_file(output, content, 0o600 if personal else 0o644)
     if reason := headers.get("X-Own-Cohorts"):
         typer.echo(f"The file has this clinic's cohorts at their last known versions ({reason}).", err=True)
+    if headers.get("X-Cohort-Sizes"):
+        typer.echo("Some clinics have not reported their usage, so other cohorts may be larger.", err=True)
     typer.echo(f"Wrote the {scope} model to {output} ({len(content):,} bytes)")

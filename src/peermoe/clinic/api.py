@@ -239,6 +239,8 @@ class ClinicApi:
     async def _export_model(self, request: web.Request) -> web.StreamResponse:
         export = await export_model(self._node, decode_query(request, _ExportQuery).scope == "personal")
         headers = None if export.is_confirmed else {"X-Own-Cohorts": "coordinator_unreachable"}
+        if not export.are_sizes_known:
+            headers = {"X-Cohort-Sizes": "unknown"}
         size, parts = export.content
 
         async def read_part() -> bytes | memoryview | None:

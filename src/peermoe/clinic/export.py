@@ -19,6 +19,8 @@ class Export(NamedTuple):
     content: FileContent
     # Whether the coordinator has confirmed that no newer version was committed before the request.
     is_confirmed: bool
+    # False if another cohort of an expert may be larger than the exported one.
+    are_sizes_known: bool = True
 
 
 async def export_model(node: ClinicNode, is_personal: bool) -> Export:
@@ -54,7 +56,7 @@ async def _assemble_export(node: ClinicNode, is_personal: bool) -> Export:
     content = await node.context.worker.run_function(
         stream_dense_model, node.spec, node.context.layout, weights, personal, initial_experts
     )
-    return Export(content, answer is not None)
+    return Export(content, answer is not None, is_personal or answer is None or answer.are_sizes_known)
 
 
 async def _fetch_heads(node: ClinicNode) -> SharedHeads | None:

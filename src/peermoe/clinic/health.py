@@ -1,6 +1,6 @@
 """Keeps the coordinator informed of this clinic's software and the state of its exports."""
 
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from importlib.metadata import version
 
 import msgspec
@@ -33,6 +33,15 @@ class HealthReporter:
     @property
     def health(self) -> Health:
         return self._health
+
+    def set_used_experts(self, experts: Collection[int], *, is_reported: bool) -> None:
+        """For a coordinator that starts between rounds. `is_reported` if an `Intent` has them."""
+        mask = sum(1 << expert for expert in experts)
+        content = mask.to_bytes((mask.bit_length() + 7) // 8, "little")
+        is_first = self._health.used_experts is None
+        self._health = msgspec.structs.replace(self._health, used_experts=content)
+        if is_first and not (is_reported and experts):
+            self.send_health()
 
     def set_incompatible_columns(self, names: Sequence[str]) -> None:
         columns = tuple(names[:MAX_REPORTED_COLUMN_COUNT])

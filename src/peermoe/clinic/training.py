@@ -183,6 +183,7 @@ class Training:
 
         selection = await self.run_trainer(run_selection, is_urgent=True)
         self._used_experts = selection.usage.keys()
+        self.reporter.set_used_experts(self._used_experts, is_reported=True)
         return selection
 
     async def wait_for_inputs(self, experts: Sequence[int], is_base_used: Callable[[int, int], bool]) -> None:
@@ -258,6 +259,11 @@ class Training:
             elif self.adopted and model.is_caught_up:
                 self._personal.update_fit(self.adopted, snapshot, closing.round)
             self._check_columns(shared)
+            if self.reporter.health.used_experts is None:
+                experts = list(map(int, self.trainer.count_usage(shared)))
+                self._loop.call_soon_threadsafe(
+                    partial(self.reporter.set_used_experts, experts, is_reported=False)
+                )
             if closing.signature_request and not is_superseded.is_set():
                 signatures = self.trainer.compute_signatures(shared, load_expert)
                 report = create_signature_report(

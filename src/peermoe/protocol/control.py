@@ -135,6 +135,8 @@ class Health(_Message, frozen=True):
     is_training: bool = False
     # The columns that it does not use, because their values are on another scale than the network's.
     incompatible_columns: Annotated[tuple[ShortText, ...], Meta(max_length=MAX_REPORTED_COLUMN_COUNT)] = ()
+    # A little-endian bit mask of the experts in its usage, once it knows them. `Intent` reports changes.
+    used_experts: Annotated[bytes, Meta(max_length=1 << 16)] | None = None
 
 
 class Problem(_Message, frozen=True):
@@ -148,6 +150,8 @@ class RequestHeads(_Message, frozen=True):
     """Sent after failed downloads, and answered with these experts' heads and their current holders."""
 
     experts: list[int]
+    # The versions that a client requires. It may have seen them in another cohort.
+    min_versions: dict[int, int] = {}
 
 
 class Served(_Message, frozen=True):
@@ -422,6 +426,8 @@ class SharedHeads(msgspec.Struct, frozen=True, array_like=True):
     heads: list[Head]
     # expert -> the head's number on the caller's lineage
     own_versions: dict[int, int]
+    # False if clinics that have not reported their usage could make another lineage the largest.
+    are_sizes_known: bool = True
 
 
 class RoundOpen(_Message, frozen=True):

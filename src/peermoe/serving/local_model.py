@@ -14,7 +14,7 @@ from peermoe.environment import Environment
 from peermoe.errors import RefusalError
 from peermoe.ledger.records import MAX_STALENESS, format_expert
 from peermoe.model.protocol import FROZEN, SHARED
-from peermoe.protocol.control import ClinicMessage, Head, Heads, Relays
+from peermoe.protocol.control import ClinicMessage, Head, Heads, Relays, RequestHeads
 from peermoe.runtime.loops import run_on_loop
 from peermoe.runtime.tasks import Signal, TaskOwner
 from peermoe.serving import refresh_events as events
@@ -30,6 +30,7 @@ _WORKER_NICENESS, _BACKGROUND_NICENESS = 2, 10
 _MAX_INDEX_AGE = 3
 # How long a reader waits for the downloads and the fit that follow a rollback.
 _ROLLBACK_TIMEOUT_S = 10.0
+_MAX_REQUESTED_VERSION_COUNT = 4096
 
 
 class ControlLink(Protocol):
@@ -93,6 +94,9 @@ class LocalModel:
         self._prefetches: dict[Head, asyncio.Future[ServedVersion | RefusalError]] = {}
         # Experts for which a reader has timed out since their last head. Further readers do not wait.
         self._timed_out: set[int] = set()
+        # (expert, version) -> the time of its next request to the coordinator, and the delay after that
+        self._version_requests: dict[tuple[int, int], tuple[float, float]] = {}
+        self._version_requested_at = -math.inf
         self._is_flush_scheduled = self._is_save_due = False
         self._timer: asyncio.TimerHandle | None = None
         self._verification: asyncio.Task[None] | None = None
@@ -108,6 +112,7 @@ class LocalModel:
         return self._core.list_head_versions() if self.has_joined else self._store.get_stored_versions()
 
     def handle_welcome(self, min_versions: dict[int, int]) -> None:
+        self._version_requests.clear()
         self._handle_event(events.Welcomed(min_versions))
 
     def handle_heads(self, heads: Iterable[Head]) -> None:
@@ -207,6 +212,7 @@ class LocalModel:
         self._handle_event(events.ReaderWaiting(urgent_experts := missing if is_urgent else []))
         try:
             if unknown := await self._wait_for_missing_versions(list_unknown):
+                self._request_versions(min_versions)
                 raise self._create_missing_error(unknown[0], min_versions[unknown[0]])
             await self._changed.wait_until(lambda: not list_missing() or find_failed() is not None)
             if (expert := find_failed()) is not None:
@@ -284,6 +290,7 @@ class LocalModel:
                 await self._changed.wait_until(lambda: self.is_caught_up, POLL_S)
             self.check_readable()
             if missing:
+                self._request_versions(min_versions)
                 raise self._create_missing_error(missing[0], min_versions.get(missing[0], 0))
 
         if not self.is_caught_up or self.is_rolling_back or list_missing():
@@ -331,6 +338,27 @@ class LocalModel:
             await self._changed.wait_until(lambda: not list_missing(), POLL_S)
         self._timed_out.update(missing := list_missing())
         return missing
+
+    def _request_versions(self, min_versions: Mapping[int, int]) -> None:
+        """A reader's version may be another cohort's. The coordinator then renumbers this clinic's head."""
+        now, requests = self._loop.time(), self._version_requests
+        due = {
+            expert: version
+            for expert, version in min_versions.items()
+            if expert >= 0
+            and expert in self.heads
+            and self.heads[expert].version < version
+            and now >= requests.get((expert, version), (now, 0))[0]
+        }
+        if due and now >= self._version_requested_at + POLL_S:
+            if len(requests) > _MAX_REQUESTED_VERSION_COUNT:
+                requests.clear()
+            for key in due.items():
+                # The version may not exist, and each request costs server bytes.
+                delay_s = requests.get(key, (now, DEFERRAL_S))[1]
+                requests[key] = now + delay_s, 2 * delay_s
+            self._version_requested_at = now
+            self._link.send_message(RequestHeads(sorted(due), due))
 
     def _list_missing_experts(self, min_versions: Mapping[int, int]) -> list[int]:
         return [e for e, version in min_versions.items() if self.get_version(e) < max(version, 0)]

@@ -1,13 +1,17 @@
 """Commits a matcher's splits and moves. It runs between rounds, when no merge is in flight."""
 
 from collections import Counter, defaultdict
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 
 from peermoe.coordinator.core.context import Context
+from peermoe.coordinator.core.fleet import Member
 from peermoe.coordinator.core.repair import Repairer
 from peermoe.ledger.records import ClinicsMoved, LineageClosed, LineageSplit, VersionCommitted
 from peermoe.ledger.state import LedgerState, Version
 from peermoe.matching.protocol import Cohorts, Move, Split
+
+# Versions expire only through merges, so clients cause at most this many empty ones in a row.
+_MAX_EMPTY_VERSION_COUNT = 16
 
 
 def describe_cohorts(state: LedgerState) -> Cohorts:
@@ -27,6 +31,52 @@ def count_users(context: Context) -> Counter[int]:
     return Counter(lineages)
 
 
+def find_largest_lineages(context: Context) -> tuple[list[int], bool]:
+    """Return each expert's lineage with the most users, and False if unreported usage could change that."""
+    state, user_counts, unknown_counts = context.state, Counter[int](), Counter[int]()
+    experts = [expert for expert in state.versions if len(state.list_lineages(expert)) > 1]
+    for name in state.keys.get("clinic", {}).keys() & state.joined_sequences.keys():
+        member = context.fleet.members.get(name)
+        followed = {*state.followed.get(name, ()), *(member.followed if member else ())}
+        for expert, lineage in zip(experts, state.iterate_lineages(name, experts), strict=True):
+            is_used = expert in followed or (_find_usage(member, expert) if member else None)
+            # Only a user of an expert leaves its root lineage.
+            if is_used or (is_used is None and lineage != expert):
+                user_counts[lineage] += 1
+            elif is_used is None:
+                unknown_counts[lineage] += 1
+
+    def list_largest(counts: Counter[int]) -> list[int]:
+        return [max(state.list_lineages(expert), key=counts.__getitem__) for expert in state.versions]
+
+    largest = list_largest(user_counts)
+    return largest, largest == list_largest(user_counts + unknown_counts)
+
+
+def _find_usage(member: Member, expert: int) -> bool | None:
+    """Return whether the clinic routes notes to `expert`, or None if it has not said so in this epoch."""
+    health = member.health
+    if member.usage:
+        return expert in member.usage
+    if health and health.used_experts is not None:
+        return bool(int.from_bytes(health.used_experts, "little") >> expert & 1)
+    return False if health and not health.is_training else None
+
+
+def require_numbers(context: Context, clinic: str, min_versions: Mapping[int, int]) -> None:
+    """Let the clinic answer a client that has seen a higher number on another lineage."""
+    state = context.state
+    for expert, number in min_versions.items():
+        lineage = state.get_lineage(clinic, expert)
+        head, versions = state.get_head(lineage), state.versions[expert]
+        recent = [versions[item] for item in state.lineages[lineage].ancestry][
+            -_MAX_EMPTY_VERSION_COUNT - 1 :
+        ]
+        is_at_limit = len(recent) > _MAX_EMPTY_VERSION_COUNT and all(v.digest == head.digest for v in recent)
+        if head.number < number <= state.last_numbers[expert] and not is_at_limit:
+            context.required_numbers[lineage] = max(number, context.required_numbers.get(lineage, 0))
+
+
 def apply_changes(context: Context, changes: Sequence[Split | Move]) -> None:
     state = context.state
     for change in changes:
@@ -41,7 +91,7 @@ def apply_changes(context: Context, changes: Sequence[Split | Move]) -> None:
 
 
 def renumber_heads(context: Context, repairer: Repairer, *, may_commit: bool) -> None:
-    """Give a new number to each head on which only retired contributions were saved.
+    """Give a new number to each head that is below its required one, or has only retired contributions.
 
     A name has one contribution on each base, so it could not contribute again until another's merge.
     Without `may_commit`, this only requests the copies that the new version needs.
@@ -49,7 +99,8 @@ def renumber_heads(context: Context, repairer: Repairer, *, may_commit: bool) ->
     state = context.state
     for lineage, chain in state.lineages.items():
         head = state.get_head(lineage)
-        if chain.pending or all(state.get_lineage(name, chain.expert) != lineage for name in head.authors):
+        has_author = any(state.get_lineage(name, chain.expert) == lineage for name in head.authors)
+        if (chain.pending or not has_author) and head.number >= context.required_numbers.get(lineage, 0):
             continue
         if (holders := repairer.gather_holders(lineage, head)) and may_commit:
             _commit_empty_version(context, lineage, head, holders)

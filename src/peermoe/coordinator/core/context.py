@@ -18,5 +18,7 @@ class Context:
         self.holdings = Holdings(self.outbox, self.fleet)
         self.placement = Placement(self.fleet, state, self.codec)
         self.heads = HeadPublisher(self.outbox, self.fleet, self.holdings, self.codec.typical_size)
+        # lineage -> a version number that its head is to reach, because a client has seen it elsewhere
+        self.required_numbers: dict[int, int] = {}
         # release -> when a rollback to it last had to wait
         self.rollback_times: dict[str, float] = {}
