@@ -1,9 +1,19 @@
-# Two holders without peer links stop training
+# Two holders without peer links stopped training
 
-Open. A model found it while testing or reviewing 0.1.0. No fix has been tried.
+**Found by.** A tester, which is a model.
 
-If two holders of the shared parts reach the coordinator but no peer, rounds close without contributions, and a restarted clinic stays at `catching_up`.
+**Symptom.** If two holders of the shared parts reached the coordinator but no peer, rounds closed without contributions, and a restarted
+clinic stayed at `catching_up`. Two such roots blocked their expert's merges.
 
-The holders still count as live. The exact cause has not been located.
+**Cause.** Roles depended only on the connection to the coordinator, which kept placing the shared parts on the same two holders. Two roots
+that could not read a contribution sufficed to exclude it.
 
-The expected failure is `tests/known_issues/test_partitioned_holders.py`.
+**Fix.** Clinics report the peers that they keep failing to reach. A cut-off clinic reports healthy peers too, so the coordinator sets aside
+the clinic with the most failed links first. Those lose their roles, and a shared head that only they hold is committed again elsewhere.
+An exclusion needs three roots. Cost: a message whenever a clinic's list changes, and a dial every 30 s to each listed peer. The round in
+which the holders are replaced can be without contributions.
+
+**Failed attempt.** Counting only failed dials missed a firewall that drops packets, behind which connections stay open and stall.
+
+**Test.** `tests/deterministic/test_round_stalls.py`, `tests/faults/test_partitioned_holders.py`. On a cluster, the ten connected clinics
+saved 410 contributions in 60 s, and each merge of the cut-off roots' expert took one round.

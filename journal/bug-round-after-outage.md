@@ -1,9 +1,18 @@
-# The round after a coordinator outage omits clinics
+# The round after a coordinator outage omitted clinics
 
-Open. A model found it while testing or reviewing 0.1.0. No fix has been tried.
+**Found by.** A tester, which is a model.
 
-A round that becomes due during the coordinator's network outage closes before many clinics have reconnected. In one run, it merged the work of 11 of 20 clinics.
+**Symptom.** A round that became due during the coordinator's network outage merged the work of 11 of 20 clinics. In the simulation, an
+outage of 12 s gave a round without any.
 
-The round proceeds once a witness majority is back, while other clinics still back off.
+**Cause.** The round went on after one second without a reconnection, while other clinics still backed off. Those that returned to an open
+round counted as late.
 
-The expected failure is `tests/known_issues/test_round_after_outage.py`.
+**Fix.** Each `Hello` says how much later a clinic with the same outage may dial. After an outage of most clinics, the round waits that long
+or until they are back, and none of them is late. Cost: if clinics are really down, that round is delayed by up to two minutes.
+Back-to-back rounds do not wait.
+
+**Failed attempts.** Waiting for nine tenths of the clinics merged 17 of 20. Checking the wait only when the round advances missed a fleet
+that returned while a commit was pending.
+
+**Test.** `tests/deterministic/test_round_stalls.py`. On a cluster, the round now merges 20 of 20.

@@ -1,6 +1,9 @@
 """A round waits only for work that is due, and no single node's fault stops the others."""
 
+import pytest
+
 from peermoe.coordinator.core.events import RollbackRequested, RoundRequested
+from peermoe.model.protocol import SHARED
 from tests.deterministic.failover import find_active
 from tests.deterministic.hourly_network import open_network
 
@@ -10,10 +13,11 @@ def send_event(network, event):
     node.process.run_function(node.service.get_core().send_event, event)
 
 
-def cut_off_from_peers(network, names):
+def cut_off_from_peers(network, names, duration_s=200):
+    world = network.world
     for name in names:
         for other in network.clinics.keys() - {name}:
-            network.world.blocked_until[name, other] = network.world.blocked_until[other, name] = 1e9
+            world.blocked_until[name, other] = world.blocked_until[other, name] = world.now + duration_s
 
 
 def measure_takeover(network):
@@ -53,3 +57,30 @@ def test_takeover_does_not_await_a_clinic_that_has_withdrawn():
         context = network.get_context()
         assert context.fleet.members[name].served_versions[0] < context.state.get_head(0).number
         assert measure_takeover(network) < 20
+
+
+@pytest.mark.parametrize("expert", [SHARED, 0])
+def test_training_goes_on_without_two_holders_that_reach_no_peer(expert):
+    with open_network(0, 12, 8) as network:
+        context = network.get_context()
+        cut_off_from_peers(network, names := network.list_roots(expert)[:2])
+        for _ in range(3):
+            times = network.run_round(lambda _: names)
+            network.advance_time(30)
+        assert times.inclusion == 1
+        assert context.fleet.isolated_names == set(names)
+        network.advance_time(150)
+        assert not context.fleet.isolated_names
+
+
+@pytest.mark.parametrize(("outage_s", "overdue_s"), [(90, 10), (90, 60), (12, 6), (8, 0)])
+def test_round_due_during_an_outage_includes_most_clinics(outage_s, overdue_s):
+    with open_network(0, 20, 8, interval_s=130, clinic_allowance_bytes=840e3) as network:
+        world = network.world
+        healed_at = network.find_result(2).opened_at + 130 + overdue_s
+        world.run_until(healed_at - outage_s)
+        for node in network.coordinators:
+            for name in network.clinics:
+                world.blocked_until[node.name, name] = world.blocked_until[name, node.name] = healed_at
+        result = network.run_until(lambda: network.find_result(3), 600)
+    assert sum(entry.included_count > 0 for entry in result.clinics.values()) >= 18

@@ -171,6 +171,11 @@ class CoordinatorDialer:
         self._unreported_handshakes.clear()
         self._unreported_failure_bytes = 0
 
+    def compute_max_redial_s(self, outage_s: float) -> float:
+        """The sum of an attempt that gets no answer, and the delay with its largest jitter."""
+        delay_s = min(_OUTAGE_SHARE * outage_s, self.probe_interval_s)
+        return min(outage_s, OPERATION_TIMEOUT_S) + 1.5 * delay_s
+
     def start_outage(self) -> None:
         """The active coordinator is gone, so every address is worth frequent attempts again."""
         self._outage_started_at = self._loop.time()

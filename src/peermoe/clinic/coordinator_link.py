@@ -61,6 +61,7 @@ class CoordinatorLink:
         self._limit = RequestLimit()
         self._queue: list[ClinicMessage] = []
         self._flush_due_at = math.inf
+        self._disconnected_at = math.inf
 
     @property
     def is_revoked(self) -> bool:
@@ -125,6 +126,11 @@ class CoordinatorLink:
         self._request_tokens()
         self._flush_messages()
 
+    def estimate_redial_s(self) -> int:
+        """Return the longest time between two attempts, after an outage as long as the last one."""
+        outage_s = max(self._loop.time() - self._disconnected_at, 0)
+        return int(self.dialer.compute_max_redial_s(outage_s))
+
     def describe_wait(self) -> str:
         if self._connected_addresses:
             return "connected; the coordinator waits for its witnesses"
@@ -178,6 +184,7 @@ class CoordinatorLink:
         )
         self._active_epochs.pop(connection, None)
         if connection is self.connection:
+            self._disconnected_at = self._loop.time()
             self.dialer.start_outage()
             self._choose_session()
         del self._connected_addresses[connection]

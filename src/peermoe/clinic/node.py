@@ -24,6 +24,7 @@ from peermoe.clinic.merge_root import MergeRoot
 from peermoe.clinic.model_storage import ModelStorage
 from peermoe.clinic.personal_store import PERSONAL_DIRECTORY_NAME, PersonalStore
 from peermoe.clinic.precomputation import RoundPrecomputation
+from peermoe.clinic.reachability import ReachabilityReporter
 from peermoe.clinic.reconnect_record import ReconnectRecordFile
 from peermoe.clinic.release_loader import ReleaseLoader
 from peermoe.clinic.renewal import renew_certificates
@@ -152,6 +153,7 @@ class ClinicNode:
                 bind_columns(config.notes, genesis.model.columns or ()),
             )
         )
+        self._reachability = ReachabilityReporter(self.endpoint, link, tasks)
         self._health = HealthReporter(context.link, witness_name)
         trainer = storage.definition.create_trainer(name)
         self.ingestion = NoteIngestion(context, trainer, exports, config.train, self._health)
@@ -228,6 +230,7 @@ class ClinicNode:
                 self.endpoint.revoke_keys(set(message.revoked_keys))
                 context.link.handle_welcome(message)
                 self._health.send_health()
+                self._reachability.handle_welcome()
                 self.approved.handle_approval(message.approval)
                 self.model.handle_welcome(message.min_versions)
                 self.rounds.handle_welcome(message)
@@ -307,6 +310,7 @@ class ClinicNode:
                 self.holder.list_held_blobs(),
                 self.model.list_known_versions(),
                 unmasking_key=self.rounds.shared_updates.unmasking_key,
+                redial_s=context.link.estimate_redial_s(),
             )
         )
 

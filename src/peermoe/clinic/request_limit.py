@@ -106,6 +106,8 @@ class RequestLimit:
         match message:
             case control.RequestHeads():
                 return MESSAGE_BYTES + HEAD_BYTES * len(message.experts)
+            case control.Unreachable():
+                return MESSAGE_BYTES + sum(map(len, message.names))
             case control.Problem():
                 return MESSAGE_BYTES + len(message.message)
             case control.Declare() if message.needs_holders:
@@ -130,8 +132,8 @@ def _get_key(message: control.ClinicMessage) -> Hashable:
             return message.declaration
         case control.Problem():
             return message.code
-        case control.RequestHeads():
-            return control.RequestHeads
+        case control.RequestHeads() | control.Unreachable():
+            return type(message)
         case control.Withdraw():
             return message
     return None

@@ -156,6 +156,7 @@ class SharedReducer:
             self._set_sample_size(None)
             if view.shared_sample:
                 await self._merge_updates(round_number)
+                await self._move_isolated_head(round_number)
             self._updates = {}
             self._core.send_event(events.SharedStepEnded())
             round_number += 1
@@ -278,6 +279,13 @@ class SharedReducer:
                 current.elapsed_s,
                 (view.get_round() or current).elapsed_s,
             )
+
+    async def _move_isolated_head(self, round_number: int) -> None:
+        """No clinic trains without the shared head, so it gets a new version on reachable holders."""
+        head = self._view.state.get_head(SHARED)
+        is_due = self._view.is_shared_head_isolated() and head.number == self._base_version
+        if is_due and self._view.get_round() and (weights := self._cache.find_weights(head.digest)):
+            await self._commit_weights(round_number, head.number, weights)
 
     def _copy_aggregator(self, parent_version: int) -> SharedAggregator:
         """A step that is rolled back, or that never commits, must leave no state behind."""

@@ -32,6 +32,7 @@ Rate = Annotated[float, Meta(gt=0, le=1e7)]
 ShortText = Annotated[str, Meta(max_length=500)]
 
 MAX_REPORTED_COLUMN_COUNT = 16
+MAX_UNREACHABLE_COUNT = 16
 
 
 class _Message(msgspec.Struct, frozen=True, array_like=True, tag=True):
@@ -65,6 +66,8 @@ class Hello(_Message, frozen=True):
     versions: dict[int, int] = {}
     # The X25519 key, new in each process, to which clinics seal their mask seeds if this one is an unmasker.
     unmasking_key: PublicKey | None = None
+    # How much later a clinic that has had the same outage may connect.
+    redial_s: Annotated[int, Meta(ge=0, le=1 << 20)] = 0
 
 
 class Lost(_Message, frozen=True):
@@ -144,6 +147,12 @@ class Problem(_Message, frozen=True):
     message: ShortText
     # A blob was refused only because of `disk_limit_mb`.
     is_at_limit: bool = False
+
+
+class Unreachable(_Message, frozen=True):
+    """The peers that the clinic keeps failing to reach. It replaces the session's previous list."""
+
+    names: Annotated[tuple[ShortText, ...], Meta(max_length=MAX_UNREACHABLE_COUNT)]
 
 
 class RequestHeads(_Message, frozen=True):
@@ -269,6 +278,7 @@ ClinicMessage = (
     | Leave
     | AdoptPromotion
     | ApprovedServed
+    | Unreachable
 )
 
 

@@ -51,6 +51,7 @@ class Endpoint:
         # role of the remote node -> its handler
         self.handlers: Mapping[str, Handler] = {}
         self.revoked_keys: set[str] = set()
+        self.on_unreachable: Callable[[Peer], None] = lambda _: None
         # Dictionaries keep the order of connections independent of their memory addresses.
         self.connections: dict[Connection, None] = {}
         # node name -> its protocol version, if its last connection was refused because of that
@@ -130,7 +131,14 @@ class Endpoint:
 
     async def connect_peer(self, peer: Peer) -> Connection:
         """Return the pooled connection to a clinic. Raises ConnectionError if the clinic is unreachable."""
-        return self._pool.find_connection(peer) or await self._pool.connect_peer(peer)
+        try:
+            connection = self._pool.find_connection(peer) or await self._pool.connect_peer(peer)
+        except ConnectionError:
+            self.on_unreachable(peer)
+            raise
+        if connection.lease.is_stalled:
+            self.on_unreachable(peer)
+        return connection
 
     def revoke_keys(self, keys: set[str]) -> None:
         self.revoked_keys |= keys

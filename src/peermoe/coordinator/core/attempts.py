@@ -66,10 +66,10 @@ def list_held_contributions(context: Context, contributions: Iterable[Pending]) 
 
 
 def find_source(context: Context, expert: int, digest: str, size: int) -> BlobSource | None:
-    """Return None unless a live peer holds the blob, or every clinic can compute it."""
+    """Return None unless a reachable peer holds the blob, or every clinic can compute it."""
     genesis, fleet = context.state.genesis, context.fleet
     peers = fleet.list_peers(
-        sorted(filter(fleet.is_live, context.holdings.find_digest_holders(expert, digest)))
+        sorted(filter(fleet.is_reachable, context.holdings.find_digest_holders(expert, digest)))
     )
     is_seeded = genesis.model.seeded and digest == genesis.initial_digests[expert]
     return BlobSource(digest, size, tuple(peers)) if peers or is_seeded else None

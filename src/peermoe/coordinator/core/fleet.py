@@ -5,6 +5,7 @@ from collections import Counter
 from collections.abc import Iterable
 from dataclasses import dataclass, field
 
+from peermoe.coordinator.core.isolation import find_isolated_clinics
 from peermoe.ledger.promotions import Promotion
 from peermoe.protocol.control import Health, Hello
 from peermoe.transport.endpoint import Peer
@@ -78,6 +79,9 @@ class Fleet:
         self.absent_names: set[str] = set()
         self.inbound_names: set[str] = set()
         self.revocations: dict[str, PendingRevocation] = {}
+        # clinic -> the peers that it cannot reach, and the live clinics that are cut off according to those
+        self.unreachable_peers: dict[str, tuple[str, ...]] = {}
+        self.isolated_names: set[str] = set()
         self.problem_counts: Counter[str] = Counter()
 
     def connect_member(self, name: str, hello: Hello) -> Member:
@@ -88,6 +92,7 @@ class Fleet:
         member.has_initial_weights = hello.has_initial_weights
         member.unmasking_key = hello.unmasking_key or b""
         member.is_connected = True
+        self.unreachable_peers.pop(name, None)
         if hello.joined_sequence is None:
             member.served_versions.clear()
             member.served_promotion, member.missed_round_count = None, 0
@@ -96,6 +101,17 @@ class Fleet:
             self.members[member.connected_names.pop()].connected_names.remove(name)
         self.last_connected_at = self.now
         return member
+
+    def update_isolation(self) -> None:
+        reports = {
+            name: peers for name, peers in self.unreachable_peers.items() if peers and self.is_live(name)
+        }
+        inbound = set(filter(self.is_live, self.inbound_names)) if reports else set()
+        self.isolated_names = find_isolated_clinics(reports, inbound)
+
+    def is_reachable(self, name: str) -> bool:
+        """Whether other clinics can download from it."""
+        return self.is_live(name) and name not in self.isolated_names
 
     def is_live(self, name: str) -> bool:
         member = self.members.get(name)
@@ -114,7 +130,7 @@ class Fleet:
             member = self.members.get(name)
             if not (member and member.is_live and member.peer):
                 return False
-            if member.is_leaving or member.disk_full_until >= self.now:
+            if member.is_leaving or member.disk_full_until >= self.now or name in self.isolated_names:
                 return False
         return True
 

@@ -68,7 +68,7 @@ class HeadPublisher:
         if key not in self._described:
             confirmed = self._holdings.find_digest_holders(expert, head.blob_digest)
             names = sorted(confirmed.union(head.holders), key=lambda name: (name not in head.holders, name))
-            live = [name for name in names if name in confirmed and self._fleet.is_live(name)]
+            live = [name for name in names if name in confirmed and self._fleet.is_reachable(name)]
             if not names and not self._state.genesis.model.seeded:
                 self._unheld.add(lineage)
             members = self._fleet.members

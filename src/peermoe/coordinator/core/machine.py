@@ -13,7 +13,7 @@ from peermoe.coordinator.core.saves import SaveTracker
 from peermoe.coordinator.core.scheduler import Scheduler
 from peermoe.coordinator.core.surplus import SurplusCollector
 from peermoe.coordinator.core.views import CoreView
-from peermoe.durations import POLL_S, STALL_S
+from peermoe.durations import OPERATION_TIMEOUT_S, POLL_S, STALL_S
 from peermoe.errors import RefusalError
 from peermoe.ledger.records import ClinicJoined, NodeRevoked, VersionCommitted
 from peermoe.ledger.state import LedgerState
@@ -127,6 +127,7 @@ class CoordinatorMachine:
             self._context.holdings.release_changed_pins()
         if self._fleet.now - self._repaired_at >= POLL_S:
             self._repaired_at = self._fleet.now
+            self._fleet.update_isolation()
             self._repairer.repair_holdings(self._scheduler.merges.list_merging_lineages())
             renumber_heads(self._context, self._repairer, may_commit=self._scheduler.round is None)
             self._retention.adjust_limit()
@@ -208,6 +209,7 @@ class CoordinatorMachine:
             context.outbox.append_record(ClinicJoined(clinic=name, key=key))
         context.outbox.require_commit()
         member = self._fleet.connect_member(name, hello)
+        self._scheduler.record_return(name, hello.redial_s)
         context.placement.join_group(name, SHARED)
         state = self._state
         # The first clinics to join keep their session, and with it this Welcome, once the others have.
@@ -255,6 +257,7 @@ class CoordinatorMachine:
         if is_live:
             self._fleet.absent_names.discard(name)
             self._context.placement.add_peer(name)
+            self._scheduler.record_return(name, min(absence_s, OPERATION_TIMEOUT_S))
             if self._scheduler.round:
                 self._scheduler.round.handle_return(name, absence_s, is_new_process)
             holdings = self._context.holdings
@@ -325,6 +328,8 @@ class CoordinatorMachine:
                 self._fleet.record_problem(member, self._state.round_number, message.code, message.message)
                 if message.code == "disk_full":
                     member.is_at_limit = message.is_at_limit
+            case control.Unreachable():
+                self._fleet.unreachable_peers[name] = message.names
             case control.Health():
                 member.health = message
             case control.AdoptPromotion():

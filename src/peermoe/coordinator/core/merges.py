@@ -9,7 +9,7 @@ from itertools import islice
 import numpy as np
 
 from peermoe.blobs.merge_rule import NormHistory, advance_history, compute_coefficients, compute_present_share
-from peermoe.blobs.plan import BlobSource, MergePlan, RemainderPlan, Term
+from peermoe.blobs.plan import ROOT_COUNT, BlobSource, MergePlan, RemainderPlan, Term
 from peermoe.blobs.store import Pin
 from peermoe.config import BYTES_PER_MEGABIT
 from peermoe.coordinator.core.attempts import (
@@ -185,7 +185,9 @@ class MergeTracker:
         size = head.package_size or self._context.codec.layout.file_size
         if source := find_source(self._context, expert, head.blob_digest, size):
             return source
-        members = sorted(self._context.fleet.list_live_members(), key=lambda member: -member.uplink_mbps)
+        fleet = self._context.fleet
+        reachable = (member for member in fleet.members.values() if fleet.is_reachable(member.name))
+        members = sorted(reachable, key=lambda member: -member.uplink_mbps)
         serving = (member.peer for member in members if member.served_versions.get(expert) == head.number)
         peers = tuple(islice(filter(None, serving), _MAX_PARENT_SOURCES))
         return BlobSource(head.blob_digest, size, peers) if peers else None
@@ -229,8 +231,8 @@ class MergeTracker:
             return
         if (unavailable := message.unavailable_contribution) and not self._replan_for_lost_holders(merge):
             merge.unavailable_counts[unavailable] += 1
-            # One root alone may be the one that is cut off.
-            if merge.unavailable_counts[unavailable] >= 2 and not attempt.results:
+            # Fewer roots may be the ones that are cut off.
+            if merge.unavailable_counts[unavailable] >= ROOT_COUNT and not attempt.results:
                 merge.excluded.add(unavailable)
                 self._replan_merge(merge, f"{unavailable} is unreachable")
 

@@ -69,19 +69,21 @@ class RelayTree:
         if clinic not in self.relays:
             return []
         names = sorted(self.relays - {clinic}, key=lambda name: (name < clinic, name))
-        names = list(filter(self._fleet.is_live, names))
+        names = list(filter(self._fleet.is_reachable, names))
         offset = self._fallback_offsets[clinic] % max(len(names), 1)
         self._fallback_offsets[clinic] += _MAX_FALLBACK_RELAY_COUNT
         return self._fleet.list_peers((names[offset:] + names[:offset])[:_MAX_FALLBACK_RELAY_COUNT])
 
     def is_outdated(self) -> bool:
-        return len(self._sent) < len(self._fleet.members) or not all(map(self._fleet.is_live, self.relays))
+        return len(self._sent) < len(self._fleet.members) or not all(
+            map(self._fleet.is_reachable, self.relays)
+        )
 
     def rebuild_tree(self) -> None:
         """Replace absent relays, even out the load, and tell the clinics whose path has changed."""
         members = self._fleet.members
         candidates = sorted(
-            (member for member in members.values() if member.is_live and member.peer),
+            (member for member in members.values() if member.peer and self._fleet.is_reachable(member.name)),
             key=lambda member: (
                 member.is_leaving or member.is_slow,
                 -member.uplink_mbps,

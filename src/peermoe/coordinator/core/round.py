@@ -149,6 +149,12 @@ class Round:
         self._saving_timer = self.create_timer()
         self._serving_timer = self.create_timer()
 
+    def await_all_clinics(self, delay_s: float) -> None:
+        """The coordinator's own outage has lasted `delay_s` more, so it has made no clinic late."""
+        self.postpone_deadlines(delay_s)
+        self._late = {name for name in self._late if self._fleet.members[name].is_stalled}
+        self.has_all_intents = False
+
     def extend_deadlines(self, delay_s: float) -> None:
         """Call at the seal deadline. While most clinics still train, none of them is a straggler."""
         untrained = {name for name in self._saving if self.participants[name].untrained}

@@ -14,6 +14,7 @@ from peermoe.coordinator.core.context import Context
 from peermoe.coordinator.core.fleet import Member
 from peermoe.coordinator.core.merges import MergeOutcome, MergeTracker
 from peermoe.coordinator.core.moves import MoveTracker
+from peermoe.coordinator.core.reconnections import ReconnectionWindow
 from peermoe.coordinator.core.releases import rotate_checkpoints
 from peermoe.coordinator.core.remainders import RemainderTracker
 from peermoe.coordinator.core.round import Round
@@ -54,6 +55,7 @@ class Scheduler:
         self.attempts = AttemptRegistry(context)
         self.merges = MergeTracker(context, self.attempts, self._handle_outcome)
         self.moves = MoveTracker(context)
+        self._reconnections = ReconnectionWindow(context.fleet, config.interval_s)
         self.round: Round | None = None
         self.detail = ""
         self.deadline_s = compute_deadline(context.state.genesis, config, slowest_uplink_mbps=100.0)
@@ -72,6 +74,7 @@ class Scheduler:
         self._has_started = False
         # Whether another coordinator opened the round, and has received its first intents.
         self._is_round_resumed = False
+        self._advanced_at, self._was_reconnecting = self._fleet.now, False
         self._delayed_until = self._fleet.now
         self._closing: _Closing | None = None
         self._upload_order = list(range(self._state.genesis.model.expert_count))
@@ -159,6 +162,11 @@ class Scheduler:
             if self._closing:
                 self._closing.unfinished.discard(member.name)
 
+    def record_return(self, clinic: str, redial_s: float) -> None:
+        self._reconnections.record_return(clinic, redial_s)
+        # The whole fleet may return between two calls of `advance_round`.
+        self._was_reconnecting |= self._awaits_reconnections()
+
     def handle_served(self, clinic: str, message: Served) -> None:
         if self.round is None:
             return
@@ -188,6 +196,9 @@ class Scheduler:
     def advance_round(self) -> None:
         self._remainders.advance_remainders()
         self.attempts.release_inputs()
+        elapsed_s, self._advanced_at = self._fleet.now - self._advanced_at, self._fleet.now
+        # The clinic whose return ends the wait is not late either.
+        was_reconnecting, self._was_reconnecting = self._was_reconnecting, self._awaits_reconnections()
         if self.round is None:
             self.detail = self._describe_wait()
             if not self.detail:
@@ -195,6 +206,8 @@ class Scheduler:
             elif self._fleet.now >= self.moves.commit_at and self.get_phase() == "waiting":
                 # A paused or finished network keeps its model.
                 apply_changes(self._context, self.moves.take_ready_moves())
+        elif (was_reconnecting or self._was_reconnecting) and self.get_phase() == "saving":
+            self.round.await_all_clinics(elapsed_s)
         elif self._is_fleet_reconnecting(self.round):
             return
         elif self._closing is None:
@@ -245,6 +258,9 @@ class Scheduler:
         self.round = self._closing = self.match_reports = None
         return result
 
+    def _awaits_reconnections(self) -> bool:
+        return self._reconnections.is_open(len(self._state.joined_sequences))
+
     def _is_fleet_reconnecting(self, current: Round) -> bool:
         """Sealing while many sessions are reconnecting would leave out their contributions."""
         fleet = self._fleet
@@ -292,6 +308,8 @@ class Scheduler:
                 return f"the limit of {self._config.limit} rounds is reached"
         elif self._fleet.now < self._next_open_at and self._requested_round <= self._state.round_number:
             return f"the next round opens in {self._next_open_at - self._fleet.now:.0f} s"
+        elif self._awaits_reconnections():
+            return "the clinics are reconnecting"
         elif self.shared_sample_size is None:
             return "loading the shared parts"
         elif self._remainders.is_backlog_full():

@@ -155,6 +155,11 @@ class CoreView:
         )
         return [member.name for member in live]
 
+    def is_shared_head_isolated(self) -> bool:
+        """Whether its live holders reach the coordinator, but none of them its peers."""
+        live = set(filter(self._fleet.is_live, self.state.get_head(SHARED).holders))
+        return bool(live) and live <= self._fleet.isolated_names
+
     def list_under_replicated(self) -> list[str]:
         return self._replicas.list_under_replicated()
 

@@ -1,13 +1,11 @@
-"""Two holders without peer links stop training."""
+"""Training goes on while two holders have no peer links."""
 
 import pytest
 
 from tests.support.cluster import LocalCluster
-from tests.support.known_bugs import expect_known_bug, mark_known_bug
 
 
 @pytest.mark.long_fault
-@mark_known_bug("Two holders without peer links stop training", is_intermittent=True)
 def test_connected_clinics_save_while_two_holders_are_partitioned(tmp_path):
     with LocalCluster(tmp_path, "--round-interval", 5, clinic_count=12) as cluster:
         cluster.wait_for_round(3)
@@ -21,5 +19,4 @@ def test_connected_clinics_save_while_two_holders_are_partitioned(tmp_path):
         record_count = len(cluster.read_ledger())
         cluster.wait_for_round(cluster.wait_for_round(1)["round"] + 2, timeout_s=240)
         saved_records = cluster.read_ledger("contribution_saved", after=record_count)
-    with expect_known_bug():
-        assert saved_records
+    assert saved_records

@@ -1,0 +1,70 @@
+"""Tells the coordinator which peers this clinic cannot reach, so that cut-off peers lose their roles."""
+
+import asyncio
+import contextlib
+import itertools
+
+from peermoe.clinic.coordinator_link import CoordinatorLink
+from peermoe.durations import DEFERRAL_S, STALL_S
+from peermoe.protocol.control import MAX_UNREACHABLE_COUNT, Unreachable
+from peermoe.runtime.tasks import TaskOwner
+from peermoe.transport.endpoint import Endpoint, Peer
+
+# A restart or a short pause of the peer ends before this many further attempts have failed.
+_CONFIRMATION_COUNT = 2
+_MAX_REDIAL_DELAY_S = 30.0
+
+
+class ReachabilityReporter:
+    def __init__(self, endpoint: Endpoint, link: CoordinatorLink, tasks: TaskOwner) -> None:
+        self._endpoint = endpoint
+        self._link = link
+        self._tasks = tasks
+        # name -> the peer's latest address and the task that dials it, oldest first
+        self._redials: dict[str, tuple[Peer, asyncio.Task[None]]] = {}
+        self._confirmed: set[str] = set()
+        self._reported: tuple[str, ...] = ()
+        self._is_report_scheduled = False
+        endpoint.on_unreachable = self._handle_failure
+
+    def handle_welcome(self) -> None:
+        self._reported = ()
+        self._schedule_report()
+
+    def _handle_failure(self, peer: Peer) -> None:
+        if (redial := self._redials.get(peer.name)) and redial[0] == peer:
+            return
+        if redial or len(self._redials) == MAX_UNREACHABLE_COUNT:
+            name = peer.name if redial else next(iter(self._redials))
+            self._redials[name][1].cancel()
+            self._forget_peer(name)
+        self._redials[peer.name] = peer, self._tasks.start_task(self._redial_peer(peer))
+
+    async def _redial_peer(self, peer: Peer) -> None:
+        """A peer without roles gets no other traffic that would show its return."""
+        for attempt_count in itertools.count(1):
+            await asyncio.sleep(min(STALL_S * max(attempt_count - 1, 1), _MAX_REDIAL_DELAY_S))
+            with contextlib.suppress(ConnectionError):
+                if not (await self._endpoint.connect_peer(peer)).lease.is_stalled:
+                    self._forget_peer(peer.name)
+                    return
+            if attempt_count == _CONFIRMATION_COUNT:
+                self._confirmed.add(peer.name)
+                self._schedule_report()
+
+    def _forget_peer(self, name: str) -> None:
+        del self._redials[name]
+        self._confirmed.discard(name)
+        self._schedule_report()
+
+    def _schedule_report(self) -> None:
+        if not self._is_report_scheduled and tuple(sorted(self._confirmed)) != self._reported:
+            self._is_report_scheduled = True
+            self._tasks.start_task(self._send_report())
+
+    async def _send_report(self) -> None:
+        await asyncio.sleep(DEFERRAL_S / 2)
+        self._is_report_scheduled = False
+        if (names := tuple(sorted(self._confirmed))) != self._reported:
+            self._reported = names
+            self._link.send_message(Unreachable(names))

@@ -1,0 +1,34 @@
+"""Finds the clinics that reach the coordinator but not their peers."""
+
+from collections import defaultdict
+from collections.abc import Collection, Mapping
+
+# One failed link does not show which end is cut off.
+_MIN_FAILED_LINK_COUNT = 2
+_MIN_HOLDER_COUNT = 2
+
+
+def find_isolated_clinics(unreachable: Mapping[str, Collection[str]], inbound: Collection[str]) -> set[str]:
+    """`unreachable` maps live clinics to the peers that they fail to reach. `inbound` are the live peers.
+
+    A cut-off clinic reports healthy peers too, so the clinic with the most failed links explains them first.
+    """
+    links: dict[str, set[str]] = defaultdict(set)
+    for reporter, names in unreachable.items():
+        for name in names:
+            if name in inbound and name != reporter:
+                links[reporter].add(name)
+                links[name].add(reporter)
+    isolated: set[str] = set()
+    holder_count = len(inbound)
+    while links:
+        name = max(links, key=lambda name: (len(links[name]), name not in inbound, name))
+        holder_count -= name in inbound
+        if len(links[name]) < _MIN_FAILED_LINK_COUNT or holder_count < _MIN_HOLDER_COUNT:
+            break
+        isolated.add(name)
+        for other in links.pop(name):
+            links[other].remove(name)
+            if not links[other]:
+                del links[other]
+    return isolated
