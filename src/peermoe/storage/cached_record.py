@@ -7,8 +7,8 @@ from collections.abc import Callable
 from typing import Final, TypeVar
 
 import msgspec
+from blake3 import blake3
 
-from peermoe.blobs.store import compute_digest
 from peermoe.runtime.tasks import TaskOwner, Worker
 from peermoe.storage.cache import CacheDirectory
 
@@ -25,7 +25,7 @@ def read_record(directory: CacheDirectory, name: str, record_type: type[T]) -> T
     """Return None if the file is missing or damaged."""
     with contextlib.suppress(OSError):
         content = directory.read_file(name)
-        if content[:_DIGEST_LENGTH] == compute_digest(content[_DIGEST_LENGTH:]).encode():
+        if content[:_DIGEST_LENGTH] == blake3(content[_DIGEST_LENGTH:]).hexdigest().encode():
             return msgspec.msgpack.decode(content[_DIGEST_LENGTH:], type=record_type)
     return None
 
@@ -59,7 +59,7 @@ class RecordWriter:
         """A failure deletes the file, because its content is outdated."""
         content = msgspec.msgpack.encode(record)
         try:
-            self._directory.write_file(self._name, compute_digest(content).encode() + content)
+            self._directory.write_file(self._name, blake3(content).hexdigest().encode() + content)
             self._has_failed = False
         except OSError as error:
             if not self._has_failed:

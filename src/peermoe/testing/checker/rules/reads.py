@@ -6,9 +6,8 @@ from collections import defaultdict
 from itertools import accumulate
 from typing import NamedTuple
 
-from peermoe.model.protocol import SHARED
 from peermoe.testing.checker.history import Delivery, Event, Exchange, ExpertRead, Prediction, select_events
-from peermoe.testing.checker.ledger_model import LedgerModel
+from peermoe.testing.checker.ledger_model import SHARED, LedgerModel
 from peermoe.testing.checker.report import Report
 from peermoe.testing.checker.rules.ledger import LedgerTimeline
 
