@@ -220,3 +220,35 @@ def test_remainder_is_lost_once_the_last_copy_outside_the_record_is_destroyed():
     holdings.remove_reports("a", [pin])
     assert list_lost_remainders(cohort, repairer, 3600) == ["1"]
     assert repairer.replicas.count_under_replicated() == 0
+
+
+def test_remainder_that_a_running_merge_adds_is_not_recorded_as_lost():
+    cohort = Cohort()
+    context, repairer = cohort.context, Repairer(cohort.context)
+    commit_deferring_merge(cohort)
+    context.outbox.append_record(saved := build_remainder(1))
+    report_blobs(cohort, [saved.lead_digest, saved.tail_digest], version=1)
+    lead_pin = Pin(0, 1, saved.lead_digest, lineage=REMAINDER_LINEAGE)
+    for holder in saved.holders:
+        context.holdings.remove_reports(holder, [lead_pin])
+    repairer.repair_holdings([])
+    for number in range(1, 9):
+        cohort.state.apply_record(RoundOpened(round=number, opened_at=0.0, run="", training=True))
+        cohort.state.apply_record(RoundClosed(round=number))
+
+    # A copy of the lead returns and is lost again between two repair passes.
+    context.holdings.add_report("a", lead_pin, 0.0)
+    cohort.state.apply_record(contribution := build_save(cohort.state))
+    for holder in contribution.holders:
+        context.holdings.add_report(holder, Pin(0, 1, contribution.digest, "a"), 1.0)
+    plan_hash = compute_plan_hash(cohort.seal_lineage()[cohort.roots[0]].plan)
+    context.holdings.remove_reports("a", [lead_pin])
+    repairer.repair_holdings(cohort.tracker.list_merging_lineages())
+
+    result = control.MergeResult(create_digest("merged"), create_digest("step"), create_digest("error"))
+    for root in cohort.roots[:2]:
+        for digest in result.list_digests():
+            context.holdings.add_report(root, Pin(0, 1, digest, lineage=0), 0.0)
+        cohort.tracker.handle_merged(root, control.Merged(plan_hash, result))
+    (record,) = context.outbox.take_output().records
+    assert (record.version, record.added_remainder_ids) == (2, ("1",))

@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from peermoe.blobs.store import compute_digest
 from peermoe.errors import RefusalError
+from peermoe.serving.updates import plan_update
 from peermoe.storage.cache import CACHE_RESERVED_BYTES, CacheDirectory
 from tests.serving.chains import EXPERT_COUNT, Chains
 from tests.support.damage import flip_bit
@@ -212,3 +213,23 @@ def test_files_leave_the_reserved_space_free_and_are_evicted(chains, tmp_path, m
     assert list_suffixes(tmp_path) == []
     for head in heads:
         check_served(store, head)
+
+
+@each_memory_limit
+def test_base_that_is_deleted_after_a_rollback_was_planned_is_not_damage(chains, tmp_path, resident_count):
+    store = chains.open_store(tmp_path, resident_count)
+    target = chains.advance_expert(store, 0)
+    store.save_expert(0)
+    head = chains.repeat_version(target)
+    update = plan_update(head, (), store.list_packages(0), chains.layout.expert.file_size)
+    assert update.base
+    while update.base in store.list_packages(0):
+        served = chains.advance_expert(store, 0)
+        store.save_expert(0)
+
+    with pytest.raises(RefusalError):
+        store.install_update(update, ())
+    assert store.problems == []
+    check_served(store, served)
+    assert chains.install_head(store, head := chains.repeat_version(target)) > 0
+    check_served(store, head)

@@ -71,7 +71,7 @@ def _format_report(report: AuditReport, has_holders: bool) -> list[str]:
         f"{report.superseded_holding_count:,} superseded during the audit, "
         f"{sum(report.unreachable_holders.values()):,} on unreachable holders"
         if has_holders
-        else "holdings: not checked, because a clinic's API answers only on its own machine",
+        else "holdings: not checked, because only --cluster provides the clinics' API URLs and token",
     ]
     if not report.is_confirmed:
         lines.append("unconfirmed: no majority of the witnesses answers, so later records may exist")

@@ -252,6 +252,11 @@ class WeightStore:
             is_served = expert in self._replicas and base in self._list_kept(expert)[:1]
             if not update.steps and (is_served or self._loader.is_initial(base)):
                 return base
+            if not (base.entry or is_served or self._files[expert].list_chain(base.id)):
+                # Unused files were deleted after the update was planned. The caller plans it again.
+                raise RefusalError(
+                    "catching_up", f"the base package of expert {format_expert(expert)} is no longer stored"
+                )
             content = self._loader.load_base(base, any(step.package_digest for step in update.steps[:1]))
         try:
             if update.steps:

@@ -77,9 +77,9 @@ class Repairer:
                 self._repair_head(lineage, subject)
         oldest = self._fleet.now - _GRACE_S
         self._requests = {pin: request for pin, request in self._requests.items() if request.next_at > oldest}
-        self._record_lost_remainders(deficits)
+        self._record_lost_remainders(deficits, merging_lineages)
 
-    def _record_lost_remainders(self, deficits: list[Deficit]) -> None:
+    def _record_lost_remainders(self, deficits: list[Deficit], merging_lineages: Collection[int]) -> None:
         """A remainder that can never be computed or added would pin its other blobs forever."""
         previous_rounds, self._lost_rounds, state = self._lost_rounds, {}, self._state
         for lineage, subject, is_lost, _ in deficits:
@@ -92,8 +92,10 @@ class Repairer:
             self._lost_rounds[expert, blob_id] = lost_round
             if state.round_number - lost_round < _MAX_LOST_ROUND_COUNT or self._awaits_reports():
                 continue
+            is_merging = any(other in merging_lineages for other in state.list_lineages(expert))
             for remainder_id, remainder in list(state.get_remainders(expert).by_id.items()):
-                if remainder.needs_blob(blob_id):
+                # A running merge may add a saved remainder, and its record would then break a ledger rule.
+                if remainder.needs_blob(blob_id) and not (is_merging and remainder.lead_digest):
                     self._context.outbox.append_record(
                         RemainderLost(expert=expert, remainder_id=remainder_id, digest=digest)
                     )
