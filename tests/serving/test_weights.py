@@ -231,5 +231,6 @@ def test_base_that_is_deleted_after_a_rollback_was_planned_is_not_damage(chains,
         store.install_update(update, ())
     assert store.problems == []
     check_served(store, served)
-    assert chains.install_head(store, head := chains.repeat_version(target)) > 0
+    head = chains.repeat_version(target)
+    assert chains.install_head(store, head) > 0
     check_served(store, head)
