@@ -305,7 +305,9 @@ class ClinicNode:
                 config.listen_address and (config.advertised_address or config.listen_address),
                 config.link.uplink_mbps,
                 config.link.downlink_mbps,
-                msgspec.structs.replace(context.genesis.model, vocabulary=msgspec.UNSET),
+                msgspec.structs.replace(
+                    context.genesis.model, vocabulary=msgspec.UNSET, fingerprint=msgspec.UNSET
+                ),
                 has_initial_weights,
                 self.holder.list_held_blobs(),
                 self.model.list_known_versions(),

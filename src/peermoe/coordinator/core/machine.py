@@ -4,7 +4,7 @@ from collections.abc import Iterable, Sequence
 
 from peermoe.config import RoundConfig
 from peermoe.coordinator.core import events, operations, promotions, releases, rollbacks
-from peermoe.coordinator.core.cohorts import describe_cohorts, renumber_heads
+from peermoe.coordinator.core.cohorts import describe_cohorts, renumber_heads, require_numbers
 from peermoe.coordinator.core.context import Context
 from peermoe.coordinator.core.fleet import Member, PendingRevocation
 from peermoe.coordinator.core.repair import Repairer
@@ -311,7 +311,8 @@ class CoordinatorMachine:
             case control.Withdraw() if current and current.number == message.round:
                 current.handle_withdraw(name, message)
             case control.RequestHeads():
-                self._check_experts(message.experts)
+                self._check_experts([*message.experts, *message.min_versions])
+                require_numbers(self._context, name, message.min_versions)
                 self._context.heads.repeat_heads(name, set(message.experts))
             case control.Merged():
                 self._scheduler.merges.handle_merged(name, message)

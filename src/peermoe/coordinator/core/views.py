@@ -5,7 +5,7 @@ from collections.abc import Set
 from typing import NamedTuple
 
 from peermoe.config import RoundConfig
-from peermoe.coordinator.core.cohorts import count_users
+from peermoe.coordinator.core.cohorts import count_users, find_largest_lineages
 from peermoe.coordinator.core.context import Context
 from peermoe.coordinator.core.promotions import describe_release
 from peermoe.coordinator.core.releases import get_release
@@ -181,13 +181,9 @@ class CoreView:
         return self._replicas.list_holders()
 
     def list_shared_heads(self, clinic: str) -> SharedHeads:
-        user_counts = count_users(self._context)
-        largest = (
-            max(self.state.list_lineages(expert), key=user_counts.__getitem__)
-            for expert in self.state.versions
-        )
+        largest, are_sizes_known = find_largest_lineages(self._context)
         heads = [self._context.heads.describe_head(lineage) for lineage in largest]
-        return SharedHeads(heads, self.state.list_head_numbers(clinic))
+        return SharedHeads(heads, self.state.list_head_numbers(clinic), are_sizes_known)
 
     def check_release(self, name: str) -> None:
         get_release(self.state, name)
