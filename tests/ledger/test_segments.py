@@ -4,6 +4,7 @@ import asyncio
 import math
 import random
 import sqlite3
+import tracemalloc
 from contextlib import closing
 from pathlib import Path
 from unittest import mock
@@ -15,6 +16,7 @@ from hypothesis import strategies as st
 
 from benchmarks.ledger import Workload
 from peermoe.audit.chain import ChainVerifier
+from peermoe.clinic.witness_link import WitnessLink
 from peermoe.clinic.witness_store import WitnessStore
 from peermoe.environment import HOST_ENVIRONMENT
 from peermoe.errors import RefusalError
@@ -119,7 +121,7 @@ async def read_history(store):
 async def compacted(tmp_path):
     """A running witness with several segments, its chain, and another connection to its database."""
     chain, tasks = build_chain(clinic_count=10, round_count=8), TaskOwner()
-    store = WitnessStore(tmp_path, tasks, HOST_ENVIRONMENT, segment_bytes=30_000)
+    store = WitnessStore(tmp_path, tasks, HOST_ENVIRONMENT, get_segment_bytes=lambda: 30_000)
     await store.handle_request(Append(1, chain, True))
     with closing(sqlite3.connect(tmp_path / DATABASE_NAME, isolation_level=None)) as database:
         async with asyncio.timeout(60):
@@ -175,3 +177,17 @@ async def test_failed_allocation_does_not_empty_the_witness(compacted):
         await store.handle_request(ReadBatches(1, 1))
     assert (await store.handle_request(Promise(0, ""))).position.last_index == len(chain)
     assert list_hashes(await read_history(store)) == list_hashes(chain)
+
+
+async def test_witness_of_a_small_network_compacts_in_little_memory(tmp_path):
+    chain, tasks = build_chain(clinic_count=12, round_count=60), TaskOwner()
+    dialer = mock.Mock(clinic_count=12, report_reconnections=mock.AsyncMock())
+    store = WitnessLink(tmp_path, mock.Mock(), [], dialer, tasks, HOST_ENVIRONMENT)._store
+    await tasks.cancel_tasks()
+    await store.handle_request(Append(1, chain, True))
+    tracemalloc.start()
+    try:
+        assert await store._compact_segment()
+        assert tracemalloc.get_traced_memory()[1] < 16e6
+    finally:
+        tracemalloc.stop()

@@ -11,6 +11,7 @@ from peermoe.config import Credentials
 from peermoe.environment import Environment
 from peermoe.errors import RefusalError
 from peermoe.ledger.lease import LeaseView
+from peermoe.ledger.log import compute_segment_bytes
 from peermoe.ledger.witness import (
     Append,
     ProbeHolder,
@@ -45,7 +46,9 @@ class WitnessLink:
         tasks: TaskOwner,
         environment: Environment,
     ) -> None:
-        self._store = WitnessStore(directory, tasks, environment)
+        self._store = WitnessStore(
+            directory, tasks, environment, lambda: compute_segment_bytes(dialer.clinic_count)
+        )
         self._store.on_reset = self._abort_connections
         self._credentials = credentials
         self._dialer = dialer

@@ -31,7 +31,7 @@ class WitnessStore:
         directory: Path,
         tasks: TaskOwner,
         environment: Environment,
-        segment_bytes: int = SEGMENT_BYTES,
+        get_segment_bytes: Callable[[], int] = lambda: SEGMENT_BYTES,
     ) -> None:
         # Called when the log may have lost batches that the witness has acknowledged.
         self.on_reset: Callable[[], None] = lambda: None
@@ -39,7 +39,7 @@ class WitnessStore:
         self._reset_count = 0
         self._path = directory / DATABASE_NAME
         self._environment = environment
-        self._segment_bytes = segment_bytes
+        self._get_segment_bytes = get_segment_bytes
         # None while a corrupt database cannot be replaced.
         self._witness: Witness | None = self._open_witness()
         self._acknowledged: tuple[int, bytes] | None = _summarise_reply(
@@ -172,8 +172,8 @@ class WitnessStore:
 
     async def _compact_segment(self) -> bool:
         def list_batches(witness: Witness) -> tuple[Witness, list[Batch]]:
-            log = witness.log
-            return witness, log.run_transaction(lambda: log.list_compactable_batches(self._segment_bytes))
+            log, segment_bytes = witness.log, self._get_segment_bytes()
+            return witness, log.run_transaction(lambda: log.list_compactable_batches(segment_bytes))
 
         source, batches = await self._run_operation(list_batches)
         if not batches:

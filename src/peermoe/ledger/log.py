@@ -54,6 +54,7 @@ LOG_SCHEMA = (_VERSION_1_SCHEMA, _VERSION_2_MIGRATION, _VERSION_3_MIGRATION, _VE
 
 # Two rounds of 1,200 clinics, before compression. A longer segment shares more, and takes more memory.
 SEGMENT_BYTES = 8 << 20
+_MIN_SEGMENT_BYTES, _SEGMENT_BYTES_PER_CLINIC = 1 << 20, 7 << 10
 # Each scrub verifies one segment and this many bytes of rows: a year of 1,200 clinics in a few days.
 SCRUB_PERIOD_S = 10.0
 _SCRUB_BYTES = 256 << 10
@@ -85,6 +86,11 @@ class _CorruptHistoryError(sqlite3.DatabaseError):
     def __init__(self, table: str, last_index: int) -> None:
         super().__init__(f"row {last_index} of the table {table} does not have its stored hash")
         self.table, self.last_index = table, last_index
+
+
+def compute_segment_bytes(clinic_count: int) -> int:
+    """Encoding takes several times this much memory, most of which Python's allocator then keeps."""
+    return min(max(_SEGMENT_BYTES_PER_CLINIC * clinic_count, _MIN_SEGMENT_BYTES), SEGMENT_BYTES)
 
 
 def check_log_tail(database: sqlite3.Connection) -> None:
