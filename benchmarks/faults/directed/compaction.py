@@ -5,6 +5,7 @@ from contextlib import closing
 from pathlib import Path
 
 from benchmarks.faults.directed import register_schedule
+from peermoe.ledger.log import SEGMENT_BYTES, compute_segment_bytes
 from tests.support.commands import wait_until
 
 PADDING_TIMEOUT_S = 120
@@ -25,18 +26,20 @@ def lose_disks_after_compaction(network):
         network.read_base(author, 17, 1)
     for _ in range(10):
         network.commit_version(author, 17)
-    # A segment takes 8 MB of records, and each of these rollbacks adds one for every lineage.
+    # The segments must hold 8 MB of records, and each of these rollbacks adds one for every lineage.
     network.pause_training()
     network.call_coordinator("POST", "/v1/releases", {"name": "padding"})
     network.resume_training()
+
+    segment_count = SEGMENT_BYTES / compute_segment_bytes(len(network.clinic_names))
 
     def is_compacted():
         for _ in range(20):
             network.call_coordinator("POST", "/v1/rollbacks", {"release": "padding"})
         network.wait_for_rounds(1)
-        return all(count_segments(network, name) for name in hosts)
+        return all(count_segments(network, name) >= segment_count for name in hosts)
 
-    wait_until(is_compacted, PADDING_TIMEOUT_S, "a segment on every witness")
+    wait_until(is_compacted, PADDING_TIMEOUT_S, "8 MB in segments on every witness")
     network.wait_for_repair()
     network.wipe_nodes(hosts[0], *network.coordinator_names)
     assert network.resolve_tracer(tracer, network.outbound_names[1]) == 200
