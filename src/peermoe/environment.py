@@ -31,6 +31,9 @@ class Environment:
         """The loop's time is cached for one iteration, and excludes a suspend of the machine."""
         return time.clock_gettime(time.CLOCK_BOOTTIME)
 
+    def get_cpu_time(self) -> float:
+        return time.process_time()
+
     def get_random_bytes(self, count: int) -> bytes:
         """For keys and seeds."""
         return os.urandom(count)

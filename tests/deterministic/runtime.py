@@ -86,6 +86,8 @@ class Process(asyncio.AbstractEventLoop):
         self.paused_until = 0.0
         # The CPU time of each callback.
         self.callback_time_s = 0.0
+        # The total of `block_event_loop`.
+        self.cpu_s = 0.0
         self.ready = deque()
         self.streams = {}
         self.blocked_hosts = set()
@@ -113,6 +115,10 @@ class Process(asyncio.AbstractEventLoop):
     def pause(self, duration_s):
         self.paused_until = max(self.paused_until, self.world.now + duration_s)
         self.call_at(self.paused_until, _resume_process)
+
+    def block_event_loop(self, cpu_s):
+        self.cpu_s += cpu_s
+        self.pause(cpu_s)
 
     def kill(self, notice_s=0.0):
         """Peers see their connections close after `notice_s`, as after a power loss."""

@@ -165,6 +165,9 @@ class SimulatedEnvironment(Environment):
     def open_cache(self, path):
         return self._process.disk.cache
 
+    def get_cpu_time(self):
+        return self._process.cpu_s
+
     def get_precise_time(self):
         return self._process.time()
 

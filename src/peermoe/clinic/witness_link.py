@@ -10,7 +10,7 @@ from peermoe.clinic.witness_store import WitnessStore
 from peermoe.config import Credentials
 from peermoe.environment import Environment
 from peermoe.errors import RefusalError
-from peermoe.ledger.lease import LeaseView
+from peermoe.ledger.lease import INITIAL_TERMS, LeaseView
 from peermoe.ledger.log import compute_segment_bytes
 from peermoe.ledger.witness import (
     Append,
@@ -26,8 +26,6 @@ from peermoe.runtime.tasks import TaskOwner
 from peermoe.runtime.timeouts import Timer
 from peermoe.transport.connection import Connection
 
-# These apply while a coordinator recovers the ledger, until it states its own.
-_INITIAL_TERMS = RenewLease(probe_after_s=1.0, grace_s=3.0)
 # The limiter's key for the reads of all coordinators' recoveries.
 _RECOVERY_KEY = "recoveries"
 # A round's batches, which an intact copy may lack.
@@ -155,13 +153,13 @@ class WitnessLink:
     def _get_probe_interval(self, connection: Connection) -> float:
         """Only the lease holder is probed at its stated rate, and only in a network with standbys."""
         is_watched = connection is self._holder and len(self._ranked_addresses) > 1
-        return self._terms.get(connection, _INITIAL_TERMS).probe_after_s if is_watched else math.inf
+        return self._terms.get(connection, INITIAL_TERMS).probe_after_s if is_watched else math.inf
 
     def _handle_liveness(self, connection: Connection, is_live: bool) -> None:
         if connection is self._holder and is_live:
             self._set_holder(connection)
         elif connection is self._holder:
-            self._grace_timer = Timer(self._terms.get(connection, _INITIAL_TERMS).grace_s, self._expire_lease)
+            self._grace_timer = Timer(self._terms.get(connection, INITIAL_TERMS).grace_s, self._expire_lease)
 
     def _expire_lease(self) -> None:
         self._is_lease_expired = True

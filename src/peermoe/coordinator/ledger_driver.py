@@ -24,7 +24,7 @@ from peermoe.ledger.batch import (
     count_batch_bytes,
     encode_payload,
 )
-from peermoe.ledger.lease import LeaseView, LeaseVotes
+from peermoe.ledger.lease import LeaseView, LeaseVotes, WorkStall
 from peermoe.ledger.records import EpochStarted, NetworkCreated, Record, RoundOpened
 from peermoe.ledger.recovery import Recovery, count_majority
 from peermoe.ledger.replication import Replication
@@ -85,6 +85,7 @@ class LedgerDriver:
         self.count_spare_bytes: Callable[[bool], float] = lambda _: math.inf
         self._is_snapshot_overdue = False
         self.mirror = HistoryMirror()
+        self.work_stall = WorkStall()
         self._get_time = get_time
         self._min_tail_bytes = min_tail_bytes
         # Batches of the log that are not yet known to be committed, with the arguments for the archive.
@@ -345,6 +346,8 @@ class LedgerDriver:
         while True:
             await self._wait_for_lease_expiry(replica)
             self._recovery_keys = set()
+            if terms := self.work_stall.create_recovery_terms(asyncio.get_running_loop().time()):
+                self.renew_lease(terms)
             self._set_machine(recovery := Recovery(self._witnesses, replica.tail, secrets.token_hex(16)))
             is_decided = partial(self._is_decided, recovery, len(self.connections))
             # A candidate that has some promises, but no quorum, must not keep the lease from a better one.

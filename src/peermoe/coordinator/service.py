@@ -33,7 +33,7 @@ from peermoe.durations import OPERATION_TIMEOUT_S
 from peermoe.environment import HOST_ENVIRONMENT, Environment
 from peermoe.errors import FencedError, InputError, RefusalError
 from peermoe.ledger.batch import create_genesis_batch
-from peermoe.ledger.lease import STALL_SAMPLE_S, LeaseTerms
+from peermoe.ledger.lease import STALL_SAMPLE_S, WORK_SAMPLE_S, LeaseTerms
 from peermoe.ledger.records import (
     ContributionSaved,
     NetworkCreated,
@@ -123,6 +123,7 @@ class CoordinatorService:
             tls.COORDINATOR_ROLE: StandbyFeed(self.ledger, self._copier),
         }
         tasks.start_service(self._traffic.apply_limits(self._handle_meter_reading))
+        tasks.start_service(self._measure_work_stalls())
         tasks.start_service(self._run_epochs())
         self.leader_watch = LeaderWatch(self.ledger, config.rounds.interval_s, environment.get_wall_time)
         tasks.start_service(self.leader_watch.watch_rounds())
@@ -241,6 +242,13 @@ class CoordinatorService:
         await self.ledger.wait_until_fenced()
         epoch_tasks.stop_node()
 
+    async def _measure_work_stalls(self) -> None:
+        while True:
+            due_at, cpu_s = self._loop.time() + WORK_SAMPLE_S, self._environment.get_cpu_time()
+            await asyncio.sleep(WORK_SAMPLE_S)
+            now = self._loop.time()
+            self.ledger.work_stall.add_sample(now - due_at, self._environment.get_cpu_time() - cpu_s, now)
+
     async def _renew_lease(self, view: CoreView, bucket: ByteBucket) -> None:
         state = view.state
         terms = LeaseTerms(len(state.joined_sequences))
@@ -252,8 +260,9 @@ class CoordinatorService:
             if state.round_number != round_number:
                 round_number, opened_at = state.round_number, self._loop.time()
             now, probe_count = self._loop.time(), view.get_byte_limits().lease_probe_count
+            work_stall_s = self.ledger.work_stall.get_delay(now)
             self.ledger.renew_lease(
-                terms.create_renewal(len(state.joined_sequences), now - opened_at, probe_count)
+                terms.create_renewal(len(state.joined_sequences), now - opened_at, probe_count, work_stall_s)
             )
             await asyncio.sleep(STALL_SAMPLE_S)
             terms.add_stall(self._loop.time() - now - STALL_SAMPLE_S)

@@ -15,13 +15,18 @@ from peermoe.ledger.recovery import count_majority
 from peermoe.ledger.witness import RenewLease
 from peermoe.transport.liveness import TICK_S
 
-STALL_SAMPLE_S = 2 * TICK_S
+STALL_SAMPLE_S, WORK_SAMPLE_S = 2 * TICK_S, 5 * TICK_S
+# These apply while a coordinator recovers the ledger, until it states its own.
+INITIAL_TERMS = RenewLease(probe_after_s=1.0, grace_s=3.0)
 
 _MIN_PROBE_S = 5 * TICK_S
 _MIN_GRACE_S = 2 * _MIN_PROBE_S
 # The coordinator's event loop can be busy for about this long for each clinic, when all of them send at once.
 _BURST_S_PER_CLINIC = 0.0005
 _STALL_SAMPLE_COUNT = 100
+# Other processes may take the rest of the CPU during a stall.
+_MIN_CPU_SHARE = 0.1
+_WORK_STALL_LIFETIME_S = 600.0
 
 
 class LeaseView(msgspec.Struct, frozen=True):
@@ -71,6 +76,32 @@ class LeaseVotes:
         return max(counts, key=counts.__getitem__) if counts and not self.is_leaderless else None
 
 
+class WorkStall:
+    """The longest recent delay of the event loop in which the process computed, in or between epochs.
+
+    A takeover cures a pause, but the successor would repeat this work and be replaced in turn.
+    """
+
+    def __init__(self) -> None:
+        self._delay_s, self._expires_at = 0.0, -math.inf
+
+    def add_sample(self, delay_s: float, cpu_s: float, now: float) -> None:
+        """`cpu_s` includes the `WORK_SAMPLE_S` before the delay."""
+        if delay_s > 2 * WORK_SAMPLE_S and cpu_s > 2 * WORK_SAMPLE_S:
+            delay_s = min(delay_s, cpu_s / _MIN_CPU_SHARE)
+            if delay_s >= self.get_delay(now):
+                self._delay_s, self._expires_at = delay_s, now + _WORK_STALL_LIFETIME_S
+
+    def get_delay(self, now: float) -> float:
+        return self._delay_s if now < self._expires_at else 0.0
+
+    def create_recovery_terms(self, now: float) -> RenewLease | None:
+        """Return None if the witnesses' `INITIAL_TERMS` suffice."""
+        if not (delay_s := self.get_delay(now)):
+            return None
+        return RenewLease(INITIAL_TERMS.probe_after_s, INITIAL_TERMS.grace_s + 2 * delay_s)
+
+
 class LeaseTerms:
     """The active coordinator's choice of how soon the witnesses may expire its lease."""
 
@@ -82,11 +113,13 @@ class LeaseTerms:
         # A longer delay of the event loop is a pause, not load.
         self._stalls.append(min(delay_s, 2 * STALL_S))
 
-    def create_renewal(self, clinic_count: int, round_age_s: float, probe_count: float) -> RenewLease:
+    def create_renewal(
+        self, clinic_count: int, round_age_s: float, probe_count: float, work_stall_s: float
+    ) -> RenewLease:
         """The probe interval grows with `round_age_s`, so that a period has at most `probe_count` probes.
 
         Both values are rounded to coarse steps, so that a changed `RenewLease` is rarely sent.
         """
         probe_s = max(8 * round_age_s / max(probe_count, 1), _MIN_PROBE_S)
-        grace_s = _MIN_GRACE_S + _BURST_S_PER_CLINIC * clinic_count + 2 * max(self._stalls)
+        grace_s = _MIN_GRACE_S + _BURST_S_PER_CLINIC * clinic_count + 2 * max(*self._stalls, work_stall_s)
         return RenewLease(2.0 ** math.ceil(math.log2(probe_s)), _MIN_GRACE_S * round(grace_s / _MIN_GRACE_S))
