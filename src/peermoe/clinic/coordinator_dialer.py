@@ -299,13 +299,15 @@ class CoordinatorDialer:
         get_max_interval: Callable[[], float] = lambda: math.inf,
         on_change: Callable[[bool], None] | None = None,
         is_active: Callable[[], bool] = lambda: True,
+        get_min_timeout: Callable[[], float] = lambda: 0.0,
     ) -> None:
-        """`get_max_interval` bounds the probe interval, and is read again after each `changed`."""
+        """`get_max_interval` bounds the probe interval. The callables are read again after each `changed`."""
         connection.closed.add_done_callback(lambda _: self.changed.notify_waiters())
         while not connection.closed.done():
             idle_s = self._compute_probe_interval(is_active())
             probe_after_s = min(idle_s, get_max_interval())
-            connection.watch_liveness(probe_after_s, max(timeout_s, self.min_timeout_s), on_change)
+            close_after_s = max(timeout_s, self.min_timeout_s, get_min_timeout())
+            connection.watch_liveness(probe_after_s, close_after_s, on_change)
             await self.changed.wait_for_change(idle_s)
 
     def _compute_probe_interval(self, is_active: bool) -> float:

@@ -136,6 +136,7 @@ class WitnessLink:
             partial(self._get_probe_interval, connection),
             partial(self._handle_liveness, connection),
             is_active=lambda: connection is self._holder,
+            get_min_timeout=lambda: self._terms.get(connection, INITIAL_TERMS).grace_s,
         )
         del self._addresses[connection], self._sent_views[connection]
         self._charged_connections.discard(connection)
