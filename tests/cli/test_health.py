@@ -108,6 +108,20 @@ def test_incompatible_column_is_reported_until_it_is_converted(network):
     network.run_command(COORDINATOR, "resume")
 
 
+def test_status_names_a_clinic_with_another_vocabulary_until_it_is_removed(network):
+    config_file, words_file = network.get_config_file(CLINIC), network.directory / "words.txt"
+    original_config = config_file.read_text()
+    words_file.write_text("trialert")
+    config_file.write_text(f'vocabulary = "{words_file}"\n{original_config}')
+    restart_node(network, CLINIC)
+    expected = f"`vocabulary` differs from that of 3 other clinics at {CLINIC},"
+    network.wait_for_json(COORDINATOR, "/v1/fleet", lambda fleet: expected in str(fleet["warnings"]))
+    assert expected in network.run_command(COORDINATOR, "status").stdout
+    config_file.write_text(original_config)
+    restart_node(network, CLINIC)
+    network.wait_for_json(COORDINATOR, "/v1/fleet", lambda fleet: not fleet["warnings"])
+
+
 def test_status_names_a_clinic_s_other_protocol_version_at_both_ends_until_its_upgrade(network, monkeypatch):
     monkeypatch.setattr("tests.support.deployment.PEERMOE", OTHER_RELEASE)
     restart_node(network, CLINIC)

@@ -5,17 +5,41 @@ from importlib.metadata import version
 
 import msgspec
 
+from peermoe.blobs.store import compute_digest
 from peermoe.clinic.coordinator_link import CoordinatorLink
+from peermoe.config import NoteFormat
 from peermoe.data.exports import ExportSnapshot
+from peermoe.data.table import normalise_name
+from peermoe.model.protocol import ModelSpec
 from peermoe.protocol.control import MAX_REPORTED_COLUMN_COUNT, Health
+from peermoe.text.vocabulary import Vocabulary
 
 _SOFTWARE_VERSION = version("peermoe")
+# In hexadecimal digits. Too short to identify a clinic's added words.
+_DIGEST_LENGTH = 4
+
+
+def compute_input_digests(network: ModelSpec, local: ModelSpec, note_format: NoteFormat) -> tuple[str, str]:
+    """Return `Health.input_digests`. A network that records its columns refuses others at the start."""
+
+    def compute_short_digest(value: object) -> str:
+        return compute_digest(msgspec.msgpack.encode(value))[:_DIGEST_LENGTH]
+
+    network_words, local_words = (
+        (vocabulary.is_closed, sorted(vocabulary.additions))
+        for vocabulary in (network.vocabulary or Vocabulary(), local.vocabulary or Vocabulary())
+    )
+    columns = [] if network.columns else sorted(map(normalise_name, note_format.text_columns[1:]))
+    return (
+        "" if local_words == network_words else compute_short_digest(local_words),
+        compute_short_digest(columns) if columns else "",
+    )
 
 
 class HealthReporter:
-    def __init__(self, link: CoordinatorLink, witness: str | None) -> None:
+    def __init__(self, link: CoordinatorLink, witness: str | None, input_digests: tuple[str, str]) -> None:
         self._link = link
-        self._health = Health(_SOFTWARE_VERSION, witness)
+        self._health = Health(_SOFTWARE_VERSION, witness, input_digests=input_digests)
 
     def send_health(self) -> None:
         self._link.send_message(self._health)

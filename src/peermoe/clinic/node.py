@@ -17,7 +17,7 @@ from peermoe.clinic.author import Author
 from peermoe.clinic.context import ClinicContext
 from peermoe.clinic.coordinator_dialer import CoordinatorDialer
 from peermoe.clinic.coordinator_link import CoordinatorLink
-from peermoe.clinic.health import HealthReporter
+from peermoe.clinic.health import HealthReporter, compute_input_digests
 from peermoe.clinic.holder import Holder
 from peermoe.clinic.ingestion import NoteIngestion
 from peermoe.clinic.merge_root import MergeRoot
@@ -154,7 +154,8 @@ class ClinicNode:
             )
         )
         self._reachability = ReachabilityReporter(self.endpoint, link, tasks)
-        self._health = HealthReporter(context.link, witness_name)
+        input_digests = compute_input_digests(genesis.model, self.spec, config.notes)
+        self._health = HealthReporter(context.link, witness_name, input_digests)
         trainer = storage.definition.create_trainer(name)
         self.ingestion = NoteIngestion(context, trainer, exports, config.train, self._health)
         personal_store = PersonalStore(

@@ -138,6 +138,8 @@ class Health(_Message, frozen=True):
     is_training: bool = False
     # The columns that it does not use, because their values are on another scale than the network's.
     incompatible_columns: Annotated[tuple[ShortText, ...], Meta(max_length=MAX_REPORTED_COLUMN_COUNT)] = ()
+    # Short digests of its vocabulary and of its structured columns' names. Empty for the network's own.
+    input_digests: tuple[ShortText, ShortText] = ("", "")
     # A little-endian bit mask of the experts in its usage, once it knows them. `Intent` reports changes.
     used_experts: Annotated[bytes, Meta(max_length=1 << 16)] | None = None
 

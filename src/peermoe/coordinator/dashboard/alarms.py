@@ -1,5 +1,6 @@
 """Tells an outage that needs an operator from an ordinary wait."""
 
+from collections import Counter
 from collections.abc import Collection, Iterable, Mapping
 
 from peermoe.ledger.recovery import count_majority
@@ -7,6 +8,7 @@ from peermoe.protocol.control import Health
 from peermoe.protocol.reports import Status
 
 _HOLDER_COUNT = 2
+_MAX_LISTED_COUNT = 10
 
 
 def describe_witnesses(witnesses: Collection[str], hosts: Mapping[str, str]) -> str:
@@ -68,4 +70,23 @@ def list_warnings(status: Status, absent_witnesses: Collection[str], hosts: Mapp
         warnings.append(f"The coordinator has a disk fault: {status.disk_fault}.")
     if status.version_mismatch:
         warnings.append(f"Nodes are refused because of a {status.version_mismatch}.")
+    return warnings
+
+
+def list_input_warnings(reports: Mapping[str, Health | None]) -> list[str]:
+    """Name the clinics that read the same note differently from most others."""
+    warnings = []
+    for index, setting in enumerate(("vocabulary", "text_columns")):
+        digests = {name: health.input_digests[index] for name, health in sorted(reports.items()) if health}
+        counts = Counter(digests.values())
+        if len(counts) > 1:
+            common_digest = max(counts, key=lambda digest: (counts[digest], not digest))
+            names = [name for name, digest in digests.items() if digest != common_digest]
+            unlisted_count = len(names[_MAX_LISTED_COUNT:])
+            warnings.append(
+                f"The setting `{setting}` differs from that of {counts[common_digest]} other clinics at "
+                + ", ".join(names[:_MAX_LISTED_COUNT])
+                + (f" and {unlisted_count} more" if unlisted_count else "")
+                + ", so one note can get different answers. Use the same value in each clinic.toml."
+            )
     return warnings

@@ -7,7 +7,12 @@ from typing import Final
 import msgspec
 from aiohttp import web
 
-from peermoe.coordinator.dashboard.alarms import describe_alarm, describe_witnesses, list_warnings
+from peermoe.coordinator.dashboard.alarms import (
+    describe_alarm,
+    describe_witnesses,
+    list_input_warnings,
+    list_warnings,
+)
 from peermoe.coordinator.dashboard.history import ClinicHistory
 from peermoe.coordinator.dashboard.mirror import HistoryMirror
 from peermoe.coordinator.dashboard.overview import MAX_LISTED_COUNT, Overview, summarise_experts
@@ -75,7 +80,7 @@ class Dashboard:
         fleet.alarm = describe_alarm(
             status, absent, hosts, monitor.is_committing(), filter(None, live_reports)
         )
-        fleet.warnings = list_warnings(status, absent, hosts)
+        fleet.warnings = list_warnings(status, absent, hosts) + list_input_warnings(reports)
 
     async def _build_overview(self) -> Overview:
         monitor, history = self._monitor, self._history
