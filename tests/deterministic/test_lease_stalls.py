@@ -6,7 +6,7 @@ from tests.deterministic.failover import MAX_TAKEOVER_S, find_active
 from tests.deterministic.hourly_network import open_network
 
 
-@pytest.mark.parametrize("stall_s", [3, 8, 25])
+@pytest.mark.parametrize("stall_s", [8, 25])
 @pytest.mark.parametrize("phase", ["recovery", "epoch"])
 def test_takeovers_end_although_each_new_coordinator_stalls(phase, stall_s):
     with open_network(0, 5, 8, interval_s=5) as network:

@@ -1,3 +1,4 @@
+import asyncio
 import ssl
 from unittest import mock
 
@@ -27,8 +28,11 @@ async def test_listener_postpones_only_early_handshakes(tmp_path, host):
             await client.dial_node(address, is_early=True)
         assert tls.is_postponement(raised.value)
         postponed_bytes = meter.count_bytes()
+        is_reported = asyncio.Event()
+        on_handshake.side_effect = lambda *_: is_reported.set()
         await client.dial_node(address)
-        on_handshake.assert_called_once_with("127.0.0.1", "client")
+        await asyncio.wait_for(is_reported.wait(), 30)
+        on_handshake.assert_called_once_with("127.0.0.1", "client", False)
         assert 0 < 2 * postponed_bytes < meter.count_bytes() - postponed_bytes
 
         postpones_early.return_value = False

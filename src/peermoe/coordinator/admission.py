@@ -15,11 +15,17 @@ from peermoe.protocol.reconnects import ReconnectRateLimiter
 logger = logging.getLogger(__name__)
 
 _FILE_NAME = "hosts.v2"
+_REFUSED_PREFIX = "refused node "
 
 
 def format_unknown_name(host: str) -> str:
     """Return the name under which the failed handshakes of `host` are counted."""
     return f"unknown node at {host}"
+
+
+def format_refused_name(name: str) -> str:
+    """Return the name under which handshakes are counted that end in a refusal of `name`."""
+    return _REFUSED_PREFIX + name
 
 
 class HostAdmission:
@@ -36,6 +42,8 @@ class HostAdmission:
         environment: Environment,
     ) -> None:
         self.limiter = limiter
+        # Only a commit resets a count, so a refused node must not block a witness at its address meanwhile.
+        self.lacks_witnesses: Callable[[], bool] = lambda: True
         self._block_hosts = block_hosts
         self._environment = environment
         self._cache = environment.open_cache(directory / "reconnects")
@@ -66,7 +74,8 @@ class HostAdmission:
             self.hosts = {
                 name: host
                 for name, host in self.hosts.items()
-                if name != format_unknown_name(host) or name in self._stored_times
+                if name in self._stored_times
+                or not (name == format_unknown_name(host) or name.startswith(_REFUSED_PREFIX))
             }
             used_bursts = self.limiter.get_used_bursts()
             content = msgspec.msgpack.encode((self.hosts, self._environment.get_wall_time(), used_bursts))
@@ -74,12 +83,15 @@ class HostAdmission:
                 await self._worker.run_function(self._cache.write_file, _FILE_NAME, zlib.compress(content))
 
     def _update_filter(self) -> None:
-        limiter = self.limiter
+        limiter, exempt_prefixes = self.limiter, (_REFUSED_PREFIX,) if self.lacks_witnesses() else ()
         names_by_host: dict[str, list[str]] = {
-            self.hosts[name]: [] for name in limiter.refill_times if limiter.compute_delay([name])
+            self.hosts[name]: []
+            for name in limiter.refill_times
+            if limiter.compute_delay([name]) and not name.startswith(exempt_prefixes)
         }
         for name, host in self.hosts.items() if names_by_host else ():
-            names_by_host.get(host, []).append(name)
+            if not name.startswith(exempt_prefixes):
+                names_by_host.get(host, []).append(name)
         hosts = {host for host, names in names_by_host.items() if limiter.compute_delay(names)}
         for host in sorted(hosts - self._blocked_hosts):
             logger.warning("%s has used up its byte allowance for reconnections, and is blocked", host)

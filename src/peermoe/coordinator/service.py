@@ -107,6 +107,7 @@ class CoordinatorService:
         self._traffic = TrafficControl(config, genesis, self.endpoint, environment, self._lacks_ledger)
         self.meter, self.ledger.limit_append = self._traffic.meter, self._traffic.limit_append
         self.ledger.count_spare_bytes = self._traffic.count_spare_bytes
+        self._traffic.admission.lacks_witnesses = self.ledger.lacks_witnesses
         self._clinic_links = ClinicLinks(self.ledger.describe_wait, self._traffic)
         self._shared_cache = SharedWeightsCache(config.state_directory, environment, tasks)
         self._reported_bytes, self._reported_cpu_s = 0, 0.0

@@ -6,7 +6,7 @@ from collections.abc import Callable
 import msgspec
 
 from peermoe.config import CoordinatorConfig
-from peermoe.coordinator.admission import HostAdmission, format_unknown_name
+from peermoe.coordinator.admission import HostAdmission, format_refused_name, format_unknown_name
 from peermoe.coordinator.byte_bucket import ByteBucket
 from peermoe.coordinator.core.events import ByteLimitsChanged
 from peermoe.coordinator.core_driver import CoreDriver
@@ -125,8 +125,9 @@ class TrafficControl:
         self._sent_indices[witness] = max(sent_index, batches[-1].index)
         return msgspec.structs.replace(request, batches=batches)
 
-    def _record_handshake(self, host: str, name: str | None) -> None:
+    def _record_handshake(self, host: str, name: str | None, is_refused: bool) -> None:
         name = name or format_unknown_name(host)
+        name = format_refused_name(name) if is_refused else name
         self.admission.hosts[name] = host
         self.add_reconnect_bytes(name, HANDSHAKE_BYTES)
 

@@ -25,8 +25,11 @@ from peermoe.transport.stream import TlsStream
 from peermoe.transport.uplink import Uplink
 
 PartitionScope = Literal["all", "peers", "none"]
-# Receives the remote host, and the remote node's name unless the handshake failed.
-_HandshakeCallback = Callable[[str, str | None], None]
+# Receives the remote host, the remote node's name unless the handshake failed, and whether the node was
+# refused for a reason that lasts until an operator acts.
+_HandshakeCallback = Callable[[str, str | None, bool], None]
+# OpenSSL's X509_V_ERR_CERT_HAS_EXPIRED
+_EXPIRED_VERIFY_CODE: Final = 10
 
 # A handshake between peers gets this multiple of the operation timeout. No caller blocks on it, and a retry
 # would add to the load that has delayed it.
@@ -212,15 +215,18 @@ class Endpoint:
             self._tasks.start_task(self._serve_stream(stream, host, on_handshake))
 
     async def _serve_stream(self, stream: TlsStream, host: str, on_handshake: _HandshakeCallback) -> None:
-        name = None
+        name, is_refused = None, False
         try:
             async with limit_running_time(_BACKGROUND_TIMEOUT_RATIO * OPERATION_TIMEOUT_S):
                 with self._handshakes.track_connection(host):
-                    name = (await self._open_connection(stream)).identity.name
+                    connection = await self._open_connection(stream)
+                name = connection.identity.name
+                is_refused = isinstance(await asyncio.shield(connection.greeted), RefusalError)
         except OSError as error:
             if tls.is_postponement(error):
                 return
-        on_handshake(host, name)
+            is_refused = getattr(error, "verify_code", None) == _EXPIRED_VERIFY_CODE
+        on_handshake(host, name, is_refused)
 
     async def _open_connection(self, stream: TlsStream) -> Connection:
         try:
