@@ -130,3 +130,9 @@ def test_restart_does_not_deduct_the_earlier_idle_probes_from_the_optional_bytes
     probe_bytes, age_s = LIMITS.idle_probe_bytes // 2, LIMITS.refill_interval_s / 2
     bucket = ByteBucket(lambda: LIMITS, 0, 0.0, probe_bytes, round_age_s=age_s)
     assert bucket.count_optional_bytes() == LIMITS.optional_bytes
+
+
+def test_requests_leave_bytes_for_restarts_unless_a_recovery_has_used_them(bucket):
+    assert bucket.count_source_bytes("clinic", leaves_restarts=True) < LIMITS.optional_bytes / 2
+    bucket.record_reading(LIMITS.optional_bytes - 100_000, 0.0)
+    assert bucket.count_source_bytes("clinic", leaves_restarts=True) == 100_000 + LIMITS.request_bytes
