@@ -1,9 +1,9 @@
-# The checker does not sum a round's bytes across a takeover
+# The checker did not sum a round's bytes across a takeover
 
-Open. A model found it while testing or reviewing 0.1.0. No fix has been tried.
+**Found by** a model that reviewed 0.1.0. Such a round could exceed the allowance without a violation, and a standby's bytes were not counted.
 
-A round that spans a takeover can exceed the byte allowance without a violation. A standby's bytes are not counted either, which the test does not cover.
+**Cause.** `check_traffic` grouped the samples by epoch, and each sample had only the active coordinator's count.
 
-`check_traffic` groups the samples by epoch.
+**Fix.** Rounds are summed over their epochs. With `--count-bytes`, one more counter covers all coordinators, the time of the takeover included.
 
-The expected failure is `tests/known_issues/test_checker_takeover_bytes.py`.
+**Test.** `tests/checker/test_takeover_bytes.py`.

@@ -263,7 +263,7 @@ class CoordinatorDialer:
             if tls.is_postponement(error):
                 return RefusalError(
                     "allowance_used",
-                    "the coordinator has an empty disk, and accepts this restarted node once it has "
+                    "the coordinator has restarted too, and accepts this restarted node once it has "
                     "recovered the ledger, or the node has waited for the cost of its handshakes",
                 )
             if isinstance(error, RefusalError) and error.code == "protocol_version_mismatch":

@@ -76,7 +76,7 @@ _MIN_SPARE_SHARE, _MIN_OPTIONAL_SHARE = 0.3, 0.1
 _MIN_BACKOFF_SCALE = 0.2
 # Only `_MIN_AGGREGATION_RATIO` lowers `rate_factor` below this.
 _MIN_RATE_FACTOR = 0.15
-# Of the spare bytes, for clinics that restart from a snapshot; see docs/faults.md.
+# Of the spare bytes, for clinics that restart from a snapshot; see docs/protocol.md.
 _MAX_RESTART_SHARE = 0.1
 
 
@@ -290,7 +290,7 @@ def compute_byte_limits(
     syn_bytes = clinic_count * compute_syn_bytes(allowance / clinic_count, period_s, scale)
     # A blocked clinic's SYN packets replace its probes.
     backoff_bytes = scale * total_burst_bytes + max(syn_bytes - probe_bytes, 0)
-    # An empty coordinator postpones each attempt. One with an old disk completes it, and starts a session.
+    # A coordinator without the ledger postpones each attempt. One with it completes it, and starts a session.
     paced_bytes = syn_bytes * node_count / clinic_count
     postponed_bytes = _count_restart_bytes(node_count * POSTPONED_BYTES, paced_bytes, period_s)
     session_bytes = connection_bytes + _count_max_versions(genesis, clinic_count) * _HOLDING_BYTES
