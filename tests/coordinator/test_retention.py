@@ -1,5 +1,7 @@
 """The copies of retained and released versions: their loss, their repair and their expiry."""
 
+import pytest
+
 from peermoe.blobs.store import Pin
 from peermoe.coordinator.core import events, releases
 from peermoe.coordinator.core.cohorts import apply_changes
@@ -110,7 +112,7 @@ def test_day_gets_its_own_checkpoint_after_a_clock_that_was_ahead():
     releases.rotate_checkpoints(driver.machine._context, DAY_S + 1000, 30)
     for _ in range(2):
         close_round(driver)
-    driver.machine._scheduler._wall_clock_offset = DAY_S
+    driver.send_event(events.ClockStepped(DAY_S))
     for _ in range(3):
         close_round(driver)
     names = ["daily-1970-01-02", "daily-1970-01-01", "daily-1970-01-02.3"]
@@ -168,3 +170,15 @@ def test_repeated_rollbacks_retain_a_bounded_number_of_versions():
     assert len(state.versions[SHARED]) == 3
     assert driver.send_event(events.RollbackRequested(0))
     assert state.get_head(SHARED).digest == state.genesis.initial_digests[SHARED]
+
+
+@pytest.mark.parametrize(("retention_days", "first_day"), [(0, 1), (1, 3)])
+def test_standby_with_a_shorter_retention_keeps_the_number_of_checkpoints(retention_days, first_day):
+    driver = Driver()
+    context = driver.machine._context
+    for day in range(5):
+        releases.rotate_checkpoints(context, day * DAY_S, 30)
+    for day in (5, 6):
+        releases.rotate_checkpoints(context, day * DAY_S, retention_days, keeps_count=True)
+    expected = [f"daily-1970-01-0{day}" for day in range(first_day, first_day + 5)]
+    assert list(driver.view.state.releases.by_name) == expected

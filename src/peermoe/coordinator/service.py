@@ -29,7 +29,7 @@ from peermoe.coordinator.shared_cache import SharedWeightsCache
 from peermoe.coordinator.shared_reducer import AggregatorFactory
 from peermoe.coordinator.standby_feed import StandbyFeed
 from peermoe.coordinator.traffic_control import EpochLimits, TrafficControl
-from peermoe.durations import OPERATION_TIMEOUT_S
+from peermoe.durations import OPERATION_TIMEOUT_S, POLL_S
 from peermoe.environment import HOST_ENVIRONMENT, Environment
 from peermoe.errors import FencedError, InputError, RefusalError
 from peermoe.ledger.batch import create_genesis_batch
@@ -192,7 +192,9 @@ class CoordinatorService:
             logger.info("epoch %d starts at sequence %d", state.epoch, state.sequence)
             now = self._loop.time()
             wall_clock_offset = self._environment.get_wall_time() - now
-            machine = CoordinatorMachine(state, self.config.rounds, self._matcher, now, wall_clock_offset)
+            machine = CoordinatorMachine(
+                state, self.config.rounds, self._matcher, now, wall_clock_offset, self.ledger.has_followed
+            )
             core, view = CoreDriver(machine, self.archive), machine.view
             epoch_tasks = TaskOwner()
             # The ledger has the bytes used in this period. A new process adds the rest of its meter. A former
@@ -275,6 +277,9 @@ class CoordinatorService:
         while await core.has_input.wait():
             core.has_input.clear()
             started_at = self._loop.time()
+            offset = self._environment.get_wall_time() - started_at
+            if abs(offset - view.wall_clock_offset) > POLL_S:
+                core.send_event(events.ClockStepped(offset))
             for effect in core.send_event(events.Flush()):
                 if isinstance(effect, events.Commit):
                     output, result = effect.output, effect.closed_round

@@ -47,6 +47,12 @@ class Tick(_Item, frozen=True):
     """Only time has passed. A gap between two events counts as a pause of the process."""
 
 
+class ClockStepped(_Item, frozen=True):
+    """The wall clock was set, or the machine was suspended."""
+
+    wall_clock_offset: float
+
+
 class Flush(_Item, frozen=True):
     """Advance the timers. Answered with `Commit`, which must complete before the next `Flush`."""
 
@@ -163,6 +169,7 @@ Event = (
     | LivenessChanged
     | MessagesReceived
     | Tick
+    | ClockStepped
     | Flush
     | HistoryRead
     | CohortsDecided

@@ -41,13 +41,14 @@ class CoordinatorMachine:
         matcher: Matcher,
         now: float,
         wall_clock_offset: float = 0.0,
+        has_taken_over: bool = False,
     ) -> None:
         """`now` is a monotonic time; adding `wall_clock_offset` to it gives Unix time."""
         self._context = Context(state, now)
         self._state = state
         self._fleet = self._context.fleet
         self._minimum_clinic_count = config.minimum_clinics
-        self._scheduler = Scheduler(self._context, config, matcher, wall_clock_offset)
+        self._scheduler = Scheduler(self._context, config, matcher, wall_clock_offset, has_taken_over)
         self._repairer = Repairer(self._context)
         self._surplus = SurplusCollector(self._context, self._repairer)
         self._retention = RetentionLimiter(self._context)
@@ -71,6 +72,8 @@ class CoordinatorMachine:
                 self._flush_output()
             case events.Tick():
                 pass
+            case events.ClockStepped(offset):
+                self._scheduler.wall_clock_offset = offset
             case events.SessionOpened(clinic, key, hello):
                 self._connect_clinic(clinic, key, hello)
             case events.SessionClosed(clinic):

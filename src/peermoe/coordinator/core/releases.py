@@ -83,19 +83,29 @@ def list_expiring_checkpoints(state: LedgerState) -> list[str]:
 
 
 def rotate_checkpoints(
-    context: Context, wall_time: float, retention_days: int, recent_rounds: Iterable[RoundOpened] = ()
+    context: Context,
+    wall_time: float,
+    retention_days: int,
+    recent_rounds: Iterable[RoundOpened] = (),
+    *,
+    keeps_count: bool = False,
 ) -> None:
     """Call when a round closes. The first call of a UTC day creates that day's checkpoint.
 
     Checkpoints expire by count, not by age, so that a wrong clock or a long pause cannot delete them all.
+    With `keeps_count` their number does not fall, because a standby's `retention_days` may be outdated.
     """
     state = context.state
+    kept_count = max(
+        # Today's checkpoint is kept besides those of `retention_days` earlier days.
+        retention_days + 1 if retention_days else 0,
+        len(list_expiring_checkpoints(state)) if keeps_count else 0,
+    )
     if retention_days and (name := _choose_checkpoint_name(state, wall_time, recent_rounds)):
         record = ReleaseCreated(name=name, round=state.round_number, created_at=wall_time, is_daily=True)
         context.outbox.append_record(record)
     daily_names = list_expiring_checkpoints(state)
-    # Today's checkpoint is kept besides those of `retention_days` earlier days.
-    for name in daily_names[: -retention_days - 1] if retention_days else daily_names:
+    for name in daily_names[: max(len(daily_names) - kept_count, 0)]:
         # The rollback may be waiting for this round to close.
         if context.fleet.now - context.rollback_times.get(name, -math.inf) > HTTP_TIMEOUT_S:
             delete_release(context, name)

@@ -50,7 +50,12 @@ class Scheduler:
     """
 
     def __init__(
-        self, context: Context, config: RoundConfig, matcher: Matcher, wall_clock_offset: float
+        self,
+        context: Context,
+        config: RoundConfig,
+        matcher: Matcher,
+        wall_clock_offset: float,
+        has_taken_over: bool = False,
     ) -> None:
         self.attempts = AttemptRegistry(context)
         self.merges = MergeTracker(context, self.attempts, self._handle_outcome)
@@ -70,7 +75,8 @@ class Scheduler:
         self._config = config
         self._matcher = matcher
         self._remainders = RemainderTracker(context, self.attempts)
-        self._wall_clock_offset = wall_clock_offset
+        self.wall_clock_offset = wall_clock_offset
+        self._has_taken_over = has_taken_over
         self._has_started = False
         # Whether another coordinator opened the round, and has received its first intents.
         self._is_round_resumed = False
@@ -99,7 +105,7 @@ class Scheduler:
         return self._config.limit is None or self.count_run_rounds() < self._config.limit
 
     def get_wall_time(self) -> float:
-        return self._fleet.now + self._wall_clock_offset
+        return self._fleet.now + self.wall_clock_offset
 
     def delay_rounds(self, delay_s: float) -> None:
         """Open no round for `delay_s`, while a rollback is prepared."""
@@ -247,7 +253,11 @@ class Scheduler:
         request_connections(self._context)
         self._context.outbox.append_record(RoundClosed(round=self.round.number))
         rotate_checkpoints(
-            self._context, self.get_wall_time(), self._config.checkpoint_days, self._recent_rounds
+            self._context,
+            self.get_wall_time(),
+            self._config.checkpoint_days,
+            self._recent_rounds,
+            keeps_count=self._has_taken_over,
         )
         popularity = Counter(
             expert for member in self._fleet.members.values() for expert in member.example_counts
@@ -360,7 +370,7 @@ class Scheduler:
         record = self._state.round
         assert record
         self._recent_rounds.append(record)
-        opened_at = min(record.opened_at - self._wall_clock_offset, self._fleet.now)
+        opened_at = min(record.opened_at - self.wall_clock_offset, self._fleet.now)
         self.round = Round(
             self._context, self.merges, record, opened_at, self.deadline_s, self._is_last_round()
         )

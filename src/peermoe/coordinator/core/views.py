@@ -65,6 +65,10 @@ class CoreView:
         return max(self._config.interval_s, self._scheduler.deadline_s)
 
     @property
+    def wall_clock_offset(self) -> float:
+        return self._scheduler.wall_clock_offset
+
+    @property
     def wait_reason(self) -> str:
         return self._scheduler.detail
 
