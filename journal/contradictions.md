@@ -6,9 +6,9 @@ a wrong description is corrected on its page.
 | Subject | Verdict |
 |---|---|
 | Private keys are never sent; founding witnesses received theirs | Bug, [fixed](bug-founding-keys-sent.md). |
-| Crash loops stay in the allowance; some do not | Bug. Loops from an empty disk are bounded. The README lists those that remain, and deployment.md points there. |
-| One allowance a round; a long round gets another | [Bug](bug-long-round-allowance.md). The checker's rule is the promise. |
-| A refusal ends every earlier submission; only if its connection was closed | Bug. The promise in protocol.md stands. |
+| Crash loops stay in the allowance; some do not | Bug, [fixed in part](bug-restart-loops-from-old-disks.md). The README lists the loops that remain, and deployment.md points there. |
+| One allowance a round; a long round gets another | Bug, [fixed](bug-long-round-allowance.md) except for the probes of a long outage, which the README lists. |
+| A refusal ends every earlier submission; only if its connection was closed | Bug, [fixed](bug-refused-delta-saved-later.md). api.md no longer has the condition. |
 | A count of 0 means two copies of everything; a version without a copy is not counted | Bug, [fixed](bug-lost-version-not-reported.md) with `lost_count`, which simulation.md now names. |
 | Operators wait for a count of 0; it seldom reaches 0 under constant pauses | Bug, [fixed](bug-paused-holders-are-not-replaced.md) for versions that were never copied. A newly silent holder must raise the count, as monitoring.md now says. |
 | 1.5 or 2.5 times the model on disk | Description: the changelog omitted an inbound clinic's steps. It also lacked 0.2.0's two to four packages of each expert, which exceed both figures for dense models. |
@@ -24,7 +24,7 @@ a wrong description is corrected on its page.
 | Every clinic is at the head; rural clinics lag | Description: a download takes time, and an answer names its versions. |
 | One disk may be lost; two witnesses may lose their copies | Description: the first limit is for blobs, and the second for the ledger. |
 | Every request needs a token; three paths do not | Description. |
-| State of 0.1.0 keeps working; small experts are refused | Bug, fixed: an existing network starts, and its rounds shrink. |
+| State of 0.1.0 keeps working; small experts are refused | Bug, fixed: an existing network starts, and its rounds shrink. Its [server bytes](bug-tiny-experts-exceed-allowance.md) are a known issue. |
 
 ## What 0.2.0 narrowed
 
