@@ -310,9 +310,10 @@ class CoordinatorService:
                     (superseded_at or started_at) if self.ledger.is_superseded_by_minority else None
                 )
             limits.update_limits(sessions.shared.count_min_bytes(), sessions.bucket.allows_repair())
-            self._clinic_links.reset_reconnect_limits(covered_names, limits.get_limits())
             for connection, messages in deliveries:
                 sessions.deliver_messages(connection, messages)
+            # A clinic counts its Welcome, which is covered too, so the reset must arrive after it.
+            self._clinic_links.reset_reconnect_limits(covered_names, limits.get_limits())
             if armed_points and has_plan:
                 await asyncio.sleep(0.01)
                 reach_crash_point("coordinator.after_plan")
