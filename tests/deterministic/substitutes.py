@@ -140,6 +140,7 @@ class SimulatedEnvironment(Environment):
 
     def __init__(self, process, observer):
         self.network = _Network(process)
+        self.wall_clock_offset = 0.0
         self._observer = observer
         self._process = process
 
@@ -175,4 +176,4 @@ class SimulatedEnvironment(Environment):
         return self._process.world.random.randbytes(count)
 
     def get_wall_time(self):
-        return self._process.time()
+        return self._process.time() + self.wall_clock_offset
