@@ -9,6 +9,6 @@
 **Fix.** An unknown word for which the shared frequency tables show training allows only an urgent label. Cost: by the sketch's design,
 about 3.5% of other unknown words collide and do the same.
 
-**Test.** `tests/model/test_categories.py`
+Each clinic also reports 16-bit digests of its vocabulary and its columns, and `status` and the dashboard name those that differ from most.
 
-**Open.** `status` and `doctor` do not report the difference.
+**Test.** `tests/model/test_categories.py`, `tests/cli/test_health.py`, `tests/coordinator/dashboard/test_input_warnings.py`
