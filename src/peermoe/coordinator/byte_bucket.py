@@ -44,7 +44,7 @@ class ByteBucket:
         # The idle time whose probes `used_bytes` includes. After a period, a refill may have removed them.
         self._inherited_idle_s = max(round_age_s, 0) if round_age_s < get_limits().period_s else 0.0
         self._source_bytes: Counter[str] = Counter()
-        self._source_bytes_before_round = self._drawn_bytes = 0
+        self._source_bytes_before_round = self._granted_bytes = 0
         # The part of the tokens' reserve that `used_bytes` includes, or that can no longer be spent.
         self._released_token_bytes = 0
 
@@ -72,15 +72,12 @@ class ByteBucket:
         self._total_bytes += byte_count if is_metered else 0
         self._source_bytes[source] += byte_count
 
-    def draw_bytes(self, byte_count: int, source: str) -> None:
-        self._drawn_bytes += byte_count
-        self.spend_bytes(byte_count, source)
-
     def grant_tokens(self, byte_count: int, clinic: str, has_backlog: bool = False) -> None:
         """A clinic with a backlog has no tokens left from before the refill, which frees their reserve."""
         if not self._source_bytes[clinic]:
             self._released_token_bytes += (1 + has_backlog) * self.get_limits().request_bytes
-        self.draw_bytes(byte_count, clinic)
+        self._granted_bytes += byte_count
+        self.spend_bytes(byte_count, clinic)
 
     def get_spent_bytes(self, source: str) -> int:
         return self._source_bytes[source]
@@ -112,8 +109,8 @@ class ByteBucket:
     def count_source_bytes(self, source: str, leaves_restarts: bool = False) -> int:
         """Return what remains for the requests of `source`, after the bytes of a shared aggregation.
 
-        Clinics' requests and history copies also leave `restart_bytes`, or else most of what all other
-        traffic has left. They spend through `draw_bytes`.
+        Clinics' requests and history copies also leave `restart_bytes`, or else most of what
+        traffic other than tokens has left.
 
         As much as it has used is withheld for the other sources, so at first it gets at most half of the
         optional bytes. That amount and `reconnect_bytes` fall to 0 over `refill_interval_s`, because a refill
@@ -126,7 +123,7 @@ class ByteBucket:
         earlier_bytes = max(self._carried_bytes, self._inherited_bytes)
         expected_bytes = max(self.count_expected_bytes() - earlier_bytes, 0)
         # Reconnections take precedence over that aggregation, so one amount is withheld for both.
-        left_bytes = self.count_optional_bytes() + self._drawn_bytes
+        left_bytes = self.count_optional_bytes() + self._granted_bytes
         min_request_bytes = 2 * limits.clinic_count * limits.request_bytes
         restart_bytes = min(
             limits.restart_bytes, int(_MAX_RESTART_SHARE * max(left_bytes - min_request_bytes, 0))
@@ -164,5 +161,5 @@ class ByteBucket:
         self._bytes_before_round, self._refilled_at = 0, now
         self._inherited_bytes, self._is_round_open = 0, False
         self._source_bytes.clear()
-        self._drawn_bytes = 0
+        self._granted_bytes = 0
         self._released_token_bytes, self._inherited_idle_s = 0, 0.0

@@ -48,13 +48,13 @@ class HistoryCopier:
 
     def try_spend_bytes(self, byte_count: int) -> bool:
         if is_allowed := byte_count <= self._get_bucket().count_source_bytes(_SOURCE):
-            self._get_bucket().draw_bytes(byte_count, _SOURCE)
+            self._get_bucket().spend_bytes(byte_count, _SOURCE)
         return is_allowed
 
     async def charge_batches(self, batches: Sequence[Batch]) -> None:
         """Call this before `batches` are sent."""
         async with self._reserve_bytes(byte_count := count_batch_bytes(batches)):
-            self._get_bucket().draw_bytes(byte_count, _SOURCE)
+            self._get_bucket().spend_bytes(byte_count, _SOURCE)
 
     async def read_page(self, last_index: int) -> list[Batch]:
         """Return the batches up to `last_index` that the token bucket allows."""
@@ -105,7 +105,7 @@ class HistoryCopier:
             while (missing_index := archive.first_index - 1) and (page_bytes := self.count_page_bytes()):
                 async with self._reserve_bytes(page_bytes):
                     reply = await call_witness(ReadBatches(missing_index, page_bytes, is_backward=True))
-                self._get_bucket().draw_bytes(count_batch_bytes(reply.batches), _SOURCE)
+                self._get_bucket().spend_bytes(count_batch_bytes(reply.batches), _SOURCE)
                 await archive.prepend_history(reply.batches)
                 if archive.first_index > missing_index:
                     return False
