@@ -158,8 +158,9 @@ def measure_old_disk_loop(network, certificate_age_s, duration_s):
     """Restart every node from one snapshot as soon as the ledger runs, and return the server bytes."""
     world, counter = network.world, ServerByteCounter(network)
     interval_s, ends_at = network.coordinators[0].config.rounds.interval_s, world.now + duration_s
-    for node in network.clinics.values():
+    for node in network.list_nodes():
         node.enrolled_at = world.now - certificate_age_s
+    for node in network.clinics.values():
         node.config = replace(node.config, round_interval_s=interval_s)
     images = {node: node.copy_disk() for node in network.list_nodes()}
     while world.now < ends_at:

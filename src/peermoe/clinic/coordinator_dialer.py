@@ -21,6 +21,7 @@ from peermoe.protocol.reconnects import (
     HANDSHAKE_BYTES,
     INTERRUPTED_BYTES,
     MAX_ORDINARY_WAIT_S,
+    POSTPONED_BYTES,
     REFUSED_BYTES,
     SYN_BYTES,
     ReconnectRateLimiter,
@@ -55,6 +56,11 @@ def format_limiter_key(address: str, witness: Credentials | None) -> str:
 def _format_failure_key(key: str) -> str:
     """Failed attempts have a limit of their own, so that an outage cannot delay the next handshake."""
     return f"failures of {key}"
+
+
+def _format_postponement_key(key: str) -> str:
+    """Beyond this limit, a process waits until its handshakes are no longer early."""
+    return f"postponements of {key}"
 
 
 class CoordinatorDialer:
@@ -205,6 +211,8 @@ class CoordinatorDialer:
                 logger.warning("no coordinator at %s", self.last_error)
             while (delay_s := self.limiter.compute_delay(keys)) > 0:
                 await self.changed.wait_for_change(max(delay_s, _MIN_REDIAL_S))
+            while (delay_s := self._compute_postponement_delay(*keys)) > 0:
+                await self.changed.wait_for_change(max(delay_s, TICK_S))
             connect_timeout_s = syn_count * _SYN_TIMEOUT_S if is_paced else OPERATION_TIMEOUT_S
             dialled_at = self._loop.time()
             result = await self.dial_coordinator(address, credentials, connect_timeout_s)
@@ -261,6 +269,7 @@ class CoordinatorDialer:
             connection = await (dial_node(is_early=True) if is_early else dial_node())
         except (OSError, OverflowError, UnicodeError, RefusalError) as error:
             if tls.is_postponement(error):
+                self.limiter.add_bytes(_format_postponement_key(key), POSTPONED_BYTES)
                 return RefusalError(
                     "allowance_used",
                     "the coordinator has restarted too, and accepts this restarted node once it has "
@@ -325,6 +334,11 @@ class CoordinatorDialer:
         cost_s = (1 + self._link_keys.index(key)) * HANDSHAKE_BYTES / SYN_BYTES * self.limiter.syn_interval_s
         paid_at = self._started_at + min(cost_s, _OUTAGE_SHARE * self.certificate_age_s)
         return max(paid_at - self._loop.time(), 0.0)
+
+    def _compute_postponement_delay(self, key: str) -> float:
+        return min(
+            self.limiter.compute_delay([_format_postponement_key(key)]), self._compute_early_duration(key)
+        )
 
     async def _pace_attempt(self, syn_count: int, has_handshake: bool, is_witness: bool) -> bool:
         """Wait for an attempt's bytes in advance, because a restart of both ends may lose their counts.
