@@ -79,7 +79,15 @@ class HourlyNetwork:
         ]
         world.latencies_s.update(dict.fromkeys(COORDINATOR_NAMES, 0.0125))
         observer = SimpleNamespace(checks_promises=False, last_steps={})
-        observer.record_blob = observer.check_batch = observer.check_versions = lambda *_: None
+        observer.check_batch = observer.check_versions = lambda *_: None
+        blob_files = {}
+
+        def record_blob(digest, content):
+            """A disk's image has only the names of its blob files, such as large shared parts."""
+            if content is None and digest not in blob_files:
+                blob_files[digest] = next(directory.glob(f"*/blobs/{digest}")).read_bytes()
+
+        observer.record_blob, observer.get_blob = record_blob, blob_files.__getitem__
         for node in self.list_nodes():
             node.observer = observer
             node.start_process({})
