@@ -14,12 +14,12 @@ made clinics refuse to dial for tens of minutes. Restarts also locked out the wi
 **Measured**, one run each on 5 or 7 clinics: a save 3 s after the outage; a takeover at once after a standby's outage of ten minutes or its eight restarts;
 ten coordinator restarts without load, and four after a flood of contributions.
 
-**Cost.** That flood saves about 170 contributions in a round.
+**Cost.** That flood saves about 180 contributions in a round.
 
 **Failed attempts.** Slower probes freed little, because the reserve for SYN packets overlaps theirs. Withholding half of the optional bytes in every epoch
-left nothing for requests or the history after a recovery.
+left nothing for requests or the history after a recovery, and so did counting history copies as requests.
 
 **Still open.** A restart costs about 190 kB on 7 clinics, and a takeover 245 kB, so any allowance covers only some. After the flood and four takeovers, a
-restarted clinic had to wait 45 minutes, although half of the allowance was unused: the other reserves assume their worst case.
+restarted clinic had to wait up to an hour, although half of the allowance was unused: the other reserves assume their worst case.
 
-**Tests.** `tests/deterministic/test_allowance_liveness.py`. The expected failure is in `tests/known_issues/test_allowance_overruns.py`.
+**Tests.** `tests/deterministic/test_allowance_liveness.py` and `test_failed_attempts_of_an_outage_do_not_delay_the_next_handshake`. The expected failure is in `tests/known_issues/test_allowance_overruns.py`.

@@ -8,7 +8,8 @@ experts on 6 clinics they never trained.
 **Fix.** Requests leave room for the next aggregation, the round's messages count once, and a round shrinks if that makes room. `init` and `cluster up` refuse a
 new network without such room. An existing one reports `shared_update_declined`, also when it cannot load the shared parts.
 
-**Measured.** With 24 kB experts, 19 of 20 rounds trained them, against 6 just before this change.
+**Measured.** With 24 kB experts, 19 of 20 rounds trained them, against 6 just before this change. The hour without requests on 8 clinics already passed
+on real processes before it. An hour with a flood of requests did not, in the simulation.
 
 **Cost.** The built-in model with two labels on up to 5 clinics, or three labels on 3 clinics, now needs a larger `--expert-size`.
 

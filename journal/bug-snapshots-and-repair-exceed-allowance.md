@@ -7,7 +7,7 @@
 **Fix.** A snapshot waits for a round with room for its measured size. Repair for a holder that is only silent waits while the bucket is empty, unless the open round may need the copy.
 
 **Measured**, as shares of a full exchange. After 28,000 refusals the next round used 0.2%. With 100 releases of 16 kB experts the largest round used 6.6%, against 9.8%.
-Holders that paused for 1,000 s reached 3.5%, with fewer waiting contributions than in the tester's run, because requests now get fewer bytes.
+Holders that paused for 1,000 s reached 3.7%, with fewer waiting contributions than in the tester's run, because requests now get fewer bytes.
 
 **Cost.** With an empty bucket, a dead holder's blobs keep one reachable copy until the next round. While a snapshot waits, the reserve for a recovery grows, so rounds shrink and requests get fewer bytes.
 

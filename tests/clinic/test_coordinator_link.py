@@ -317,3 +317,12 @@ async def test_round_waits_for_no_declaration_without_tokens():
         link.send_message(message, 0.0)
     await asyncio.sleep(0.01)
     link.connection.send_notification.assert_called_with([awaited, control.Withdraw(2, 7)])
+
+
+@pytest.mark.parametrize("error", [TimeoutError(), ConnectionRefusedError()])
+async def test_failed_attempts_of_an_outage_do_not_delay_the_next_handshake(error):
+    limiter = ReconnectRateLimiter(CLINIC_ALLOWANCE, 3600, lambda: 0)
+    dialer = CoordinatorDialer(mock.Mock(dial_node=mock.AsyncMock(side_effect=error)), limiter)
+    for _ in range(200):
+        assert await dialer.dial_coordinator("primary", None) is error
+    assert limiter.compute_delay(["primary"]) == 0

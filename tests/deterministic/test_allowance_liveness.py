@@ -45,11 +45,13 @@ def spend_request_tokens(network):
 
 
 def test_clinics_reconnect_after_restarts_that_follow_a_flood_of_requests():
-    with open_hourly_network(7) as network:
+    with open_network(
+        0, 7, clinic_allowance_bytes=CLINIC_ALLOWANCE_BYTES, shared_length=SHARED_LENGTH
+    ) as network:
         counter = ServerByteCounter(network)
         network.run_round()
         spend_request_tokens(network)
-        for _ in range(7):
+        for _ in range(8):
             restart_node(network, find_active(network))
             network.run_until(lambda: count_live_clinics(network) == 7, timeout_s=10)
         assert counter.max_byte_count < 7 * CLINIC_ALLOWANCE_BYTES
@@ -64,22 +66,6 @@ def test_standby_takes_over_after_its_own_restarts():
             network.advance_time(5)
         active.stop_process()
         network.run_until(lambda: count_live_clinics(network) == 5, timeout_s=10)
-
-
-@pytest.mark.parametrize("fault", ["stopped", "unreachable"])
-def test_outage_of_the_coordinators_does_not_delay_the_reconnection(fault):
-    with open_hourly_network(5) as network:
-        world, images = network.world, {}
-        for node in network.coordinators:
-            if fault == "stopped":
-                images[node] = node.stop_process()
-            for name in network.clinics if fault == "unreachable" else ():
-                world.blocked_until[node.name, name] = world.blocked_until[name, node.name] = world.now + 1500
-        world.run_until(world.now + 1500)
-        assert not count_live_clinics(network)
-        for node, image in images.items():
-            node.start_process(image)
-        network.run_until(lambda: count_live_clinics(network) == 5, timeout_s=70)
 
 
 def test_restart_does_not_load_the_shared_parts_again():
