@@ -27,9 +27,9 @@ def create_token(deployment, name):
     return deployment.run_command(COORDINATOR, "token", "create", name, "--scope", "admin").stdout.strip()
 
 
-def get_token_status(deployment, node, token):
+def get_token_status(deployment, node, token, path="/v1/rounds"):
     url = create_api(load_node_config(deployment.get_config_file(node))).url
-    return send_request(url, token, "GET", "/v1/rounds").status
+    return send_request(url, token, "GET", path).status
 
 
 def create_backup(deployment, name):
@@ -179,9 +179,28 @@ def test_witnesses_move_repeatedly_but_never_lose_the_majority(deployment, tmp_p
     config_file = deployment.get_config_file(third)
     config_file.write_text(f'initial_model_file = "deleted.safetensors"\n{config_file.read_text()}')
     deployment.run_command(COORDINATOR, "revoke", "witness-2")
+    refusal = deployment.run_command(COORDINATOR, "revoke", "witness-1", expected_code=1).stderr
+    assert "first invite a host for witness-2" in refusal
     deployment.join_clinic(third, deployment.invite_clinics(f"--witness=witness-2={third}")[third])
     config_file.write_text(config_file.read_text().partition("\n")[2])
     move_witness(deployment, "witness-2", third)
+
+
+@pytest.mark.long_fault
+def test_an_offline_revocation_covers_a_token_that_only_the_ledger_has(deployment):
+    deployment.start_founders(3)
+    backup = create_backup(deployment, "backup")
+    revoked_token, valid_token = (create_token(deployment, name) for name in ("leaked", "kept"))
+    deployment.stop_node(COORDINATOR)
+    shutil.rmtree(deployment.directory / COORDINATOR)
+    shutil.copytree(backup, deployment.directory / COORDINATOR)
+    refusal = deployment.run_command(COORDINATOR, "token", "revoke", "leaked", expected_code=1).stderr
+    assert "has not confirmed" in refusal
+    deployment.start_coordinator()
+    deployment.wait_for_ready(COORDINATOR)
+    wait_until(lambda: deployment.read_ledger("token_revoked"))
+    assert get_token_status(deployment, COORDINATOR, revoked_token) == 401
+    assert get_token_status(deployment, COORDINATOR, valid_token) == 200
 
 
 def test_idle_connections_do_not_block_enrolment(deployment):

@@ -14,7 +14,13 @@ from peermoe.enrolment.genesis import ModelSettings, create_genesis
 from peermoe.enrolment.invitation import create_invitation, encode_token
 from peermoe.enrolment.messages import EnrolmentRequest, WithdrawalRequest
 from peermoe.errors import RefusalError
-from peermoe.ledger.records import ClinicJoined, InvitationsWithdrawn, NodeEnrolled, NodeRevoked
+from peermoe.ledger.records import (
+    PLACEHOLDER_PREFIX,
+    ClinicJoined,
+    InvitationsWithdrawn,
+    NodeEnrolled,
+    NodeRevoked,
+)
 from peermoe.ledger.state import create_state
 from peermoe.transport.tls import Identity
 
@@ -41,7 +47,7 @@ class Network:
         self.state = create_state(
             create_genesis("test", ModelSettings(model="synthetic", expert_bytes=400), witnesses)
         )
-        self.is_running, self.connected_witnesses = True, []
+        self.is_running, self.connected_witnesses = True, {}
         self.restart_registrar()
 
     def restart_registrar(self):
@@ -56,6 +62,9 @@ class Network:
 
     def list_connected_witnesses(self):
         return self.connected_witnesses
+
+    def get_connected_key(self, witness):
+        return self.connected_witnesses[witness]
 
     def apply_records(self, *records):
         for record in records:
@@ -151,7 +160,7 @@ async def test_a_founding_witness_of_an_earlier_release_goes_to_one_clinic_witho
     recovery_token = network.create_token("north", "witness-2", is_recovery=True)
     assert await network.get_refusal(recovery_token) == "name_in_use"
 
-    network.is_running, network.connected_witnesses = True, ["witness-1"]
+    network.is_running, network.connected_witnesses = True, {"witness-1": get_fingerprint(reply.witness)}
     await network.resolve_claims()
     assert network.state.keys["clinic"] == {"north": {get_fingerprint(reply.clinic)}}
     assert not network.founding_key_file.exists()
@@ -311,3 +320,34 @@ async def test_an_invited_name_is_refused_while_its_claim_is_only_on_another_mac
         network.state.check_key("clinic", "harbour", key)
     await network.resolve_claims()
     network.state.check_key("clinic", "harbour", key)
+
+
+@pytest.mark.parametrize("late_claim", ["valid", "withdrawn", "other key"])
+async def test_a_connected_founding_witness_is_enrolled_until_its_claim_arrives(
+    network, tmp_path, late_claim
+):
+    witnesses = {"witness-2": f"{PLACEHOLDER_PREFIX}2"}
+    network.state = create_state(msgspec.structs.replace(network.state.genesis, witnesses=witnesses))
+    network.restart_registrar()
+    network.is_running, private_key = False, authority.generate_key()
+    await network.enrol_key(invite_host(network, "north"), None, private_key)
+    claimed_key = authority.compute_fingerprint(private_key.public_key())
+    key = "another key" if late_claim == "other key" else claimed_key
+    (claim_file,) = tmp_path.glob("witnesses/*.json")
+    moved_file = claim_file.rename(tmp_path / "claim")
+    network.restart_registrar()
+    network.is_running, network.connected_witnesses = True, {"witness-2": key}
+    await network.resolve_claims()
+    assert network.registrar.renew_certificate(
+        Identity("witness-2", "witness", key), private_key.public_key()
+    )
+    assert await network.get_refusal(invite_host(network, "south")) == "name_in_use"
+
+    if late_claim == "withdrawn":
+        await withdraw_on_another_machine(network, "north")
+    moved_file.rename(claim_file)
+    network.restart_registrar()
+    await network.resolve_claims()
+    expected_keys = set() if late_claim == "withdrawn" else {claimed_key}
+    assert network.state.get_enrolled_keys("witness", "witness-2") == expected_keys
+    assert (key in network.state.revoked_keys) == (late_claim != "valid")

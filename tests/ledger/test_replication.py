@@ -146,6 +146,14 @@ def test_recovery_waits_for_the_only_witness_that_has_not_lost_a_record(witnesse
     assert "x" in replay_batches(exchange_requests(recovery, witnesses, NAMES).adopted).joined_sequences
 
 
+def test_recovery_does_not_count_two_replacements_as_founding_witnesses(witnesses):
+    assert Writer(witnesses).commit_join("x", "abc")
+    witnesses.update(a=create_witness(), b=create_witness())
+    recovery = start_recovery(witnesses, "abde")
+    assert recovery.adopted is None
+    assert "x" in replay_batches(exchange_requests(recovery, witnesses, NAMES).adopted).joined_sequences
+
+
 def test_network_is_not_founded_again_while_a_witness_is_unreachable(witnesses):
     assert Writer(witnesses).commit_join("x", NAMES)
     witnesses.update({name: create_empty_witness() for name in "abcd"})

@@ -74,12 +74,14 @@ def revoke_token(name: NameArgument, config: ConfigOption = None, token_file: To
     if api is None:
         store.revoke_token(name)
         return
+    is_decided = False
     try:
         api.send_request("POST", "/v1/tokens/revocations", {"name": name})
+        is_decided = True
     except RefusalError as error:
-        if error.code == "not_found":
+        if is_decided := error.code == "not_found":
             raise InputError(str(error)) from error
         raise RefusalError(error.code, f"the ledger has not confirmed the revocation: {error}") from error
     finally:
         with contextlib.suppress(InputError):
-            store.revoke_token(name)
+            store.revoke_token(name, missing_ok=not is_decided)

@@ -14,7 +14,14 @@ from peermoe.errors import InputError, RefusalError
 from peermoe.ledger.batch import Batch, replay_batches
 from peermoe.ledger.log import LOG_SCHEMA, SCRUB_PERIOD_S, SEGMENT_BYTES, check_log_tail
 from peermoe.ledger.segment import encode_segment
-from peermoe.ledger.witness import DATABASE_NAME, Promise, Witness, WitnessReply, WitnessRequest
+from peermoe.ledger.witness import (
+    DATABASE_NAME,
+    KEY_CHANGE_MARKER_NAME,
+    Promise,
+    Witness,
+    WitnessReply,
+    WitnessRequest,
+)
 from peermoe.runtime.tasks import Signal, TaskOwner
 from peermoe.storage.database import DATABASE_ERRORS, DatabaseFiles, is_corruption, rename_corrupt_database
 
@@ -38,6 +45,7 @@ class WitnessStore:
         self._owner: StateOwner | None = None
         self._reset_count = 0
         self._path = directory / DATABASE_NAME
+        self._marker_file = directory / KEY_CHANGE_MARKER_NAME
         self._environment = environment
         self._get_segment_bytes = get_segment_bytes
         # None while a corrupt database cannot be replaced.
@@ -129,6 +137,10 @@ class WitnessStore:
         def run_or_reset() -> T:
             witness = self._check_files()
             try:
+                # Not only at the start: a running clinic loads the new key when it renews a certificate.
+                if self._marker_file.exists():
+                    witness.log.run_transaction(lambda: witness.log.update_state(is_voter=0))
+                    self._marker_file.unlink()
                 result = operation(witness)
             except DATABASE_ERRORS as error:
                 if not is_corruption(error, self._path):

@@ -80,6 +80,9 @@ class _ServiceLedger:
     def list_connected_witnesses(self) -> Collection[str]:
         return self._service.ledger.connections
 
+    def get_connected_key(self, witness: str) -> str:
+        return self._service.ledger.connections[witness].identity.key
+
     def apply_records(self, *records: Record) -> None:
         self._service.get_core().send_event(EnrolmentDecided(records))
 

@@ -61,6 +61,12 @@ _IP_BYTES_RATIO = 1.08
 _KEY_TURN_S = 15.0
 
 
+def _is_other_key(state: LedgerState, name: str, key: str) -> bool:
+    """Return whether the witness `name` may have voted with another key, which is or was enrolled."""
+    keys = state.keys.get("witness", {}).get(name, ())
+    return bool(state.epoch and (keys or name in state.claim_cutoffs_ms)) and key not in keys
+
+
 class LedgerDriver:
     """The connection handler for the witness role."""
 
@@ -108,6 +114,9 @@ class LedgerDriver:
         # The last result of `count_reserve_bytes`, without the holders' reports.
         self._read_reserve_bytes = 0
         self._recovery_keys: set[str] = set()
+        # The (name, key) of each voter in this recovery, and those that an adopted log has not enrolled.
+        self._recovery_voters: set[tuple[str, str]] = set()
+        self._unenrolled_voters: set[tuple[str, str]] = set()
         self._non_voters: set[str] = set()
         self._admitted_times: dict[str, float] = {}
         self._is_starting = True
@@ -150,18 +159,23 @@ class LedgerDriver:
         replication.require_poll()
         self.changed.notify_waiters()
 
+        def list_enrolled_names() -> set[str]:
+            return set(self.get_known_state().keys.get("witness", ()))
+
         def list_other_voters() -> set[str]:
             # A witness whose revocation is not committed yet still answers.
-            enrolled_names = self.get_known_state().keys["witness"].keys()
-            return replication.list_confirming_voters(poll) & (enrolled_names - {name})
+            return replication.list_confirming_voters(poll) & (list_enrolled_names() - {name})
 
         await self.changed.wait_until(lambda: len(list_other_voters()) >= majority, 2 * STALL_S)
         if len(voters := list_other_voters()) < majority:
+            steps = (
+                f"start {other}" if other in list_enrolled_names() else f"invite a host for {other}"
+                for other in sorted(set(self._witnesses) - voters - {name})
+            )
             raise RefusalError(
                 "majority_required",
                 f"without the key of {name}, only {len(voters)} of the {majority} required witnesses would "
-                f"vote; first start {', '.join(sorted(set(self._witnesses) - voters - {name}))}, "
-                "and wait until `status` lists each as connected",
+                f"vote; first {', '.join(steps)}, and wait until `status` lists each as connected",
             )
 
     def disconnect_witness(self, name: str) -> None:
@@ -250,6 +264,10 @@ class LedgerDriver:
             # Only the adopted log can tell that a witness which took part had been replaced.
             if not self._recovery_keys.isdisjoint(state.revoked_keys):
                 continue
+            if unenrolled := {voter for voter in self._recovery_voters if _is_other_key(state, *voter)}:
+                self._unenrolled_voters |= unenrolled
+                continue
+            self._unenrolled_voters.clear()
             self._set_machine(Replication(self._witnesses, recovery.epoch, recovery.nonce, recovery.adopted))
             self.recovery_bytes = recovery.read_bytes
             self.used_allowance_bytes = recovery.adopted[-1].used_allowance_bytes + recovery.read_bytes
@@ -351,7 +369,7 @@ class LedgerDriver:
         """
         while True:
             await self._wait_for_lease_expiry(replica)
-            self._recovery_keys = set()
+            self._recovery_keys, self._recovery_voters = set(), set()
             if terms := self.work_stall.create_recovery_terms(asyncio.get_running_loop().time()):
                 self.renew_lease(terms)
             self._set_machine(recovery := Recovery(self._witnesses, replica.tail, secrets.token_hex(16)))
@@ -483,6 +501,10 @@ class LedgerDriver:
                 return
             if isinstance(machine, Recovery):
                 self._recovery_keys.add(connection.identity.key)
+                if (voter := (name, connection.identity.key)) in self._unenrolled_voters:
+                    reply = msgspec.structs.replace(reply, is_voter=False)
+                elif reply.is_voter:
+                    self._recovery_voters.add(voter)
             elif not self._expire_acknowledgements(machine, name, sent_at):
                 continue
             (self._non_voters.discard if reply.is_voter else self._non_voters.add)(name)

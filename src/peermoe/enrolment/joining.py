@@ -20,7 +20,7 @@ from peermoe.enrolment.invitation import Invitation, decode_token
 from peermoe.enrolment.messages import EnrolmentReply, EnrolmentRequest, NetworkDescription
 from peermoe.enrolment.restoration import check_initial_model
 from peermoe.errors import InputError, RefusalError
-from peermoe.ledger.witness import create_founding_witness
+from peermoe.ledger.witness import create_founding_witness, mark_key_change
 from peermoe.model.protocol import ModelSpec
 from peermoe.model.registry import PACKAGED_MODELS, load_clinic_model
 from peermoe.storage.files import read_file, replace_file
@@ -130,6 +130,8 @@ def _enrol_keys(
         reply = client.send_request("/v1/enrolments", request, EnrolmentReply)
         replace_file(clinic.certificate_file, reply.clinic.certificate, 0o644)
         if reply.witness and witness_key_file:
+            if witness_key_file != witness.key_file or not witness.certificate_file.exists():
+                mark_key_change(config.state_directory)
             if reply.is_founding:
                 create_founding_witness(config.state_directory)
             replace_file(witness.key_file, read_file(witness_key_file))

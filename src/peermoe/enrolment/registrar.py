@@ -50,6 +50,8 @@ class Ledger(Protocol):
 
     def list_connected_witnesses(self) -> Collection[str]: ...
 
+    def get_connected_key(self, witness: str) -> str: ...
+
     def apply_records(self, *records: Record) -> None:
         """Apply `records` without waiting for their commit."""
 
@@ -71,6 +73,16 @@ def _create_record(invitation: Invitation, role: str, name: str, key: EllipticCu
 
 def _get_keys(state: LedgerState, role: str, name: str) -> set[str]:
     return state.keys.get(role, {}).get(name, set())
+
+
+def _create_provisional_record(name: str, key: str) -> NodeEnrolled:
+    return NodeEnrolled(name=name, role=WITNESS_ROLE, key=key, invitation=f"provisional/{key}")
+
+
+def _get_provisional_keys(state: LedgerState, name: str) -> set[str]:
+    """Return the witness's key if it was enrolled without its claim, and no claim has confirmed it."""
+    keys = set() if name in state.claim_cutoffs_ms else _get_keys(state, WITNESS_ROLE, name)
+    return {key for key in keys if _create_provisional_record(name, key).invitation in state.used_invitations}
 
 
 def _check_record(state: LedgerState, record: NodeEnrolled, *, may_replace: bool = False) -> None:
@@ -127,6 +139,7 @@ def _is_witness_claim_current(state: LedgerState, claim: Claim) -> bool:
     """Return False if the witness was revoked or given to another host since the claim's invitation."""
     name = claim.witness.name
     other_keys = _get_keys(state, WITNESS_ROLE, name) - {claim.witness.key, state.genesis.witnesses[name]}
+    other_keys -= _get_provisional_keys(state, name)
     if other_keys and claim.is_founding:
         return False
     # Release 0.1.0 recorded no claim cutoff with a replacement.
@@ -155,6 +168,10 @@ def _list_claim_records(state: LedgerState, claim: Claim) -> list[Record]:
         # Under this role, the names' other keys stay valid.
         records.append(
             NodeRevoked(name=clinic.name, role="invitation", keys=tuple(sorted(keys)), reason="withdrawn")
+        )
+    if witness.key in _get_provisional_keys(state, witness.name):
+        records.append(
+            NodeRevoked(name=witness.name, role=WITNESS_ROLE, keys=(witness.key,), reason="withdrawn")
         )
     return records
 
@@ -295,6 +312,7 @@ class Registrar:
             await asyncio.sleep(POLL_S)
             with contextlib.suppress(RefusalError):
                 await self.commit_offline_changes(OfflineChanges({}, self._claims))
+                self._enrol_connected_witnesses()
             # A standby deletes its copies too.
             with contextlib.suppress(RefusalError):
                 for name in list(waiting_names):
@@ -302,6 +320,15 @@ class Registrar:
                     if name in self._ledger.list_connected_witnesses() or not self._is_unclaimed(state, name):
                         waiting_names.remove(name)
                         self._store.remove_founding_key(name)
+
+    def _enrol_connected_witnesses(self) -> None:
+        """A founding witness whose claim was lost votes, so it must be renewable and keep its name."""
+        state = self._require_state()
+        for name in list(self._ledger.list_connected_witnesses()):
+            if not (_get_keys(state, WITNESS_ROLE, name) or name in state.claim_cutoffs_ms):
+                record = _create_provisional_record(name, self._ledger.get_connected_key(name))
+                if records := _list_missing_records(state, record):
+                    self._ledger.apply_records(*records)
 
     async def synchronise_cutoffs(self) -> None:
         """Copy later cutoffs from the file to the ledger and from the ledger to the file, until cancelled."""

@@ -101,9 +101,10 @@ class TokenStore:
             token_set.tokens[digest] = Token(name, frozenset(scopes), created_at_ms)
         return secret
 
-    def revoke_token(self, name: str) -> None:
+    def revoke_token(self, name: str, *, missing_ok: bool = False) -> None:
+        """With `missing_ok`, the cutoff is also written for a token that only the ledger may have."""
         with self._edit_tokens() as token_set:
-            if not token_set.has_name(name):
+            if not (missing_ok or token_set.has_name(name)):
                 raise InputError(f"{self._path} has no token named {name!r}")
             token_set.revoke_name(name)
 

@@ -82,6 +82,11 @@ class Recovery:
     def _has_quorum(self, replies: Mapping[str, WitnessReply]) -> bool:
         """A witness that lost its disk counts as absent. Once all have answered, no other copy exists."""
         voter_count = sum(reply.is_voter for reply in replies.values())
+        # A coordinator from an early backup enrols replacements as founding witnesses. Once an epoch has
+        # been promised, a voter without any promise is like an old disk, of which the quorum covers one.
+        if any(reply.promised_epoch for reply in replies.values()):
+            unused_count = sum(reply.is_voter and not reply.promised_epoch for reply in replies.values())
+            voter_count -= max(unused_count - 1, 0)
         return voter_count >= self.quorum or len(replies) == self._witness_count
 
     def _advance_phase(self) -> None:

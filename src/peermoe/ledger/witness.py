@@ -10,8 +10,11 @@ from peermoe.ledger.batch import Batch, is_chained
 from peermoe.ledger.log import LOG_SCHEMA, BatchLog, LogPosition
 from peermoe.ledger.segment import Segment
 from peermoe.storage.database import open_database
+from peermoe.storage.files import replace_file
 
 DATABASE_NAME = "witness.sqlite"
+# An empty file, from a change of the witness's key until its log has been marked as a non-voter's.
+KEY_CHANGE_MARKER_NAME = "witness.rekeyed"
 
 
 class _Request(msgspec.Struct, frozen=True, array_like=True, tag=True):
@@ -89,6 +92,15 @@ def create_founding_witness(state_directory: Path) -> None:
         state_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
         with closing(open_database(path, LOG_SCHEMA, is_durable=True)) as database:
             Witness(database).handle_request(Admit(0))
+
+
+def mark_key_change(state_directory: Path) -> None:
+    """A log from an earlier key lacks what other hosts have promised and acknowledged under the name since.
+
+    This writes a marker, because a running clinic may have the database open.
+    """
+    if (state_directory / DATABASE_NAME).exists():
+        replace_file(state_directory / KEY_CHANGE_MARKER_NAME, b"")
 
 
 class Witness:

@@ -1,0 +1,80 @@
+"""Credentials that a machine checks without the running ledger."""
+
+import shutil
+
+import pytest
+
+from peermoe.enrolment.client import EnrolmentClient, create_pinned_context
+from peermoe.enrolment.invitation import decode_token
+from peermoe.errors import RefusalError
+from tests.enrolment.test_credentials import create_token, deployment, get_token_status  # noqa: F401
+from tests.support.cluster import COORDINATOR
+from tests.support.commands import wait_until
+from tests.support.deployment import STANDBY
+from tests.support.known_bugs import expect_known_bug, mark_known_bug
+
+pytestmark = pytest.mark.long_fault
+
+
+def stop_nodes(network):
+    for name in list(network.processes):
+        network.stop_node(name)
+
+
+@mark_known_bug("A clinic's backup revives its revoked API tokens")
+def test_clinic_refuses_a_revoked_token_after_a_restore(deployment, tmp_path):  # noqa: F811
+    deployment.start_founders(3)
+    name = deployment.clinic_names[0]
+    token = deployment.run_command(name, "token", "create", "leaked", "--scope=admin").stdout.strip()
+    backup = shutil.copytree(tmp_path / name, tmp_path / "backup", ignore=shutil.ignore_patterns("state"))
+    deployment.run_command(name, "token", "revoke", "leaked")
+    deployment.wait_for_response(name, "/metrics")
+    assert get_token_status(deployment, name, token, "/v1/status") == 401
+    deployment.stop_node(name)
+    shutil.copytree(backup, tmp_path / name, dirs_exist_ok=True)
+    deployment.start_node(name)
+    deployment.wait_for_ready(name)
+    with expect_known_bug():
+        assert get_token_status(deployment, name, token, "/v1/status") == 401
+
+
+@mark_known_bug("An inactive coordinator accepts a revoked API token")
+def test_coordinator_with_a_stale_ledger_copy_refuses_a_revoked_token(deployment, tmp_path):  # noqa: F811
+    deployment.start_founders(3)
+    token = create_token(deployment, "leaked")
+    deployment.stop_node(COORDINATOR)
+    stale_copy = shutil.copytree(tmp_path / COORDINATOR, tmp_path / "stale-copy")
+    deployment.start_coordinator()
+    deployment.wait_for_ready(COORDINATOR)
+    deployment.run_command(COORDINATOR, "token", "revoke", "leaked")
+    stop_nodes(deployment)
+    shutil.rmtree(tmp_path / COORDINATOR)
+    stale_copy.rename(tmp_path / COORDINATOR)
+    deployment.start_coordinator()
+    # Every token gets 503 until the copy has been read.
+    wait_until(lambda: get_token_status(deployment, COORDINATOR, "unknown", "/metrics") == 401)
+    with expect_known_bug():
+        assert get_token_status(deployment, COORDINATOR, token, "/metrics") in (401, 503)
+
+
+@mark_known_bug("A withdrawn witness invitation works while the ledger is down")
+def test_standby_without_the_ledger_refuses_a_withdrawn_invitation(deployment):  # noqa: F811
+    deployment.start_founders(3)
+    token = deployment.invite_clinics("--witness=witness-3=north", "--recover")["north"]
+    deployment.create_standby()
+    deployment.run_command(COORDINATOR, "revoke", "north")
+    stop_nodes(deployment)
+    deployment.start_coordinator(STANDBY)
+    invitation = decode_token(token)
+    client = EnrolmentClient(invitation.enrolment_addresses, create_pinned_context(invitation.ca_certificate))
+
+    def get_outcome():
+        try:
+            client.fetch_network(token)
+        except RefusalError as error:
+            return "catching_up" not in f"{error.code} {error}" and "refused"
+        return "accepted"
+
+    outcome = wait_until(get_outcome)
+    with expect_known_bug():
+        assert outcome == "refused"
