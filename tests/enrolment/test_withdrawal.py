@@ -4,6 +4,7 @@ import sqlite3
 import sys
 from contextlib import closing
 
+from peermoe.enrolment.invitation import decode_token
 from peermoe.ledger.batch import replay_batches
 from peermoe.ledger.log import BatchLog
 from tests.support.cluster import COORDINATOR
@@ -79,7 +80,10 @@ def test_standby_refuses_withdrawn_witness_tokens_while_no_coordinator_is_active
         tokens = deployment.invite_clinics("--witness=witness-1=south", "--recover", coordinator=STANDBY)
         deployment.invite_clinics("south")
         deployment.run_command(COORDINATOR, "revoke", "south")
-        wait_until(lambda: "south" in read_stored_cutoffs(tmp_path / STANDBY / "state" / "ledger.sqlite"))
+        # The first invitation has committed a cutoff too, which does not withdraw it.
+        issued_at_ms = decode_token(tokens["south"]).issued_at_ms
+        ledger_file = tmp_path / STANDBY / "state" / "ledger.sqlite"
+        wait_until(lambda: read_stored_cutoffs(ledger_file).get("south", 0) > issued_at_ms)
         for name in [STANDBY, COORDINATOR, *deployment.clinic_names]:
             deployment.kill_node(name)
         deployment.start_coordinator(STANDBY)
