@@ -14,7 +14,7 @@
 **Fix.** A standby forwards its claims. Each ends with its keys enrolled or revoked, and a key that the ledger had already enrolled is left alone. A revocation or a
 witness's enrolment records `claims_withdrawn`, which voids older claims wherever they are. Until a claim arrives, the coordinator refuses its keys.
 
-**Limit.** A machine without the ledger still issues the certificates, because these tokens are what starts the ledger. Such a witness can take part in a start.
+**Still open.** [A machine without the ledger issues the certificates](bug-certificates-issued-without-ledger.md).
 
 **Cost.** If the machine with a valid claim is lost before the ledger runs, that clinic needs a second `invite` and `join`.
 
