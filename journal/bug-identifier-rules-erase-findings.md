@@ -12,3 +12,5 @@ The escape rule preferred the clinical word `ot` to `not`.
 words and negations outrank clinical words. Cost: an address whose first word is only a clinical term is left to the other rules.
 
 **Test.** `tests/text/test_layouts.py`
+
+**Failed attempt.** Any clinical word ended an address at first, which left `14 Red` of `14 Red Oak Drive`.

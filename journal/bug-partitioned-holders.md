@@ -13,7 +13,8 @@ the clinic with the most failed links first. Those lose their roles, and a share
 An exclusion needs three roots. Cost: a message whenever a clinic's list changes, and a dial every 30 s to each listed peer. The round in
 which the holders are replaced can be without contributions.
 
-**Failed attempt.** Counting only failed dials missed a firewall that drops packets, behind which connections stay open and stall.
+**Failed attempts.** With the reports of outbound-only clinics, five cut-off ones outvoted four healthy holders, as a second tester found.
+Only inbound clinics report now, and three of them always keep their roles. Counting only failed dials missed a firewall that drops packets, behind which connections stay open and stall.
 
 **Test.** `tests/deterministic/test_round_stalls.py`, `tests/faults/test_partitioned_holders.py`. On a cluster, the ten connected clinics
 saved 410 contributions in 60 s, and each merge of the cut-off roots' expert took one round.

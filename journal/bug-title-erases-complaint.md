@@ -6,6 +6,9 @@
 
 **Cause.** Any word after a title was removed.
 
-**Fix.** `Dr` is a noun before a clinical term that is no name, or a rare one in lower case. Cost: such a rare surname in lower case passes.
+**Fix.** `Dr` is a noun before a clinical term in lower case that is no name.
 
 **Test.** `tests/text/test_layouts.py`
+
+**Failed attempt.** The first fix kept any clinical term, and a second tester found `Dr Chin` in the model. The word must now lack the
+title's capital, or precede `pain`. `Dr. Seizure` is removed, and allows only an urgent label.

@@ -9,3 +9,6 @@
 **Fix.** It means hours only before minutes. Conditions and units may follow a label, and `78% SpO2`, `60's/30's` and `62/30/40` are read.
 
 **Test.** `tests/model/test_cells.py`
+
+**Failed attempt.** A second tester found that the first fix read `pulse radial 2+`, `BP on 7/4/24` and `low sugar 2 times` as critical
+values. Grades, counts and times are now excluded, and a third number must be a mean pressure.

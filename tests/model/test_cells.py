@@ -120,3 +120,22 @@ def test_a_custom_model_reads_one_spelling_of_a_number(column):
 def test_glucose_without_a_unit_replaces_the_cell_if_it_is_abnormal_in_every_unit(mentioned, expected):
     record = create_record(["text", "glucose"], [f"weak, BG {mentioned}", "100"])
     assert MentionReader(["glucose"]).read_note(record).cells[0].value == expected
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        *(
+            "pulse radial 2+",
+            "pulse 2+",
+            "BP on 7/4/24 was normal",
+            "SORE THROAT FOR 2 HR 30",
+            "GTT 2 hr 160",
+        ),
+        *("RR 16 measured at 7", "low sugar 2 times this year", "glucose 3 tablets", "sugar at 2 pm normal"),
+    ],
+)
+def test_counts_and_dates_replace_no_normal_cell(text):
+    columns = ["text", "heartrate", "resprate", "sbp", "glucose"]
+    record = create_record(columns, [text, "80", "16", "125", "105"])
+    assert MentionReader(columns[1:]).read_note(record).cells == record.cells

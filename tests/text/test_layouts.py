@@ -12,7 +12,14 @@ filter_text = TextFilter(Vocabulary()).filter_text
     "identifier",
     [
         *("482913 CC:", "482913cc", "MRN=482", "MRN (482)", "MRN=AB12", "MRN: 48 29 13,", "DOB 14 03 57,"),
-        *("AT 221 HIGH STREET,", "at 17 station road,", "221B Baker Street", "at 12 oak drive,"),
+        *(
+            "AT 221 HIGH STREET,",
+            "at 17 station road,",
+            "221B Baker Street",
+            "at 12 oak drive,",
+            "14 Red Oak Drive,",
+            "50 Lateral Canal Road,",
+        ),
     ],
 )
 def test_identifier_is_removed(identifier):
@@ -37,7 +44,7 @@ def test_identifier_is_removed(identifier):
             "25 overdose main street",
         ),
         *("cough and DOB 3 days", "cough and DOB (3 days)", "DOB 2-3 hrs"),
-        *("sent by Dr chest pain", "cough, seen by Dr. Seizure today"),
+        *("sent by Dr chest pain", "sent by dr chest pain"),
     ],
 )
 def test_finding_that_resembles_an_identifier_is_kept(text):
@@ -70,9 +77,17 @@ def test_split_prefix_is_joined(word):
 @pytest.mark.parametrize(
     ("text", "expected"),
     [
-        *((text, Readability.PARTIAL) for text in ("Pt Found Down, cough", "Mr Jones Found down, cough")),
-        *((text, Readability.READABLE) for text in ("Mr John Jones, cough", "Mr Teapot, cough")),
+        *((text, Readability.PARTIAL) for text in ("Pt Found Down, cough", "Pt Intentional Od, cough")),
+        *(
+            (text, Readability.READABLE)
+            for text in ("Mr John Jones, cough", "Mr Teapot, cough", "Mr Minh Do, cough")
+        ),
     ],
 )
 def test_name_that_may_be_a_phrase_may_hide_a_finding(text, expected):
     assert TextFilter(Vocabulary()).read_text(text).readability is expected
+
+
+@pytest.mark.parametrize("name", ["Dr Chin", "Dr. Lung", "dr chin", "DR BACK", "Dr shin"])
+def test_doctors_name_that_is_a_clinical_term_is_removed(name):
+    assert filter_text(f"cough, saw {name} today") == "cough, saw today"

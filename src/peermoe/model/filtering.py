@@ -12,6 +12,7 @@ from peermoe.model.columns import Cell, Note, Record, count_characters, format_n
 from peermoe.model.columns.categories import is_capitalised_throughout, is_category, is_identifying_column
 from peermoe.model.columns.cells import DESTROYED_TEXT
 from peermoe.model.columns.mentions import MentionReader
+from peermoe.model.emergency_list import search_emergency_terms
 from peermoe.model.protocol import ExpertLoader, Model, ModelSpec, RoutedBatch, Tensors, Trainer, Vector
 from peermoe.model.sampling import PART_COUNT, SamplingTrainer, draw_sample
 from peermoe.progress import ProgressCallback, ignore_progress
@@ -108,6 +109,8 @@ class FilteredTrainer:
             result = FilteredText(text, (text,), readability=Readability.UNREADABLE)
         if result.unknown_words or result.has_removed_identifier:
             may_hide_finding = result.readability is not Readability.READABLE
+            # `Mr Jones Found down` may be a name, and so is removed.
+            may_hide_finding |= search_emergency_terms(text) > search_emergency_terms(result.text)
             if cell and (is_identifying_column(cell.column) or not result.unknown_words):
                 may_hide_finding = False
             may_hide_finding |= bool(cell and is_category(cell))

@@ -68,13 +68,17 @@ def _is_address(match: re.Match[str]) -> bool:
     if any(word in FUNCTION_WORDS - {"new"} or _PROSE_WORD_PATTERN.fullmatch(word) for word in words):
         return False
     preceding = match.string, max(match.start() - _MAX_LABEL_LENGTH, 0), match.start()
-    # In `25 overdose Main Street`, the street's name follows a finding.
-    has_finding = any(find_word_kind(word) == WordKind.CLINICAL for word in words[:-1])
+    has_location = bool(_LOCATION_PATTERN.search(*preceding))
+    # In `25 overdose Main Street`, the street's name follows a finding. `14 Red Oak Drive` has none.
+    has_finding = not has_location and any(
+        len(word) > 5 and not word.istitle() and find_word_kind(word.lower()) == WordKind.CLINICAL
+        for word in match["name"].split()[:-1]
+    )
     if has_finding or _MEASUREMENT_LABEL_PATTERN.search(*preceding):
         return False
-    has_location = bool(_LOCATION_PATTERN.search(*preceding))
     has_clinical_word = any(len(word) > 4 and find_word_kind(word) == WordKind.CLINICAL for word in words)
-    return has_location + (not has_clinical_word) + (not match["ambiguous"]) >= 2
+    is_capitalised = match.string[match.start("name") : match.end()].istitle()
+    return (has_location or is_capitalised) + (not has_clinical_word) + (not match["ambiguous"]) >= 2
 
 
 def find_identifiers(text: str, has_long_number: bool) -> Iterator[range]:

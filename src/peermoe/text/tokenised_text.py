@@ -141,9 +141,13 @@ class TokenisedText:
 
         def classify_title(match: re.Match[str]) -> str:
             word = self.get_token(match.end() - 1)
-            kind = find_word_kind(fold_word(word))
-            is_finding = kind == WordKind.CLINICAL or (kind == WordKind.CLINICAL_RARE_NAME and word.islower())
-            is_noun = is_finding and self.get_token(match.start()).lower() == "dr"
+            title, following = self.get_token(match.start()), self.get_token(match.end())
+            # `Chin` is a surname too, so the word must lack the title's capital, or start a phrase.
+            is_noun = (title == "Dr" and word.islower()) or (title.lower(), following.lower()) == (
+                "dr",
+                "pain",
+            )
+            is_noun &= find_word_kind(fold_word(word)) == WordKind.CLINICAL
             return match[0].replace("T", "w") if is_noun else match[0]
 
         self.classes = re.sub(r"T\.?w", classify_title, self.classes)

@@ -69,11 +69,11 @@ def _measure_content(note: TokenisedText, index: int) -> int:
 
 
 def _may_hide_phrase(note: TokenisedText, span: range) -> bool:
-    """Whether a removed name includes words that are seldom names, as in `Mr Jones Found Down`."""
-    indices = [index for index in span if note.classes[index] in "ABNC"]
-    return any(
+    """Whether a removed name has only words that are seldom names, as in `Pt Intentional Od`."""
+    return len(span) > 1 and all(
         find_word_kind(fold_word(note.get_token(index))) in (WordKind.GENERAL, WordKind.CLINICAL_RARE_NAME)
-        for index in (indices if len(indices) > 1 else ())
+        and note.classes[index] == "A"
+        for index in span
     )
 
 

@@ -5,26 +5,26 @@ from collections.abc import Collection, Mapping
 
 # One failed link does not show which end is cut off.
 _MIN_FAILED_LINK_COUNT = 2
-_MIN_HOLDER_COUNT = 2
+# An author needs two holders besides itself.
+_MIN_HOLDER_COUNT = 3
 
 
 def find_isolated_clinics(unreachable: Mapping[str, Collection[str]], inbound: Collection[str]) -> set[str]:
     """`unreachable` maps live clinics to the peers that they fail to reach. `inbound` are the live peers.
 
     A cut-off clinic reports healthy peers too, so the clinic with the most failed links explains them first.
+    Outbound-only clinics do not count: many of them that are cut off would outvote a few healthy peers.
     """
     links: dict[str, set[str]] = defaultdict(set)
     for reporter, names in unreachable.items():
         for name in names:
-            if name in inbound and name != reporter:
+            if name in inbound and reporter in inbound and name != reporter:
                 links[reporter].add(name)
                 links[name].add(reporter)
     isolated: set[str] = set()
-    holder_count = len(inbound)
-    while links:
-        name = max(links, key=lambda name: (len(links[name]), name not in inbound, name))
-        holder_count -= name in inbound
-        if len(links[name]) < _MIN_FAILED_LINK_COUNT or holder_count < _MIN_HOLDER_COUNT:
+    while links and len(inbound) - len(isolated) > _MIN_HOLDER_COUNT:
+        name = max(links, key=lambda name: (len(links[name]), name))
+        if len(links[name]) < _MIN_FAILED_LINK_COUNT:
             break
         isolated.add(name)
         for other in links.pop(name):

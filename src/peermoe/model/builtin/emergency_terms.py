@@ -1,35 +1,14 @@
-"""Findings that alone can make a visit urgent. The list sets no label; see journal/abstention.md."""
+"""Finds the affirmed emergency terms in a batch's features."""
 
 import functools
 from collections.abc import Iterator
-from typing import Final, NamedTuple
+from typing import NamedTuple
 
 import numpy as np
 
 from peermoe.model.builtin.features import Features, Hashes, combine_hashes, extract_features
 from peermoe.model.builtin.spec import Options
-
-# An underscore joins the words of a phrase.
-_TERMS: Final = """
-    agonal apnea apneic apnoea apnoeic asphyxia asphyxiation choking cyanosis cyanotic epiglottitis gasping
-    hemothorax hypoxemia hypoxia hypoxic intubated pneumothorax stridor suffocation not_breathing
-    stopped_breathing cant_breathe can't_breathe cannot_breathe unable_to_breathe respiratory_distress
-    respiratory_failure airway_obstruction blue_lips turning_blue
-    anaphylactic anaphylaxis angioedema throat_closing throat_swelling tongue_swelling
-    arrest asystole cpr defibrillated dissection embolism hypotension hypotensive infarction nstemi pulseless
-    rosc shock stemi tamponade vfib vtach no_pulse heart_attack heart_block ventricular_fibrillation
-    ventricular_tachycardia
-    coma comatose convulsing convulsions cva encephalitis epilepticus hemiparesis hemiplegia meningitis
-    obtunded paralysis seizing seizure stroke subarachnoid subdural unarousable unconscious unresponsive
-    unrousable not_responding not_responsive found_down facial_droop slurred_speech altered_mental
-    haematemesis haemorrhage hematemesis hemorrhage hemorrhaging vomiting_blood
-    amputated amputation drowning electrocuted electrocution evisceration gsw gunshot impaled stab stabbed
-    strangled strangulation compartment_syndrome cauda_equina
-    dka ketoacidosis hyperkalaemia hyperkalemia hypoglycaemia hypoglycemia hypothermia heatstroke
-    meningococcal necrotizing neutropenic peritonitis sepsis septic torsion
-    abruption eclampsia ectopic preeclampsia cord_prolapse
-    homicidal overdose overdosed suicidal suicide
-"""
+from peermoe.model.emergency_list import EMERGENCY_TERMS
 
 
 class _TermIndex(NamedTuple):
@@ -44,7 +23,7 @@ class _TermIndex(NamedTuple):
 @functools.cache
 def _index_terms() -> _TermIndex:
     index: dict[int, dict[str, list[int]]] = {}
-    terms, all_hashes = [term.replace("_", " ") for term in _TERMS.split()], {}
+    terms, all_hashes = EMERGENCY_TERMS, {}
     features = extract_features(terms, Options())
     for term, row in zip(terms, np.split(features.word_terms, features.words.offsets[1:-1]), strict=True):
         words, stems = row[1:].T

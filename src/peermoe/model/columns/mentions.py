@@ -43,13 +43,13 @@ _NEGATION_PATTERN: Final = re.compile(r"\b(?:no|not|denies|without|if) $", re.I)
 _LINKING_WORD: Final = (
     r"(?:score|level|reading|of|is|was|were|at|in|the|to|from|as|per|by|ems|on|arrival|scene|home|today"
     r"|now|then|later|initially|currently|still|repeat|recheck|only|about|around|approx|approximately"
-    r"|are|has|have|had|been|remains|remained|noted|found|measured|recorded|reads|read|rising|falling"
     r"|low|mid|high|elevated|dropped|dropping|fell|rose|increased|decreased|went|down|up)\b"
 )
 # Where and how a value was measured, or its unit: `BP L arm 62/30`, `HR (bpm): 170`.
 _CONDITION: Final = (
     r"(?:r/?a|room air|air|sitting|standing|lying|supine|resting|rest|triage|[lr]u[ae]"
     r"|manual(?:ly)?|oral(?:ly)?|rectal(?:ly)?|axillary|tympanic|temporal|radial|apical|irregular|regular"
+    r"|are|has|have|had|been|remains|remained|noted|found|measured|recorded|reads|read|rising|falling"
     r"|(?:[lr]|left|right) arm|on \d\d? ?l(?:pm|/min)?(?: nc| o2)?)\b"
 )
 _CONNECTOR: Final = (
@@ -62,6 +62,10 @@ _TREND_PATTERN: Final = re.compile(rf",?(?: {_LINKING_WORD}){{1,4}} | ?(?:[-=]{{
 _VALUE_END_PATTERN: Final = re.compile(rf" ?(?:$|[^\w ]|{_LINKING_WORD}|(?:and|after|with|en)\b)", re.I)
 _PRESSURE_PAIR_PATTERN: Final = re.compile(r"([5-9]\d|[12]\d\d)/([2-9]\d|1\d\d)")
 _PRESSURE_LABEL_PATTERN: Final = re.compile(r"(?:ni)?b\.?p|blood pressure", re.I)
+# A grade, a count or a time of day: `pulse 2+`, `low sugar 2 times`.
+_COUNT_PATTERN: Final = re.compile(
+    r"[0-4]\+|1?\d ?(?:times?|tab(?:let)?s?|pills?|episodes?|[ap]m|o'clock)\b", re.I
+)
 _FLOW_PATTERN: Final = re.compile(r"\d\d? ?l", re.I)
 _MAX_LABEL_LENGTH: Final = 48
 _DIGIT_PATTERN: Final = re.compile(r"\d")
@@ -130,7 +134,7 @@ class MentionReader:
         value = re.sub(r"(?<=\d)'?s?/(\d+)'?s?$", r"/\1", value)
         label = self._label_pattern.search(text, max(min_start, start - self._max_label_length), start)
         # Without the label of a pressure, `12/10/57` is a date.
-        if match["mean"] and not (label and _PRESSURE_LABEL_PATTERN.match(label[0])):
+        if match["mean"] and not (label and _PRESSURE_LABEL_PATTERN.match(label[0]) and _has_mean(match)):
             return start, []
         # The flow of `SpO2 on 2L 78%` is no saturation.
         if label and label[0].lower().endswith(" on ") and _FLOW_PATTERN.match(text, start):
@@ -152,15 +156,11 @@ class MentionReader:
         text, name, value = match.string, label[label.lastindex or 0].lower(), match["value"]
         preceding = text[max(label.start() - 9, 0) : label.start()]
         following = text[match.end() : match.end() + self._max_label_length].lstrip()
-        if _NEGATION_PATTERN.search(preceding):
+        if _NEGATION_PATTERN.search(preceding) or _COUNT_PATTERN.match(text, match.start()):
             return False
         match name:
             case "hr":
-                # `2 hr 30` is a duration, and `vomited x2 HR 170` is none.
-                is_minutes = "min" in value.lower() and "/" not in value
-                is_minutes |= not label[0].startswith("HR") and bool(re.fullmatch(r"[0-5]?\d", value))
-                is_duration = is_minutes and re.search(r"(?<![\d/.])\d $", preceding)
-                return not is_duration or min_start == label.start() - 1
+                return min_start == label.start() - 1 or not _is_duration(label, value)
             case "pain" if not re.search(r"\D10$", value):
                 is_last = not following[:1].isalpha() or following.startswith(tuple(self._columns))
                 return is_plain and is_last
@@ -176,6 +176,24 @@ class MentionReader:
             case "o2" | "oxygen":
                 return not re.match("(?i)vent|mask|via|fio2", following)
         return True
+
+
+def _is_duration(label: re.Match[str], value: str) -> bool:
+    """`2 hr 30` and `GTT 2 hr 160` are durations, and `vomited x2 HR 170` is none."""
+    preceding = label.string[max(label.start() - 20, 0) : label.start()]
+    if not re.search(r"(?<![\d/.])\d $", preceding):
+        return False
+    if "min" in value.lower() and "/" not in value:
+        return True
+    if label[0].startswith("HR") and not label.string.isupper():
+        return False
+    return bool(re.fullmatch(r"[0-5]?\d", value) or re.search("(?i)gtt|gluc|sugar|post", preceding))
+
+
+def _has_mean(match: re.Match[str]) -> bool:
+    """Whether the third number lies between the others, unlike a date's year."""
+    systolic, *diastolic = map(int, re.findall(r"\d+", match["value"]))
+    return bool(diastolic) and systolic > 31 and diastolic[0] < int(match["mean"][1:]) < systolic
 
 
 def _is_next_reading(match: re.Match[str], previous_end: int) -> bool:

@@ -1,0 +1,15 @@
+from peermoe.coordinator.core.isolation import find_isolated_clinics
+
+INBOUND = list("abcde")
+
+
+def test_cut_off_clinic_is_told_from_the_peers_that_it_reports():
+    assert find_isolated_clinics({"a": "bcde", "b": "acde", "c": "ab"}, INBOUND) == {"a", "b"}
+
+
+def test_cut_off_outbound_clinics_isolate_no_holder():
+    assert not find_isolated_clinics({f"outbound-{index}": INBOUND for index in range(20)}, INBOUND)
+
+
+def test_every_author_keeps_two_holders():
+    assert len(find_isolated_clinics(dict.fromkeys(INBOUND, INBOUND), INBOUND)) == len(INBOUND) - 3
