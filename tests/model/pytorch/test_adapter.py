@@ -366,3 +366,15 @@ def test_sample_of_a_large_site_has_five_notes_of_each_trained_expert():
     list(clinic.trainer.train_experts(1, clinic.shared, experts, clinic.weights.get))
     assert experts == [0, 1]
     assert trained_texts.count("1") >= 5
+
+
+def test_fingerprint_leaves_pretrained_tensors_unchanged():
+    vectors = torch.arange(24.0).reshape(3, 8)
+
+    def create_module():
+        network = Network()
+        network.embedding = torch.nn.Embedding.from_pretrained(vectors)
+        return network
+
+    model = create_model(create_module=create_module, encode_texts=lambda texts: torch.arange(len(texts)) % 9)
+    assert model.create_initial_weights(FROZEN)["embedding.weight"].ravel().tolist() == list(range(24))

@@ -22,7 +22,7 @@ _ROUNDING_STEP_COUNT = 4
 
 
 def compute_fingerprint(declaration: Declaration, module: BoundModule) -> Fingerprint | None:
-    """Overwrites the module's weights. Return None if `encode_texts` fails, which training then reports."""
+    """Return None if `encode_texts` fails, which training then reports."""
     with torch.random.fork_rng(devices=[]), torch.no_grad():
         try:
             digest, repeated_digest = (_hash_inputs(declaration) for _ in range(2))
@@ -30,7 +30,7 @@ def compute_fingerprint(declaration: Declaration, module: BoundModule) -> Finger
             return None
         digest = digest if digest == repeated_digest else ""
         # A module need not accept arbitrary weights.
-        with contextlib.suppress(Exception):
+        with _restore_weights(module), contextlib.suppress(Exception):
             epsilon = _load_probe_weights(module)
             module.set_mode(is_training=False)
             logits, repeated = (_compute_logits(declaration, module) for _ in range(2))
@@ -41,6 +41,19 @@ def compute_fingerprint(declaration: Declaration, module: BoundModule) -> Finger
                 tolerance = max(_SPREAD_TOLERANCE * outputs.std(axis=0).mean(), rounding)
                 return Fingerprint(digest, tuple(map(tuple, outputs.tolist())), float(tolerance))
     return Fingerprint(digest)
+
+
+@contextlib.contextmanager
+def _restore_weights(module: BoundModule) -> Iterator[None]:
+    """A module may share storage with its factory, as `Embedding.from_pretrained` does."""
+    views = [slot.get_view() for slots in module.groups.values() for slot in slots.values()]
+    originals = [view.clone() for view in views]
+    try:
+        yield
+    finally:
+        for view, original in zip(views, originals, strict=True):
+            if not torch.equal(view, original):
+                view.copy_(original)
 
 
 def _compute_logits(declaration: Declaration, module: BoundModule) -> Vector:
