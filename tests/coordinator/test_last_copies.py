@@ -1,8 +1,12 @@
 """A revocation first copies what only the revoked clinic holds."""
 
+from types import SimpleNamespace
+
 import pytest
 
+from peermoe.coordinator.api import CoordinatorApi, _Revocation
 from peermoe.coordinator.core import events
+from peermoe.errors import RefusalError
 from peermoe.ledger import records
 from peermoe.protocol import control
 from tests.coordinator.test_machine import DECLARATION, Driver
@@ -69,3 +73,29 @@ def test_pending_revocation_decides_whether_its_contribution_is_merged(keeps_con
     driver.set_clock(1.0)
     driver.send_messages("b")
     assert bool(driver.list_messages(control.Merge)) == keeps_contributions
+
+
+def test_copy_on_an_unconfirmed_holder_does_not_count():
+    driver = create_driver_with_releases(1)
+    holders = driver.view.list_other_holders("c")
+    assert holders == {"b"}
+    assert not try_revocation(driver, "c", unconfirmed_holders=holders)
+    assert not driver.view.is_live("c")
+    assert not driver.view.awaits_copies("c")
+    assert try_revocation(driver, "c")
+
+
+async def test_request_revokes_only_after_the_other_holder_has_answered():
+    driver, silent_names = create_driver_with_releases(1), {"b"}
+
+    async def confirm_holders(names):
+        return names & silent_names
+
+    api = CoordinatorApi.__new__(CoordinatorApi)
+    api._service = SimpleNamespace(
+        get_core=lambda: driver, get_connections=dict, confirm_holders=confirm_holders
+    )
+    with pytest.raises(RefusalError, match="keeps its key"):
+        await api._record_revocation(_Revocation("c", wait_s=0))
+    silent_names.clear()
+    assert (await api._record_revocation(_Revocation("c", wait_s=0))).name == "c"

@@ -6,7 +6,7 @@ from peermoe.config import RoundConfig
 from peermoe.coordinator.core.machine import CoordinatorMachine
 from peermoe.matching import create_matcher
 from peermoe.protocol import control
-from tests.coordinator.test_machine import Driver
+from tests.coordinator.test_machine import PIN, Driver
 from tests.ledger.builders import CLINICS
 
 
@@ -50,3 +50,13 @@ def test_new_coordinator_takes_the_rounds_contributions_from_the_ledger():
     opening = restart_clinic(driver, "a")
     assert 0 not in opening.upload_order
     assert opening.max_expert_count == model.experts_per_round - 1
+
+
+def test_new_coordinator_limits_a_restarted_clinic_to_its_unsaved_contributions():
+    driver = Driver()
+    model, state = driver.genesis.model, driver.view.state
+    driver.machine = CoordinatorMachine(state, RoundConfig(interval_s=0), create_matcher("usage", model), 0.0)
+    for clinic in CLINICS:
+        driver.connect_clinic(clinic)
+    driver.connect_clinic("a", [control.Held(PIN)])
+    assert dict(driver.list_messages(control.RoundOpen))["a"].upload_order == [PIN.expert]

@@ -176,14 +176,32 @@ class CoordinatorApi:
         self.dashboard.add_alarms(self._monitor.build_status(), fleet)
         return create_json_response(fleet)
 
+    async def _try_revocation(self, body: _Revocation) -> Record | None:
+        """The clinic is excluded at once. Another holder's copy counts only after that holder has answered,
+        because an idle lease outlasts a failure."""
+        core = self._service.get_core()
+
+        def send_request(unconfirmed: frozenset[str]) -> Record | None:
+            event = events.RevocationRequested(
+                body.name, body.keep_contributions, body.discard_copies, unconfirmed
+            )
+            match core.send_event(event):
+                case [events.Recorded([(_, record)])]:
+                    return record
+            return None
+
+        holders = core.view.list_other_holders(body.name)
+        if (record := send_request(holders)) or core.view.awaits_copies(body.name):
+            return record
+        unconfirmed = await self._service.confirm_holders(holders)
+        return send_request(unconfirmed) if core is self._service.get_core() else None
+
     async def _record_revocation(self, body: _Revocation) -> Record:
-        event = events.RevocationRequested(body.name, body.keep_contributions, body.discard_copies)
         get_time = asyncio.get_running_loop().time
         deadline = get_time() + body.wait_s
         while True:
-            match self._service.get_core().send_event(event):
-                case [events.Recorded([(_, record)])]:
-                    return record
+            if record := await self._try_revocation(body):
+                return record
             # An idle clinic's lease outlasts a pause.
             if connection := self._service.get_connections().get(body.name):
                 connection.probe_peer()

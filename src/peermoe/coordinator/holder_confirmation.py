@@ -2,7 +2,7 @@
 
 import asyncio
 import contextlib
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 
 from peermoe.coordinator.byte_bucket import ByteBucket
 from peermoe.coordinator.core.views import CoreView
@@ -43,6 +43,14 @@ class HolderConfirmation:
         timeout_s = self._detector.compute_timeout()
         if not await self._reserve_bytes(len(connections) * _CONFIRMATION_BYTES, timeout_s):
             return ["unconfirmed: the byte allowance has no room to ask the holders; ask again later"]
+        return [f"unconfirmed: the copies on {name}" for name in await self._list_silent(connections)]
+
+    async def confirm_holders(self, names: Collection[str]) -> frozenset[str]:
+        """Return those of the live clinics `names` that do not answer. No byte limit delays a revocation."""
+        self._bucket.spend_bytes(len(names) * _CONFIRMATION_BYTES, _SOURCE)
+        return frozenset(await self._list_silent({name: self._sessions[name] for name in names}))
+
+    async def _list_silent(self, connections: Mapping[str, Connection]) -> list[str]:
         unconfirmed = dict(connections)
 
         async def confirm_holder(name: str) -> None:
@@ -51,12 +59,12 @@ class HolderConfirmation:
                 del unconfirmed[name]
 
         with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(timeout_s):
+            async with asyncio.timeout(self._detector.compute_timeout()):
                 await asyncio.gather(*map(confirm_holder, connections))
         for connection in unconfirmed.values():
             # This expires the lease, so that later reads need no timeout and repair starts.
             connection.probe_peer()
-        return [f"unconfirmed: the copies on {name}" for name in unconfirmed]
+        return list(unconfirmed)
 
     async def _reserve_bytes(self, byte_count: int, max_wait_s: float) -> bool:
         now, period_s = asyncio.get_running_loop().time(), self._view.period_s

@@ -10,9 +10,11 @@ from collections.abc import AsyncIterator
 from peermoe.config import CoordinatorConfig, split_address
 from peermoe.coordinator.archive import Archive
 from peermoe.coordinator.byte_bucket import ByteBucket
+from peermoe.coordinator.checkpoint_setting import CheckpointSetting
 from peermoe.coordinator.clinic_links import ClinicLinks, WitnessLinks
 from peermoe.coordinator.core import events
 from peermoe.coordinator.core.machine import CoordinatorMachine
+from peermoe.coordinator.core.releases import count_kept_checkpoints, list_expiring_checkpoints
 from peermoe.coordinator.core.views import CoreView, Progress
 from peermoe.coordinator.core_driver import CoreDriver
 from peermoe.coordinator.history_copier import HistoryCopier
@@ -115,6 +117,7 @@ class CoordinatorService:
         self._traffic.admission.lacks_witnesses = self.ledger.lacks_witnesses
         self._clinic_links = ClinicLinks(self.ledger.describe_wait, self._traffic)
         self._shared_cache = SharedWeightsCache(config.state_directory, environment, tasks)
+        self._checkpoint_setting = CheckpointSetting(config.state_directory, environment, tasks)
         self._reported_bytes, self._reported_cpu_s = 0, 0.0
         self._taken_count = self._committed_count = 0
         self._committed = Signal()
@@ -131,6 +134,7 @@ class CoordinatorService:
         tasks.start_service(self._traffic.apply_limits(self._handle_meter_reading))
         tasks.start_service(self._measure_work_stalls())
         tasks.start_service(self._run_epochs())
+        tasks.start_task(self._record_standby_role())
         self.leader_watch = LeaderWatch(self.ledger, config.rounds.interval_s, environment.get_wall_time)
         tasks.start_service(self.leader_watch.watch_rounds())
 
@@ -177,6 +181,12 @@ class CoordinatorService:
         is_committed = await self._committed.wait_until(lambda: self.progress.sequence >= sequence, timeout_s)
         return [] if is_committed else ["unconfirmed: the ledger's latest records are not committed"]
 
+    async def confirm_holders(self, names: frozenset[str]) -> frozenset[str]:
+        """Return those of the live clinics `names` that do not answer now."""
+        self.get_core()
+        assert self._epoch
+        return await self._epoch[1].confirmation.confirm_holders(names)
+
     async def wait_for_commit(self) -> None:
         """Wait until everything applied so far is committed. A RefusalError leaves the outcome unknown."""
         async with self.confirm_reads():
@@ -191,14 +201,26 @@ class CoordinatorService:
         if not is_committed or epoch is None or epoch is not self._epoch:
             raise RefusalError("ledger_unavailable", self.ledger.describe_wait())
 
+    async def _record_standby_role(self) -> None:
+        while not self.ledger.has_followed:
+            await asyncio.sleep(POLL_S)
+        self._checkpoint_setting.set_authoritative(False)
+
     async def _run_epochs(self) -> None:
         while True:
             state = await self.ledger.start_epoch()
             logger.info("epoch %d starts at sequence %d", state.epoch, state.sequence)
             now = self._loop.time()
             wall_clock_offset = self._environment.get_wall_time() - now
+            setting = self._checkpoint_setting
+            has_surplus = len(list_expiring_checkpoints(state)) > count_kept_checkpoints(
+                self.config.rounds.checkpoint_days
+            )
+            setting.set_authoritative(
+                not self.ledger.has_followed and (setting.is_authoritative or not has_surplus)
+            )
             machine = CoordinatorMachine(
-                state, self.config.rounds, self._matcher, now, wall_clock_offset, self.ledger.has_followed
+                state, self.config.rounds, self._matcher, now, wall_clock_offset, not setting.is_authoritative
             )
             core, view = CoreDriver(machine, self.archive), machine.view
             epoch_tasks = TaskOwner()

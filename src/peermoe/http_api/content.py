@@ -1,10 +1,12 @@
 """Decodes the query and the body of an HTTP request within limits, and encodes JSON responses."""
 
+import asyncio
 import codecs
 import contextlib
 import math
 import time
 from typing import TypeVar
+from weakref import WeakKeyDictionary
 
 import msgspec
 from aiohttp import web
@@ -21,6 +23,10 @@ T = TypeVar("T")
 PARSER_ERRORS = (HttpProcessingError, web.RequestPayloadError)
 # `get_arrival_time` of a request that the node's child forwards.
 ARRIVAL_HEADER = "X-Arrived-At"
+# A body of this size fits in the initial TCP receive window.
+_MAX_BUFFERED_BYTES = 32 << 10
+# By a connection's task: the time of its TCP handshake or last response, and whether it is the handshake's.
+connection_times: WeakKeyDictionary[asyncio.Task[None], tuple[float, bool]] = WeakKeyDictionary()
 
 
 def create_json_response(content: object, status: int = 200) -> web.Response:
@@ -35,13 +41,21 @@ def decode_query(request: web.Request, query_type: type[T]) -> T:
 
 
 def get_arrival_time(request: web.Request) -> float:
-    """Return the `time.monotonic` at which the request reached this host, also if the process was paused."""
+    """Return the earliest `time.monotonic` at which the request may have reached this host.
+
+    The kernel's time of the last received data is too late for a request that waited for a paused process
+    to open the receive window, to complete a TLS handshake or to send `100 Continue`.
+    """
     if request.remote == "":
         return float(request.headers.get(ARRIVAL_HEADER, -math.inf))
     now = time.monotonic()
+    earliest_at, is_first = connection_times.get(request.task, (now, True))
+    is_buffered = (request.content_length or math.inf) <= _MAX_BUFFERED_BYTES
+    if is_buffered and not is_first and "Expect" not in request.headers:
+        earliest_at = now
     with contextlib.suppress(OSError, ValueError):
         if connection := request.get_extra_info("socket"):
-            return now - read_idle_time_s(connection)
+            return min(now - read_idle_time_s(connection), earliest_at)
     return -math.inf
 
 

@@ -19,7 +19,7 @@ from prometheus_client.registry import Collector
 from peermoe.config import ApiConfig, NodeConfig, format_address
 from peermoe.errors import InputError, RefusalError
 from peermoe.http_api.acceptor import Acceptor
-from peermoe.http_api.content import PARSER_ERRORS, create_json_response, decode_body
+from peermoe.http_api.content import PARSER_ERRORS, connection_times, create_json_response, decode_body
 from peermoe.http_api.operations import Operation, build_openapi, get_operation
 from peermoe.http_api.tls import create_tls_context
 from peermoe.http_api.tokens import Scope, Token, TokenStore
@@ -276,10 +276,16 @@ class HttpServer(Collector):
     @web.middleware
     async def _authenticate_connection(self, request: web.Request, handler: Handler) -> web.StreamResponse:
         if request.protocol in self._acceptor.anonymous_handlers:
+            connection_times.setdefault(
+                request.task, (self._acceptor.handshake_times[request.protocol], True)
+            )
             with contextlib.suppress(RefusalError):
                 self._authenticate_request(request)
                 self._acceptor.anonymous_handlers.remove(request.protocol)
-        return await handler(request)
+        try:
+            return await handler(request)
+        finally:
+            connection_times[request.task] = time.monotonic(), False
 
     def _authenticate_request(self, request: web.Request) -> Token:
         scheme, _, secret = request.headers.get("Authorization", "").partition(" ")

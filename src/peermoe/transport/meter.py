@@ -11,7 +11,7 @@ from peermoe.transport.syn_counter import SynCounter
 
 # The fields of Linux's struct tcp_info that `TcpStatistics` lists.
 _TCP_INFO = struct.Struct("=16xI4xII36xI48xQQIIIII4xQ32xQQ")
-_LAST_DATA_RECEIVED = struct.Struct("=52xI")
+_LAST_DATA_RECEIVED, _LAST_DATA_SENT = struct.Struct("=52xI"), struct.Struct("=44xI")
 # IPv4 and TCP headers with the timestamp option. IPv6 adds 20 bytes.
 _SEGMENT_HEADER_BYTES = 52
 _SYN_BYTES, _SACK_OPTION_BYTES, _TLS_RECORD_OVERHEAD_BYTES, _ETHERNET_SEGMENT_BYTES = 60, 12, 22, 1448
@@ -143,8 +143,18 @@ def read_statistics(connection: socket.socket) -> TcpStatistics:
 
 def read_idle_time_s(connection: socket.socket) -> float:
     """Return the time since the kernel last received data, whether or not this process has read it."""
-    info = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _LAST_DATA_RECEIVED.size)
-    return float(_LAST_DATA_RECEIVED.unpack(info)[0]) / 1000
+    return _read_duration_s(connection, _LAST_DATA_RECEIVED)
+
+
+def read_backlog_time_s(connection: socket.socket) -> float:
+    """Return the time since the TCP handshake of an accepted `connection` that has sent no data yet."""
+    return _read_duration_s(connection, _LAST_DATA_SENT)
+
+
+def _read_duration_s(connection: socket.socket, field: struct.Struct) -> float:
+    return (
+        float(field.unpack(connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, field.size))[0]) / 1000
+    )
 
 
 def is_established(connection: socket.socket) -> bool:

@@ -113,6 +113,8 @@ class RevocationRequested(_Item, frozen=True):
     name: str
     keeps_contributions: bool = False
     discards_copies: bool = False
+    # Their copies do not count, although their leases have not expired.
+    unconfirmed_holders: frozenset[str] = frozenset()
 
 
 class EnrolmentDecided(_Item, frozen=True):

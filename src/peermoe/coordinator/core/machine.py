@@ -157,10 +157,10 @@ class CoordinatorMachine:
         """Return False if it has to be repeated later."""
         context = self._context
         match event:
-            case events.RevocationRequested(name, keeps_contributions, discards_copies):
+            case events.RevocationRequested(name, keeps_contributions, discards_copies, unconfirmed):
                 if name in self._state.joined_sequences and not discards_copies:
                     self._exclude_clinic(name, keeps_contributions)
-                    if operations.awaits_copies(context, self._repairer, name):
+                    if operations.awaits_copies(context, self._repairer.replicas, name, unconfirmed):
                         return False
                 self._revoke_node(name, "revoked", keeps_contributions=keeps_contributions)
             case events.EnrolmentDecided(records):

@@ -2,6 +2,7 @@
 
 from peermoe.coordinator.core.context import Context
 from peermoe.coordinator.core.repair import Repairer
+from peermoe.coordinator.core.replicas import ReplicaIndex
 from peermoe.durations import OPERATION_TIMEOUT_S
 from peermoe.errors import RefusalError
 from peermoe.ledger.pending import Pending
@@ -36,7 +37,9 @@ def commit_revocation(context: Context, record: NodeRevoked) -> None:
         context.outbox.send_message(clinic, KeysRevoked(record.keys))
 
 
-def awaits_copies(context: Context, repairer: Repairer, clinic: str) -> bool:
+def awaits_copies(
+    context: Context, replicas: ReplicaIndex, clinic: str, unconfirmed: frozenset[str] = frozenset()
+) -> bool:
     """Whether the pending revocation of `clinic` would lose something that repair can still copy."""
     fleet = context.fleet
     silent_since = fleet.revocations[clinic].silent_since
@@ -44,7 +47,7 @@ def awaits_copies(context: Context, repairer: Repairer, clinic: str) -> bool:
         return False
     return any(
         not (isinstance(subject, Pending) and fleet.is_retiring(subject.record.clinic))
-        for subject in repairer.replicas.list_last_copies(clinic)
+        for subject in replicas.list_last_copies(clinic, unconfirmed)
     )
 
 

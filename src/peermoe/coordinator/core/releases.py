@@ -82,6 +82,11 @@ def list_expiring_checkpoints(state: LedgerState) -> list[str]:
     return [name for name, release in releases if release.is_daily and not state.is_promoted(name)]
 
 
+def count_kept_checkpoints(retention_days: int) -> int:
+    """Today's checkpoint is kept besides those of `retention_days` earlier days."""
+    return retention_days + 1 if retention_days else 0
+
+
 def rotate_checkpoints(
     context: Context,
     wall_time: float,
@@ -97,8 +102,7 @@ def rotate_checkpoints(
     """
     state = context.state
     kept_count = max(
-        # Today's checkpoint is kept besides those of `retention_days` earlier days.
-        retention_days + 1 if retention_days else 0,
+        count_kept_checkpoints(retention_days),
         len(list_expiring_checkpoints(state)) if keeps_count else 0,
     )
     if retention_days and (name := _choose_checkpoint_name(state, wall_time, recent_rounds)):

@@ -96,15 +96,28 @@ class ReplicaIndex:
             if is_lost and isinstance(subject, Version | ReleasedVersion)
         }
 
-    def list_last_copies(self, clinic: str) -> list[Subject]:
-        """Return what `clinic` holds, or may hold, while no other eligible clinic has reported it."""
-        subjects = []
-        for lineage, subject, _, _ in self.list_deficits():
+    def list_last_copies(self, clinic: str, unconfirmed: frozenset[str] = frozenset()) -> list[Subject]:
+        """Return what `clinic` holds, or may hold, while no other eligible clinic has reported it.
+
+        Reports of the clinics in `unconfirmed` are ignored.
+        """
+        subjects, ignored = [], unconfirmed | {clinic}
+        deficient = ((item.lineage, item.subject) for item in self.list_deficits())
+        for lineage, subject in self._iterate_subjects() if unconfirmed else deficient:
             reporters = self.find_reporters(lineage, subject)
             is_held = clinic in (reporters if self.has_reported(clinic) else subject.holders)
-            if is_held and not any(name != clinic and self.is_eligible(name) for name in reporters):
+            if is_held and not any(name not in ignored and self.is_eligible(name) for name in reporters):
                 subjects.append(subject)
         return subjects
+
+    def list_other_holders(self, clinic: str) -> frozenset[str]:
+        """Return the eligible clinics that have reported something that `clinic` holds, or may hold."""
+        names: set[str] = set()
+        for lineage, subject in self._iterate_subjects():
+            reporters = self.find_reporters(lineage, subject)
+            if clinic in reporters or clinic in subject.holders:
+                names.update(reporters)
+        return frozenset(filter(self.is_eligible, names - {clinic}))
 
     def list_holders(self) -> set[str]:
         """Return every holder of record that counts as live."""

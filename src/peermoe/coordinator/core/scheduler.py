@@ -398,12 +398,23 @@ class Scheduler:
         max_count = self._max_expert_count
         if (participant := current.participants.get(clinic)) and participant.experts:
             order = [expert for expert in order if current.is_contribution_due(clinic, expert)]
+        elif self._is_round_resumed and (unsaved := self._list_unsaved_experts(clinic)):
+            order = [expert for expert in order if expert in unsaved]
         elif self._is_round_resumed and (contributed := current.list_contributed_experts(clinic)):
             max_count = max(self.experts_per_round - len(contributed), 0)
             order = [expert for expert in order if max_count and expert not in contributed]
         keys = list(self.unmasking_keys.values()) if clinic in self.shared_sample else []
         message = RoundOpen(current.number, current.record.training, order, keys, self.deadline_s, max_count)
         self._context.outbox.send_message(clinic, message)
+
+    def _list_unsaved_experts(self, clinic: str) -> set[int]:
+        """Return those for which the clinic has reported its own contribution, and may still save it."""
+        return {
+            pin.expert
+            for pin in self._context.holdings.pins_by_clinic[clinic]
+            if pin.clinic == clinic
+            and self._state.is_identity_used(clinic, pin.expert, pin.base_version) is False
+        }
 
     def _start_closing(self, current: Round) -> None:
         self.shared_sample, current.phase_started_at = set(), self._fleet.now

@@ -5,6 +5,7 @@ from collections.abc import Set
 from typing import NamedTuple
 
 from peermoe.config import RoundConfig
+from peermoe.coordinator.core import operations
 from peermoe.coordinator.core.cohorts import count_users, find_largest_lineages
 from peermoe.coordinator.core.context import Context
 from peermoe.coordinator.core.promotions import describe_release
@@ -180,6 +181,13 @@ class CoreView:
             for name, release in self.state.releases.by_name.items()
             if any((item.expert, item.digest) in lost for item in release.lineages)
         }
+
+    def list_other_holders(self, clinic: str) -> frozenset[str]:
+        return self._replicas.list_other_holders(clinic)
+
+    def awaits_copies(self, clinic: str) -> bool:
+        """Whether the pending revocation of `clinic` must wait even if every live holder answers."""
+        return operations.awaits_copies(self._context, self._replicas, clinic)
 
     def list_holders(self) -> set[str]:
         return self._replicas.list_holders()
