@@ -377,4 +377,5 @@ def test_fingerprint_leaves_pretrained_tensors_unchanged():
         return network
 
     model = create_model(create_module=create_module, encode_texts=lambda texts: torch.arange(len(texts)) % 9)
-    assert model.create_initial_weights(FROZEN)["embedding.weight"].ravel().tolist() == list(range(24))
+    assert model.spec.fingerprint
+    assert vectors.ravel().tolist() == list(range(24))
