@@ -16,15 +16,18 @@ class RetentionLimiter:
         self._context = context
         self._state = context.state
         self._changed_at, self._changed_sequence = -math.inf, context.state.sequence
+        self._changed_round = context.state.round_number
 
     def adjust_limit(self) -> None:
         state, fleet = self._state, self._context.fleet
+        # A round whose merges are refused may close between two calls. Without rounds, no merge needs space.
+        has_new_round = state.is_round_open or state.round_number > self._changed_round
         if state.retention_limit is not None and any(
             state.joined_sequences.get(name, 0) > self._changed_sequence for name in fleet.inbound_names
         ):
             # A clinic that has joined or restarted may have more space.
             self._record_limit(None)
-        elif state.is_round_open and fleet.now - self._changed_at >= _STEP_S and self._lacks_space():
+        elif has_new_round and fleet.now - self._changed_at >= _STEP_S and self._lacks_space():
             # Any limit ends the third copies, so the first one gives up no version.
             limit = (
                 state.genesis.retained_versions if state.retention_limit is None else self._count_depth() - 1
@@ -52,6 +55,7 @@ class RetentionLimiter:
         context = self._context
         context.outbox.append_record(RetentionChanged(retained_versions=limit))
         self._changed_at, self._changed_sequence = context.fleet.now, self._state.sequence
+        self._changed_round = self._state.round_number
         context.holdings.release_obsolete_pins(*self._state.versions)
         for member in context.fleet.members.values():
             if member.is_at_limit:
