@@ -3,6 +3,7 @@
 import pytest
 
 from peermoe.blobs.store import Pin
+from peermoe.config import RoundConfig
 from peermoe.coordinator.core import events, releases
 from peermoe.coordinator.core.cohorts import apply_changes
 from peermoe.ledger import records
@@ -10,6 +11,7 @@ from peermoe.matching.protocol import MatchReport, Split
 from peermoe.model.protocol import SHARED
 from peermoe.protocol import control
 from tests.coordinator.test_machine import Driver
+from tests.coordinator.test_moves import close_round as finish_round
 from tests.coordinator.test_releases import DAY_S
 from tests.coordinator.test_repair_cost import advance_time, create_driver_with_releases, create_merged_driver
 from tests.ledger.builders import CLINICS, create_digest
@@ -145,6 +147,16 @@ def test_disk_limits_release_third_copies_and_then_the_oldest_versions():
     advance_time(driver, 1)
     commit_shared_version(driver, "ab")
     assert fill_disks(driver, ()) == [2, 3, 4]
+
+
+def test_refusals_of_a_round_that_has_closed_shorten_the_retention_once():
+    driver = Driver(RoundConfig(interval_s=3600))
+    commit_shared_version(driver, "ab")
+    finish_round(driver, [])
+    assert not driver.view.state.is_round_open
+    for _ in range(2):
+        fill_disks(driver, CLINICS)
+    assert len(driver.list_records(records.RetentionChanged)) == 1
 
 
 def test_retention_is_unchanged_while_two_clinics_have_space_or_the_disks_fail():

@@ -14,8 +14,7 @@ from peermoe.coordinator.checkpoint_setting import CheckpointSetting
 from peermoe.coordinator.clinic_links import ClinicLinks, WitnessLinks
 from peermoe.coordinator.core import events
 from peermoe.coordinator.core.machine import CoordinatorMachine
-from peermoe.coordinator.core.releases import count_kept_checkpoints, list_expiring_checkpoints
-from peermoe.coordinator.core.views import CoreView, Progress
+from peermoe.coordinator.core.views import CoreView, Progress, has_surplus_checkpoints
 from peermoe.coordinator.core_driver import CoreDriver
 from peermoe.coordinator.history_copier import HistoryCopier
 from peermoe.coordinator.leader_watch import LeaderWatch
@@ -213,9 +212,7 @@ class CoordinatorService:
             now = self._loop.time()
             wall_clock_offset = self._environment.get_wall_time() - now
             setting = self._checkpoint_setting
-            has_surplus = len(list_expiring_checkpoints(state)) > count_kept_checkpoints(
-                self.config.rounds.checkpoint_days
-            )
+            has_surplus = has_surplus_checkpoints(state, self.config.rounds.checkpoint_days)
             setting.set_authoritative(
                 not self.ledger.has_followed and (setting.is_authoritative or not has_surplus)
             )

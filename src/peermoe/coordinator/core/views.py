@@ -9,12 +9,13 @@ from peermoe.coordinator.core import operations
 from peermoe.coordinator.core.cohorts import count_users, find_largest_lineages
 from peermoe.coordinator.core.context import Context
 from peermoe.coordinator.core.promotions import describe_release
-from peermoe.coordinator.core.releases import get_release
+from peermoe.coordinator.core.releases import count_kept_checkpoints, get_release, list_expiring_checkpoints
 from peermoe.coordinator.core.replicas import ReplicaIndex
 from peermoe.coordinator.core.scheduler import Scheduler
 from peermoe.coordinator.core.stragglers import StragglerTimer
 from peermoe.errors import RefusalError
 from peermoe.ledger.records import format_expert
+from peermoe.ledger.state import LedgerState
 from peermoe.model.protocol import SHARED
 from peermoe.protocol.byte_limits import ByteLimits, compute_byte_limits
 from peermoe.protocol.control import Health, ReleaseContents, SharedHeads
@@ -37,6 +38,10 @@ class RoundView(NamedTuple):
     seal_deadline: float
     merge_deadline: float
     is_extended: bool
+
+
+def has_surplus_checkpoints(state: LedgerState, retention_days: int) -> bool:
+    return len(list_expiring_checkpoints(state)) > count_kept_checkpoints(retention_days)
 
 
 class CoreView:
@@ -187,7 +192,8 @@ class CoreView:
 
     def awaits_copies(self, clinic: str) -> bool:
         """Whether the pending revocation of `clinic` must wait even if every live holder answers."""
-        return operations.awaits_copies(self._context, self._replicas, clinic)
+        is_pending = clinic in self._fleet.revocations
+        return is_pending and operations.awaits_copies(self._context, self._replicas, clinic)
 
     def list_holders(self) -> set[str]:
         return self._replicas.list_holders()
