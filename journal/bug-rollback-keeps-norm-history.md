@@ -1,4 +1,4 @@
-# A rollback keeps the withdrawn merges' clipping bound (open)
+# A rollback kept the withdrawn merges' clipping bound
 
 **Found by** a tester (a model), as a suspicion. It was reproduced on the ledger's state and the merge rule, not on a cluster.
 
@@ -8,10 +8,12 @@ lowered the norm instead, ordinary deltas are clipped for some merges. Nothing i
 
 **Cause.** The ledger's state has one `norm_history` for each lineage, and none for its earlier or released versions.
 
-**Failed attempt.** Storing the history with each version, and restoring it in `version_rolled_back`, passed this bug's test. It added 11 bytes a version to each
-snapshot. `test_reconnections_of_all_nodes_stay_within_a_tiny_allowance[5]` then used 100.7% of the allowance instead of 84%. With a reserve of 141 bytes a version
-instead of 130 it used 84% and 99.8% on two commits, and with 150 again 100.7%. That step was not explained, so the change was withdrawn: exceeding the allowance is the worse bug.
+**Fix.** Each version stores the history, and `version_rolled_back` restores it. Cost: 11 bytes a version in each snapshot.
+
+**Failed attempt.** The same change was withdrawn once. `test_reconnections_of_all_nodes_stay_within_a_tiny_allowance[5]` then used 100.7% of the allowance instead of 84%. With a reserve of 141 bytes a version
+instead of 130 it used 84% and 99.8% on two commits, and with 150 again 100.7%. The test passes with it, and the reserve of 130, since the restart loops were bounded more tightly.
+A reserve of 141 would refuse the smallest documented network.
 
 **Rejected.** Clearing the history at a rollback would leave the next lone delta without a bound.
 
-**Test.** The expected failure is `tests/known_issues/test_rollback_norm_history.py`.
+**Test.** `tests/ledger/test_state.py`. It was not shown on a cluster.

@@ -5,6 +5,7 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
+from peermoe.blobs.merge_rule import NO_HISTORY, NormHistory
 from peermoe.errors import RefusalError
 from peermoe.ledger import records
 from peermoe.ledger.records import MAX_STALENESS, MergedContribution
@@ -296,3 +297,20 @@ def test_move_after_a_rollback_between_rounds_does_not_belong_to_the_closed_roun
     move_clinic(state, "c", 0)
     for retained in map(state.list_retained_versions, (0, lineage)):
         assert [version for version in retained if version.round == 0][-1].digest == closing_digest
+
+
+@pytest.mark.parametrize(("restored_version", "release"), [(0, None), (1, None), (1, "approved")])
+def test_rollback_restores_the_norm_history_of_its_target(state, restored_version, release):
+    state.apply_record(records.EpochStarted(epoch=state.epoch + 1, protocol_version=3))
+    histories = [NO_HISTORY, NormHistory(1.0, True), NormHistory(3.0, True, 2.0)]
+    for history in histories[1:]:
+        state.apply_record(build_save(state))
+        state.apply_record(build_commit(state, norm_history=history))
+        if history is histories[1]:
+            state.apply_record(records.ReleaseCreated(name="approved", round=0, created_at=0.0))
+    state = msgspec.msgpack.decode(msgspec.msgpack.encode(state), type=LedgerState)
+
+    state.apply_record(build_rollback(state, restored_version, release=release))
+    assert state.get_norm_context(0).lineage == histories[restored_version]
+    state.apply_record(build_rollback(state, 2))
+    assert state.get_norm_context(0).lineage == histories[2]

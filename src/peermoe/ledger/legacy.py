@@ -26,6 +26,10 @@ class LegacyIndex(msgspec.Struct):
     # The clinics that had joined at the upgrade. None until then.
     clinics: set[str] | None = None
 
+    @property
+    def is_upgraded(self) -> bool:
+        return self.clinics is not None
+
     def is_in_round(self, version: _Version, round_number: int) -> bool:
         """Return whether `version` existed when the round closed."""
         rollback_sequence = self.rollback_sequences.get(round_number, version.sequence + 1)

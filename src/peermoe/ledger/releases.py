@@ -2,6 +2,7 @@
 
 import msgspec
 
+from peermoe.blobs.merge_rule import NormHistory
 from peermoe.ledger.records import BlobDigestMixin
 
 
@@ -16,6 +17,7 @@ class ReleasedVersion(msgspec.Struct, BlobDigestMixin, gc=False, omit_defaults=T
     package_digest: str | None = None
     package_size: int = 0
     remainder_ids: tuple[str, ...] = ()
+    norm_history: NormHistory | None = None
 
 
 class ReleasedLineage(msgspec.Struct, frozen=True, array_like=True):

@@ -47,6 +47,8 @@ class Version(msgspec.Struct, BlobDigestMixin, kw_only=True):
     package_size: int = 0
     # The deferred remainders of its ancestry that no merge up to this one has added.
     remainder_ids: tuple[str, ...] = ()
+    # Its lineage's history, which a rollback restores. None for version 0 and the versions of 0.1.0.
+    norm_history: merge_rule.NormHistory | None = None
 
 
 class Lineage(msgspec.Struct, kw_only=True):
@@ -319,7 +321,7 @@ class LedgerState(msgspec.Struct, kw_only=True):
             case records.EpochStarted():
                 _check_rule(record.epoch > self.epoch, f"the epoch is not above {self.epoch}", record)
                 self.epoch = record.epoch
-                if record.protocol_version and self.legacy.clinics is None:
+                if record.protocol_version and not self.legacy.is_upgraded:
                     self._record_upgrade()
             case records.NetworkCreated():
                 _check_rule(False, "the network already exists", record)
@@ -415,11 +417,12 @@ class LedgerState(msgspec.Struct, kw_only=True):
         if changes_remainders(record):
             index = self.remainders.setdefault(record.expert, RemainderIndex())
             remainder_ids = index.apply_merge(record, parent, merged, self.round_number)
+        if is_merge:
+            chain.norm_history = record.norm_history or chain.norm_history
         version = self._append_version(record, parent.merge_count + is_merge, remainder_ids)
         version.remainder_digest = record.remainder_digest
         if is_merge:
             version.parent_digest, version.step_digest = parent.digest, record.step_digest
-            chain.norm_history = record.norm_history or chain.norm_history
             version.step_size, version.remainder_size = record.step_size, record.remainder_size
             chain.merged_round = record.round
             chain.merged_authors = {
@@ -457,20 +460,22 @@ class LedgerState(msgspec.Struct, kw_only=True):
     def _roll_back_version(self, record: records.VersionRolledBack) -> None:
         parent = self._check_successor(record)
         chain = self.lineages[record.lineage]
-        retained = {
-            (version.number, version.digest) for version in self.list_retained_versions(record.lineage)
-        }
-        if record.release in self.releases.by_name:
-            released = self.releases.find_version(record.expert, record.digest)
-            retained = {(released.number, released.digest)} if released else set()
-        _check_rule(
-            (record.restored_version, record.digest) in retained, "the version is not retained", record
+        target = (
+            self.releases.find_version(record.expert, record.digest)
+            if record.release in self.releases.by_name
+            else self.find_retained_version(record.lineage, record.restored_version)
         )
+        if target is None or (target.number, target.digest) != (record.restored_version, record.digest):
+            _reject_record("the version is not retained", record)
         _check_rule(set(record.retired_contributions) == chain.pending.keys(), "unlisted retirement", record)
         is_known = self.get_remainders(record.expert).by_id.keys() >= set(record.remainder_ids)
         _check_rule(is_known, "a deferred remainder is not retained", record)
         chain.pending.clear()
         chain.min_base_version = record.version
+        if target.norm_history:
+            chain.norm_history = target.norm_history
+        elif target.number == 0 and self.legacy.is_upgraded:
+            chain.norm_history = merge_rule.NO_HISTORY
         version = self._append_version(
             record, parent.merge_count + (record.digest != parent.digest), record.remainder_ids
         )
@@ -516,6 +521,9 @@ class LedgerState(msgspec.Struct, kw_only=True):
         )
         self.last_numbers[record.expert] = record.version
         chain = self.lineages[record.lineage]
+        if self.legacy.is_upgraded:
+            # An audit compares earlier states with snapshots that lack this field.
+            version.norm_history = chain.norm_history
         chain.ancestry = [
             number
             for number in (*chain.ancestry, record.version)
@@ -573,6 +581,7 @@ class LedgerState(msgspec.Struct, kw_only=True):
                 head.package_digest,
                 head.package_size,
                 head.remainder_ids,
+                head.norm_history,
             )
         self.releases.by_name[record.name] = Release(
             record.round, record.created_at, record.is_daily, lineages
