@@ -6,9 +6,10 @@
 
 **Cause.** Any word after a title was removed.
 
-**Fix.** `Dr` is a noun before a clinical term in lower case that is no name.
+**Fix.** `Dr` is a noun before a clinical term that is no name.
 
 **Test.** `tests/text/test_layouts.py`
 
-**Failed attempt.** The first fix kept any clinical term, and a second tester found `Dr Chin` in the model. The word must now lack the
-title's capital, or precede `pain`. `Dr. Seizure` is removed, and allows only an urgent label.
+**Failed attempt.** The first fix kept any clinical term, and a second tester found `Dr Chin` in the model. The second kept
+only words without the title's capital, and a third tester found `sent by dr syncope` erased. Now only terms of up to four letters need that
+evidence. A removed emergency term allows only an urgent label.

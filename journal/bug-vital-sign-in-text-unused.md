@@ -12,3 +12,4 @@
 
 **Failed attempt.** A second tester found that the first fix read `pulse radial 2+`, `BP on 7/4/24` and `low sugar 2 times` as critical
 values. Grades, counts and times are now excluded, and a third number must be a mean pressure.
+That repair lost `HR 80 rising to 170`, which a third tester found; such verbs link two readings again.

@@ -123,8 +123,6 @@ def test_custom_model_gives_no_reassuring_label_beside_an_unusable_cell(heart_ra
     assert (row["label"], row["ignored"]) == (None, [{"field": "heartrate", "reason": reason}])
 
 
-@pytest.mark.parametrize(
-    "text", ["sore throat, Mr Jones Found down", "sore throat, seen by Dr. Seizure today"]
-)
+@pytest.mark.parametrize("text", ["sore throat, Mr Jones Found down", "sore throat, seen by Dr. Coma today"])
 def test_emergency_term_in_a_removed_name_allows_no_reassuring_label(model, text):
     assert predict_row(model, text)["abstain_reason"] == "unreadable_input"

@@ -147,3 +147,15 @@ async def test_index_is_written_while_versions_keep_changing(tmp_path, monkeypat
         await exchange.deliver_until(lambda: read_index(directory).get(0, ())[:2] == (0, 1))
         (store := chains.open_store(tmp_path)).restore_versions()
         assert store.get_served(0).digest == chains.heads[0].digest
+
+
+async def test_polling_for_many_missing_versions_asks_the_coordinator_once(tmp_path):
+    chains, loop = Chains(4096), asyncio.get_running_loop()
+    async with open_model(tmp_path, chains) as (model, _):
+        min_versions = {expert: 99 for expert in chains.heads if expert >= 0}
+        model._link.reset_mock()
+        for elapsed_s in range(0, 2 * len(min_versions) ** 2, 3):
+            model._loop = SimpleNamespace(time=lambda offset_s=elapsed_s: loop.time() + offset_s)
+            model._request_versions(min_versions)
+        model._loop = loop
+        assert model._link.send_message.call_count == 1

@@ -44,7 +44,13 @@ def test_identifier_is_removed(identifier):
             "25 overdose main street",
         ),
         *("cough and DOB 3 days", "cough and DOB (3 days)", "DOB 2-3 hrs"),
-        *("sent by Dr chest pain", "sent by dr chest pain"),
+        *(
+            "sent by Dr chest pain",
+            "sent by dr chest pain",
+            "sent by dr syncope",
+            "SENT BY DR BLEEDING",
+            "sent by dr sob",
+        ),
     ],
 )
 def test_finding_that_resembles_an_identifier_is_kept(text):

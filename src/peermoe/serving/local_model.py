@@ -354,8 +354,8 @@ class LocalModel:
             if len(requests) > _MAX_REQUESTED_VERSION_COUNT:
                 requests.clear()
             for key in due.items():
-                # The version may not exist, and each request costs server bytes.
-                delay_s = requests.get(key, (now, DEFERRAL_S))[1]
+                # The version may not exist, and each expert in a request spends the clinic's tokens.
+                delay_s = requests.get(key, (now, DEFERRAL_S * len(due) ** 2))[1]
                 requests[key] = now + delay_s, 2 * delay_s
             self._version_requested_at = now
             self._link.send_message(RequestHeads(sorted(due), due))

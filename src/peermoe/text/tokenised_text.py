@@ -142,11 +142,12 @@ class TokenisedText:
         def classify_title(match: re.Match[str]) -> str:
             word = self.get_token(match.end() - 1)
             title, following = self.get_token(match.start()), self.get_token(match.end())
-            # `Chin` is a surname too, so the word must lack the title's capital, or start a phrase.
+            # Short terms such as `Chin` are surnames too, and need more evidence.
             is_noun = (title == "Dr" and word.islower()) or (title.lower(), following.lower()) == (
                 "dr",
                 "pain",
             )
+            is_noun |= title.lower() == "dr" and (len(word) > 4 or word.lower() in ("sob", "cp"))
             is_noun &= find_word_kind(fold_word(word)) == WordKind.CLINICAL
             return match[0].replace("T", "w") if is_noun else match[0]
 

@@ -45,26 +45,32 @@ _LINKING_WORD: Final = (
     r"|now|then|later|initially|currently|still|repeat|recheck|only|about|around|approx|approximately"
     r"|low|mid|high|elevated|dropped|dropping|fell|rose|increased|decreased|went|down|up)\b"
 )
+_VERB: Final = (
+    r"are|has|have|had|been|remains|remained|noted|found|measured|recorded|reads|read|rising|falling"
+)
 # Where and how a value was measured, or its unit: `BP L arm 62/30`, `HR (bpm): 170`.
 _CONDITION: Final = (
     r"(?:r/?a|room air|air|sitting|standing|lying|supine|resting|rest|triage|[lr]u[ae]"
     r"|manual(?:ly)?|oral(?:ly)?|rectal(?:ly)?|axillary|tympanic|temporal|radial|apical|irregular|regular"
-    r"|are|has|have|had|been|remains|remained|noted|found|measured|recorded|reads|read|rising|falling"
-    r"|(?:[lr]|left|right) arm|on \d\d? ?l(?:pm|/min)?(?: nc| o2)?)\b"
+    rf"|{_VERB}|(?:[lr]|left|right) arm|on \d\d? ?l(?:pm|/min)?(?: nc| o2)?)\b"
 )
 _CONNECTOR: Final = (
     rf"(?::? (?:{_CONDITION}|{_LINKING_WORD})| ?\((?:%|bpm|mm ?hg|/min|{_CONDITION})\)| ?%){{0,4}}"
     r"[ :=<>~(-]{0,3}"
 )
-# The text between two readings of one vital sign: `HR 80 -> 170`.
-_TREND_PATTERN: Final = re.compile(rf",?(?: {_LINKING_WORD}){{1,4}} | ?(?:[-=]{{0,2}}>|\u2192) ?", re.I)
+# The text between two readings of one vital sign: `HR 80 -> 170`. `measured at 7` is a time.
+_TREND_PATTERN: Final = re.compile(
+    rf",?(?: {_LINKING_WORD}){{1,4}} |,?(?: (?:{_LINKING_WORD}|{_VERB})){{1,4}} (?:to|reads?) "
+    r"| ?(?:[-=]{0,2}>|\u2192) ?",
+    re.I,
+)
 # Before any other word, a number without a label counts something: `HR 80 then 2 seizures`.
 _VALUE_END_PATTERN: Final = re.compile(rf" ?(?:$|[^\w ]|{_LINKING_WORD}|(?:and|after|with|en)\b)", re.I)
 _PRESSURE_PAIR_PATTERN: Final = re.compile(r"([5-9]\d|[12]\d\d)/([2-9]\d|1\d\d)")
 _PRESSURE_LABEL_PATTERN: Final = re.compile(r"(?:ni)?b\.?p|blood pressure", re.I)
 # A grade, a count or a time of day: `pulse 2+`, `low sugar 2 times`.
 _COUNT_PATTERN: Final = re.compile(
-    r"[0-4]\+|1?\d ?(?:times?|tab(?:let)?s?|pills?|episodes?|[ap]m|o'clock)\b", re.I
+    r"[0-4]\+|1?\d ?(?:times?(?! ?(?:per|a|/) ?min)|tab(?:let)?s?|pills?|episodes?|[ap]m|o'clock)\b", re.I
 )
 _FLOW_PATTERN: Final = re.compile(r"\d\d? ?l", re.I)
 _MAX_LABEL_LENGTH: Final = 48
@@ -187,7 +193,7 @@ def _is_duration(label: re.Match[str], value: str) -> bool:
         return True
     if label[0].startswith("HR") and not label.string.isupper():
         return False
-    return bool(re.fullmatch(r"[0-5]?\d", value) or re.search("(?i)gtt|gluc|sugar|post", preceding))
+    return bool(re.fullmatch(r"[0-5]?\d", value) or re.search("(?i)gtt|gluc|sugar|prandial", preceding))
 
 
 def _has_mean(match: re.Match[str]) -> bool:
