@@ -14,7 +14,8 @@ An exclusion needs three roots. Cost: a message whenever a clinic's list changes
 which the holders are replaced can be without contributions.
 
 **Failed attempts.** With the reports of outbound-only clinics, five cut-off ones outvoted four healthy holders, as a second tester found.
-Only inbound clinics report now, and three of them always keep their roles. Counting only failed dials missed a firewall that drops packets, behind which connections stay open and stall.
+Their reports now only break ties, and three inbound clinics always keep their roles. That left one of two cut-off holders unlisted in a network of four,
+as a third tester found, so one listed holder now suffices to move the shared head. Counting only failed dials missed a firewall that drops packets, behind which connections stay open and stall.
 
 **Test.** `tests/deterministic/test_round_stalls.py`, `tests/faults/test_partitioned_holders.py`. On a cluster, the ten connected clinics
 saved 410 contributions in 60 s, and each merge of the cut-off roots' expert took one round.

@@ -22,3 +22,6 @@ low-rank one has 302 KB after 24 merges in place of under 200. Three size assert
 the sizes of 20 MB neural packages were not measured again.
 
 **Tests.** `tests/blobs/test_snapshot_error.py`; all four cases fail without the fix.
+
+**Reruns.** With the original schedule, 17 runs passed and none showed the mismatch. Three more ran out of time while other tests shared their cores: the schedule needs about
+three. Its padding then changed with the size of segments, to about 26,000 records in place of 50,000. In that form it passed 30 runs of 30 on commit 0fb4ea4, six at a time beside other load.

@@ -13,3 +13,7 @@ def test_cut_off_outbound_clinics_isolate_no_holder():
 
 def test_every_author_keeps_two_holders():
     assert len(find_isolated_clinics(dict.fromkeys(INBOUND, INBOUND), INBOUND)) == len(INBOUND) - 3
+
+
+def test_outbound_clinics_decide_between_two_equal_sides():
+    assert find_isolated_clinics({"a": "cd", "b": "cd", "outbound": "ab"}, list("abcd")) <= {"a", "b"}

@@ -84,3 +84,12 @@ def test_round_due_during_an_outage_includes_most_clinics(outage_s, overdue_s):
                 world.blocked_until[node.name, name] = world.blocked_until[name, node.name] = healed_at
         result = network.run_until(lambda: network.find_result(3), 600)
     assert sum(entry.included_count > 0 for entry in result.clinics.values()) >= 18
+
+
+def test_one_listed_holder_suffices_to_move_the_shared_head():
+    """Three inbound clinics keep their roles, so a network of four lists only one of two cut-off holders."""
+    with open_network(0, 8, 8) as network:
+        context, view = network.get_context(), find_active(network).service.get_core().view
+        assert not view.is_shared_head_isolated()
+        context.fleet.isolated_names = {context.state.get_head(SHARED).holders[0]}
+        assert view.is_shared_head_isolated()

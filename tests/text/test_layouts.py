@@ -97,3 +97,7 @@ def test_name_that_may_be_a_phrase_may_hide_a_finding(text, expected):
 @pytest.mark.parametrize("name", ["Dr Chin", "Dr. Lung", "dr chin", "DR BACK", "Dr shin"])
 def test_doctors_name_that_is_a_clinical_term_is_removed(name):
     assert filter_text(f"cough, saw {name} today") == "cough, saw today"
+
+
+def test_finding_before_a_street_name_is_kept():
+    assert "overdose" in filter_text("found at 25 overdose Main Street")

@@ -187,7 +187,6 @@ class ClinicNode:
             tls.COORDINATOR_ROLE: _CoordinatorHandler(self),
         }
         if config.listen_address:
-            self.endpoint.on_unreachable = self._reachability.handle_failure
             self.endpoint.start_listening(config.listen_address)
         tasks.start_service(self._join_network())
         if config.enrolment_addresses:

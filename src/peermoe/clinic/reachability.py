@@ -25,12 +25,13 @@ class ReachabilityReporter:
         self._confirmed: set[str] = set()
         self._reported: tuple[str, ...] = ()
         self._is_report_scheduled = False
+        endpoint.on_unreachable = self._handle_failure
 
     def handle_welcome(self) -> None:
         self._reported = ()
         self._schedule_report()
 
-    def handle_failure(self, peer: Peer) -> None:
+    def _handle_failure(self, peer: Peer) -> None:
         if (redial := self._redials.get(peer.name)) and redial[0] == peer:
             return
         if redial or len(self._redials) == MAX_UNREACHABLE_COUNT:

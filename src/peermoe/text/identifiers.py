@@ -70,7 +70,7 @@ def _is_address(match: re.Match[str]) -> bool:
     preceding = match.string, max(match.start() - _MAX_LABEL_LENGTH, 0), match.start()
     has_location = bool(_LOCATION_PATTERN.search(*preceding))
     # In `25 overdose Main Street`, the street's name follows a finding. `14 Red Oak Drive` has none.
-    has_finding = not has_location and any(
+    has_finding = (not has_location or match["name"].split()[-1].istitle()) and any(
         len(word) > 5 and not word.istitle() and find_word_kind(word.lower()) == WordKind.CLINICAL
         for word in match["name"].split()[:-1]
     )

@@ -1,6 +1,6 @@
 """Finds the clinics that reach the coordinator but not their peers."""
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Collection, Mapping
 
 # One failed link does not show which end is cut off.
@@ -13,7 +13,7 @@ def find_isolated_clinics(unreachable: Mapping[str, Collection[str]], inbound: C
     """`unreachable` maps live clinics to the peers that they fail to reach. `inbound` are the live peers.
 
     A cut-off clinic reports healthy peers too, so the clinic with the most failed links explains them first.
-    Outbound-only clinics do not count: many of them that are cut off would outvote a few healthy peers.
+    Outbound-only clinics only break ties: many of them that are cut off would outvote a few healthy peers.
     """
     links: dict[str, set[str]] = defaultdict(set)
     for reporter, names in unreachable.items():
@@ -21,9 +21,10 @@ def find_isolated_clinics(unreachable: Mapping[str, Collection[str]], inbound: C
             if name in inbound and reporter in inbound and name != reporter:
                 links[reporter].add(name)
                 links[name].add(reporter)
+    report_counts = Counter(name for names in unreachable.values() for name in names)
     isolated: set[str] = set()
     while links and len(inbound) - len(isolated) > _MIN_HOLDER_COUNT:
-        name = max(links, key=lambda name: (len(links[name]), name))
+        name = max(links, key=lambda name: (len(links[name]), report_counts[name], name))
         if len(links[name]) < _MIN_FAILED_LINK_COUNT:
             break
         isolated.add(name)

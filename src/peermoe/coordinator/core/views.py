@@ -166,9 +166,8 @@ class CoreView:
         return [member.name for member in live]
 
     def is_shared_head_isolated(self) -> bool:
-        """Whether its live holders reach the coordinator, but none of them its peers."""
-        live = set(filter(self._fleet.is_live, self.state.get_head(SHARED).holders))
-        return bool(live) and live <= self._fleet.isolated_names
+        """Whether a holder is cut off from its peers. In a small network the other may be too, unlisted."""
+        return not self._fleet.isolated_names.isdisjoint(self.state.get_head(SHARED).holders)
 
     def list_under_replicated(self) -> list[str]:
         return self._replicas.list_under_replicated()
