@@ -21,7 +21,9 @@ def find_isolated_clinics(unreachable: Mapping[str, Collection[str]], inbound: C
             if name in inbound and reporter in inbound and name != reporter:
                 links[reporter].add(name)
                 links[name].add(reporter)
-    report_counts = Counter(name for names in unreachable.values() for name in names)
+    report_counts = Counter(
+        name for reporter in unreachable.keys() - inbound for name in unreachable[reporter]
+    )
     isolated: set[str] = set()
     while links and len(inbound) - len(isolated) > _MIN_HOLDER_COUNT:
         name = max(links, key=lambda name: (len(links[name]), report_counts[name], name))
