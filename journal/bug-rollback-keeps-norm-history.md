@@ -16,4 +16,7 @@ A reserve of 141 would refuse the smallest documented network.
 
 **Rejected.** Clearing the history at a rollback would leave the next lone delta without a bound.
 
-**Test.** `tests/ledger/test_state.py`. It was not shown on a cluster.
+**Test.** `tests/ledger/test_state.py`. A second tester confirmed it on a cluster.
+
+**Open.** Versions of 0.1.0 have no history, so a rollback to one keeps the bound: a delta entered with norm 20 instead of 0.9.
+The expected failure is `tests/known_issues/test_rollback_norm_history.py`.

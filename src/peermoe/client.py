@@ -3,12 +3,14 @@
 import http.client
 import os
 import queue
+import socket
 import ssl
+import struct
 import threading
 import time
 from collections import deque
 from collections.abc import Iterable, Mapping, Sequence
-from contextlib import closing
+from contextlib import closing, suppress
 from typing import NamedTuple
 from urllib.parse import urlencode, urlsplit
 
@@ -49,6 +51,31 @@ class ExpertWeights(NamedTuple):
     version: int
     digest: str
     tensors: Tensors
+
+
+class _Attempts:
+    """Aborts a call's other attempts when it ends. One that outlived a 409 could still save the delta."""
+
+    def __init__(self) -> None:
+        self._lock = threading.Lock()
+        self._sockets: list[socket.socket] = []
+        self._is_closed = False
+
+    def add_socket(self, connected: socket.socket) -> None:
+        with self._lock:
+            if self._is_closed:
+                raise ConnectionAbortedError("the call has ended")
+            self._sockets.append(connected)
+
+    def close(self) -> None:
+        with self._lock:
+            self._is_closed = True
+        for connected in self._sockets:
+            # A socket whose attempt has ended is closed already.
+            with suppress(OSError):
+                # Without lingering, the kernel discards what it has not delivered.
+                connected.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+                socket.socket.shutdown(connected, socket.SHUT_RDWR)
 
 
 class Client:
@@ -143,13 +170,17 @@ class Client:
     def _send_request(
         self, path: str, body: bytes | None = None, media_type: str = "application/json"
     ) -> _Answer:
+        with closing(_Attempts()) as attempts:
+            return self._try_nodes(path, body, media_type, attempts)
+
+    def _try_nodes(self, path: str, body: bytes | None, media_type: str, attempts: _Attempts) -> _Answer:
         """Ask the next node after a failure, or in addition once one has used its share of the timeout."""
         deadline, node_count = time.monotonic() + self._timeout_s, len(self._urls)
         outcomes: queue.SimpleQueue[tuple[int, _Answer | Exception]] = queue.SimpleQueue()
 
         def run_attempt(index: int) -> None:
             try:
-                outcomes.put((index, self._call_node(index, path, body, media_type, deadline)))
+                outcomes.put((index, self._call_node(index, path, body, media_type, deadline, attempts)))
             except Exception as error:
                 outcomes.put((index, error))
 
@@ -185,7 +216,7 @@ class Client:
         raise failure
 
     def _call_node(
-        self, index: int, path: str, body: bytes | None, media_type: str, deadline: float
+        self, index: int, path: str, body: bytes | None, media_type: str, deadline: float, attempts: _Attempts
     ) -> _Answer:
         url = self._urls[index]
         timeout_s = max(deadline - time.monotonic(), 0) + _FIRST_RETRY_S
@@ -197,6 +228,8 @@ class Client:
         headers = {"Authorization": f"Bearer {self._tokens[index].strip()}", "Content-Type": media_type}
         try:
             with closing(connection):
+                connection.connect()
+                attempts.add_socket(connection.sock)
                 connection.request(
                     "GET" if body is None else "POST", url.path.rstrip("/") + path, body, headers
                 )

@@ -1,5 +1,7 @@
 """The client's choice of nodes, with the call of one node replaced."""
 
+import http.client
+import socket
 import ssl
 import threading
 
@@ -52,3 +54,32 @@ def test_slow_node_may_answer_after_the_next_one_has_been_asked():
         assert client.get_expert(0).version == 3
     finally:
         has_ended.set()
+
+
+def test_attempt_that_connects_after_a_refusal_sends_nothing(monkeypatch):
+    is_refused, has_ended, hosts = threading.Event(), threading.Event(), []
+
+    class Connection(http.client.HTTPConnection):
+        def connect(self):
+            if self.host == "first.invalid":
+                is_refused.wait(30)
+            self.sock = socket.socket()
+
+        def request(self, *_):
+            if not self.sock:
+                self.connect()
+            hosts.append(self.host)
+            raise ApiError(409, "stale_base", "")
+
+        def close(self):
+            super().close()
+            if self.host == "first.invalid":
+                has_ended.set()
+
+    monkeypatch.setattr(http.client, "HTTPConnection", Connection)
+    client = Client(["http://first.invalid", "http://second.invalid"], "token", timeout_s=4)
+    with pytest.raises(ApiError, match="stale_base"):
+        client.get_expert(0)
+    is_refused.set()
+    assert has_ended.wait(30)
+    assert hosts == ["second.invalid"]

@@ -47,7 +47,8 @@ def _revoke_keys(api: NodeApi, names: list[str], options: dict[str, bool]) -> li
         if name in waiting_names:
             time.sleep(POLL_S)
         try:
-            answer = api.request_json("POST", "/v1/revocations", {"name": name, "wait_s": 0, **options})
+            body = {"name": name, "other_names": remaining_names.copy(), "wait_s": 0, **options}
+            answer = api.request_json("POST", "/v1/revocations", body)
         except RefusalError as error:
             if error.code == "unknown_node":
                 keyless_names.append(name)

@@ -50,6 +50,8 @@ class _Revocation(msgspec.Struct):
     name: str
     keep_contributions: bool = False
     discard_copies: bool = False
+    # Clinics that will be revoked too, so that their copies do not count.
+    other_names: frozenset[str] = frozenset()
     # How long to wait for the repair of the clinic's last copies.
     wait_s: Annotated[float, msgspec.Meta(ge=0, le=600)] = HTTP_TIMEOUT_S
 
@@ -183,7 +185,7 @@ class CoordinatorApi:
 
         def send_request(unconfirmed: frozenset[str]) -> Record | None:
             event = events.RevocationRequested(
-                body.name, body.keep_contributions, body.discard_copies, unconfirmed
+                body.name, body.keep_contributions, body.discard_copies, unconfirmed | body.other_names
             )
             match core.send_event(event):
                 case [events.Recorded([(_, record)])]:
