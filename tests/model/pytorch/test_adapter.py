@@ -379,3 +379,47 @@ def test_fingerprint_leaves_pretrained_tensors_unchanged():
     model = create_model(create_module=create_module, encode_texts=lambda texts: torch.arange(len(texts)) % 9)
     assert model.spec.fingerprint
     assert vectors.ravel().tolist() == list(range(24))
+
+
+def create_reusing_model(name, get_member):
+    def create_module():
+        network = Network()
+        setattr(network, name, get_member())
+        return network
+
+    return create_model(create_module=create_module)
+
+
+def create_pretrained_model(vectors):
+    return create_reusing_model(
+        "embedding", lambda: torch.nn.Embedding.from_pretrained(vectors, freeze=False)
+    )
+
+
+@pytest.mark.parametrize("reused", ["storage", "embedding", "norm", "dropout", "experts", "gains", "module"])
+def test_training_changes_no_prediction_or_initial_weight_if_the_factory_reuses_an_object(reused):
+    torch.manual_seed(0)
+    network = Network()
+    if reused == "storage":
+        model = create_pretrained_model(network.embedding.weight.detach())
+    elif reused == "module":
+        model = create_model(create_module=lambda: network)
+    else:
+        model = create_reusing_model(reused, lambda: getattr(network, reused))
+    clinic = Clinic(model)
+    expected = clinic.predict_texts(TEXTS[:9])
+    initial_weights = [model.create_initial_weights(group) for group in (SHARED, 0)]
+    _, update = clinic.compute_updates()
+    assert update.tensors["embedding.weight"].any()
+    np.testing.assert_array_equal(clinic.predict_texts(TEXTS[:9]), expected)
+    np.testing.assert_equal([model.create_initial_weights(group) for group in (SHARED, 0)], initial_weights)
+
+
+@pytest.mark.filterwarnings("ignore:The given NumPy array is not writable")
+@pytest.mark.parametrize("mmap_mode", ["r+", "r"])
+def test_training_leaves_a_mapped_file_of_pretrained_tensors_unchanged(tmp_path, mmap_mode):
+    path = tmp_path / "vectors.npy"
+    np.save(path, np.sin(np.arange(24, dtype=np.float32)).reshape(3, 8))
+    expected = path.read_bytes()
+    Clinic(create_pretrained_model(torch.from_numpy(np.load(path, mmap_mode=mmap_mode)))).run_rounds(1)
+    assert path.read_bytes() == expected

@@ -45,12 +45,13 @@ def compute_fingerprint(declaration: Declaration, module: BoundModule) -> Finger
 
 @contextlib.contextmanager
 def _restore_weights(module: BoundModule) -> Iterator[None]:
-    """A module may share storage with its factory, as `Embedding.from_pretrained` does."""
+    """Later instances copy from this one the layers that the factory reuses."""
     views = [slot.get_view() for slots in module.groups.values() for slot in slots.values()]
     originals = [view.clone() for view in views]
     try:
         yield
     finally:
+        module.set_mode(is_training=True)
         for view, original in zip(views, originals, strict=True):
             if not torch.equal(view, original):
                 view.copy_(original)

@@ -1,0 +1,18 @@
+# The instances of a PyTorch module shared what their factory reuses
+
+**Found by.** A tester (a model) saw `init` end with SIGSEGV once. Reading the adapter showed the rest.
+
+**Symptom.** With `from_pretrained(vectors, freeze=False)`, or a layer created outside `create_module`, training changed the predicting instance: in one process,
+probabilities moved by 0.04 under an unchanged version. If the vectors were a mapped file, `init` crashed (read-only) or the file was overwritten (writable).
+
+**Cause.** The adapter assumed that each call of `create_module` returns new memory. An [earlier fix](bug-probe-overwrites-pretrained-tensors.md) restored
+the probe's writes, and missed those of loading and training.
+
+**Fix.** `model/pytorch/isolation.py` copies each layer or tensor that an earlier instance has, and then every storage. Cost: one copy of the weights for each instance that is created.
+
+**Rejected.** `deepcopy` of the whole module doubles its peak memory, fails for `weight_norm`, and leaves closures bound to the original.
+
+**Cluster.** With six clinics, the read-only file stopped the start, and with the writable one five rounds had not closed after 250 s. Both now train, and answer as their exports do.
+With vectors in memory, the paused cluster's answers were right before the fix too.
+
+**Tests.** The last two of `tests/model/pytorch/test_adapter.py`.
