@@ -6,6 +6,7 @@ import pytest
 from peermoe.blobs.plan import compute_plan_hash
 from peermoe.coordinator.core import promotions, releases
 from peermoe.errors import RefusalError
+from peermoe.ledger.promotions import Adoption, Promotion
 from peermoe.ledger.state import LedgerState
 from peermoe.protocol.control import AdoptPromotion, Held, Merged, MergeResult
 from tests.coordinator.test_machine import Driver
@@ -90,3 +91,25 @@ def test_a_clinic_adopts_only_its_current_promotion_and_only_with_one_model():
         promotions.adopt_promotion(context, clinic, AdoptPromotion(number, digest))
     assert (state.promotions.adoptions[clinic].model_digest, state.sequence) == ("first", version + 1)
     assert msgspec.msgpack.decode(msgspec.msgpack.encode(state), type=LedgerState) == state
+
+
+@pytest.mark.parametrize("is_default", [True, False])
+def test_clinics_of_one_release_share_its_version_and_keep_their_models(is_default):
+    driver = Driver()
+    context, index = driver.machine._context, driver.view.state.promotions
+    named, adopted, fetching, other = sorted(context.fleet.members)[:4]
+    for name in ("v1", "v2"):
+        releases.create_release(context, name, 0.0)
+    promotions.promote_release(context, "v1", [] if is_default else [named, adopted, fetching])
+    for clinic in (named, adopted):
+        promotions.adopt_promotion(
+            context, clinic, AdoptPromotion(index.get_promotion(clinic).version, "fit")
+        )
+    promotions.promote_release(context, "v2", [other])
+    unchanged, expected = index.get_promotion(other), Promotion("v1", context.state.sequence + 1)
+    promotions.promote_release(context, "v1", [named])
+    assert list(map(index.get_promotion, (named, adopted, fetching, other))) == [expected] * 3 + [unchanged]
+    assert index.get_promotion("joins-later") == (expected if is_default else None)
+    assert index.adoptions[adopted] == Adoption(expected, "fit")
+    assert index.find_unadopted_promotion(named, expected.version)
+    assert index.find_unadopted_promotion(fetching, expected.version)

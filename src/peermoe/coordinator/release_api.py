@@ -144,7 +144,10 @@ class ReleaseApi:
         body = await decode_body(request, _Promotion)
         core = self._service.get_core()
         core.send_event(events.PromotionRequested(body.release, body.clinics or ()))
-        return await self._answer_after_commit({"release": body.release, "version": core.view.state.sequence})
+        index = core.view.state.promotions
+        promotion = index.get_promotion(body.clinics[0]) if body.clinics else index.default
+        assert promotion
+        return await self._answer_after_commit({"release": body.release, "version": promotion.version})
 
     @Operation("Republish the model of a round or a release", body=_Rollback)
     async def _roll_back_model(self, request: web.Request) -> web.Response:

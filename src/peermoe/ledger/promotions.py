@@ -37,6 +37,8 @@ class PromotionIndex(msgspec.Struct):
         """Without `clinics`, it replaces every earlier promotion."""
         if clinics:
             self.by_clinic.update(dict.fromkeys(clinics, promotion))
+            if self.default and self.default.release == promotion.release:
+                self.default = promotion
         else:
             self.default, self.by_clinic = promotion, {}
 

@@ -16,12 +16,28 @@ def describe_approval(state: LedgerState, clinic: str) -> Approval | None:
 
 
 def promote_release(context: Context, name: str, clinics: Sequence[str]) -> None:
-    """Without `clinics`, the promotion applies to all."""
+    """Without `clinics`, the promotion applies to all.
+
+    It includes the release's other clinics, with unchanged models, because a client cannot fail over to a
+    lower version.
+    """
     get_release(context.state, name)
-    if unknown := sorted(set(clinics).difference(context.state.keys.get("clinic", ()))):
+    index, enrolled = context.state.promotions, set(context.state.keys.get("clinic", ()))
+    if unknown := sorted(set(clinics) - enrolled):
         raise RefusalError("unknown_node", f"no clinic is named {unknown[0][:64]!r}")
-    record = ReleasePromoted(name=name, clinics=tuple(sorted(set(clinics))))
+    renumbered = {
+        clinic: promotion
+        for clinic in sorted(enrolled.difference(clinics))
+        if clinics and (promotion := index.get_promotion(clinic)) and promotion.release == name
+    }
+    record = ReleasePromoted(name=name, clinics=tuple(sorted({*clinics, *renumbered})))
     context.outbox.append_record(record)
+    version = context.state.sequence
+    for clinic, previous in renumbered.items():
+        if (adoption := index.adoptions.get(clinic)) and adoption.promotion == previous:
+            context.outbox.append_record(
+                PromotionAdopted(clinic=clinic, version=version, model_digest=adoption.model_digest)
+            )
     for clinic in record.clinics or context.fleet.members:
         _send_approval(context, clinic)
 
