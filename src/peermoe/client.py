@@ -12,7 +12,7 @@ from collections import deque
 from collections.abc import Iterable, Mapping, Sequence
 from contextlib import closing, suppress
 from typing import NamedTuple
-from urllib.parse import urlencode, urlsplit
+from urllib.parse import urlencode, urljoin, urlsplit
 
 import msgspec
 import numpy as np
@@ -44,6 +44,14 @@ class ApiError(Exception):
         super().__init__(f"{code}: {message}")
         self.status = status
         self.code = code
+
+
+class _RedirectError(ApiError):
+    """The delta was refused earlier. A request with `query` is known to follow that refusal."""
+
+    def __init__(self, message: str, query: str) -> None:
+        super().__init__(http.client.TEMPORARY_REDIRECT, "refused_earlier", message)
+        self.query = query
 
 
 class ExpertWeights(NamedTuple):
@@ -134,7 +142,7 @@ class Client:
         """One delta on one base counts once, so after an ApiError of status 503 or None, call this again."""
         query = {"base_version": base.version, "base_digest": base.digest, "example_count": example_count}
         tensors = {name: np.array(tensor, np.float32, order="C") for name, tensor in delta.items()}
-        path = f"/v1/experts/{base.expert}/contributions?{urlencode(query)}"
+        path = f"/v1/experts/{base.expert}/contributions?{urlencode(query)}&after_refusal=0"
         content, _ = self._send_request(path, safetensors.numpy.save(tensors), "application/octet-stream")
         return msgspec.json.decode(content, type=SavedContribution)
 
@@ -170,12 +178,20 @@ class Client:
     def _send_request(
         self, path: str, body: bytes | None = None, media_type: str = "application/json"
     ) -> _Answer:
-        with closing(_Attempts()) as attempts:
-            return self._try_nodes(path, body, media_type, attempts)
+        deadline = time.monotonic() + self._timeout_s
+        while True:
+            # A redirect ends the other attempts, whose 409 would not end the redirected request.
+            with closing(_Attempts()) as attempts:
+                try:
+                    return self._try_nodes(path, body, media_type, deadline, attempts)
+                except _RedirectError as redirect:
+                    path = urljoin(path, redirect.query)
 
-    def _try_nodes(self, path: str, body: bytes | None, media_type: str, attempts: _Attempts) -> _Answer:
+    def _try_nodes(
+        self, path: str, body: bytes | None, media_type: str, deadline: float, attempts: _Attempts
+    ) -> _Answer:
         """Ask the next node after a failure, or in addition once one has used its share of the timeout."""
-        deadline, node_count = time.monotonic() + self._timeout_s, len(self._urls)
+        node_count = len(self._urls)
         outcomes: queue.SimpleQueue[tuple[int, _Answer | Exception]] = queue.SimpleQueue()
 
         def run_attempt(index: int) -> None:
@@ -208,6 +224,8 @@ class Client:
             elif isinstance(outcome, ApiError) and outcome.status in (None, *_TEMPORARY_STATUSES):
                 idle_indices.append(index)
             else:
+                if isinstance(outcome, _RedirectError):
+                    self._node_index = index
                 raise outcome
             failure, failure_count = outcome, failure_count + 1
             pass_count, offset = divmod(failure_count, node_count)
@@ -244,4 +262,7 @@ class Client:
         if response.headers.get_content_type() != "application/json":
             raise ApiError(response.status, "http_error", response.reason)
         refusal = msgspec.json.decode(content, type=dict[str, object])
+        if refusal.get("error") == "refused_earlier":
+            query = urlsplit(response.headers.get("Location", "")).query
+            raise _RedirectError(str(refusal.get("message")), f"?{query}")
         raise ApiError(response.status, str(refusal.get("error")), str(refusal.get("message")))

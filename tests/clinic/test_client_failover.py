@@ -1,13 +1,14 @@
 """The client's choice of nodes, with the call of one node replaced."""
 
 import http.client
+import queue
 import socket
 import ssl
 import threading
 
 import pytest
 
-from peermoe.client import ApiError, Client
+from peermoe.client import ApiError, Client, _RedirectError
 
 URLS = ["https://first.invalid", "https://second.invalid"]
 ANSWER = b'{"expert": 0, "lineage": 0, "version": 3, "digest": ""}', {}
@@ -83,3 +84,20 @@ def test_attempt_that_connects_after_a_refusal_sends_nothing(monkeypatch):
     is_refused.set()
     assert has_ended.wait(30)
     assert hosts == ["second.invalid"]
+
+
+def test_refusal_of_an_attempt_from_before_a_redirect_does_not_end_the_call():
+    def call_node(index, path, *_):
+        if path.endswith("?after_refusal=7"):
+            is_redirected.set()
+            refused_threads.get(timeout=50).join(50)
+            return ANSWER
+        if index:
+            raise _RedirectError("", "?after_refusal=7")
+        refused_threads.put(threading.current_thread())
+        assert is_redirected.wait(50)
+        raise ApiError(409, "conflicting_contribution", "")
+
+    client, is_redirected, refused_threads = Client(URLS * 50, "token"), threading.Event(), queue.Queue()
+    client._call_node = call_node
+    assert client.get_expert(0).version == 3

@@ -56,3 +56,17 @@ def test_request_that_its_client_abandoned_is_not_saved_after_a_refusal(cluster,
     cluster.wait_for_json(first, "/v1/status", lambda status: not status["unsaved_contribution_count"])
     assert not cluster.list_records("contribution_saved", expert=expert, clinic=first)
     check_promises(cluster, expert)
+
+
+@pytest.mark.parametrize("version", [-1, 0, 1000])
+def test_refusal_of_a_wrong_base_number_ends_the_submission_with_the_valid_one(cluster, version):
+    (first, second), expert = cluster.outbound_names, cluster.allocate_expert()
+    head = cluster.commit_version(second, expert)
+    cluster.partition_node(first, "peers")
+    unsaved = cluster.create_tracer(first, expert, head)
+    assert cluster.submit_tracer(unsaved).status == 503
+    assert cluster.submit_tracer(replace(unsaved, clinic=second, base_version=version)).status == 409
+    cluster.partition_node(first, "none")
+    cluster.wait_for_json(first, "/v1/status", lambda status: not status["unsaved_contribution_count"])
+    assert not cluster.list_records("contribution_saved", expert=expert, clinic=first)
+    check_promises(cluster, expert)

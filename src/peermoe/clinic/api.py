@@ -1,6 +1,7 @@
 """The clinic's HTTP API."""
 
 import contextlib
+import math
 import time
 from typing import Annotated, Literal
 
@@ -10,6 +11,7 @@ import safetensors
 from aiohttp import web
 
 from peermoe.blobs.store import compute_digest
+from peermoe.clinic.core.author import RecordedRefusalError
 from peermoe.clinic.export import export_model
 from peermoe.clinic.node import ClinicNode
 from peermoe.clinic.prediction_process import PredictionProcess, is_small_builtin_model
@@ -39,6 +41,8 @@ class _ContributionQuery(msgspec.Struct):
     base_version: VersionNumber
     base_digest: Annotated[str, msgspec.Meta(max_length=128)]
     example_count: ExampleCount
+    # The sequence of a recorded refusal that precedes this request, or 0. It replaces the arrival time.
+    after_refusal: VersionNumber | None = None
 
 
 class _ExportQuery(msgspec.Struct):
@@ -52,6 +56,15 @@ def _describe_version(expert: int, served: VersionId | ServedVersion) -> dict[st
         "version": served.version,
         "digest": served.digest,
     }
+
+
+def _create_redirect(request: web.Request, error: RecordedRefusalError) -> web.Response:
+    """Only a client that still awaits the request follows it. A relative URL keeps a proxy's path prefix."""
+    message = f"{error} if it has after_refusal={error.sequence}"
+    response = create_json_response({"error": "refused_earlier", "message": message}, 307)
+    url = request.rel_url.update_query(after_refusal=error.sequence)
+    response.headers["Location"] = f"?{url.raw_query_string}"
+    return response
 
 
 class ClinicApi:
@@ -212,8 +225,15 @@ class ClinicApi:
             expert, query.base_version, query.base_digest, compute_digest(data), query.example_count, True
         )
         self._node.rounds.follow_expert(expert)
-        age_s = time.monotonic() - arrived_at
-        receipt, is_repeat = await self._node.author.request_save(declaration, data, age_s)
+        age_s = time.monotonic() - arrived_at if query.after_refusal is None else math.inf
+        try:
+            receipt, is_repeat = await self._node.author.request_save(
+                declaration, data, age_s, query.after_refusal or 0
+            )
+        except RecordedRefusalError as error:
+            if math.isfinite(age_s):
+                raise
+            return _create_redirect(request, error)
         answer = {
             "contribution_id": receipt.original_id
             or format_contribution_id(context.name, expert, query.base_version),

@@ -67,16 +67,17 @@ class Author:
         return submission
 
     async def request_save(
-        self, declaration: Declaration, data: memoryview, age_s: float = 0.0
+        self, declaration: Declaration, data: memoryview, age_s: float = 0.0, after_refusal: int = 0
     ) -> tuple[Receipt, bool]:
         """Return the receipt, and whether it is a repeat. The submission goes on after a 503.
 
-        `age_s` is the time since the request reached this host.
+        `age_s` is the time since the request reached this host. If it is infinite, the request overrides no
+        recorded refusal but the one at the sequence `after_refusal`.
         """
         waiting, now = list(self._blobs), self._loop.time()
         submission = self.submit_contribution(declaration, data, Priority.UPLOAD)
         offer, served_bytes = self._blobs[submission].offer, -1
-        request, is_abandoned = core.RequestOpened(submission, now - age_s, now), True
+        request, is_abandoned = core.RequestOpened(submission, now - age_s, now, after_refusal), True
         self.handle_event(request)
         try:
             while not (submission.outcome or submission.is_blocked) and offer.served_bytes > served_bytes:
@@ -89,6 +90,8 @@ class Author:
             self.handle_event(core.RequestEnded(request, is_abandoned))
         if isinstance(outcome := submission.outcome, Receipt):
             return outcome, not submission.is_new or submission in waiting or outcome.original_id is not None
+        if isinstance(outcome, core.RecordedRefusalError):
+            raise core.RecordedRefusalError(str(outcome), outcome.sequence)
         if outcome:
             if submission.is_refusal_recorded:
                 await asyncio.sleep(core.REFUSAL_DELAY_S)

@@ -37,6 +37,14 @@ _MIN_CLOCK_RATE = 0.999
 _MAX_AGE_QUERY_COUNT = 4
 
 
+class RecordedRefusalError(RefusalError):
+    """No request of the submission is known to follow the `contribution_refused` record at `sequence`."""
+
+    def __init__(self, message: str, sequence: int) -> None:
+        super().__init__("catching_up", message)
+        self.sequence = sequence
+
+
 class Stage(enum.Enum):
     UNASSIGNED = enum.auto()
     REQUESTING_HOLDERS = enum.auto()
@@ -78,6 +86,8 @@ class Submission:
     # Answers since `joined_at` that were too slow to order the requests and a recorded refusal.
     age_query_count: int = 0
     overridden_sequence: int = 0
+    # The `after_refusal` of each request. A client learns a sequence only after its record.
+    acknowledged_sequences: set[int] = field(default_factory=set)
 
     @property
     def is_blocked(self) -> bool:
@@ -113,6 +123,7 @@ class RequestOpened(NamedTuple):
     # The earliest and the latest time at which it may have reached this clinic.
     arrived_at: float
     joined_at: float
+    after_refusal: int = 0
 
 
 class RequestEnded(NamedTuple):
@@ -217,7 +228,8 @@ class AuthorCore:
                 self._handle_fsync(submission, error)
             case Uploaded(submission, holder_count) if submission.outcome is None:
                 self._handle_upload(submission, holder_count)
-            case RequestOpened(submission, arrived_at, joined_at):
+            case RequestOpened(submission, arrived_at, joined_at, after_refusal):
+                submission.acknowledged_sequences.add(after_refusal)
                 submission.request_times.append(arrived_at)
                 submission.open_request_count += 1
                 submission.joined_at, submission.age_query_count = joined_at, 0
@@ -374,14 +386,14 @@ class AuthorCore:
         # The record is `age_s` older than some time between `declared_at` and now.
         shifted_at = max(submission.request_times, default=-math.inf) + _MIN_CLOCK_RATE * message.age_s
         may_follow_answer = shifted_at >= declared_at + REFUSAL_DELAY_S
-        if shifted_at > self._now:
+        if shifted_at > self._now or message.sequence in submission.acknowledged_sequences:
             submission.overridden_sequence = message.sequence
         elif may_follow_answer and submission.age_query_count < _MAX_AGE_QUERY_COUNT:
             submission.age_query_count += 1
         else:
             # A 409 would state another clinic's reason, and would not end the submissions since the record.
             reason = f"{message.message}, which has ended this submission; a new request is checked again"
-            self._resolve_submission(submission, RefusalError("catching_up", reason))
+            self._resolve_submission(submission, RecordedRefusalError(reason, message.sequence))
             return
         self._send_declaration(submission, is_urgent=True)
 

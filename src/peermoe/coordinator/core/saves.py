@@ -19,9 +19,6 @@ from peermoe.model.protocol import SHARED
 from peermoe.protocol.control import Declaration, Declare, Held, Holders, Receipt, Refusal
 
 _MAX_REFUSAL_TIME_COUNT = 1 << 16
-# A split or a rollback can give known weights one of the next numbers. Records of refusals of any higher
-# `base_version` would only use up the byte allowance.
-_MAX_VERSION_LEAD = 64
 
 
 class _WaitingDeclaration(NamedTuple):
@@ -215,10 +212,8 @@ class SaveTracker:
 
     def _record_refusal(self, pin: Pin, declaration: Declaration, code: str) -> bool:
         """Record it if another clinic, or an old disk of this one, could still save the same delta."""
-        if not 0 <= pin.base_version <= self._state.last_numbers[pin.expert] + _MAX_VERSION_LEAD:
-            return False
-        versions = self._state.versions[pin.expert]
-        bases = [versions[pin.base_version]] if pin.base_version in versions else list(versions.values())
+        # Whatever `base_version` is, an earlier request may have had a valid number for `base_digest`.
+        bases = self._state.versions[pin.expert].values()
         if not declaration.is_external or all(base.digest != declaration.base_digest for base in bases):
             return False
         record = ContributionRefused(
