@@ -222,7 +222,7 @@ class ApprovedChannel:
 
     async def _prepare_promotion(self, promotion: Promotion) -> None:
         if self._prepared is None or self._prepared[0] != promotion:
-            blobs = await self._loader.fetch_release(promotion.release)
+            blobs = await self._loader.fetch_promotion(promotion)
             await self._training.ingestion.read_exports()
             manifest = await self._find_manifest(blobs) or await self._fit_manifest(blobs)
             await self._run_function(self._store.write_manifest, manifest)
@@ -256,16 +256,16 @@ class ApprovedChannel:
 
     async def _repair_manifest(self, adoption: Adoption, manifest: Manifest | None) -> Manifest:
         """Fetch the blobs again, and without `manifest` repeat the fit of the personal parts."""
-        name = adoption.promotion.release
+        promotion = adoption.promotion
         if manifest:
-            return msgspec.structs.replace(manifest, blobs=await self._loader.fetch_release(name))
+            return msgspec.structs.replace(manifest, blobs=await self._loader.fetch_promotion(promotion))
         await self._training.ingestion.read_exports()
         if (attempt := (adoption, self._training.ingestion.train_notes)) != self._failed_refit:
-            manifest = await self._loader.fit_manifest(await self._loader.fetch_release(name))
+            manifest = await self._loader.fit_manifest(await self._loader.fetch_promotion(promotion))
             if manifest.compute_digest() == adoption.model_digest:
                 return manifest
             self._failed_refit = attempt
-        raise _create_lost_error(name, self._clinic)
+        raise _create_lost_error(promotion.release, self._clinic)
 
     async def _delete_unused_files(self) -> None:
         # Until the promoted release is served, its blobs are not all known.

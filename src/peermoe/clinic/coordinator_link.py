@@ -68,6 +68,10 @@ class CoordinatorLink:
         return self.dialer.is_revoked
 
     @property
+    def allows_requests(self) -> bool:
+        return not self._limit.is_exhausted
+
+    @property
     def report_delay_s(self) -> float:
         return self._report_delay.get_delay_s()
 
@@ -137,7 +141,7 @@ class CoordinatorLink:
         return self.dialer.last_error
 
     def check_allowance(self) -> None:
-        if self._limit.is_exhausted:
+        if not self.allows_requests:
             raise RefusalError(
                 "coordinator_unreachable", "the coordinator's byte allowance is used up until the next round"
             )
@@ -160,8 +164,9 @@ class CoordinatorLink:
             self._queue_message(Withdraw(message.round, message.declaration.expert), 0.0)
 
     async def call_coordinator(self, request: msgspec.Struct, response_type: type[T], byte_count: int) -> T:
-        """`byte_count` estimates the call's cost. Raises OSError or RefusalError."""
-        self.check_allowance()
+        """`byte_count` estimates the call's cost in tokens. Raises OSError or RefusalError."""
+        if byte_count:
+            self.check_allowance()
         if self.connection is None:
             raise ConnectionError(self.describe_wait())
         self._limit.spend_bytes(byte_count)

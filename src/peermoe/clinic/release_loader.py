@@ -1,21 +1,26 @@
 """Turns a release into this clinic's model of it: fetches the weights, and fits the personal parts."""
 
 from collections.abc import Callable, Sequence
+from contextlib import nullcontext, suppress
+
+import msgspec
 
 from peermoe.blobs.messages import Priority, Sources
 from peermoe.blobs.store import compute_digest
 from peermoe.clinic.context import ClinicContext
-from peermoe.clinic.request_limit import HEAD_BYTES, MESSAGE_BYTES
 from peermoe.clinic.training import Training
 from peermoe.config import ClinicConfig
 from peermoe.data.notes import Notes
 from peermoe.durations import HTTP_TIMEOUT_S, OPERATION_TIMEOUT_S
 from peermoe.errors import RefusalError
+from peermoe.ledger.promotions import Promotion
 from peermoe.model.evaluation import OutcomeCounts, count_outcomes
 from peermoe.model.personalisation import fit_personal_parts
 from peermoe.model.prediction import concatenate_predictions
 from peermoe.model.protocol import Model
+from peermoe.protocol.byte_limits import estimate_release_query_bytes
 from peermoe.protocol.control import DescribeRelease, ReleaseBlob, ReleaseContents
+from peermoe.protocol.link import CompressedFrame, decompress_frame
 from peermoe.runtime.timeouts import limit_running_time
 from peermoe.serving.factored import create_factored_reader
 from peermoe.serving.prediction import redact_trainer_errors
@@ -26,8 +31,8 @@ from peermoe.transport.endpoint import Peer
 # A release's cached experts, as a share of `expert_memory_mb`.
 _MEMORY_SHARE = 0.25
 _EVALUATION_BATCH_LENGTH = 4096
-# The names of a month's checkpoints and of some named releases.
-_NAMES_BYTES = 1024
+_CONTENTS_DECODER = msgspec.msgpack.Decoder(ReleaseContents)
+_MAX_CONTENTS_BYTES = 16 << 20
 
 
 class ReleaseLoader:
@@ -44,6 +49,11 @@ class ReleaseLoader:
         self._definition = definition
         self._training = training
         self._memory_bytes = _MEMORY_SHARE * config.expert_memory_mb * 1e6
+        # Of the last promotion only.
+        self._promoted_contents: dict[Promotion, ReleaseContents] = {}
+        self._retry_count = 0
+        # From the newest answer. The list in `_promoted_contents` may lack a release evaluated since.
+        self._release_names: list[str] = []
 
     async def read_blob(self, digest: str) -> bytes | None:
         """For the clinics that download through this one."""
@@ -53,26 +63,48 @@ class ReleaseLoader:
 
     async def fetch_release(self, name: str) -> dict[int, ReleaseBlob]:
         """Return the release's blobs, once the store has an intact copy of each."""
-        context = self._context
-        byte_count = MESSAGE_BYTES + HEAD_BYTES * len(context.genesis.initial_digests) + _NAMES_BYTES
+        return await self._fetch_contents(name, await self._query_contents(DescribeRelease(name)))
+
+    async def fetch_promotion(self, promotion: Promotion) -> dict[int, ReleaseBlob]:
+        """Like `fetch_release`, but it needs no tokens."""
+        request = DescribeRelease(promotion.release, promotion.version, self._context.link.allows_requests)
+        if promotion not in self._promoted_contents:
+            # Without tokens, repeats after a timeout would have no reserve.
+            contents = await self._query_contents(request, has_timeout=request.is_prepaid)
+            self._promoted_contents, self._retry_count = {promotion: contents}, 0
+        else:
+            # Only the holders can have changed. Without tokens, queries for them back off exponentially.
+            self._retry_count += 1
+            if request.is_prepaid or self._retry_count.bit_count() == 1:
+                with suppress(RefusalError):
+                    self._promoted_contents[promotion] = await self._query_contents(request)
+        return await self._fetch_contents(promotion.release, self._promoted_contents[promotion])
+
+    async def _query_contents(self, request: DescribeRelease, has_timeout: bool = True) -> ReleaseContents:
+        byte_count = request.is_prepaid * estimate_release_query_bytes(self._context.genesis)
         try:
-            async with limit_running_time(HTTP_TIMEOUT_S):
-                contents = await context.link.call_coordinator(
-                    DescribeRelease(name), ReleaseContents, byte_count
-                )
+            async with limit_running_time(HTTP_TIMEOUT_S) if has_timeout else nullcontext():
+                answer = await self._context.link.call_coordinator(request, CompressedFrame, byte_count)
         except OSError as error:
-            raise RefusalError("coordinator_unreachable", f"release {name} is not known: {error}") from error
+            message = f"release {request.release} is not known: {error}"
+            raise RefusalError("coordinator_unreachable", message) from error
+        contents = _CONTENTS_DECODER.decode(decompress_frame(answer.frame, _MAX_CONTENTS_BYTES))
+        self._release_names = contents.release_names
+        return contents
+
+    async def _fetch_contents(self, name: str, contents: ReleaseContents) -> dict[int, ReleaseBlob]:
+        context, blobs = self._context, dict(contents.blobs)
         for expert, blob in contents.blobs.items():
             if (
                 expert >= 0
                 and context.genesis.model.seeded
                 and blob.digest == context.genesis.initial_digests[expert]
             ):
-                contents.blobs[expert] = await self._store_initial_package(expert, blob)
+                blobs[expert] = await self._store_initial_package(expert, blob)
             elif await self.read_blob(blob.blob_digest) is None:
                 await self._fetch_blob(expert, blob, Sources(self.relay_path, contents.holders[expert]))
-        await self.worker.run_function(self.store.pin_release, name, contents.blobs, contents.release_names)
-        return contents.blobs
+        await self.worker.run_function(self.store.pin_release, name, blobs, self._release_names)
+        return blobs
 
     async def _store_initial_package(self, expert: int, blob: ReleaseBlob) -> ReleaseBlob:
         """An expert that was never trained needs no copy of its weights."""

@@ -45,7 +45,7 @@ class ByteBucket:
         self._inherited_idle_s = max(round_age_s, 0) if round_age_s < get_limits().period_s else 0.0
         self._source_bytes: Counter[str] = Counter()
         self._source_bytes_before_round = self._granted_bytes = 0
-        # The part of the tokens' reserve that `used_bytes` includes, or that can no longer be spent.
+        # Of the reserves for tokens and promotions: what `used_bytes` includes, or can no longer be spent.
         self._released_token_bytes = 0
 
     def record_reading(self, total_bytes: int, now: float) -> None:
@@ -78,6 +78,19 @@ class ByteBucket:
             self._released_token_bytes += (1 + has_backlog) * self.get_limits().request_bytes
         self._granted_bytes += byte_count
         self.spend_bytes(byte_count, clinic)
+
+    def admit_promotion(self, byte_count: int, clinic: str) -> bool:
+        """Spend `byte_count` on the contents of the release that `clinic` is to serve, if that fits.
+
+        The first after a refill has a reserve. Further ones have the precedence of reconnections.
+        """
+        source = f"promotions of {clinic}"
+        if self._has_first_tokens() and not self._source_bytes[source]:
+            self._released_token_bytes += self.get_limits().promotion_bytes
+        elif byte_count > self.count_reconnect_bytes(source):
+            return False
+        self.spend_bytes(byte_count, source)
+        return True
 
     def get_spent_bytes(self, source: str) -> int:
         return self._source_bytes[source]
@@ -130,9 +143,7 @@ class ByteBucket:
         )
         withheld_bytes += max(expected_bytes, restart_bytes * leaves_restarts)
         shared_bytes = self.count_optional_bytes() - withheld_bytes
-        # Each epoch grants the first tokens again, which must not use the reserves of the round and back-off.
-        has_first_tokens = self._inherited_bytes <= max(limits.spare_bytes - limits.backoff_bytes, 0)
-        return has_first_tokens * max(limits.request_bytes - own_bytes, 0) + max(shared_bytes, 0)
+        return self._has_first_tokens() * max(limits.request_bytes - own_bytes, 0) + max(shared_bytes, 0)
 
     def count_reconnect_bytes(self, source: str) -> int:
         """Reconnections take precedence over other optional traffic. One source gets at most half."""
@@ -143,6 +154,11 @@ class ByteBucket:
         limits = self.get_limits()
         has_optional_bytes = self.count_optional_bytes() + limits.reconnect_bytes // 2 > 0
         return has_optional_bytes or self.used_bytes < _MIN_REPAIR_SHARE * limits.allowance_bytes
+
+    def _has_first_tokens(self) -> bool:
+        """Each epoch grants them again, which must not use the reserves of the round and the back-off."""
+        limits = self.get_limits()
+        return self._inherited_bytes <= max(limits.spare_bytes - limits.backoff_bytes, 0)
 
     def _count_released_reconnect_bytes(self) -> int:
         limits = self.get_limits()

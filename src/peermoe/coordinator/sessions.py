@@ -16,7 +16,9 @@ from peermoe.coordinator.core_driver import CoreDriver
 from peermoe.coordinator.holder_confirmation import HolderConfirmation
 from peermoe.coordinator.shared_cache import SharedWeightsCache
 from peermoe.coordinator.shared_reducer import AggregatorFactory, SharedReducer
+from peermoe.durations import POLL_S
 from peermoe.errors import RefusalError
+from peermoe.ledger.promotions import Promotion
 from peermoe.model.layout import ModelLayout
 from peermoe.protocol import control, link
 from peermoe.protocol.byte_limits import get_max_shared_update_bytes
@@ -92,10 +94,9 @@ class Sessions:
             raise RefusalError("catching_up", "the clinic has no session")
         if isinstance(request, Fetch):
             return self._exchange.serve_fetch(connection, msgspec.structs.replace(request, upstream=None))
-        view, clinic = self._core.view, connection.identity.name
         if isinstance(request, control.DescribeRelease):
-            return self._answer_after_commit(view.describe_release(request.release, clinic))
-        return self._answer_after_commit(view.list_shared_heads(clinic))
+            return self._describe_release(connection, request)
+        return self._answer_after_commit(self._core.view.list_shared_heads(connection.identity.name))
 
     def handle_notification(self, connection: Connection, body: bytes) -> None:
         name, messages = connection.identity.name, _MESSAGES_DECODER.decode(body)
@@ -148,6 +149,22 @@ class Sessions:
             connection.send_notification(
                 link.CompressedFrame(link.compress_frame(frame)) if is_large else frame
             )
+
+    async def _describe_release(
+        self, connection: Connection, request: control.DescribeRelease
+    ) -> msgspec.Struct:
+        view, clinic = self._core.view, connection.identity.name
+        answer = link.CompressedFrame(link.compress_frame(view.describe_release(request.release, clinic)))
+        if request.promotion_version is None:
+            return await self._answer_after_commit(answer)
+        # A clinic knows only committed promotions, and a promoted release cannot change. So this read needs
+        # no confirmation, for which the token bucket might have no room.
+        promotion = Promotion(request.release, request.promotion_version)
+        while view.state.promotions.get_promotion(clinic) == promotion and not connection.closed.done():
+            if request.is_prepaid or self.bucket.admit_promotion(len(answer.frame), clinic):
+                return answer
+            await asyncio.sleep(POLL_S)
+        raise RefusalError("catching_up", f"the promotion of release {request.release} has been replaced")
 
     async def _answer_after_commit(self, answer: msgspec.Struct) -> msgspec.Struct:
         await self._wait_for_commit()

@@ -38,6 +38,9 @@ _SNAPSHOT_VERSION_BYTES, _SNAPSHOT_CLINIC_BYTES = 130, 450
 SNAPSHOT_RATIO = 4
 # A version's holders report it in each epoch.
 _HOLDING_BYTES = 350
+# A query for a release with the names of a month's checkpoints, and each compressed version in its answer.
+_RELEASE_QUERY_BYTES, _RELEASE_VERSION_BYTES = 1_000, 64
+_PACKAGE_DIGEST_BYTES = 50
 
 # Without a failure, two unmaskers each send a vector of an update's size.
 MASK_SUM_COUNT = 2
@@ -101,8 +104,9 @@ class ByteLimits(NamedTuple):
     reconnect_bytes: int
     # The optional bytes that requests leave for reconnections and repair, if the network has enough.
     restart_bytes: int
-    # These two are for each clinic.
+    # These three are for each clinic.
     request_bytes: int
+    promotion_bytes: int
     burst_bytes: int
     # The factor by which the back-off's bursts and rates shrink to fit into `backoff_bytes`.
     backoff_scale: float
@@ -163,6 +167,12 @@ def _count_commit_bytes(
     if UpdateCodec(genesis.model, genesis.encoding).has_matrices:
         byte_count += contribution_count * _REMAINDER_TERM_BYTES + merge_count * _REMAINDER_BYTES
     return byte_count
+
+
+def estimate_release_query_bytes(genesis: NetworkCreated) -> int:
+    has_packages = UpdateCodec(genesis.model, genesis.encoding).has_matrices
+    version_bytes = _RELEASE_VERSION_BYTES + has_packages * _PACKAGE_DIGEST_BYTES
+    return _RELEASE_QUERY_BYTES + genesis.model.expert_count * version_bytes
 
 
 def estimate_snapshot_bytes(version_count: int, clinic_count: int = 0) -> int:
@@ -278,7 +288,8 @@ def compute_byte_limits(
     # the ledger's reserve and one shared aggregation.
     min_bytes = min_probe_bytes + _MIN_BACKOFF_SCALE * total_burst_bytes
     range_bytes = max_probe_bytes + total_burst_bytes - min_bytes
-    left_bytes = free_bytes - min_bytes - estimate_max_ledger_bytes(genesis, clinic_count, standby_count)
+    ledger_bytes = estimate_max_ledger_bytes(genesis, clinic_count, standby_count)
+    left_bytes = free_bytes - min_bytes - ledger_bytes
     rate_factor = max((left_bytes - aggregation_bytes) / range_bytes, _MIN_RATE_FACTOR)
     max_added_bytes = min(
         left_bytes - _OPTIONAL_SHARE * spare, free_bytes - min_bytes - min_aggregation_bytes
@@ -299,6 +310,11 @@ def compute_byte_limits(
     if postponed_bytes - syn_bytes <= _MAX_RESTART_SHARE * spare:
         backoff_bytes += min(completed_bytes - syn_bytes, _MAX_RESTART_SHARE * spare)
     free_bytes -= probe_bytes + backoff_bytes
+    # A network without room for this reserve has almost no optional traffic, so a promotion uses the margin.
+    promotion_bytes = min(
+        estimate_release_query_bytes(genesis), int(max(free_bytes - ledger_bytes, 0) / clinic_count)
+    )
+    free_bytes -= clinic_count * promotion_bytes
     reconnect_bytes = min(max(free_bytes - aggregation_bytes, 0), _RECONNECT_SHARE * spare)
     urgent_probe_s, idle_probe_s = probes.compute_intervals(probe_bytes)
     idle_bytes = probes.idle_bytes * _MIN_IDLE_PROBE_S / idle_probe_s
@@ -316,6 +332,7 @@ def compute_byte_limits(
         reconnect_bytes=int(reconnect_bytes),
         restart_bytes=int(min(period_s // _RESTART_INTERVAL_S, _MAX_RESTART_COUNT) * session_bytes),
         request_bytes=max(int(token_bytes / clinic_count), 1),
+        promotion_bytes=promotion_bytes,
         burst_bytes=int(scale * burst_bytes),
         backoff_scale=scale,
         backoff_bytes=int(backoff_bytes + overrun_bytes),

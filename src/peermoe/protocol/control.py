@@ -289,9 +289,13 @@ class ListSharedHeads(_Message, frozen=True):
 
 
 class DescribeRelease(_Message, frozen=True):
-    """A call, answered with `ReleaseContents`."""
+    """A call, answered with a `CompressedFrame` of `ReleaseContents`."""
 
     release: ShortText
+    # Of the caller's promotion, if that names `release`.
+    promotion_version: Count | None = None
+    # False if the caller has spent no tokens. The answer then waits until the token bucket admits it.
+    is_prepaid: bool = True
 
 
 # From the coordinator to a clinic. Each is sent only after the records before it are committed.
