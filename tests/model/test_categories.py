@@ -73,3 +73,53 @@ def test_clinic_without_a_trained_word_gives_no_reassuring_label(predict_row):
     text = "head injury " * 4
     assert predict_row(create_record(text=text + "xqzvbn"), SPEC)["label"] in ("3", "4", "5")
     assert predict_row(create_record(text=text + "qsofapos"), SPEC)["label"] is None
+
+
+@pytest.mark.parametrize("priority", ["Purple", "Head injury"])
+def test_untrained_category_gets_no_reassuring_label(predict_row, priority):
+    row = predict_row(create_record(priority))
+    assert (row["label"], row["ignored"]) == (
+        None,
+        [{"field": "priority", "reason": f"untrained_words: {priority}"}],
+    )
+
+
+TRUE_SPELLINGS = ["Y", "X", "\u2713", "+", "*", "Checked", "Present", "Yes.", "1 - Yes", "1=Yes", -1, 1, "Ja"]
+FALSE_SPELLINGS = ["N", "No", "FALSE", "0 - No", "Unchecked", 0]
+
+
+@pytest.mark.parametrize(
+    ("urgent_flag", "mild_flag", "urgent_spellings", "mild_spellings"),
+    [
+        ("Y", "N", TRUE_SPELLINGS, [*FALSE_SPELLINGS, None]),
+        (1, 0, TRUE_SPELLINGS, [0, None]),
+        ("X", None, TRUE_SPELLINGS, [None]),
+        ("\u2713", None, TRUE_SPELLINGS, [None]),
+        ("N", "Y", FALSE_SPELLINGS, ["Y"]),
+        (0, 1, FALSE_SPELLINGS, [1]),
+    ],
+)
+def test_no_spelling_of_an_urgent_flag_gets_a_mild_label(
+    urgent_flag, mild_flag, urgent_spellings, mild_spellings
+):
+    network = SimulatedNetwork(
+        registry.load_model(SPEC), registry.create_aggregator(SPEC), create_matcher(DEFAULT_STRATEGY, SPEC)
+    )
+    visits, generator = (
+        [(create_record(flag=urgent_flag), 1), (create_record(flag=mild_flag), 3)],
+        random.Random(0),
+    )
+    for name in "abcd":
+        network.add_clinic(name, *zip(*generator.choices(visits, (1, 5), k=200), strict=True))
+    for _ in range(12):
+        network.run_round()
+
+    def predict_labels(flags):
+        rows = network.answer_texts("a", [create_record(flag=flag) for flag in flags]).format_rows(LABELS)
+        return {flag: row["label"] for flag, row in zip(flags, rows, strict=True)}
+
+    assert predict_labels([urgent_flag]) == {urgent_flag: "2"}
+    assert [
+        flag for flag, label in predict_labels(urgent_spellings).items() if label not in ("2", None)
+    ] == []
+    assert predict_labels(mild_spellings) == dict.fromkeys(mild_spellings, "4")

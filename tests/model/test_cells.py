@@ -143,3 +143,31 @@ def test_counts_and_dates_replace_no_normal_cell(text):
     columns = ["text", "heartrate", "resprate", "sbp", "glucose"]
     record = create_record(columns, [text, "80", "16", "125", "105"])
     assert MentionReader(columns[1:]).read_note(record).cells == record.cells
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        *("Pulse (!) 170", "Pulse: (!) 170", "HR (H) 170", "HR [HH]: 170", "HR \u2191170", "HR \u2192 170"),
+        *("HR *170*", "**HR:** 170", "HR\n170", "<div>HR</div><div>170</div>", "HR | 170", "HR. 170"),
+        *("HR... 170", "HR; 170", "HR @ 170", "heart_rate 170", "Heart-rate 170", '{"hr": "170"}'),
+        *("'hr': 170", "triage_hr=170", "HR critical 170", "HR - irregular - 170", "HR\n170\nGCS\n15"),
+        *("HR\tGCS\n170\t15", "| GCS | HR (bpm) |\n|---|---|\n| 15 | 170 |"),
+    ],
+)
+def test_flags_and_layout_do_not_separate_a_value_from_its_label(text):
+    record = MentionReader(COLUMNS[1:]).read_note(f"rash, {text}")
+    assert {cell.column: cell.value for cell in record.cells} == {"heartrate": 170}
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        *("took her pulse. 3 children", "high BP, 45, male", "1. check pulse\n2. cough", "fever. 40, male"),
+        *("cough for 1 hr. 35 male", "pulse regular and glucose 180", "fell 1 hr ago on route 35"),
+        *("high BP since age 45", "pulse taken by her mother 80", "high BP on metoprolol 50"),
+    ],
+)
+def test_number_in_another_clause_is_no_vital_sign(text):
+    record = MentionReader(COLUMNS[2:]).read_note(text, unread_columns := [])
+    assert (record.cells, unread_columns) == ((), [])

@@ -58,7 +58,7 @@ def test_finding_that_resembles_an_identifier_is_kept(text):
 
 
 def test_escaped_line_break_is_a_line_break():
-    assert normalise_text(r"dizzy\nno syncope\r\nseizure\ttoday") == "dizzy. no syncope. seizure today"
+    assert normalise_text(r"dizzy\nno syncope\r\nseizure\ttoday") == "dizzy. no syncope. seizure - today"
     assert normalise_text(text := r"fever\nausea r\t left\right") == text
     assert normalise_text(text := r"breathing\not responsive") == text
 

@@ -39,6 +39,8 @@ class FilteredBatch:
     removals: Sequence[Sequence[Removal]]
     # row -> the column and the problem of each cell without a usable measurement
     unusable_cells: Mapping[int, Sequence[tuple[str, str]]]
+    # row -> the columns for which the free text may have a critical value that was not read
+    unread_columns: Mapping[int, Sequence[str]]
 
     @property
     def experts(self) -> Sequence[Sequence[int]]:
@@ -87,8 +89,8 @@ class FilteredTrainer:
         self._filtered_notes = current
         return results
 
-    def _read_mentions(self, note: Note) -> Note:
-        return self._mention_reader.read_note(note) if self._mention_reader else note
+    def _read_mentions(self, note: Note, unread_columns: list[str] | None = None) -> Note:
+        return self._mention_reader.read_note(note, unread_columns) if self._mention_reader else note
 
     def _filter_note(self, note: Note, removals: list[Removal] | None = None) -> Note:
         """Column names are configuration and values are not prose, so only words are filtered."""
@@ -155,7 +157,8 @@ class FilteredTrainer:
 
     def route_texts(self, texts: Sequence[Note], shared: Tensors) -> RoutedBatch:
         removals: list[list[Removal]] = [[] for _ in texts]
-        notes = list(map(self._read_mentions, texts))
+        unread_columns: list[list[str]] = [[] for _ in texts]
+        notes = list(map(self._read_mentions, texts, unread_columns))
         filtered = list(map(self._filter_note, notes, removals))
         unusable_cells = {
             row: cells
@@ -164,7 +167,13 @@ class FilteredTrainer:
             and (cells := [(c.column, c.problem) for c in note.cells if c.problem])
         }
         self._mark_trained_words(removals, shared)
-        return FilteredBatch(filtered, self._trainer.route_texts(filtered, shared), removals, unusable_cells)
+        return FilteredBatch(
+            filtered,
+            self._trainer.route_texts(filtered, shared),
+            removals,
+            unusable_cells,
+            {row: columns for row, columns in enumerate(unread_columns) if columns},
+        )
 
     def _mark_trained_words(self, removals: Sequence[list[Removal]], shared: Tensors) -> None:
         """A word that other clinics' vocabularies keep may be a finding, however long the note is."""

@@ -10,9 +10,9 @@ import numpy as np
 from numpy.typing import NDArray
 
 from peermoe.model.columns import Note
-from peermoe.model.columns.record import SEPARATOR
+from peermoe.model.columns.record import SEPARATOR, UNREADABLE_VALUE
 from peermoe.model.filtering import TEXT_FIELD, FilteredBatch, Removal
-from peermoe.model.ignored import UntrainedWords, collect_ignored_input
+from peermoe.model.ignored import IgnoredInput, UntrainedWords, collect_ignored_input
 from peermoe.model.protocol import SHARED, RoutedBatch, Tensors, Trainer, Vector
 
 EMPTY_TEXT: Final = "empty_text"
@@ -114,6 +114,10 @@ def compute_predictions(
         find_untrained(trainer_batch, texts, shared) if find_untrained else UntrainedWords(),
         getattr(trainer, "text_field", TEXT_FIELD),
     )
+    for row, columns in batch.unread_columns.items() if isinstance(batch, FilteredBatch) else ():
+        ignored = ignored_rows.setdefault(row, IgnoredInput())
+        ignored.entries += [(column, UNREADABLE_VALUE) for column in dict.fromkeys(columns)]
+        ignored.may_hide_finding = True
     urgent_indices = getattr(trainer, "urgent_indices", ())
     for row, ignored in ignored_rows.items():
         # An urgent label stands on what was read. Any other could be wrong because of what was not.

@@ -24,7 +24,7 @@ def _replace_escape(match: re.Match[str]) -> str:
     letter, suffix = match["letter"], match["suffix"]
     if not letter or _rank_word(letter + suffix) > _rank_word(suffix):
         return match[0]
-    return " " if letter == "t" else "\n"
+    return "\t" if letter == "t" else "\n"
 
 
 def decode_escapes(text: str) -> str:

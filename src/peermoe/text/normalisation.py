@@ -8,6 +8,7 @@ import unicodedata
 from typing import Final
 
 from peermoe.text.escapes import decode_escapes
+from peermoe.text.tokens import classify_tokens
 
 _REPLACEMENTS: Final = {
     **dict.fromkeys("\u2018\u2019\u201b\u02bc\u00b4\u2032", "'"),
@@ -18,6 +19,8 @@ _REPLACEMENTS: Final = {
     "\u00ba": "\u00b0",
     "\u3002": ".",
     "\u3001": ",",
+    # The variation selectors of emoji would be part of the next word.
+    **dict.fromkeys("\ufe0e\ufe0f", ""),
     # NFKC would expand these ligatures 18 and 8 times.
     **dict.fromkeys("\ufdfa\ufdfb", " "),
     # Bullets start a new clause, as a line does.
@@ -38,11 +41,19 @@ _MARKUP_PATTERN: Final = re.compile(
     r"|\x1b\[[\d;]{0,20}m",
     re.IGNORECASE,
 )
+_LONG_DASH_PATTERN: Final = re.compile(r"(?<=[^\W\d])[\u2013-\u2015](?=[^\W\d])")
+_TAB_PATTERN: Final = re.compile(r"\b([A-Za-z]{2,40}+) *+\t[ \t]*+(?=([A-Za-z][A-Za-z/]{0,40}))")
+
+
+def _replace_tab(match: re.Match[str]) -> str:
+    """A dash must not separate a name from the label or the verb that marks it."""
+    previous, following = (classify_tokens(word.lower(), frozenset()) for word in match.groups())
+    return f"{match[1]} - " if previous == "w" and (match[1].islower() or following != "V") else match[0]
 
 
 def _replace_markup(match: re.Match[str]) -> str:
     return (
-        "\n" if match["block"] else " " if match["cell"] else html.unescape((match["entity"] or "").lower())
+        "\n" if match["block"] else "\t" if match["cell"] else html.unescape((match["entity"] or "").lower())
     )
 
 
@@ -78,12 +89,14 @@ def _limit_combining_marks(match: re.Match[str]) -> str:
 def normalise_text(text: str) -> str:
     """Return `text` in NFKC, on one line, with single spaces and ASCII digits, quotes and dashes.
 
-    A line break becomes a full stop, because it ends a clause and with it the scope of a negation.
+    A line break becomes a full stop, because it ends a clause and with it the scope of a negation. A tab
+    or a long dash between words becomes a dash between spaces, which ends that scope too.
     """
     text = decode_escapes(text)
     if "<" in text or "&" in text or "\x1b" in text:
         text = _MARKUP_PATTERN.sub(_replace_markup, text)
     if not (text.isascii() and text.isprintable()):
+        text = _LONG_DASH_PATTERN.sub(" - ", _TAB_PATTERN.sub(_replace_tab, text) if "\t" in text else text)
         text = _IRREGULAR_PATTERN.sub(lambda match: _replace_character(match[0]), text)
         text = _LONG_NON_ASCII_PATTERN.sub(_limit_combining_marks, text)
         *lines, text = [*filter(None, map(str.strip, unicodedata.normalize("NFKC", text).split("\n")))] or [

@@ -126,3 +126,49 @@ def test_a_negation_does_not_reach_the_next_finding(prefix):
 )
 def test_another_findings_result_negates_no_complaint(text):
     assert get_terms("syncope") <= get_terms(text)
+
+
+@pytest.mark.parametrize(
+    "delimiter",
+    [
+        *(" - ", " -- ", "--", "\u2014", " \u2013 ", " -> ", "->", "-->", " => ", " > ", "\u2192"),
+        *("\t", "\\t", "</td><td>", " (", ") ", " [", "] ", "} ", " * ", " ~ ", " // ", " \u00b7 "),
+        " \u26a0\ufe0f",
+    ],
+)
+def test_delimiter_ends_the_scope_of_a_negation(delimiter):
+    for negation in ("not witnessed", "denies vomiting", "no cough or phlegm"):
+        assert get_terms("syncope") <= get_terms(f"{negation}{delimiter}syncope")
+    for negation in ("trauma denied", "fever: no"):
+        assert get_terms("syncope") <= get_terms(f"syncope{delimiter}{negation}")
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        *("not eating syncope", "not eating-syncope", "no phlegm / syncope", "no phlegm & syncope"),
+        *("denies vomiting had syncope", "fever - no syncope - yes", "fever - denies - syncope"),
+        *("no cough (syncope) or rash", "denies cough / syncope today"),
+        *(
+            "can not rule out syncope",
+            "not sure if syncope",
+            "not first syncope",
+            "no warning before syncope",
+        ),
+    ],
+)
+def test_statement_after_a_negated_item_is_affirmed(text):
+    assert get_terms("syncope") <= get_terms(text)
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        *("denies - cough, syncope", "denies\tsyncope", "no\tsyncope", "denies (cough, syncope)"),
+        *("syncope - denied", "syncope (denied)", "denies cough (dry), syncope", "no cough (dry) or syncope"),
+        *("denies cough / rash / syncope", "denies cough & syncope", "no near-syncope", "no **syncope**"),
+        *("fall (no syncope)", "fall - no syncope", "fall - denies syncope", "has not had syncope"),
+    ],
+)
+def test_delimiter_inside_a_negation_keeps_its_scope(text):
+    assert get_terms("syncope").isdisjoint(get_terms(text))

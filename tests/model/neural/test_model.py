@@ -199,3 +199,10 @@ def test_precomputed_round_has_the_same_deltas_and_no_forward_pass(network, monk
         deltas.append(np.array([update.delta["output"] for update in updates]))
     assert deltas[0].any()
     np.testing.assert_allclose(*deltas, atol=1e-5)
+
+
+@pytest.mark.parametrize("term", ["anaphylaxis", "no pulse", "not breathing"])
+def test_untrained_emergency_term_withholds_the_label(network, term):
+    predictions = network.answer_texts("clinic-0", [f"itchy rash, {term}", "itchy rash, no anaphylaxis"])
+    assert predictions.abstain_reasons == ["unreadable_input", None]
+    assert predictions.ignored == {0: [("text", f"untrained_words: {term}")]}

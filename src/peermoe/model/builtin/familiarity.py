@@ -19,6 +19,8 @@ from peermoe.model.builtin.emergency_terms import find_emergency_terms, get_term
 from peermoe.model.builtin.features import Features, Hashes, combine_hashes, compute_buckets, extract_features
 from peermoe.model.builtin.spec import GENERAL_EXPERT, Options
 from peermoe.model.columns import Cell, Note, join_words
+from peermoe.model.columns.categories import AFFIRMATIONS, DENIALS, is_category, is_prose_column, parse_flag
+from peermoe.model.columns.cells import is_unrecorded
 from peermoe.model.ignored import UntrainedWords
 from peermoe.model.protocol import Tensors, Vector
 from peermoe.text.vocabulary import FUNCTION_WORDS, WordKind, find_word_kind
@@ -40,7 +42,6 @@ _UNTRAINED_SHARE_PER_RARE_TERM: Final = 0.1
 _MIN_EMERGENCY_NOTE_COUNT: Final = 4
 # Shorter clinical words are mostly parts of the body and qualifiers, not complaints or diagnoses.
 _TERM_PATTERN: Final = re.compile(r"[a-z]{6,40}")
-_AFFIRMATIONS: Final = ("true", "yes", "t", "y")
 
 
 @functools.lru_cache(maxsize=2048)
@@ -55,7 +56,7 @@ class FamiliarityTest:
 
     def __init__(self, shared: Tensors, options: Options) -> None:
         self._options = options
-        self._trained_phrases: dict[str, bool] = {}
+        self._flag_frequencies: dict[tuple[str, tuple[str, ...]], float] = {}
         self._tables = shared["linear_frequencies"], shared["expert_frequencies"]
         self._term_frequencies: dict[str, np.float32] = {}
         # The estimate is the minimum of four buckets: two tables, for the word and for its stem.
@@ -75,6 +76,7 @@ class FamiliarityTest:
         self._known_score = math.log((1 - unknown_rate) / _FOREIGN_KNOWN_RATE)
         self._unknown_score = math.log(unknown_rate / (1 - _FOREIGN_KNOWN_RATE))
         self._zero_frequency = single_frequency / 10
+        self._min_flag_frequency = max(self._min_frequency, self._zero_frequency)
         # Terms of one note are not sent without `reveal_single_note_terms`, so those of two count too.
         new_term_count = float(frequencies[frequencies <= 2 * single_frequency].sum())
         self._are_new_words_rare = new_term_count * _UNTRAINED_SHARE_PER_RARE_TERM < _FALSE_ALARM_RATE
@@ -105,14 +107,20 @@ class FamiliarityTest:
                 rows[row] = words
         # In a small network, too many notes have an untrained term to abstain on each.
         unsafe_rows = set(rows if self._are_new_words_rare else ())
+        for row, emergencies in self.find_rare_emergencies(features).rows.items():
+            rows[row] = list(dict.fromkeys([*rows.get(row, ()), *emergencies]))
+            unsafe_rows.add(row)
+        return UntrainedWords(rows, unsafe_rows)
+
+    def find_rare_emergencies(self, features: Features) -> UntrainedWords:
+        rows: dict[int, list[str]] = {}
         for row, term in find_emergency_terms(features):
             if term not in self._term_frequencies:
                 # Neither a collision nor another word with the same stem makes an emergency term known.
                 self._term_frequencies[term] = self._estimate_frequencies(get_term_hashes(term)).min()
             if self._term_frequencies[term] <= self._min_emergency_frequency:
                 rows[row] = list(dict.fromkeys([*rows.get(row, ()), term]))
-                unsafe_rows.add(row)
-        return UntrainedWords(rows, unsafe_rows)
+        return UntrainedWords(rows, set(rows))
 
     def select_trained_words(self, words: Sequence[str]) -> set[str]:
         features = extract_features(words, self._options)
@@ -120,18 +128,51 @@ class FamiliarityTest:
         is_known = (estimates > self._min_frequency) & (features.words.hashes != 0)
         return set(compress(words, np.logical_or.reduceat(is_known, features.words.offsets[:-1])))
 
-    def is_untrained_flag(self, cell: Cell, is_unfitted: bool) -> bool:
-        """Whether `cell` affirms its column in another spelling than the network's notes: `TRUE` for `1`."""
-        if cell.text == "1" and is_unfitted:
-            return any(self._is_trained_phrase(f"{cell.column} {word}") for word in _AFFIRMATIONS)
-        word = cell.text.lower()
-        return word in _AFFIRMATIONS and not self._is_trained_phrase(f"{cell.column} {word}")
+    def is_untrained_flag(self, cell: Cell, quantiles: Vector | None) -> bool:
+        """Whether `cell` has a flag or a category in another spelling than the network's notes: `X` for `Y`.
 
-    def _is_trained_phrase(self, phrase: str) -> bool:
-        if phrase not in self._trained_phrases:
-            terms = extract_features([phrase], self._options).terms.hashes[1:]
-            self._trained_phrases[phrase] = self._estimate_frequencies(terms).min() >= self._zero_frequency
-        return self._trained_phrases[phrase]
+        `quantiles` are those of its column, if that is numeric.
+        """
+        if cell.value is not None and quantiles is not None:
+            # Some databases export true as -1.
+            return cell.value == -1 and -0.01 < quantiles.min() <= quantiles.max() < 1.01
+        if is_unrecorded(cell.text):
+            return False
+        affirmed, denied = (
+            self._sum_flag_frequencies(cell.column, words) for words in (AFFIRMATIONS, DENIALS)
+        )
+        frequency = 0.0 if cell.value is not None else self._estimate_cell_frequency(cell.column, cell.words)
+        if (flag := parse_flag(cell)) is False:
+            # In a column such as `conscious`, the denial is the finding.
+            is_finding = affirmed > denied > 0 or affirmed > 0.5
+            is_finding |= quantiles is not None and bool(np.isclose(np.median(quantiles), 1, 0.01))
+            return is_finding and frequency <= self._min_flag_frequency
+        if cell.value is not None:
+            return affirmed + denied > 0 or bool(
+                abs(cell.value) == 1 and self.select_trained_words([cell.column])
+            )
+        if not flag and ((is_prose_column(cell.column) and not affirmed) or not is_category(cell)):
+            return False
+        if flag or affirmed + denied > 0:
+            return frequency <= self._min_flag_frequency
+        if not any(map(str.isalnum, cell.words)):
+            # A column of marks and empty cells is learned from its name.
+            frequency = max(self._estimate_cell_frequency(cell.column, word) for word in ("y", "yes", "true"))
+            return frequency > self._min_flag_frequency or not self.select_trained_words([cell.column])
+        return frequency < self._zero_frequency
+
+    def _sum_flag_frequencies(self, column: str, spellings: tuple[str, ...]) -> float:
+        if (key := (column, spellings)) not in self._flag_frequencies:
+            frequencies = [self._estimate_cell_frequency(column, spelling) for spelling in spellings]
+            # Only one term of a flag is its own, and it has two buckets.
+            floor = min(float(np.quantile(table[1:], 1 - _COLLISION_RATE)) for table in self._tables)
+            self._flag_frequencies[key] = sum(frequency for frequency in frequencies if frequency > floor)
+        return self._flag_frequencies[key]
+
+    def _estimate_cell_frequency(self, column: str, words: str) -> float:
+        terms = extract_features([f"{column} {words}", column], self._options).terms
+        own_terms = np.setdiff1d(terms.slice_rows(0, 1).hashes, terms.slice_rows(1, 2).hashes)
+        return float(self._estimate_frequencies(own_terms).min()) if len(own_terms) else 0.0
 
     def detect_unfamiliar_texts(self, features: Features, is_filtered: bool = True) -> NDArray[np.bool_]:
         estimates = np.minimum(*self._estimate_frequencies(features.word_terms).T)

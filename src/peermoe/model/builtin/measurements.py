@@ -162,6 +162,15 @@ class Measurements:
             compute_offsets(terms.lengths + counts),
         ), self._group_by_note(reasons)
 
+    def list_cell_quantiles(self, shared: Tensors) -> list[tuple[Cell, Vector | None]]:
+        """Return the distinct filled cells of no known quantity, each with its column's fitted quantiles."""
+        quantiles = {
+            name: np.sinh(shared["column_quantiles"][scale.index]) if scale.is_fitted else None
+            for name, scale in self._get_scales(shared).items()
+            if not scale.quantity
+        }
+        return [(c, quantiles[c.column]) for c in self._cells if c.text and c.column in quantiles]
+
     def check_columns(self, shared: Tensors) -> dict[str, LocalColumn]:
         """Compare the values whose unit is not known with the network's, column by column."""
         scales, checked = self._get_scales(shared), self._checked

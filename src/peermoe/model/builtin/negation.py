@@ -10,15 +10,22 @@ from typing import Final
 
 AFFIRMED, NEGATED, AMBIGUOUS = range(3)
 
-# Tokens that only delimit or set a polarity. Not among them: "x-ray", "a - b", "n+v" and "2+".
+# Tokens that only delimit or set a polarity. Not among them: "x-ray", "n/v", "n+v" and "2+".
 SIGN_PATTERN: Final = (
-    rb"[:=]|\([-+]\)|\[[-+x ]?\]"
+    rb"=>|[:=]|\([-+]\)|\[[-+x ]?\]"
     rb"|\+(?:ve\b|(?<![\w+]\+)(?=[a-z])|(?<=[a-z]\+)(?!\w)| ?(?=[.,;|\xff]|$)|(?<=[.,;] \+)|(?<=\xff\+))"
     rb"|-(?:ve\b|(?<![\w\x80-\xfe%)-]-)(?=[a-z])|(?<=[a-z]-) |(?<=, -)(?= [a-z])| ?(?=[.,;|\xff]|$))"
+    # The token of a dash between spaces is the space after it.
+    rb"|--|//|(?<=[^,] -) |[()\[\]{}<>*~#&]|/(?:(?<= /)|(?<=[a-z]{2}/)(?= ))"
 )
-SIGN_INITIALS: Final = b":=([+-"
+SIGN_INITIALS: Final = b":=+- ()[]{}<>*~#&/"
 _SYMBOL_PATTERN: Final = re.compile(
     r"([\u2611\u2612\u2713\u2714\u2295])|[\u2610\u2717\u2718\u2205\u2296]|\b\u00f8\b"
+)
+# Arrows, shapes and emoji would be part of the word that they touch. Those in the group are words themselves.
+_PICTOGRAM_PATTERN: Final = re.compile(
+    r"([\u00b1\u2191\u2193\u2206\u2264\u2265])"
+    r"|[\u00a1-\u00ae\u00b6\u00b7\u00bf\u2010-\u2bff\ue000-\uf8ff\ufffd\U0001f000-\U0001faff]"
 )
 
 
@@ -40,14 +47,19 @@ CUES: Final = _PREFIX_CUES | _ANSWER_CUES | _NEGATIVE_SIGNS | {b"w"}
 _SENTENCE_ENDS: Final = _parse_tokens(". ; | ? !") | {b"\n", b"\xff"}
 _ANSWER_MARKS: Final = _parse_tokens(": = ?")
 _DISJUNCTIONS: Final = _parse_tokens("or nor")
-_ITEM_SEPARATORS: Final = _DISJUNCTIONS | _parse_tokens(", and")
+_ITEM_SEPARATORS: Final = _DISJUNCTIONS | _parse_tokens(", / and &")
+_OPENING_BRACKETS: Final = _parse_tokens("( [ {")
+_CLOSING_BRACKETS: Final = _parse_tokens(") ] }")
+# These end an item, but may stand between a cue and its finding: "denies - cough", "cough (denied)".
+_DELIMITERS: Final = _OPENING_BRACKETS | _parse_tokens("-- // => < > * ~ #") | {b" "}
+_NON_WORDS: Final = _SENTENCE_ENDS | _DELIMITERS | _CLOSING_BRACKETS
 _TERMINATORS: Final = _PREFIX_CUES | _parse_tokens(
     """but however although though except yet just only now then still has having reports reporting endorses
     admits complains complaining states presents feels appears looks positive pt patient he she"""
 )
 # After a finding, one of these starts another: "no fever severe chest pain".
 _QUALIFIERS: Final = _parse_tokens(
-    "severe sudden crushing worsening worst heavy profuse massive very mild moderate"
+    "severe sudden crushing worsening worst heavy profuse massive very mild moderate had became"
 )
 _DETERMINERS: Final = _QUALIFIERS | _parse_tokens("a any been for further had have in new of other recent")
 # These make a later item of a list a statement of its own: "denies fever, vomiting since Monday".
@@ -58,12 +70,15 @@ _STATEMENT_WORDS: Final = _parse_tokens(
 # A finding after one of these is reported: "no relief from chest pain", "not walking due to chest pain".
 _SCOPE_ENDS: Final = _parse_tokens(
     """relief improvement improving improved better change resolution resolving help helping
-    after because despite due here presenting presented since"""
+    after because despite due here presenting presented since before prior during following from until till
+    while if whether sure certain clear rule ruled exclude excluded doubt first stop stopped stopping control
+    controlled memory recollection recall remember when"""
 )
 # A word after one of these may start the next finding: "no fever chest pain".
 _FINDING_ENDS: Final = _parse_tokens(
     """fever fevers chills cough nausea vomiting diarrhea diarrhoea rash pain headache trauma injury loc sob
-    cp allergies meds helmet seatbelt with w"""
+    cp allergies meds helmet seatbelt with w eating drinking feeding sleeping walking talking speaking
+    breathing responding appetite sputum dizziness bleeding swelling wheeze wheezing pmh"""
 )
 _ADJECTIVE_PATTERN: Final = re.compile(rb"[a-z]{4,}(?:ic|ive|ous|less|[^e]ed)")
 _MAX_ITEM_LENGTH: Final = 4
@@ -74,11 +89,14 @@ _MAX_SCOPE_LENGTH: Final = 48
 
 def replace_symbols(text: str) -> str:
     """Replace check boxes and similar symbols with ASCII signs."""
-    return text if text.isascii() else _SYMBOL_PATTERN.sub(lambda match: "(+)" if match[1] else "(-)", text)
+    if text.isascii():
+        return text
+    text = _SYMBOL_PATTERN.sub(lambda match: "(+)" if match[1] else "(-)", text)
+    return _PICTOGRAM_PATTERN.sub(lambda match: f" {match[1] or '>'} ", text)
 
 
 def _is_word(token: bytes) -> bool:
-    return token[0] >= 0x61 and token not in _SENTENCE_ENDS
+    return token[0] >= 0x61 and token not in _NON_WORDS
 
 
 class _Scopes:
@@ -107,16 +125,32 @@ class _Scopes:
 
     def _may_be_answer(self, index: int) -> bool:
         """Whether the cue may end the previous item: "covid neg chest pain", "PMH: nil chest pain"."""
-        tokens, previous = self._tokens, self._tokens[index - 1]
+        tokens, previous_index = self._tokens, self._skip_delimiters(index - 1, -1)
+        previous = tokens[previous_index]
         if tokens[index + 1] in (b"for", b":") or tokens[index] not in _RESULT_CUES | {b"nil"}:
             return False
         is_test = _is_word(previous) and previous not in _ITEM_SEPARATORS | _TERMINATORS
         return previous in _ANSWER_MARKS or (
-            tokens[index] in _RESULT_CUES and is_test and self.polarities[index - 1] != NEGATED
+            tokens[index] in _RESULT_CUES and is_test and self.polarities[previous_index] != NEGATED
         )
 
     def _set_polarity(self, start: int, stop: int, polarity: int) -> None:
         self.polarities[start:stop] = bytes([polarity]) * (stop - start)
+
+    def _skip_delimiters(self, index: int, step: int) -> int:
+        while self._tokens[index] in _DELIMITERS:
+            index += step
+        return index
+
+    def _skip_remark(self, index: int) -> int:
+        """A list continues after a remark in brackets, which is not negated: "denies cough (dry), rash"."""
+        if self._tokens[index] in _OPENING_BRACKETS:
+            for stop in range(index, index + _MAX_SCOPE_LENGTH):
+                if self._tokens[stop] in _CLOSING_BRACKETS:
+                    return stop + 1
+                if self._tokens[stop] in _SENTENCE_ENDS:
+                    break
+        return index
 
     def _find_item_stop(self, start: int) -> int:
         tokens, stop = self._tokens, start
@@ -135,7 +169,7 @@ class _Scopes:
 
     def _is_postfix(self, index: int) -> bool:
         tokens = self._tokens
-        is_last = not _is_word(tokens[index + 1]) and tokens[index + 1] != b":"
+        is_last = not _is_word(tokens[index + 1]) and tokens[index + 1] not in (b":", b"/", b"&")
         if tokens[index - 1] in _ANSWER_MARKS and tokens[index] in _ANSWER_CUES:
             return (
                 is_last or tokens[self._find_item_stop(index + 1)] == tokens[index - 1] != tokens[index + 1]
@@ -145,6 +179,7 @@ class _Scopes:
     def _apply_postfix(self, index: int, max_length: int, polarity: int = NEGATED) -> None:
         """In an item of more than `max_length` words, only the last is certain: "chest pain troponin neg"."""
         tokens = self._tokens
+        index = self._skip_delimiters(index - 1, -1) + 1
         start = stop = index - (tokens[index - 1] in _ANSWER_MARKS)
         while stop - start < _MAX_ITEM_LENGTH and _is_word(tokens[start - 1]):
             # A word after a colon answers the previous question: "fever: yes cough: no".
@@ -158,10 +193,12 @@ class _Scopes:
 
     def _is_statement(self, start: int, stop: int) -> bool:
         tokens = self._tokens
+        following = tokens[self._skip_delimiters(stop, 1)]
         return (
             stop - start > _MAX_ITEM_LENGTH
             or tokens[start] in (b"with", b"on")
-            or tokens[stop][:1].isdigit()
+            or following[:1].isdigit()
+            or following in _STATEMENT_WORDS
             or tokens[stop] in (b":", b"=")
             or not _STATEMENT_WORDS.isdisjoint(tokens[start:stop])
         )
@@ -170,7 +207,13 @@ class _Scopes:
         tokens = self._tokens
         governs_list = tokens[index] in _LIST_CUES or tokens[index + 1] in (b"for", b":")
         start = index + 1 + (tokens[index + 1] == b":")
+        # In "fever - denies - syncope", the cue answers the previous item.
+        is_answer = tokens[index - 1] == tokens[start]
+        if (governs_list or tokens[start] == b"*") and not is_answer:
+            start = self._skip_delimiters(start, 1)
         stop = self._find_item_stop(start)
+        if b"yes" in (*tokens[start:stop], tokens[self._skip_delimiters(stop, 1)]):
+            return
         item = range(start, min(stop, start + _MAX_ITEM_LENGTH))
         if scope_stop := self._find_stop_after(_SCOPE_ENDS, item):
             self._set_polarity(start, scope_stop, NEGATED)
@@ -178,16 +221,18 @@ class _Scopes:
         self._set_polarity(start, item.stop, NEGATED)
         if stop == start and not governs_list and tokens[stop] not in _DISJUNCTIONS:
             return
-        first_stop = stop
+        # A later "or" negates these too.
+        pending_items = [range(start, stop)]
         if not governs_list and (finding_stop := self._find_stop_after(_FINDING_ENDS, item)):
             self._set_polarity(finding_stop, item.stop, AMBIGUOUS)
-            first_stop = finding_stop
-        while tokens[stop] in _ITEM_SEPARATORS and stop - index < _MAX_SCOPE_LENGTH:
-            separator = stop
+        while stop - index < _MAX_SCOPE_LENGTH:
+            if tokens[separator := self._skip_remark(stop)] not in _ITEM_SEPARATORS:
+                return
             start = separator + 1 + (tokens[separator + 1] in _ITEM_SEPARATORS)
             stop = self._find_item_stop(start)
             if tokens[start - 1] in _DISJUNCTIONS:
-                self._set_polarity(first_stop, min(stop, start + _MAX_ITEM_LENGTH), NEGATED)
+                for item in (*pending_items, range(separator, min(stop, start + _MAX_ITEM_LENGTH))):
+                    self._set_polarity(item.start, item.stop, NEGATED)
             elif stop == start or self._is_statement(start, stop):
                 return
             else:
@@ -195,8 +240,9 @@ class _Scopes:
                     tokens[start] in _QUALIFIERS or _ADJECTIVE_PATTERN.fullmatch(tokens[stop - 1])
                 )
                 self._set_polarity(separator, stop, NEGATED if governs_list else AMBIGUOUS)
+            pending_items.append(range(separator, stop))
             # A conjunction introduces the last item.
-            if tokens[start - 1] != b"," and tokens[stop] == b",":
+            if tokens[start - 1] not in (b",", b"/") and tokens[stop] == b",":
                 return
 
     def _find_clause_edge(self, index: int, step: int) -> int:

@@ -29,7 +29,6 @@ from peermoe.model.builtin.statistics import (
     measure_calibration,
 )
 from peermoe.model.columns import Note, join_words
-from peermoe.model.columns.record import UNFITTED_COLUMN
 from peermoe.model.factors import Factors
 from peermoe.model.ignored import UNTRAINED_WORDS, UntrainedWords
 from peermoe.model.prediction import EMPTY_TEXT, UNFAMILIAR_TEXT, UNTRAINED_MODEL
@@ -226,17 +225,19 @@ class BuiltinTrainer(SamplingTrainer):
         return HeldOutScore(len(rows), float(compute_losses(logits, self._notes.labels[rows]).sum()))
 
     def route_texts(self, texts: Sequence[Note], shared: Tensors) -> RoutedNotes:
-        routed = Texts(texts, self._columns, self._options).route_notes(
-            shared, self._update_local_columns(shared)
-        )
+        batch = Texts(texts, self._columns, self._options)
+        routed = batch.route_notes(shared, self._update_local_columns(shared))
         if not (self._columns[1:] and shared["linear_frequencies"].any()):
             return routed
         familiarity, ignored = self._get_familiarity(shared), dict(routed.ignored_cells)
-        for row, note in enumerate(texts):
+        untrained_cells = {
+            cell
+            for cell, quantiles in batch.measurements.list_cell_quantiles(shared)
+            if familiarity.is_untrained_flag(cell, quantiles)
+        }
+        for row, note in enumerate(texts if untrained_cells else ()):
             for cell in () if isinstance(note, str) else note.cells:
-                if (cell.words or cell.value == 1) and familiarity.is_untrained_flag(
-                    cell, (cell.column, UNFITTED_COLUMN) in ignored.get(row, ())
-                ):
+                if cell in untrained_cells:
                     ignored[row] = [*ignored.get(row, ()), (cell.column, f"{UNTRAINED_WORDS}: {cell.text}")]
         return replace(routed, ignored_cells=ignored)
 

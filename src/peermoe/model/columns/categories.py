@@ -7,6 +7,10 @@ from typing import Final
 from peermoe.model.columns.record import Cell
 from peermoe.text.vocabulary import FUNCTION_WORDS
 
+AFFIRMATIONS: Final = ("true", "yes", "t", "y", "x", "checked", "present", "positive", "pos", "on")
+DENIALS: Final = ("false", "no", "f", "n", "unchecked", "absent", "negative", "neg", "off", "nil", "denies")
+# `0 - No` and `1=Yes` are coded answers.
+_ANSWER_PATTERN: Final = re.compile(r"\d?\W*+([a-z]+)\W*+\d?\W*+")
 _MAX_CATEGORY_WORD_COUNT: Final = 4
 # Matches the end of a column's name, in lower case with one space between words.
 _IDENTIFYING_COLUMN_PATTERN: Final = re.compile(
@@ -23,6 +27,11 @@ _IDENTIFYING_COLUMN_PATTERN: Final = re.compile(
 _CATEGORY_NAME_PATTERN: Final = re.compile(
     r"(?:category|priority|colou?r|type|status|level|mode|code|zone|class|group|stream) ?(?:name|id|number)$"
 )
+_PROSE_COLUMN_PATTERN: Final = re.compile(
+    r"note|comment|remark|text|narrative|desc|detail|summary|complaint|reason|symptom|history|hx|hpi|pmh"
+    r"|diagnos|problem|medication|meds|allerg|assessment|other",
+    re.I,
+)
 
 
 @functools.lru_cache(maxsize=1024)
@@ -32,9 +41,21 @@ def is_identifying_column(column: str) -> bool:
     return bool(_IDENTIFYING_COLUMN_PATTERN.search(name)) and not _CATEGORY_NAME_PATTERN.search(name)
 
 
+def is_prose_column(column: str) -> bool:
+    """Whether the name `column` announces free text, in which a new phrase is no new category."""
+    return bool(_PROSE_COLUMN_PATTERN.search(column))
+
+
 def is_category(cell: Cell) -> bool:
     is_short = cell.words.count(" ") < _MAX_CATEGORY_WORD_COUNT
     return cell.value is None and not cell.problem and is_short and not is_identifying_column(cell.column)
+
+
+def parse_flag(cell: Cell) -> bool | None:
+    match = _ANSWER_PATTERN.fullmatch(cell.text.lower())
+    if cell.text in ("0", "\u2610") or (match and match[1] in DENIALS):
+        return False
+    return True if match and match[1] in AFFIRMATIONS else None
 
 
 def is_capitalised_throughout(text: str) -> bool:

@@ -97,6 +97,10 @@ def is_missing(value: str) -> bool:
     return len(value) < 8 and value.casefold() in MISSING_VALUES
 
 
+def is_unrecorded(value: str) -> bool:
+    return bool(_NOT_MEASURED_PATTERN.fullmatch(value))
+
+
 def create_record(columns: Sequence[str], values: Sequence[str]) -> Record:
     """`columns[0]` names the free text."""
     text = "" if is_missing(values[0]) else normalise_text(values[0])
@@ -114,7 +118,7 @@ def parse_cell(column: str, value: str) -> Cell:
 @functools.lru_cache(maxsize=_CACHED_CELL_COUNT)
 def _parse_short_cell(column: str, value: str) -> Cell:
     text, (quantity, declared_unit) = normalise_text(value), identify_column(column)
-    if is_missing(text) or (quantity and _NOT_MEASURED_PATTERN.fullmatch(text)):
+    if is_missing(text) or (quantity and is_unrecorded(text)):
         return Cell(column, "")
     match = _START_PATTERN.match(_compile_label_pattern(quantity).sub("", text) if quantity else text)
     if not match:

@@ -54,10 +54,17 @@ _CONDITION: Final = (
     r"|manual(?:ly)?|oral(?:ly)?|rectal(?:ly)?|axillary|tympanic|temporal|radial|apical|irregular|regular"
     rf"|{_VERB}|(?:[lr]|left|right) arm|on \d\d? ?l(?:pm|/min)?(?: nc| o2)?)\b"
 )
+# Any symbol that ends no clause, such as an arrow or the asterisks of bold type.
+_SYMBOL: Final = r"(?:[^\w.,;|?/#+]|_)"
+_FLAG: Final = r"(?:[hl]{1,2}|a|hi|lo|high|low|abn|abnormal|crit|critical)\b"
 _CONNECTOR: Final = (
-    rf"(?::? (?:{_CONDITION}|{_LINKING_WORD})| ?\((?:%|bpm|mm ?hg|/min|{_CONDITION})\)| ?%){{0,4}}"
-    r"[ :=<>~(-]{0,3}"
+    rf"(?:{_SYMBOL}{{1,4}}+(?:{_CONDITION}|{_LINKING_WORD}|crit(?:ical)?\b|bpm\b|mm ?hg\b)"
+    rf"|{_SYMBOL}{{0,3}}[(\[](?:/min|{DEGREES}? ?[cf]|{_FLAG})[)\]]){{0,4}}"
+    rf"(?:{_SYMBOL}|[.,;|?]){{0,8}}"
 )
+_TABLE_SEPARATOR: Final = r"(?:[ |,;:.-]++(?=\d)|[ |,;-]++)"
+# A label without a value, and the rest of its clause.
+_REMARK: Final = r"\b[^\d.,;|]{0,40}$"
 # The text between two readings of one vital sign: `HR 80 -> 170`. `measured at 7` is a time.
 _TREND_PATTERN: Final = re.compile(
     rf",?(?: {_LINKING_WORD}){{1,4}} |,?(?: (?:{_LINKING_WORD}|{_VERB})){{1,4}} (?:to|reads?) "
@@ -73,6 +80,12 @@ _COUNT_PATTERN: Final = re.compile(
     r"[0-4]\+|1?\d ?(?:times?(?! ?(?:per|a|/) ?min)|tab(?:let)?s?|pills?|episodes?|[ap]m|o'clock)\b", re.I
 )
 _FLOW_PATTERN: Final = re.compile(r"\d\d? ?l", re.I)
+_LABEL_START: Final = r"(?<![^\W_])(?<![a-z]['/])"
+_ANY_NAME: Final = "|".join(quantity.names for quantity in quantities.QUANTITIES)
+_ROW_VALUE_PATTERN: Final = re.compile(r"\d{1,3}+(?:[./]\d{1,3})?+(?: ?%)?+")
+_ROW_PATTERN: Final = re.compile(
+    rf"(?<=[.|] ){_ROW_VALUE_PATTERN.pattern}(?:[ |,;]{{1,4}}{_ROW_VALUE_PATTERN.pattern}(?!\w)){{1,11}}"
+)
 _MAX_LABEL_LENGTH: Final = 48
 _DIGIT_PATTERN: Final = re.compile(r"\d")
 
@@ -92,22 +105,32 @@ class MentionReader:
         self._age_columns = by_quantity.get(quantities.AGE, [])
         labels = [(re.escape(column), [column]) for column in columns]
         labels += [
-            (quantity.names + _PROSE_LABELS.get(quantity, ""), names)
+            (quantity.names.replace(" ?", "[ _-]?") + _PROSE_LABELS.get(quantity, ""), names)
             for quantity, names in by_quantity.items()
             if quantity and names
         ]
         # The columns of each group of the pattern.
         self._targets = [names for _, names in labels]
         alternatives = "|".join(f"({pattern})" for pattern, _ in labels)
-        self._label_pattern = re.compile(rf"(?<![\w'])(?<![a-z]/)(?:{alternatives}){_CONNECTOR}$", re.I)
+        self._label_pattern = re.compile(rf"{_LABEL_START}(?:{alternatives}){_CONNECTOR}$", re.I)
+        self._distant_label_pattern = re.compile(rf"{_LABEL_START}(?=(?:{alternatives}){_REMARK})", re.I)
+        heading = rf"{_LABEL_START}(?:{'|'.join(pattern for pattern, _ in labels)}|{_ANY_NAME})\b"
+        self._heading_pattern = re.compile(heading, re.I)
+        self._header_pattern = re.compile(
+            rf"(?:{heading}(?: ?\([^()]{{1,8}}\))?{_TABLE_SEPARATOR}){{2,12}}+", re.I
+        )
         self._max_label_length = _MAX_LABEL_LENGTH + max(map(len, columns))
 
-    def read_note(self, note: Note) -> Record:
-        """A mention fills an empty cell, or replaces a less abnormal value. Others stay in the text."""
+    def read_note(self, note: Note, unread_columns: list[str] | None = None) -> Record:
+        """A mention fills an empty cell, or replaces a less abnormal value. Others stay in the text.
+
+        Appends to `unread_columns` each column for which the text may have a critical value that is not read.
+        """
         record = Record(normalise_text(note), ()) if isinstance(note, str) else note
         text = record.text
         if not _DIGIT_PATTERN.search(text):
             return record
+        text = self._transpose_tables(text, unread_columns)
         cells = {cell.column: cell for cell in record.cells}
         parts, kept_start, previous_end = [], 0, 0
         previous_cells: list[Cell] = []
@@ -118,6 +141,8 @@ class MentionReader:
                 start, mentioned = previous_end, _parse_values(columns, match["value"])
             if mentioned:
                 previous_end, previous_cells = match.end(), mentioned
+            elif unread_columns is not None:
+                unread_columns += self._find_unread_columns(match, previous_end)
             if used := [cell for cell in mentioned if self._is_preferred(cell, cells.get(cell.column))]:
                 cells |= {cell.column: cell for cell in used}
                 parts.append(text[kept_start:start].rstrip(" ,"))
@@ -126,6 +151,51 @@ class MentionReader:
             return record
         text = "".join([*parts, text[kept_start:]]).lstrip(" ,;.").rstrip(" ,")
         return Record(text, tuple(cells[column] for column in self._columns if column in cells))
+
+    def _transpose_tables(self, text: str, unread_columns: list[str] | None) -> str:
+        """Rewrite `HR | RR. 170 | 30`, a row of values below its header, as `HR 170, RR 30`."""
+        parts, end = [], 0
+        for header in self._header_pattern.finditer(text) if _ROW_PATTERN.search(text) else ():
+            if row := _ROW_PATTERN.match(text, header.end()):
+                names, values = self._heading_pattern.findall(header[0]), _ROW_VALUE_PATTERN.findall(row[0])
+                if len(names) == len(values):
+                    parts += [text[end : header.start()], ", ".join(map("{} {}".format, names, values))]
+                    end = row.end()
+                elif unread_columns is not None:
+                    pairs = (
+                        f"{name} {value}" for name in dict.fromkeys(names) for value in dict.fromkeys(values)
+                    )
+                    unread_columns += [
+                        c.column for pair in pairs for c in self.read_note(pair).cells if _is_critical(c)
+                    ]
+        return "".join([*parts, text[end:]])
+
+    def _find_unread_columns(self, match: re.Match[str], min_start: int) -> list[str]:
+        """In `pulse taken by her mother 170`, the number may or may not be the pulse."""
+        text, value, columns = match.string, match["value"], []
+        if match["mean"] or not (
+            _VALUE_END_PATTERN.match(text, match.end()) and re.match(r"[2-9]\d|1\d\d", value)
+        ):
+            return []
+        start = max(min_start, match.start() - self._max_label_length)
+        for label in self._distant_label_pattern.finditer(text, start, match.start()):
+            index = label.lastindex or 0
+            name, preceding = label[index].lower(), text[max(label.start() - 9, 0) : label.start()]
+            if not (
+                len(name) == 1
+                or name in ("sat", "o2", "oxygen")
+                or _FINDING_PATTERN.match(name)
+                or (_PRESSURE_LABEL_PATTERN.match(name) and value.isdecimal())
+                or _NEGATION_PATTERN.search(preceding)
+                or (name == "hr" and re.search(r"(?i)(?:\d|an|one|per|last) ?$", preceding))
+                or self._heading_pattern.search(text, label.end(index), match.start())
+            ):
+                columns += [
+                    cell.column
+                    for cell in _parse_values(self._targets[index - 1], value)
+                    if _is_critical(cell)
+                ]
+        return columns
 
     def _is_preferred(self, mentioned: Cell, current: Cell | None) -> bool:
         if current is None or not current.text:
@@ -164,6 +234,9 @@ class MentionReader:
         following = text[match.end() : match.end() + self._max_label_length].lstrip()
         if _NEGATION_PATTERN.search(preceding) or _COUNT_PATTERN.match(text, match.start()):
             return False
+        has_clause_end = re.search("[.,;|?]", text[label.end(label.lastindex or 0) : label.end()])
+        if has_clause_end and not self._is_next_line_value(label, match, min_start):
+            return False
         match name:
             case "hr":
                 return min_start == label.start() - 1 or not _is_duration(label, value)
@@ -182,6 +255,30 @@ class MentionReader:
             case "o2" | "oxygen":
                 return not re.match("(?i)vent|mask|via|fio2", following)
         return True
+
+    def _is_next_line_value(self, label: re.Match[str], match: re.Match[str], min_start: int) -> bool:
+        """`HR. 170` is a measurement, unlike `took her pulse. 3 children` and `high BP, 45, male`."""
+        text, name = match.string, label[label.lastindex or 0].lower()
+        preceding = text[max(min_start, label.start() - self._max_label_length) : label.start()]
+        is_two_digits = bool(re.fullmatch(r"\d\d?", match["value"]))
+        # A single letter may be an initial.
+        if (is_two_digits or len(name) == 1) and (
+            re.search(r"[^\W\d] $", preceding) or _FINDING_PATTERN.match(name)
+        ):
+            return False
+        # In a table whose row lacks a cell, the last label is not that of the first value.
+        if _ROW_PATTERN.match(text, match.start()) and not _is_pressure_pair(match):
+            return False
+        return bool(
+            _VALUE_END_PATTERN.match(text, match.end()) or self._heading_pattern.match(text, match.end() + 1)
+        )
+
+
+def _is_critical(cell: Cell) -> bool:
+    quantity = identify_column(cell.column).quantity
+    if not quantity or cell.value is None:
+        return False
+    return not quantity.critical_thresholds[0] <= cell.value < quantity.critical_thresholds[1]
 
 
 def _is_duration(label: re.Match[str], value: str) -> bool:

@@ -129,8 +129,11 @@ class NeuralTrainer(BuiltinTrainer):
     def find_untrained_words(
         self, batch: RoutedBatch, texts: Sequence[Note], shared: Tensors
     ) -> UntrainedWords:
-        """The pretrained encoder reads every word."""
-        return UntrainedWords()
+        """The pretrained encoder reads every word, but only training shows that one is an emergency."""
+        assert isinstance(batch, RoutedNotes)
+        if not (batch.terms.row_count and shared["linear_frequencies"].any()):
+            return UntrainedWords()
+        return self._get_familiarity(shared).find_rare_emergencies(batch.features)
 
     def export_personal(self) -> Tensors:
         return {**super().export_personal(), **({} if self._head is None else {"head": self._head})}

@@ -1,0 +1,14 @@
+# A negation reached across dashes, brackets, arrows and tabs
+
+**Found by.** A tester, which is a model.
+
+**Symptom.** `not eating - seizure today` and `fall (not witnessed) unresponsive` got mild labels.
+
+**Cause.** The tokeniser dropped these delimiters, and a symbol such as an arrow became part of the word that it touched.
+
+**Fix.** Delimiters are tokens that end an item in both directions, unless they follow the cue (`denies - cough`). A list continues after a remark in
+brackets. A tab becomes a dash, except where that would separate a name from its title, label or verb.
+
+**Cost.** `denies cough - syncope` now affirms the second item. The terms of 10,148 generated and real notes are unchanged, and their extraction took 0.31 s instead of 0.23 s (one run).
+
+**Test.** `tests/model/builtin/test_negation.py`
