@@ -12,3 +12,7 @@ brackets. A tab becomes a dash, except where that would separate a name from its
 **Cost.** `denies cough - syncope` now affirms the second item. The terms of 10,148 generated and real notes are unchanged, and their extraction took 0.31 s instead of 0.23 s (one run).
 
 **Test.** `tests/model/builtin/test_negation.py`
+
+**Failed attempt.** Ending every scope at `prior`, `when`, `clear`, `#` and a spaced slash affirmed `no prior syncope` and `no signs / symptoms of syncope`.
+Such a word now ends only its item, and only after a finding. A hyphen or a slash without spaces is still no delimiter, because of `no near-syncope`
+and `no palpitations/syncope`.

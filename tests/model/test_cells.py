@@ -150,7 +150,15 @@ def test_counts_and_dates_replace_no_normal_cell(text):
     [
         *("Pulse (!) 170", "Pulse: (!) 170", "HR (H) 170", "HR [HH]: 170", "HR \u2191170", "HR \u2192 170"),
         *("HR *170*", "**HR:** 170", "HR\n170", "<div>HR</div><div>170</div>", "HR | 170", "HR. 170"),
-        *("HR... 170", "HR; 170", "HR @ 170", "heart_rate 170", "Heart-rate 170", '{"hr": "170"}'),
+        *(
+            "HR... 170",
+            "HR; 170",
+            "HR @ 170",
+            "HR | 170 | 60-100",
+            "heart_rate 170",
+            "Heart-rate 170",
+            '{"hr": "170"}',
+        ),
         *("'hr': 170", "triage_hr=170", "HR critical 170", "HR - irregular - 170", "HR\n170\nGCS\n15"),
         *("HR\tGCS\n170\t15", "| GCS | HR (bpm) |\n|---|---|\n| 15 | 170 |"),
     ],
@@ -171,3 +179,7 @@ def test_flags_and_layout_do_not_separate_a_value_from_its_label(text):
 def test_number_in_another_clause_is_no_vital_sign(text):
     record = MentionReader(COLUMNS[2:]).read_note(text, unread_columns := [])
     assert (record.cells, unread_columns) == ((), [])
+
+
+def test_abbreviated_label_after_a_word_reads_the_next_line():
+    assert MentionReader(COLUMNS[1:]).read_note("sore throat SpO2\n78").cells[0].value == 78

@@ -128,7 +128,7 @@ def test_emergency_term_in_a_removed_name_allows_no_reassuring_label(model, text
     assert predict_row(model, text)["abstain_reason"] == "unreadable_input"
 
 
-@pytest.mark.parametrize("text", ["pulse counted twice 170", "HR | RR | SpO2\n170 | 98"])
+@pytest.mark.parametrize("text", ["pulse counted twice 170", "HR 1700", "HR | RR | SpO2\n170 | 98"])
 def test_critical_value_that_may_belong_to_a_label_allows_no_reassuring_label(model, text):
     row = predict_row(model, f"sore throat, rash after bee sting. {text}")
     assert row["label"] is None

@@ -154,6 +154,7 @@ def test_delimiter_ends_the_scope_of_a_negation(delimiter):
             "not sure if syncope",
             "not first syncope",
             "no warning before syncope",
+            "denies fever-syncope today",
         ),
     ],
 )
@@ -168,6 +169,9 @@ def test_statement_after_a_negated_item_is_affirmed(text):
         *("syncope - denied", "syncope (denied)", "denies cough (dry), syncope", "no cough (dry) or syncope"),
         *("denies cough / rash / syncope", "denies cough & syncope", "no near-syncope", "no **syncope**"),
         *("fall (no syncope)", "fall - no syncope", "fall - denies syncope", "has not had syncope"),
+        *("no prior syncope", "denies any prior syncope", "no clear syncope", "denies having had syncope"),
+        *("denies pain when walking or syncope", "no # or syncope", "no signs / symptoms of syncope"),
+        *("w / o syncope", "denies syncope today"),
     ],
 )
 def test_delimiter_inside_a_negation_keeps_its_scope(text):

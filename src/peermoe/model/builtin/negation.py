@@ -16,7 +16,8 @@ SIGN_PATTERN: Final = (
     rb"|\+(?:ve\b|(?<![\w+]\+)(?=[a-z])|(?<=[a-z]\+)(?!\w)| ?(?=[.,;|\xff]|$)|(?<=[.,;] \+)|(?<=\xff\+))"
     rb"|-(?:ve\b|(?<![\w\x80-\xfe%)-]-)(?=[a-z])|(?<=[a-z]-) |(?<=, -)(?= [a-z])| ?(?=[.,;|\xff]|$))"
     # The token of a dash between spaces is the space after it.
-    rb"|--|//|(?<=[^,] -) |[()\[\]{}<>*~#&]|/(?:(?<= /)|(?<=[a-z]{2}/)(?= ))"
+    rb"|--|//|(?<=[^,] -) |[()\[\]{}<>*~&]|#(?=[a-z])"
+    rb"|/(?<!\b[a-z] /)(?<!signs /)(?<!signs/)(?:(?<= /)|(?<=[a-z]{2}/)(?= ))"
 )
 SIGN_INITIALS: Final = b":=+- ()[]{}<>*~#&/"
 _SYMBOL_PATTERN: Final = re.compile(
@@ -61,7 +62,9 @@ _TERMINATORS: Final = _PREFIX_CUES | _parse_tokens(
 _QUALIFIERS: Final = _parse_tokens(
     "severe sudden crushing worsening worst heavy profuse massive very mild moderate had became"
 )
-_DETERMINERS: Final = _QUALIFIERS | _parse_tokens("a any been for further had have in new of other recent")
+_DETERMINERS: Final = _QUALIFIERS | _parse_tokens(
+    "a any been ever for further have having in new of other previously recent recently"
+)
 # These make a later item of a list a statement of its own: "denies fever, vomiting since Monday".
 _STATEMENT_WORDS: Final = _parse_tokens(
     """x since for today yesterday tonight overnight ago is was are noted present by after took given lives
@@ -70,10 +73,11 @@ _STATEMENT_WORDS: Final = _parse_tokens(
 # A finding after one of these is reported: "no relief from chest pain", "not walking due to chest pain".
 _SCOPE_ENDS: Final = _parse_tokens(
     """relief improvement improving improved better change resolution resolving help helping
-    after because despite due here presenting presented since before prior during following from until till
-    while if whether sure certain clear rule ruled exclude excluded doubt first stop stopped stopping control
-    controlled memory recollection recall remember when"""
+    after because despite due here presenting presented since if whether sure certain rule ruled exclude
+    excluded doubt first stop stopped stopping control controlled memory recollection recall remember"""
 )
+# After a finding, the rest of the item is an event that took place: "no warning before syncope".
+_CIRCUMSTANCE_WORDS: Final = _parse_tokens("before prior during following from until till when while")
 # A word after one of these may start the next finding: "no fever chest pain".
 _FINDING_ENDS: Final = _parse_tokens(
     """fever fevers chills cough nausea vomiting diarrhea diarrhoea rash pain headache trauma injury loc sob
@@ -218,12 +222,16 @@ class _Scopes:
         if scope_stop := self._find_stop_after(_SCOPE_ENDS, item):
             self._set_polarity(start, scope_stop, NEGATED)
             return
+        negated_stop = self._find_stop_after(_CIRCUMSTANCE_WORDS, item)
+        if negated_stop and tokens[negated_stop - 2] not in _DETERMINERS and negated_stop > start + 1:
+            item = range(start, negated_stop)
         self._set_polarity(start, item.stop, NEGATED)
         if stop == start and not governs_list and tokens[stop] not in _DISJUNCTIONS:
             return
         # A later "or" negates these too.
-        pending_items = [range(start, stop)]
-        if not governs_list and (finding_stop := self._find_stop_after(_FINDING_ENDS, item)):
+        pending_items = [item if item.stop == negated_stop else range(start, stop)]
+        is_list = governs_list and _STATEMENT_WORDS.isdisjoint(tokens[start + 2 : stop])
+        if not is_list and (finding_stop := self._find_stop_after(_FINDING_ENDS, item)):
             self._set_polarity(finding_stop, item.stop, AMBIGUOUS)
         while stop - index < _MAX_SCOPE_LENGTH:
             if tokens[separator := self._skip_remark(stop)] not in _ITEM_SEPARATORS:

@@ -7,7 +7,7 @@ from typing import Final
 from peermoe.model.columns import quantities
 from peermoe.model.columns.cells import ANY_UNIT, DEGREES, count_abnormal_levels, parse_cell
 from peermoe.model.columns.quantities import identify_column
-from peermoe.model.columns.record import Cell, Note, Record
+from peermoe.model.columns.record import IMPLAUSIBLE_VALUE, Cell, Note, Record
 from peermoe.text import normalise_text
 
 _DECIMAL: Final = r"\d{1,6}(?:\.\d{1,17}|,\d(?!\d))?"
@@ -79,6 +79,8 @@ _PRESSURE_LABEL_PATTERN: Final = re.compile(r"(?:ni)?b\.?p|blood pressure", re.I
 _COUNT_PATTERN: Final = re.compile(
     r"[0-4]\+|1?\d ?(?:times?(?! ?(?:per|a|/) ?min)|tab(?:let)?s?|pills?|episodes?|[ap]m|o'clock)\b", re.I
 )
+# Unlike `pulse` and `BP`, these seldom end a sentence.
+_VITAL_SIGN_LABEL_PATTERN: Final = re.compile(r"HR|(?i:rr|s[ap] ?[o0]2|o2.?sat|sats|gcs|\w+.?rate)")
 _FLOW_PATTERN: Final = re.compile(r"\d\d? ?l", re.I)
 _LABEL_START: Final = r"(?<![^\W_])(?<![a-z]['/])"
 _ANY_NAME: Final = "|".join(quantity.names for quantity in quantities.QUANTITIES)
@@ -190,11 +192,12 @@ class MentionReader:
                 or (name == "hr" and re.search(r"(?i)(?:\d|an|one|per|last) ?$", preceding))
                 or self._heading_pattern.search(text, label.end(index), match.start())
             ):
-                columns += [
-                    cell.column
-                    for cell in _parse_values(self._targets[index - 1], value)
-                    if _is_critical(cell)
-                ]
+                targets = self._targets[index - 1]
+                columns += [cell.column for cell in _parse_values(targets, value) if _is_critical(cell)]
+                # `temp 405` lacks its decimal point.
+                is_mistyped = re.fullmatch(r"[ :=]*\d{3,4}", text[label.end(index) : match.end()])
+                if is_mistyped and parse_cell(targets[0], value).problem == IMPLAUSIBLE_VALUE:
+                    columns.append(targets[0])
         return columns
 
     def _is_preferred(self, mentioned: Cell, current: Cell | None) -> bool:
@@ -260,14 +263,17 @@ class MentionReader:
         """`HR. 170` is a measurement, unlike `took her pulse. 3 children` and `high BP, 45, male`."""
         text, name = match.string, label[label.lastindex or 0].lower()
         preceding = text[max(min_start, label.start() - self._max_label_length) : label.start()]
-        is_two_digits = bool(re.fullmatch(r"\d\d?", match["value"]))
+        is_prose = "," in label[0] or not _VITAL_SIGN_LABEL_PATTERN.match(label[0])
+        is_two_digits = is_prose and bool(re.fullmatch(r"\d\d?", match["value"]))
         # A single letter may be an initial.
         if (is_two_digits or len(name) == 1) and (
             re.search(r"[^\W\d] $", preceding) or _FINDING_PATTERN.match(name)
         ):
             return False
         # In a table whose row lacks a cell, the last label is not that of the first value.
-        if _ROW_PATTERN.match(text, match.start()) and not _is_pressure_pair(match):
+        if _ROW_PATTERN.match(text, match.start()) and self._header_pattern.search(
+            text, max(label.start() - self._max_label_length, min_start), match.start() + 1
+        ):
             return False
         return bool(
             _VALUE_END_PATTERN.match(text, match.end()) or self._heading_pattern.match(text, match.end() + 1)
