@@ -47,7 +47,7 @@ class Network:
         self.state = create_state(
             create_genesis("test", ModelSettings(model="synthetic", expert_bytes=400), witnesses)
         )
-        self.is_running, self.connected_witnesses = True, {}
+        self.is_running, self.has_majority, self.connected_witnesses = True, True, {}
         self.restart_registrar()
 
     def restart_registrar(self):
@@ -59,6 +59,10 @@ class Network:
     def get_known_state(self):
         """Without the ledger, that of a standby that has never followed it."""
         return self.get_state() or create_state(self.state.genesis)
+
+    async def check_majority_without(self, name):
+        if not self.has_majority:
+            raise RefusalError("majority_required", name)
 
     def list_connected_witnesses(self):
         return self.connected_witnesses
@@ -326,7 +330,7 @@ async def test_an_invited_name_is_refused_while_its_claim_is_only_on_another_mac
 async def test_a_connected_founding_witness_is_enrolled_until_its_claim_arrives(
     network, tmp_path, late_claim
 ):
-    witnesses = {"witness-2": f"{PLACEHOLDER_PREFIX}2"}
+    witnesses = {"witness-2": f"{PLACEHOLDER_PREFIX}2", "witness-3": "third", "witness-4": "fourth"}
     network.state = create_state(msgspec.structs.replace(network.state.genesis, witnesses=witnesses))
     network.restart_registrar()
     network.is_running, private_key = False, authority.generate_key()
@@ -336,7 +340,7 @@ async def test_a_connected_founding_witness_is_enrolled_until_its_claim_arrives(
     (claim_file,) = tmp_path.glob("witnesses/*.json")
     moved_file = claim_file.rename(tmp_path / "claim")
     network.restart_registrar()
-    network.is_running, network.connected_witnesses = True, {"witness-2": key}
+    network.is_running, network.connected_witnesses = True, witnesses | {"witness-2": key}
     await network.resolve_claims()
     assert network.registrar.renew_certificate(
         Identity("witness-2", "witness", key), private_key.public_key()
@@ -347,6 +351,11 @@ async def test_a_connected_founding_witness_is_enrolled_until_its_claim_arrives(
         await withdraw_on_another_machine(network, "north")
     moved_file.rename(claim_file)
     network.restart_registrar()
+    network.has_majority = False
+    await network.resolve_claims()
+    assert network.state.get_enrolled_keys("witness", "witness-2") == {key}
+    assert key not in network.state.revoked_keys
+    network.has_majority = True
     await network.resolve_claims()
     expected_keys = set() if late_claim == "withdrawn" else {claimed_key}
     assert network.state.get_enrolled_keys("witness", "witness-2") == expected_keys

@@ -292,6 +292,19 @@ async def test_recovery_completes_when_its_source_reconnects(tmp_path, witnesses
     await tasks.cancel_tasks()
 
 
+async def test_second_key_of_a_witness_is_served_without_a_redial_once_the_first_has_closed(tmp_path):
+    driver = create_driver(tmp_path, create_genesis("abc"), tasks := TaskOwner())
+    revoked, *valid_connections = (WitnessConnection(name) for name in "aabc")
+    revoked.identity.key = "revoked"
+    for connection in (revoked, *valid_connections):
+        driver.handle_notification(connection, NO_LEADER_VIEW)
+    assert driver.connections["a"] is revoked
+    revoked.closed.set_result(None)
+    await driver.start_epoch()
+    assert driver.connections["a"] is valid_connections[0]
+    await tasks.cancel_tasks()
+
+
 async def test_old_acknowledgement_does_not_count_towards_a_majority(tmp_path):
     """Otherwise a superseded coordinator commits through two witnesses that lose their disks in turn."""
     clock = SimpleNamespace(now=0.0)

@@ -107,6 +107,8 @@ class EnrolmentListener:
         self._registrar = Registrar(
             self._config, self._authority, self._genesis.witnesses, _ServiceLedger(service)
         )
+        self._ledger.check_claimed_key = self._registrar.check_claimed_key
+        self._ledger.on_epoch_start = self._registrar.apply_local_changes
         self._context = self._create_context()
         self._connections = ConnectionLimit(_MAX_CONNECTION_COUNT)
         self._renew_own_certificate()

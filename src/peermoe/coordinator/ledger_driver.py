@@ -15,7 +15,7 @@ import msgspec
 from peermoe.coordinator.archive import Archive, NumberedRecords
 from peermoe.coordinator.dashboard.mirror import HistoryMirror
 from peermoe.coordinator.replica import Replica
-from peermoe.durations import STALL_S
+from peermoe.durations import POLL_S, STALL_S
 from peermoe.errors import FencedError, RefusalError
 from peermoe.ledger.batch import (
     BATCH_OVERHEAD_BYTES,
@@ -57,7 +57,7 @@ _RETRY_SHARE, _MAX_RETRY_DELAY_S = 0.1, 300.0
 _MAX_LISTED_COUNT = 10
 # TLS and TCP/IP headers, and acknowledgements.
 _IP_BYTES_RATIO = 1.08
-# Until the ledger runs, a witness keeps its connection this long against another key of its name.
+# Until the ledger runs, a witness without a vote keeps its connection this long against another key.
 _KEY_TURN_S = 15.0
 
 
@@ -89,6 +89,12 @@ class LedgerDriver:
         self.limit_append: Callable[[str, Append], Append | None] = lambda _, request: request
         # Returns the bytes that the token bucket has for a snapshot, given whether that is overdue.
         self.count_spare_bytes: Callable[[bool], float] = lambda _: math.inf
+        # Raises RefusalError for a witness's name and key that neither a state nor a valid claim has.
+        self.check_claimed_key: Callable[[LedgerState, str, str], None] = lambda state, name, key: (
+            state.check_key("witness", name, key)
+        )
+        # Called after the caller of `start_epoch` has created the core, and before any further socket read.
+        self.on_epoch_start: Callable[[], None] = lambda: None
         self._is_snapshot_overdue = False
         self.mirror = HistoryMirror()
         self.work_stall = WorkStall()
@@ -113,11 +119,18 @@ class LedgerDriver:
         self._tail_bytes = self._snapshot_bytes = 0
         # The last result of `count_reserve_bytes`, without the holders' reports.
         self._read_reserve_bytes = 0
-        self._recovery_keys: set[str] = set()
-        # The (name, key) of each voter in this recovery, and those that an adopted log has not enrolled.
+        # The state and the (epoch, index) of the last adopted log, until a later log is known to exist.
+        self._adopted_log: tuple[LedgerState, tuple[int, int]] | None = None
+        # The connections whose last answer was that of a voter with a promise.
+        self._voting_connections: set[Connection] = set()
+        # The (name, key) of each witness in this recovery, of its voters, and of the voters that an adopted
+        # log has not enrolled.
+        self._recovery_witnesses: set[tuple[str, str]] = set()
         self._recovery_voters: set[tuple[str, str]] = set()
         self._unenrolled_voters: set[tuple[str, str]] = set()
         self._non_voters: set[str] = set()
+        # Connections whose name is connected with another key.
+        self._waiting_views: dict[Connection, LeaseView] = {}
         self._admitted_times: dict[str, float] = {}
         self._is_starting = True
 
@@ -222,9 +235,33 @@ class LedgerDriver:
         name = connection.identity.name
         if name not in self._witnesses:
             raise RefusalError("forbidden", f"{name} is not one of this network's witnesses")
-        if self.connections.get(name) is not connection:
-            self._admit_witness(name, connection.identity.key)
-        self._votes.set_view(name, msgspec.msgpack.decode(body, type=LeaseView))
+        view = msgspec.msgpack.decode(body, type=LeaseView)
+        if connection in self._waiting_views:
+            self._waiting_views[connection] = view
+        elif self.connections.get(name) is connection or self._admit_witness(name, connection.identity.key):
+            self._set_witness_view(name, connection, view)
+        else:
+            for other in [other for other in self._waiting_views if other.identity == connection.identity]:
+                other.abort()
+            logger.warning("%s is connected with another key, so its new connection waits", name)
+            self._waiting_views[connection] = view
+            self._tasks.start_task(self._wait_for_admission(name, connection))
+
+    async def _wait_for_admission(self, name: str, connection: Connection) -> None:
+        """A refusal would start a back-off, which keeps a valid key out long after the other has gone."""
+        try:
+            while not connection.closed.done():
+                if self._admit_witness(name, connection.identity.key):
+                    self._set_witness_view(name, connection, self._waiting_views[connection])
+                    return
+                await self.changed.wait_for_change(POLL_S)
+        except RefusalError:
+            connection.abort()
+        finally:
+            del self._waiting_views[connection]
+
+    def _set_witness_view(self, name: str, connection: Connection, view: LeaseView) -> None:
+        self._votes.set_view(name, view)
         self.changed.notify_waiters()
         if (previous := self.connections.get(name)) is connection:
             return
@@ -239,15 +276,35 @@ class LedgerDriver:
         task = self._tasks.start_task(self._serve_witness(name, connection))
         connection.closed.add_done_callback(lambda _: self._forget_witness(name, connection, task))
 
-    def _admit_witness(self, name: str, key: str) -> None:
-        """Raises RefusalError. Two keys of one name must not displace each other until no recovery ends."""
+    def _admit_witness(self, name: str, key: str) -> bool:
+        """Return False while another key keeps the name's connection. Raises RefusalError."""
         previous, now = self.connections.get(name), self._get_time()
         # The first commit may need a witness whose claim is enrolled only after it.
         if isinstance(self._machine, Replication) and not self._is_starting:
             self.get_known_state().check_key("witness", name, key)
-        elif previous and previous.identity.key != key and now - self._admitted_times[name] < _KEY_TURN_S:
-            raise RefusalError("name_in_use", f"{name} is connected with another key")
+        elif self._lacks_valid_claim(name, key):
+            raise RefusalError(
+                "forbidden",
+                f"the ledger has not enrolled this key of {name}, and this coordinator has no valid claim "
+                "for it; start the coordinator that accepted its `join`, or `join` with a new token from "
+                "`invite --recover`",
+            )
+        elif previous and previous.identity.key != key:
+            # Any recovery that the new key could complete, an answering voter completes too.
+            is_voting = previous in self._voting_connections and name not in self.list_stalled_witnesses()
+            if is_voting or now - self._admitted_times[name] < _KEY_TURN_S:
+                return False
         self._admitted_times[name] = now
+        return True
+
+    def _lacks_valid_claim(self, name: str, key: str) -> bool:
+        """This coordinator's own copy cannot tell, because it may predate the enrolment of `key`."""
+        try:
+            if self._adopted_log:
+                self.check_claimed_key(self._adopted_log[0], name, key)
+        except RefusalError:
+            return True
+        return False
 
     async def start_epoch(self) -> LedgerState:
         """Wait until the lease expires. Then acquire an epoch, adopt the log, and return its state once
@@ -261,8 +318,18 @@ class LedgerDriver:
             assert recovery.adopted
             unarchived, state = replica.adopt_log(recovery.adopted), replica.state
             self._endpoint.revoke_keys(state.revoked_keys)
-            # Only the adopted log can tell that a witness which took part had been replaced.
-            if not self._recovery_keys.isdisjoint(state.revoked_keys):
+            last_batch = recovery.adopted[-1]
+            self._adopted_log = (state, (last_batch.epoch, last_batch.index)) if state.epoch else None
+            for name, connection in list(self.connections.items()):
+                if self._lacks_valid_claim(name, connection.identity.key):
+                    logger.warning("the key of %s is not enrolled, and has no valid claim here", name)
+                    connection.abort()
+            # Only the adopted log can tell that a witness which took part had been replaced or withdrawn.
+            if any(key in state.revoked_keys for _, key in self._recovery_witnesses):
+                continue
+            if any(self._lacks_valid_claim(*witness) for witness in self._recovery_witnesses):
+                # Another coordinator may have the claim.
+                self._release_lease()
                 continue
             if unenrolled := {voter for voter in self._recovery_voters if _is_other_key(state, *voter)}:
                 self._unenrolled_voters |= unenrolled
@@ -277,7 +344,8 @@ class LedgerDriver:
             state.apply_record(record)
             with contextlib.suppress(FencedError):
                 await self.commit_records([record], state)
-                self._is_starting = False
+                self._is_starting, self._adopted_log = False, None
+                asyncio.get_running_loop().call_soon(self.on_epoch_start)
                 return state
 
     async def wait_until_fenced(self) -> None:
@@ -369,7 +437,7 @@ class LedgerDriver:
         """
         while True:
             await self._wait_for_lease_expiry(replica)
-            self._recovery_keys, self._recovery_voters = set(), set()
+            self._recovery_witnesses, self._recovery_voters = set(), set()
             if terms := self.work_stall.create_recovery_terms(asyncio.get_running_loop().time()):
                 self.renew_lease(terms)
             self._set_machine(recovery := Recovery(self._witnesses, replica.tail, secrets.token_hex(16)))
@@ -407,7 +475,7 @@ class LedgerDriver:
             self._release_lease()
             if address := votes.find_leader():
                 logger.info("this coordinator is a standby of the one at %s", address)
-                self.has_followed = True
+                self.has_followed, self._adopted_log = True, None
             following = address and self._tasks.start_task(
                 replica.follow_leader(address, self._endpoint, self.mirror)
             )
@@ -442,6 +510,7 @@ class LedgerDriver:
 
     def _forget_witness(self, name: str, connection: Connection, task: asyncio.Task[None]) -> None:
         task.cancel()
+        self._voting_connections.discard(connection)
         if self.connections.get(name) is connection:
             del self.connections[name], self._votes.views[name]
             if self._machine:
@@ -490,6 +559,7 @@ class LedgerDriver:
                 reply = await self._call_witness(connection, request)
             except (ConnectionError, RefusalError) as error:
                 logger.warning("witness %s failed: %s", name, error)
+                self._voting_connections.discard(connection)
                 machine.handle_failure(name)
                 self.changed.notify_waiters()
                 failing_since = failing_since or sent_at
@@ -500,13 +570,18 @@ class LedgerDriver:
             if self.connections.get(name) is not connection:
                 return
             if isinstance(machine, Recovery):
-                self._recovery_keys.add(connection.identity.key)
-                if (voter := (name, connection.identity.key)) in self._unenrolled_voters:
+                position = reply.position.last_epoch, reply.position.last_index
+                if self._adopted_log and position > self._adopted_log[1]:
+                    self._adopted_log = None
+                self._recovery_witnesses.add(voter := (name, connection.identity.key))
+                if voter in self._unenrolled_voters:
                     reply = msgspec.structs.replace(reply, is_voter=False)
                 elif reply.is_voter:
                     self._recovery_voters.add(voter)
             elif not self._expire_acknowledgements(machine, name, sent_at):
                 continue
             (self._non_voters.discard if reply.is_voter else self._non_voters.add)(name)
+            is_voting = reply.is_voter and reply.promised_epoch > 0
+            (self._voting_connections.add if is_voting else self._voting_connections.discard)(connection)
             machine.handle_reply(name, request, reply)
             self.changed.notify_waiters()

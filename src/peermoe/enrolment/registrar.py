@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import copy
 import logging
 import time
 from collections.abc import Collection, Mapping
@@ -32,7 +33,8 @@ from peermoe.ledger.records import (
     NodeRevoked,
     Record,
 )
-from peermoe.ledger.state import LedgerState
+from peermoe.ledger.recovery import count_majority
+from peermoe.ledger.state import LedgerState, create_state
 from peermoe.transport.tls import CLINIC_ROLE, WITNESS_ROLE, Identity
 
 logger = logging.getLogger(__name__)
@@ -147,18 +149,21 @@ def _is_witness_claim_current(state: LedgerState, claim: Claim) -> bool:
     return claim.issued_at_ms >= state.claim_cutoffs_ms.get(name, default_ms)
 
 
-def _list_claim_records(state: LedgerState, claim: Claim) -> list[Record]:
-    """Enrol or revoke each key that was certified for `claim`. The result is empty once that is done."""
+def _list_claim_records(state: LedgerState, claim: Claim, *, defers_witness: bool = False) -> list[Record]:
+    """Enrol or revoke each key that was certified for `claim`. The result is empty once that is done.
+
+    With `defers_witness`, no witness key is revoked, so a valid claim yields no record.
+    """
     clinic, witness = claim.clinic, claim.witness
     keys = {
         item.key
-        for item in (clinic, witness)
+        for item in ([clinic] if defers_witness else [clinic, witness])
         if item.key not in state.get_enrolled_keys(item.role, item.name)
     } - state.revoked_keys
     records: list[Record] = []
     if _is_clinic_claim_valid(state, claim):
         if _is_witness_claim_current(state, claim):
-            return _list_enrolment_records(state, claim)
+            return [] if defers_witness else _list_enrolment_records(state, claim)
         records.append(clinic)
     elif clinic.key in keys and _get_keys(state, CLINIC_ROLE, clinic.name) == {clinic.key}:
         records.append(
@@ -169,11 +174,16 @@ def _list_claim_records(state: LedgerState, claim: Claim) -> list[Record]:
         records.append(
             NodeRevoked(name=clinic.name, role="invitation", keys=tuple(sorted(keys)), reason="withdrawn")
         )
-    if witness.key in _get_provisional_keys(state, witness.name):
+    if not defers_witness and witness.key in _get_provisional_keys(state, witness.name):
         records.append(
             NodeRevoked(name=witness.name, role=WITNESS_ROLE, keys=(witness.key,), reason="withdrawn")
         )
     return records
+
+
+def _sort_claims(claims: Collection[Claim]) -> list[Claim]:
+    """A witness's newest claim goes first, so that no abandoned one is ever enrolled."""
+    return sorted(claims, key=lambda claim: (-claim.issued_at_ms, claim.claimed_at_ms))
 
 
 class Registrar:
@@ -193,6 +203,26 @@ class Registrar:
         self._store = ClaimStore(config)
         self._claims = self._store.read_claims()
         self._cutoffs = CutoffStore(config)
+        # The claims, also of other machines, that revoke a witness key which the majority may need.
+        self._deferred_claims: set[Claim] = set()
+
+    def check_claimed_key(self, state: LedgerState, name: str, key: str) -> None:
+        """Raise RefusalError if the witness `key` is invalid once `state` has this machine's claims."""
+        if key in _get_keys(state, WITNESS_ROLE, name):
+            return
+        projected = create_state(state.genesis)
+        projected.keys = copy.deepcopy(state.keys)
+        projected.revoked_keys = set(state.revoked_keys)
+        projected.unenrolled_keys = set(state.unenrolled_keys)
+        projected.used_invitations = set(state.used_invitations)
+        projected.invitation_cutoffs_ms = dict(state.invitation_cutoffs_ms)
+        projected.claim_cutoffs_ms = dict(state.claim_cutoffs_ms)
+        for claim in _sort_claims(self._claims):
+            for record in _list_claim_records(projected, claim):
+                projected.apply_record(record)
+        if key in projected.revoked_keys:
+            raise RefusalError("forbidden", f"the claim of this key of {name} is void")
+        projected.check_key(WITNESS_ROLE, name, key)
 
     def verify_invitation(self, token: str) -> Invitation:
         invitation = verify_token(self._authority, token, time.time())
@@ -293,17 +323,60 @@ class Registrar:
         return OfflineChanges(cutoffs_ms, claims) if cutoffs_ms or claims else None
 
     async def commit_offline_changes(self, changes: OfflineChanges) -> None:
-        """Apply all at once, because a name with a cutoff is refused until its claim is enrolled."""
         state = self._require_state()
         sequence = state.sequence
-        if later_ms := select_later_cutoffs(changes.cutoffs_ms, state.invitation_cutoffs_ms):
-            self._ledger.apply_records(InvitationsWithdrawn(cutoffs_ms=later_ms))
-        # A witness's newest claim goes first, so that no abandoned one is ever enrolled.
-        for claim in sorted(changes.claims, key=lambda claim: (-claim.issued_at_ms, claim.claimed_at_ms)):
-            if records := _list_claim_records(state, claim):
-                self._ledger.apply_records(*records)
+        self._apply_changes(state, changes)
         if state.sequence > sequence:
             await self._ledger.commit_records()
+
+    def apply_local_changes(self) -> None:
+        """Call this before an epoch's first session, which could otherwise join with a withdrawn key."""
+        # `synchronise_cutoffs` reports a damaged file.
+        with contextlib.suppress(InputError, RefusalError):
+            changes = OfflineChanges(self._cutoffs.read_cutoffs(), self._claims)
+            self._apply_changes(self._require_state(), changes)
+
+    def _apply_changes(self, state: LedgerState, changes: OfflineChanges) -> None:
+        """Apply all at once, because a name with a cutoff is refused until its claim is enrolled."""
+        if later_ms := select_later_cutoffs(changes.cutoffs_ms, state.invitation_cutoffs_ms):
+            self._ledger.apply_records(InvitationsWithdrawn(cutoffs_ms=later_ms))
+        claims, self._deferred_claims = {*changes.claims, *self._deferred_claims}, set()
+        for claim in _sort_claims(claims):
+            if not (records := _list_claim_records(state, claim)):
+                continue
+            name = claim.witness.name
+            has_newer_claim = any(other.witness.name == name for other in self._deferred_claims)
+            if has_newer_claim or self._revokes_voter(state, name, records):
+                self._deferred_claims.add(claim)
+                records = _list_claim_records(state, claim, defers_witness=True)
+            if records:
+                self._ledger.apply_records(*records)
+
+    def _revokes_voter(self, state: LedgerState, name: str, records: list[Record]) -> bool:
+        """The absent key that a recovery replaces is lost, and the commit may need its replacement."""
+        keys = _get_provisional_keys(state, name)
+        if name in self._ledger.list_connected_witnesses():
+            keys.add(self._ledger.get_connected_key(name))
+        elif any(isinstance(record, NodeEnrolled) and record.role == WITNESS_ROLE for record in records):
+            return False
+        return any(isinstance(record, NodeRevoked) and keys.intersection(record.keys) for record in records)
+
+    async def _commit_deferred_claims(self) -> None:
+        """Each revocation is committed before the next check, because its key answers until then."""
+        blocked_names = set()
+        for claim in _sort_claims(self._deferred_claims):
+            name = claim.witness.name
+            other_count = len(set(self._ledger.list_connected_witnesses()) - {name})
+            # The check polls the witnesses, which costs server bytes.
+            if name in blocked_names or other_count < count_majority(len(self._founding_keys)):
+                blocked_names.add(name)
+                continue
+            try:
+                await self._ledger.check_majority_without(name)
+            except RefusalError:
+                blocked_names.add(name)
+            else:
+                await self._ledger.commit_records(*_list_claim_records(self._require_state(), claim))
 
     async def resolve_claims(self) -> None:
         """Move claims into the ledger, and delete each founding key once its witness has a host."""
@@ -313,6 +386,7 @@ class Registrar:
             with contextlib.suppress(RefusalError):
                 await self.commit_offline_changes(OfflineChanges({}, self._claims))
                 self._enrol_connected_witnesses()
+                await self._commit_deferred_claims()
             # A standby deletes its copies too.
             with contextlib.suppress(RefusalError):
                 for name in list(waiting_names):
