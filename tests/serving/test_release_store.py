@@ -45,3 +45,14 @@ def test_personal_parts_are_kept_for_as_long_as_their_release_exists(tmp_path):
     # All but two releases are deleted, and the name of the second now has the last one's weights.
     store.pin_release(names[1], manifests[-1].blobs, names[:2])
     assert list_kept_manifests() == [manifests[0], *manifests[3:]]
+
+
+def test_a_fit_with_notes_keeps_the_adopted_manifest_without_notes(tmp_path):
+    store = ReleaseStore(tmp_path, CacheDirectory(tmp_path))
+    blobs = {0: ReleaseBlob(0, compute_digest(b""), None, 0)}
+    adopted = create_manifest(blobs, {"offsets": np.zeros(3, np.float32)}, has_notes=False)
+    evaluated = create_manifest(blobs, {"offsets": np.ones(3, np.float32)})
+    store.write_manifest(adopted)
+    store.write_manifest(evaluated)
+    assert store.find_manifest(digest=adopted.compute_digest()) == adopted
+    assert store.find_manifest(key=compute_release_key(blobs)) == evaluated

@@ -155,7 +155,8 @@ class ApprovedChannel:
     async def _find_manifest(self, blobs: dict[int, ReleaseBlob]) -> Manifest | None:
         key = compute_release_key(blobs)
         found = next((m for m in self._list_open_manifests() if compute_release_key(m.blobs) == key), None)
-        found = found or await self._run_function(lambda: self._store.find_manifest(key=key))
+        if found is None or (not found.has_notes and self._training.expects_notes()):
+            found = await self._run_function(lambda: self._store.find_manifest(key=key))
         if found is None or (not found.has_notes and self._training.expects_notes()):
             return None
         # Equal weights may be stored as different blobs.

@@ -125,8 +125,12 @@ class ReleaseStore:
 
     def write_manifest(self, manifest: Manifest) -> None:
         key, content = compute_release_key(manifest.blobs), msgspec.msgpack.encode(manifest)
+        # A manifest without notes stays adopted while a fit with notes is evaluated, which sorts first.
+        prefix = "" if manifest.has_notes else "unfitted-"
         for index in range(_MANIFEST_COPY_COUNT):
-            self._replace_file(f"v1.{key}.{index}.manifest", compute_digest(content).encode() + content)
+            self._replace_file(
+                f"v1.{key}.{prefix}{index}.manifest", compute_digest(content).encode() + content
+            )
 
     def read_adoption(self) -> Adoption | None:
         """Raises InputError if the file is damaged."""
