@@ -61,6 +61,7 @@ def serve_model(
         factory,
         encoder or (clinic.encoder_directory if clinic else None),
         clinic.notes if clinic else None,
+        clinic.vocabulary if clinic else None,
     )
     if clinic and (api.port == clinic.api.port or (api.tls and api.tls == clinic.api.tls)):
         server.check_bounds(read_bounds(clinic.state_directory))

@@ -161,14 +161,20 @@ class ModelFile:
 class OfflineModel:
     """An exported model. It is verified at once, but an expert is loaded only when a text is routed to it."""
 
-    def __init__(self, path: Path, factory: str | None = None, encoder_directory: Path | None = None) -> None:
+    def __init__(
+        self,
+        path: Path,
+        factory: str | None = None,
+        encoder_directory: Path | None = None,
+        vocabulary: Path | None = None,
+    ) -> None:
+        """`vocabulary` applies if the file records none, as no export of the first release does."""
         self._file = file = ModelFile(path)
         file.verify_tensors()
         self.spec, self.versions, self.promotion = file.spec, file.versions, file.promotion
         self.initial_experts = file.initial_experts
-        self.trainer = load_model(self.spec, factory, encoder_directory=encoder_directory).create_trainer(
-            "offline"
-        )
+        vocabulary = None if self.spec.vocabulary else vocabulary
+        self.trainer = load_model(self.spec, factory, vocabulary, encoder_directory).create_trainer("offline")
         if personal := file.read_personal():
             self.trainer.import_personal(personal)
         self.load_weights = functools.cache(file.read_weights)

@@ -39,9 +39,10 @@ class OfflineServer:
         factory: str | None,
         encoder_directory: Path | None = None,
         note_format: NoteFormat | None = None,
+        vocabulary: Path | None = None,
     ) -> None:
         self._note_format = note_format
-        self._model = model = OfflineModel(model_file, factory, encoder_directory)
+        self._model = model = OfflineModel(model_file, factory, encoder_directory, vocabulary)
         self._versions = {
             expert: ServedVersion(
                 expert, model.versions.get(expert, UNCONFIRMED), "", bytes, model.load_weights(expert)
