@@ -102,9 +102,10 @@ def test_notes_of_a_test_file_are_not_trained_on(tmp_path, selection):
     assert "20 of 100 notes repeat a test file" in snapshot.notices[0]
 
 
-def test_second_header_in_another_order_is_refused():
+@pytest.mark.parametrize("header", ["text,sbp,hr", "Text,SBP,H.R.", "text,sbp,pulse", "id,text,hr,sbp"])
+def test_second_header_in_another_order_is_refused(header):
     with pytest.raises(InputError, match="row 3: a second header"):
-        read_values("text,hr,sbp\ncough,80,120\ntext,sbp,hr\nrash,120,80\n", "text", "hr", "sbp")
+        read_values(f"text,hr,sbp\ncough,80,120\n{header}\nrash,120,80\n", "text", "hr", "sbp")
 
 
 def test_surname_is_no_caption_of_totals(tmp_path):

@@ -88,6 +88,10 @@ def test_unread_complaint_with_normal_vital_signs_gets_no_label(model, text):
         (["sore throat, stridor"], None, [("complaint", "untrained_words: stridor")]),
         (["sore throat", "not palpable"], None, [("heartrate", "unreadable_value")]),
         (["sore throat", 8000], None, [("heartrate", "implausible_value")]),
+        (["sore throat", 0], None, [("heartrate", "untrained_value")]),
+        (["sore throat, HR 190"], None, [("heartrate", "untrained_value")]),
+        (["chest pain", 30], "2", [("heartrate", "untrained_value")]),
+        (["sore throat", 48], "4", []),
         (["chest pain", 8000], "2", [("heartrate", "implausible_value")]),
     ],
 )

@@ -50,11 +50,13 @@ def _read_rows(
         rows = parse_valid_table(
             input_file, read_table_text(input_file, note_format.encoding, columns), columns
         )
-        return [
-            (row.number, join_cells(note_format, row.values))
-            for row in apply_units_row(rows, text_index=0)
-            if not is_totals_row(row, row.values[0])
-        ]
+        notes = []
+        for row in apply_units_row(rows, text_index=0):
+            if is_totals_row(row, row.values[0]):
+                typer.echo(f"{input_file}, row {row.number}: skipped as a totals row", err=True)
+            else:
+                notes.append((row.number, join_cells(note_format, row.values)))
+        return notes
     if texts:
         return list(enumerate(texts, 1))
     lines = io.StringIO(decode_text(sys.stdin.buffer.read(), note_format.encoding, "stdin"), newline=None)

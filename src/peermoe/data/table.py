@@ -35,6 +35,7 @@ class Row(NamedTuple):
     # All of the table's columns, and the row's cell in each.
     header: Sequence[str] = ()
     cells: Sequence[str] = ()
+    is_after_header: bool = False
 
 
 def normalise_name(name: str) -> str:
@@ -106,7 +107,10 @@ class _RowParser:
     header: list[str]
     column_count: int
     column_indices: list[int]
-    header_values: list[str]
+    # The normalised name at each of `column_indices`.
+    column_names: list[str]
+    # Matches the spellings of the first, much faster than `normalise_name` does.
+    first_name_pattern: re.Pattern[str]
     is_valid: Callable[[list[str]], bool] | None
 
     def create_reader(self, lines: Iterator[str]) -> Iterator[list[str]]:
@@ -119,7 +123,7 @@ class _RowParser:
                 f"{len(cells)} fields, but the header has {self.column_count}; "
                 f"put double quotes around a value that contains {self.delimiter!r}"
             )
-            return Row(number, [], problem=problem)
+            return Row(number, [], problem=problem, cells=cells)
         cells += [""] * (self.column_count - len(cells))
         first_cell = cells[0].strip() or next(filter(None, map(str.strip, cells)), "")
         return Row(
@@ -174,22 +178,22 @@ class _RowParser:
                 yield Row(number, [], problem=problem)
 
     def is_content(self, row: Row) -> bool:
-        # Concatenated exports repeat the header, with its byte-order mark if it had one.
-        is_header = (
-            row.values
-            and row.values[0].endswith(self.header_values[0])
-            and [value.lstrip("\ufeff") for value in row.values] == self.header_values
-        )
         is_decoration = not row.first_cell[:1].isalnum() and _DECORATION_PATTERN.fullmatch(
             ",".join(row.cells)
         )
-        return bool(row.problem or (row.first_cell and not is_header and not is_decoration))
+        return bool(row.problem or (row.first_cell and not is_decoration))
 
-    def is_reordered_header(self, row: Row) -> bool:
-        """Call for a row that is not the same header again."""
-        if not (row.values and row.values[0].lstrip("\ufeff") in map(str.strip, self.header)):
+    def is_header(self, row: Row) -> bool:
+        """Concatenated exports have further headers, in any spelling and perhaps with other columns."""
+        if not any(map(self.first_name_pattern.fullmatch, row.cells)):
             return False
-        return {cell.lstrip("\ufeff").strip() for cell in row.cells}.issuperset(self.header_values)
+        names = set(map(normalise_name, row.cells)) - {""}
+        match_count = len(names.intersection(map(normalise_name, self.header)))
+        has_all_columns = len(self.column_names) > 1 and names.issuperset(self.column_names)
+        return self.has_same_columns(row) or has_all_columns or match_count >= max(2, len(names) / 2)
+
+    def has_same_columns(self, row: Row) -> bool:
+        return list(map(normalise_name, row.values)) == self.column_names
 
     def parse_lines(
         self, lines: io.StringIO, number: int, is_final: bool
@@ -248,6 +252,7 @@ class TableParser:
         self._is_valid = is_valid
         self._row_parser: _RowParser | None = None
         self._line_number = 1
+        self._is_after_header = True
         self._pending_parts: list[str] = []
 
     @property
@@ -257,13 +262,18 @@ class TableParser:
     def parse_text(self, text: str, is_final: bool = False) -> Iterator[Row]:
         """Yield each non-empty row that `text` completes."""
         for row in self._parse_complete_lines(text, is_final):
-            if self._row_parser and self._row_parser.is_content(row):
-                if self._row_parser.is_reordered_header(row):
-                    raise InputError(
-                        f"{self._path}, row {row.number}: a second header has the columns in another order; "
-                        "save the rows from there on as a file of their own"
-                    )
-                yield row
+            assert self._row_parser
+            if not self._row_parser.is_header(row):
+                if self._row_parser.is_content(row):
+                    yield row._replace(is_after_header=True) if self._is_after_header else row
+                    self._is_after_header = False
+            elif self._row_parser.has_same_columns(row):
+                self._is_after_header = True
+            else:
+                raise InputError(
+                    f"{self._path}, row {row.number}: a second header has other columns or another order; "
+                    "save the rows from there on as a file of their own"
+                )
 
     def _parse_complete_lines(self, text: str, is_final: bool) -> Iterator[Row]:
         # A final carriage return may be the first half of a line break.
@@ -292,11 +302,15 @@ class TableParser:
                     f"{self._path}, row {header_number}: the header has more than one column {column!r}"
                 )
         indices = [names.index(normalise_name(column)) for column in self._columns]
-        values = [header[index].strip() for index in indices]
+        column_names = [names[index] for index in indices]
+        spellings = r"[\W_]*+".join(["", *map(re.escape, column_names[0]), ""])
+        pattern = re.compile(rf"{spellings}|\ufeff?{re.escape(header[indices[0]])}", re.I)
         # A delimiter at the end of the header opens no column; a value below it has been shifted there.
         column_count = max(index for index, name in enumerate(names) if name) + 1
         self._line_number = header_number + 1
-        return _RowParser(delimiter, header[:column_count], column_count, indices, values, self._is_valid)
+        return _RowParser(
+            delimiter, header[:column_count], column_count, indices, column_names, pattern, self._is_valid
+        )
 
 
 def parse_table(

@@ -122,6 +122,10 @@ class FamiliarityTest:
                 rows[row] = list(dict.fromkeys([*rows.get(row, ()), term]))
         return UntrainedWords(rows, set(rows))
 
+    def is_rare_measurement(self, terms: Sequence[int]) -> bool:
+        frequencies = self._estimate_frequencies(np.array(terms, np.uint32))
+        return not terms or bool(frequencies.min() <= self._min_emergency_frequency)
+
     def select_trained_words(self, words: Sequence[str]) -> set[str]:
         features = extract_features(words, self._options)
         estimates = np.minimum(*self._estimate_frequencies(features.word_terms).T)

@@ -22,7 +22,8 @@ from peermoe.model.builtin.column_statistics import FITTED, LOCATED, MEDIAN_INDE
 from peermoe.model.builtin.features import HashRows, combine_hashes, compute_offsets
 from peermoe.model.builtin.spec import QUANTILES
 from peermoe.model.columns import Cell, Note
-from peermoe.model.columns.quantities import PAIN, identify_column
+from peermoe.model.columns.cells import count_abnormal_levels, is_critical_cell
+from peermoe.model.columns.quantities import AGE, PAIN, identify_column
 from peermoe.model.columns.record import INCOMPATIBLE_UNIT, UNFITTED_COLUMN, UNREADABLE_VALUE
 from peermoe.model.protocol import Tensors, Vector
 
@@ -161,6 +162,16 @@ class Measurements:
             np.insert(terms.hashes, np.repeat(terms.offsets[1:], counts), added),
             compute_offsets(terms.lengths + counts),
         ), self._group_by_note(reasons)
+
+    def find_critical_cells(self, shared: Tensors) -> dict[Cell, list[int]]:
+        """Return the terms of each value that is critical or past two clinical thresholds."""
+        scales = self._get_scales(shared)
+        return {
+            cell: scale.list_terms(scale.convert_value(cell)) if scale.is_fitted else []
+            for cell in self._cells
+            if (scale := scales[cell.column]).quantity is not AGE
+            and (is_critical_cell(cell) or count_abnormal_levels(cell) > 1)
+        }
 
     def list_cell_quantiles(self, shared: Tensors) -> list[tuple[Cell, Vector | None]]:
         """Return the distinct filled cells of no known quantity, each with its column's fitted quantiles."""

@@ -29,6 +29,7 @@ from peermoe.model.builtin.statistics import (
     measure_calibration,
 )
 from peermoe.model.columns import Note, join_words
+from peermoe.model.columns.record import UNTRAINED_VALUE
 from peermoe.model.factors import Factors
 from peermoe.model.ignored import UNTRAINED_WORDS, UntrainedWords
 from peermoe.model.prediction import EMPTY_TEXT, UNFAMILIAR_TEXT, UNTRAINED_MODEL
@@ -231,14 +232,17 @@ class BuiltinTrainer(SamplingTrainer):
             return routed
         familiarity, ignored = self._get_familiarity(shared), dict(routed.ignored_cells)
         untrained_cells = {
-            cell
+            cell: f"{UNTRAINED_WORDS}: {cell.text}"
             for cell, quantiles in batch.measurements.list_cell_quantiles(shared)
             if familiarity.is_untrained_flag(cell, quantiles)
         }
+        for cell, terms in batch.measurements.find_critical_cells(shared).items():
+            if familiarity.is_rare_measurement(terms):
+                untrained_cells[cell] = UNTRAINED_VALUE
         for row, note in enumerate(texts if untrained_cells else ()):
             for cell in () if isinstance(note, str) else note.cells:
                 if cell in untrained_cells:
-                    ignored[row] = [*ignored.get(row, ()), (cell.column, f"{UNTRAINED_WORDS}: {cell.text}")]
+                    ignored[row] = [*ignored.get(row, ()), (cell.column, untrained_cells[cell])]
         return replace(routed, ignored_cells=ignored)
 
     def _update_local_columns(self, shared: Tensors) -> Mapping[str, LocalColumn]:

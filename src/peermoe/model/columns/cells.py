@@ -174,6 +174,13 @@ def count_abnormal_levels(cell: Cell) -> int:
     )
 
 
+def is_critical_cell(cell: Cell) -> bool:
+    quantity = identify_column(cell.column).quantity
+    if not quantity or cell.value is None:
+        return False
+    return not quantity.critical_thresholds[0] <= cell.value < quantity.critical_thresholds[1]
+
+
 def _parse_range(cell: Cell, number: float, suffix: str, quantity: Quantity, unit: Unit | None) -> Cell:
     """A range has the value of its midpoint, unless an end is more abnormal."""
     numbers = [number]

@@ -5,7 +5,7 @@ from collections.abc import Sequence
 from typing import Final
 
 from peermoe.model.columns import quantities
-from peermoe.model.columns.cells import ANY_UNIT, DEGREES, count_abnormal_levels, parse_cell
+from peermoe.model.columns.cells import ANY_UNIT, DEGREES, count_abnormal_levels, is_critical_cell, parse_cell
 from peermoe.model.columns.quantities import identify_column
 from peermoe.model.columns.record import IMPLAUSIBLE_VALUE, Cell, Note, Record
 from peermoe.text import normalise_text
@@ -168,7 +168,7 @@ class MentionReader:
                         f"{name} {value}" for name in dict.fromkeys(names) for value in dict.fromkeys(values)
                     )
                     unread_columns += [
-                        c.column for pair in pairs for c in self.read_note(pair).cells if _is_critical(c)
+                        c.column for pair in pairs for c in self.read_note(pair).cells if is_critical_cell(c)
                     ]
         return "".join([*parts, text[end:]])
 
@@ -193,7 +193,7 @@ class MentionReader:
                 or self._heading_pattern.search(text, label.end(index), match.start())
             ):
                 targets = self._targets[index - 1]
-                columns += [cell.column for cell in _parse_values(targets, value) if _is_critical(cell)]
+                columns += [cell.column for cell in _parse_values(targets, value) if is_critical_cell(cell)]
                 # `temp 405` lacks its decimal point.
                 is_mistyped = re.fullmatch(r"[ :=]*\d{3,4}", text[label.end(index) : match.end()])
                 if is_mistyped and parse_cell(targets[0], value).problem == IMPLAUSIBLE_VALUE:
@@ -278,13 +278,6 @@ class MentionReader:
         return bool(
             _VALUE_END_PATTERN.match(text, match.end()) or self._heading_pattern.match(text, match.end() + 1)
         )
-
-
-def _is_critical(cell: Cell) -> bool:
-    quantity = identify_column(cell.column).quantity
-    if not quantity or cell.value is None:
-        return False
-    return not quantity.critical_thresholds[0] <= cell.value < quantity.critical_thresholds[1]
 
 
 def _is_duration(label: re.Match[str], value: str) -> bool:

@@ -11,6 +11,7 @@ SEPARATOR: Final = "\x1f"
 UNREADABLE_VALUE: Final = "unreadable_value"
 IMPLAUSIBLE_VALUE: Final = "implausible_value"
 INCOMPATIBLE_UNIT: Final = "incompatible_unit"
+UNTRAINED_VALUE: Final = "untrained_value"
 UNFITTED_COLUMN: Final = "unfitted_column"
 
 
