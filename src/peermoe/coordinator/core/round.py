@@ -333,7 +333,9 @@ class Round:
         if not self.has_all_intents:
             return
         for lineage, entry in collecting.items():
-            if is_overdue or (entry.unsaved <= unawaited and not self._awaits_norm_history(lineage)):
+            if is_overdue or (
+                entry.unsaved <= unawaited and not self._awaits_norm_history(lineage, unawaited)
+            ):
                 self._seal_lineage(lineage, entry)
         if self._fleet.now >= self.merge_deadline:
             self._merges.abandon_merges("the merge did not finish by the round's deadline")
@@ -393,11 +395,17 @@ class Round:
             ],
         )
 
-    def _awaits_norm_history(self, lineage: int) -> bool:
+    def _awaits_norm_history(self, lineage: int, unawaited: set[str]) -> bool:
         return self._merges.lacks_norm_history(lineage) and any(
-            entry.stage is not _FINISHED and entry.weights and not self._merges.lacks_norm_history(other)
+            entry.stage is not _FINISHED and self._has_trainer_work(other, unawaited)
             for other, entry in self._lineages.items()
         )
+
+    def _has_trainer_work(self, lineage: int, unawaited: set[str]) -> bool:
+        """Whether a trainer's contribution is unmerged, or announced by a clinic outside `unawaited`."""
+        pending = self._state.lineages[lineage].pending.values()
+        is_announced = not self._lineages[lineage].unsaved <= unawaited
+        return is_announced or not all(item.record.is_external for item in pending)
 
     def _stop_awaiting_stragglers(self) -> None:
         awaited = self.list_awaited_clinics(self._saving | self._awaiting_intent)
@@ -480,6 +488,13 @@ class Round:
         if not pending:
             self.handle_outcome(
                 MergeOutcome(lineage, failure="no contribution was saved" if entry.weights else None)
+            )
+            return
+        if self._merges.lacks_norm_history(lineage) and any(
+            self._has_trainer_work(other, set()) for other in self._lineages
+        ):
+            self.handle_outcome(
+                MergeOutcome(lineage, failure="API deltas wait for the trainers' first merge")
             )
             return
         entry.stage, entry.result.sealed_s = _MERGING, self.elapsed_s

@@ -1,0 +1,49 @@
+"""An API delta waits for the trainers' first merge, which bounds its norm."""
+
+import pytest
+
+from peermoe.protocol import control
+from tests.coordinator.test_machine import Driver
+from tests.ledger.builders import CLINICS, create_digest
+
+
+def start_round(api_experts):
+    """Clinic a trains expert 0, and clinic d has saved an API delta for each of `api_experts`."""
+    driver = Driver()
+    for expert in api_experts:
+        base_digest = driver.genesis.initial_digests[expert]
+        declaration = control.Declaration(expert, 0, base_digest, create_digest(("api", expert)), 10, True)
+        driver.send_messages("d", control.Declare(declaration, True, False))
+        for holder in "bc":
+            driver.send_messages(holder, control.Held(declaration.get_pin("d"), 300.0))
+    for clinic in CLINICS:
+        driver.send_messages(clinic, control.Intent(1, {0: 10} if clinic == "a" else {}, [], None))
+    return driver
+
+
+def list_merging_experts(driver):
+    return {merge.plan.expert for _, merge in driver.list_messages(control.Merge)}
+
+
+def test_api_delta_on_the_trained_expert_does_not_end_the_wait():
+    driver = start_round([0, 1])
+    assert not list_merging_experts(driver)
+    driver.save_contribution()
+    assert list_merging_experts(driver) == {0}
+    for root, merge in driver.list_messages(control.Merge)[:2]:
+        driver.report_merge(root, merge.plan, "result")
+    assert list_merging_experts(driver) == {0, 1}
+
+
+@pytest.mark.parametrize("api_experts", [[1], [0, 1]])
+def test_api_delta_is_deferred_if_every_trainer_misses_the_round(api_experts):
+    driver = start_round(api_experts)
+    driver.set_liveness("a", False)
+    driver.send_messages("b")
+    assert not list_merging_experts(driver)
+
+
+def test_api_delta_does_not_wait_for_a_trainer_that_has_withdrawn():
+    driver = start_round([0, 1])
+    driver.send_messages("a", control.Withdraw(1, 0))
+    assert list_merging_experts(driver) == {0, 1}
