@@ -12,5 +12,18 @@ A tester (a model) then found stalls of 29 rounds at an interval of 1 s. The win
 Any round since the last change now suffices. In one run of 98 rounds with the same settings, the longest stall was 4 rounds
 (`test_refusals_of_a_round_that_has_closed_shorten_the_retention_once`).
 
-**Open.** Each step follows a refused round, and a restart of an inbound clinic starts the steps again. Releases that alone fill the limits stop merges until the operator acts.
-`tests/known_issues/test_disk_limit_stalls.py` shows a step that releases nothing.
+## Rounds without a merge
+
+**Cause.** A refused merge ended for its round, steps were 5 s apart, and a step released the copies of 16 experts a second. Each step, and each
+again after the restart of an inbound clinic, therefore cost at least one round.
+
+**Fix.** A merge that lacks space waits in its round for the step, and is planned again. A step follows as soon as no merge runs, covers every expert,
+and shortens the window at once if there are no third copies. With an empty window, steps continue while they let further merges commit.
+
+**Cost.** Such a round takes about a second more for each step. It usually drops its shared step, and a full clinic drops the contributions
+that it cannot fsync, which were never saved.
+
+**Test.** `tests/deterministic/test_disk_limits.py`. On a cluster with the same settings and a restart in round 30, each of 60 rounds committed
+versions, and the longest took 1.9 s. Ten had no shared step.
+
+**Limit.** If the heads and releases alone fill the limits, nothing may be deleted, so merges wait for the operator.

@@ -149,6 +149,13 @@ def test_disk_limits_release_third_copies_and_then_the_oldest_versions():
     assert fill_disks(driver, ()) == [2, 3, 4]
 
 
+def test_first_step_shortens_the_window_if_there_are_no_third_copies():
+    driver = Driver()
+    for number in range(1, 4):
+        commit_shared_version(driver, "ab", number)
+    assert fill_disks(driver, CLINICS) == [1, 2, 3]
+
+
 def test_refusals_of_a_round_that_has_closed_shorten_the_retention_once():
     driver = Driver(RoundConfig(interval_s=3600))
     commit_shared_version(driver, "ab")

@@ -134,6 +134,11 @@ class Fleet:
                 return False
         return True
 
+    def is_at_limit(self, name: str) -> bool:
+        """Whether it cannot hold, because it has recently refused a blob for its `disk_limit_mb`."""
+        member = self.members[name]
+        return member.is_at_limit and member.disk_full_until >= self.now
+
     def get_absence_s(self, name: str) -> float:
         member = self.members.get(name)
         if member is None:

@@ -8,7 +8,6 @@ from peermoe.coordinator.core.cohorts import describe_cohorts, renumber_heads, r
 from peermoe.coordinator.core.context import Context
 from peermoe.coordinator.core.fleet import Member, PendingRevocation
 from peermoe.coordinator.core.repair import Repairer
-from peermoe.coordinator.core.retention import RetentionLimiter
 from peermoe.coordinator.core.saves import SaveTracker
 from peermoe.coordinator.core.scheduler import Scheduler
 from peermoe.coordinator.core.surplus import SurplusCollector
@@ -51,7 +50,6 @@ class CoordinatorMachine:
         self._scheduler = Scheduler(self._context, config, matcher, wall_clock_offset, has_taken_over)
         self._repairer = Repairer(self._context)
         self._surplus = SurplusCollector(self._context, self._repairer)
-        self._retention = RetentionLimiter(self._context)
         self._effects: list[events.Effect] = []
         self._saves = SaveTracker(self._context, self._effects.append, self._handle_decided_contribution)
         self._repaired_at = now
@@ -133,8 +131,12 @@ class CoordinatorMachine:
             self._fleet.update_isolation()
             self._repairer.repair_holdings(self._scheduler.merges.list_merging_lineages())
             renumber_heads(self._context, self._repairer, may_commit=self._scheduler.round is None)
-            self._retention.adjust_limit()
-            self._surplus.release_surplus(self._scheduler.attempts.list_experts())
+            busy_experts = self._scheduler.attempts.list_experts()
+            self._scheduler.retention.adjust_limit(
+                bool(busy_experts),
+                lambda: self._surplus.release_surplus(busy_experts, len(self._state.versions)),
+            )
+            self._surplus.release_surplus(busy_experts)
             for member in self._fleet.members.values():
                 if member.is_leaving and not operations.has_pending_work(
                     self._context, self._repairer, member.name

@@ -21,6 +21,7 @@ from peermoe.coordinator.core.attempts import (
     plan_reduction,
 )
 from peermoe.coordinator.core.context import Context
+from peermoe.coordinator.core.retention import RetentionLimiter
 from peermoe.coordinator.core.saves import get_pending_pin
 from peermoe.durations import STALL_S
 from peermoe.ledger.records import MergedContribution, VersionCommitted
@@ -66,22 +67,29 @@ class MergeOutcome:
 
 class MergeTracker:
     def __init__(
-        self, context: Context, registry: AttemptRegistry, on_outcome: Callable[[MergeOutcome], None]
+        self,
+        context: Context,
+        registry: AttemptRegistry,
+        retention: RetentionLimiter,
+        on_outcome: Callable[[MergeOutcome], None],
     ) -> None:
         self._context = context
         self._state = context.state
         self._registry = registry
+        self._retention = retention
         self._on_outcome = on_outcome
         self._merges: dict[int, _Merge] = {}
         # lineage -> until when its authors may replace the lost holders of contributions, and what follows
         self._retries: dict[int, tuple[float, Callable[[], None]]] = {}
+        # lineage -> what follows once the retention limiter has freed space
+        self._awaiting_space: dict[int, Callable[[], None]] = {}
 
     def list_awaited_clinics(self) -> set[str]:
         authors = {pin.clinic for lineage in self._retries for pin in self._list_author_only_pins(lineage)}
         return authors.union(*(merge.attempt.roots for merge in self._merges.values()))
 
     def list_merging_lineages(self) -> set[int]:
-        return self._merges.keys() | self._retries.keys()
+        return self._merges.keys() | self._retries.keys() | self._awaiting_space.keys()
 
     def list_mergeable_contributions(
         self, lineage: int, excluded: Container[str] = ()
@@ -143,6 +151,11 @@ class MergeTracker:
         elif parent is None:
             failure = f"no holder of the head is reachable ({', '.join(head.holders)})"
         elif len(roots) < 2:
+            if self._retention.is_step_due():
+                self._awaiting_space[lineage] = partial(
+                    self.start_merge, lineage, saved_share, excluded, plan_count
+                )
+                return
             failure = "fewer than two peers can hold the result"
         else:
             terms, clipped, norm_history = self._weigh_contributions(lineage, mergeable, saved_share)
@@ -241,6 +254,9 @@ class MergeTracker:
             if self._context.fleet.now >= deadline or not self._list_author_only_pins(lineage):
                 del self._retries[lineage]
                 send_plan()
+        if self._awaiting_space and not self._retention.is_step_due():
+            for lineage in list(self._awaiting_space):
+                self._awaiting_space.pop(lineage)()
         for merge in list(self._merges.values()):
             self._advance_merge(merge)
 
@@ -248,6 +264,7 @@ class MergeTracker:
         for merge in self._merges.values():
             self._registry.end_attempt(merge.attempt)
         lineages, self._merges, self._retries = sorted(self.list_merging_lineages()), {}, {}
+        self._awaiting_space.clear()
         for lineage in lineages:
             self._on_outcome(MergeOutcome(lineage, failure=reason))
 
@@ -319,8 +336,12 @@ class MergeTracker:
     def _replan_merge(self, merge: _Merge, reason: str) -> None:
         lineage = merge.plan.lineage
         self._registry.end_attempt(self._merges.pop(lineage).attempt)
-        if merge.plan_count < _MAX_PLANS:
-            self.start_merge(lineage, merge.saved_share, frozenset(merge.excluded), merge.plan_count + 1)
+        # A plan that has found a full root does not count, because the next one has other roots.
+        plan_count = merge.plan_count + (
+            not any(map(self._context.fleet.is_at_limit, merge.attempt.failed_roots))
+        )
+        if plan_count <= _MAX_PLANS:
+            self.start_merge(lineage, merge.saved_share, frozenset(merge.excluded), plan_count)
         else:
             self._on_outcome(MergeOutcome(lineage, failure=reason))
 

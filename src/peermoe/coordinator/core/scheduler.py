@@ -17,6 +17,7 @@ from peermoe.coordinator.core.moves import MoveTracker
 from peermoe.coordinator.core.reconnections import ReconnectionWindow
 from peermoe.coordinator.core.releases import rotate_checkpoints
 from peermoe.coordinator.core.remainders import RemainderTracker
+from peermoe.coordinator.core.retention import RetentionLimiter
 from peermoe.coordinator.core.round import Round
 from peermoe.coordinator.core.shared_sample import choose_sample
 from peermoe.coordinator.core.stragglers import StragglerTimer
@@ -58,7 +59,8 @@ class Scheduler:
         has_taken_over: bool = False,
     ) -> None:
         self.attempts = AttemptRegistry(context)
-        self.merges = MergeTracker(context, self.attempts, self._handle_outcome)
+        self.retention = RetentionLimiter(context)
+        self.merges = MergeTracker(context, self.attempts, self.retention, self._handle_outcome)
         self.moves = MoveTracker(context)
         self._reconnections = ReconnectionWindow(context.fleet, config.interval_s)
         self.round: Round | None = None

@@ -22,9 +22,9 @@ class SurplusCollector:
         self._repairer = repairer
         self._experts = itertools.cycle(sorted(context.state.versions))
 
-    def release_surplus(self, busy_experts: Collection[int]) -> None:
-        """Visit the next few experts. A root of `busy_experts` may hold a result that is yet to commit."""
-        count = min(_EXPERTS_PER_CALL, len(self._context.state.versions))
+    def release_surplus(self, busy_experts: Collection[int], count: int = _EXPERTS_PER_CALL) -> None:
+        """Visit the next `count` experts. A root of `busy_experts` may hold an uncommitted result."""
+        count = min(count, len(self._context.state.versions))
         for expert in itertools.islice(self._experts, count):
             if expert not in busy_experts:
                 self._balance_released_tails(expert)

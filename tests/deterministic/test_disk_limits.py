@@ -1,0 +1,27 @@
+"""Merges continue while the retention window shrinks to fit `disk_limit_mb`."""
+
+from msgspec.structs import replace
+
+from tests.deterministic.hourly_network import open_network
+
+
+def restart_with_limit(network, name, limit_bytes):
+    clinic = network.clinics[name]
+    clinic.config = replace(clinic.config, disk_limit_mb=limit_bytes / 1e6)
+    clinic.start_process(clinic.stop_process())
+    network.advance_time(5)
+
+
+def test_every_round_merges_its_saved_contributions_at_the_disk_limit():
+    with open_network(0, 8, 8) as network:
+        context, limit_bytes = network.get_context(), 25_000
+        names = sorted(context.fleet.inbound_names)
+        for restarted_names in (names, names[:1]):
+            for name in restarted_names:
+                restart_with_limit(network, name, limit_bytes)
+            assert context.state.retention_limit is None
+            for _ in range(10):
+                assert network.run_round().inclusion > 0
+                assert not any(chain.pending for chain in context.state.lineages.values())
+                network.advance_time(2)
+            assert context.state.retention_limit < context.state.genesis.retained_versions
