@@ -19,3 +19,22 @@ as a third tester found, so one listed holder now suffices to move the shared he
 
 **Test.** `tests/deterministic/test_round_stalls.py`, `tests/faults/test_partitioned_holders.py`. On a cluster, the ten connected clinics
 saved 410 contributions in 60 s, and each merge of the cut-off roots' expert took one round.
+
+## A split of 5 against 7
+
+**Found by.** A tester (a model), as a lead: expert 0 stopped merging. Five of ten simulated splits then stopped some or all experts.
+
+**Causes.** A plan included the contributions that only the cut-off side held. Each failed plan excluded one of them, and a merge has four plans.
+If one head was only on that side, the other side trained no expert at all. The cut-off side got no holders and no merges, even on such a head.
+
+**Fix.** One unreadable contribution on the cut-off side excludes all on that side. A clinic trains the experts whose bases it has. An author that
+reaches none of its holders gets cut-off clinics as holders, and those merge on a head that only they have. Cost: one failed plan for each such
+merge. With dropped packets, on four busy cores, rounds took 7 to 15 s instead of 3 s.
+
+**Rejected.** Leaving those contributions out from the start would strand them if their holders are listed because of two unrelated links.
+Excluding all contributions with the same holders would let one unreadable blob block its whole group.
+
+**What still waits.** A contribution that is on the other side from its head, and the trainers on the side without the shared head.
+
+**Test.** `tests/deterministic/test_peer_partitions.py`. On a cluster, expert 0 merged at least 7 contributions in each of the 10 rounds of a split, the
+smaller side saved an API contribution, and every contribution was merged after the split ended.

@@ -160,10 +160,10 @@ class RoundDriver:
         if (shared := job.selection.shared) and experts:
             on_updates = partial(submit_updates, shared.version)
             with self._report_failure():
-                await self._training.wait_for_inputs(experts, self._author.core.is_base_used)
-                await self._training.watchdog.run_job(
-                    self._training.train_experts(job.round_number, shared.tensors, experts, on_updates)
-                )
+                if experts := await self._training.wait_for_inputs(experts, self._author.core.is_base_used):
+                    await self._training.watchdog.run_job(
+                        self._training.train_experts(job.round_number, shared.tensors, experts, on_updates)
+                    )
         self._author.handle_event(TrainingEnded(job.round_number))
 
     async def _offer_shared_update(self, job: core.OfferSharedUpdate) -> bool:

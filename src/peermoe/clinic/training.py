@@ -186,10 +186,13 @@ class Training:
         self.reporter.set_used_experts(self._used_experts, is_reported=True)
         return selection
 
-    async def wait_for_inputs(self, experts: Sequence[int], is_base_used: Callable[[int, int], bool]) -> None:
-        """Call this before `train_experts`."""
-        await self._model.wait_for_bases(experts, is_base_used)
+    async def wait_for_inputs(
+        self, experts: Sequence[int], is_base_used: Callable[[int, int], bool]
+    ) -> list[int]:
+        """Return those of `experts` for which `train_experts` can now be called."""
+        trainable = await self._model.wait_for_bases(experts, is_base_used)
         await self._wait_for_used_experts()
+        return trainable
 
     async def train_experts(
         self,

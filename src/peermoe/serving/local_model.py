@@ -170,10 +170,13 @@ class LocalModel:
         if self.has_small_experts:
             await self._changed.wait_until(lambda: core.stale.keys() <= core.failure_counts.keys(), POLL_S)
 
-    async def wait_for_bases(self, experts: Collection[int], is_used: Callable[[int, int], bool]) -> None:
+    async def wait_for_bases(
+        self, experts: Collection[int], is_used: Callable[[int, int], bool]
+    ) -> list[int]:
         """Wait for the heads of `experts`, or only for valid bases if the heads exceed the download window.
 
         `is_used` tells whether the clinic has contributed to an expert on a version already.
+        Return the experts that can be trained: one that no peer delivers must not stop the others.
         """
 
         def has_valid_base(update: Update) -> bool:
@@ -189,8 +192,15 @@ class LocalModel:
         core = self._core
         updates = [core.plan_update(self.heads[expert]) for expert in experts if expert in core.stale]
         if sum(update.size for update in updates) > core.window_bytes:
-            experts = [update.head.expert for update in updates if not has_valid_base(update)]
-        await self.wait_until_current(experts)
+            updates = [update for update in updates if not has_valid_base(update)]
+        versions = {update.head.expert: update.head.version for update in updates}
+        await self.wait_until_current(())
+        await self._changed.wait_until(
+            lambda: all(
+                core.failure_counts[e] >= MAX_FAILURE_COUNT for e in self._list_missing_experts(versions)
+            )
+        )
+        return [expert for expert in experts if self.get_version(expert) >= versions.get(expert, 0)]
 
     async def wait_for_versions(self, min_versions: Mapping[int, int], *, is_urgent: bool = True) -> None:
         """Raises RefusalError if there is no such head, or if no peer delivers it."""

@@ -125,14 +125,14 @@ class Fleet:
         """Whether a pending revocation will retire the unmerged contributions of `author`."""
         return author in self.revocations and not self.revocations[author].keeps_contributions
 
+    def can_store(self, name: str) -> bool:
+        member = self.members.get(name)
+        if not (member and member.is_live and member.peer):
+            return False
+        return not member.is_leaving and member.disk_full_until < self.now
+
     def can_hold(self, *names: str) -> bool:
-        for name in names:
-            member = self.members.get(name)
-            if not (member and member.is_live and member.peer):
-                return False
-            if member.is_leaving or member.disk_full_until >= self.now or name in self.isolated_names:
-                return False
-        return True
+        return self.isolated_names.isdisjoint(names) and all(map(self.can_store, names))
 
     def is_at_limit(self, name: str) -> bool:
         """Whether it cannot hold, because it has recently refused a blob for its `disk_limit_mb`."""

@@ -1,7 +1,7 @@
 """Seals merge plans, and commits the result on which two roots agree."""
 
 from collections import Counter
-from collections.abc import Callable, Container
+from collections.abc import Callable, Collection, Container
 from dataclasses import dataclass, field
 from functools import cached_property, partial
 from itertools import islice
@@ -146,6 +146,12 @@ class MergeTracker:
         mergeable = self.list_mergeable_contributions(lineage, excluded)
         parent = self._find_parent(chain.expert, head)
         roots = context.placement.list_first_holders(lineage)
+        if parent is None and (isolated := self._list_isolated_roots(chain.expert, head)):
+            roots, peers = isolated, tuple(context.fleet.list_peers(isolated))
+            parent = BlobSource(head.blob_digest, self._get_package_size(head), peers)
+            mergeable = [
+                held for held in mergeable if context.fleet.isolated_names.intersection(held.reports)
+            ]
         if not mergeable:
             failure = "no holder of a saved contribution is reachable"
         elif parent is None:
@@ -193,9 +199,12 @@ class MergeTracker:
             return
         self._on_outcome(MergeOutcome(lineage, failure=failure))
 
+    def _get_package_size(self, head: Version) -> int:
+        return head.package_size or self._context.codec.layout.file_size
+
     def _find_parent(self, expert: int, head: Version) -> BlobSource | None:
         """While the head's holders are absent, any inbound clinic that serves it is a source."""
-        size = head.package_size or self._context.codec.layout.file_size
+        size = self._get_package_size(head)
         if source := find_source(self._context, expert, head.blob_digest, size):
             return source
         fleet = self._context.fleet
@@ -204,6 +213,13 @@ class MergeTracker:
         serving = (member.peer for member in members if member.served_versions.get(expert) == head.number)
         peers = tuple(islice(filter(None, serving), _MAX_PARENT_SOURCES))
         return BlobSource(head.blob_digest, size, peers) if peers else None
+
+    def _list_isolated_roots(self, expert: int, head: Version) -> list[str]:
+        """If only the cut-off side of a partition has the head, only that side can merge on it."""
+        fleet = self._context.fleet
+        holders = self._context.holdings.find_digest_holders(expert, head.blob_digest)
+        # An absent holder may bring the head back to the other side, which a further merge would prevent.
+        return sorted(holders) if len(holders) >= 2 and holders <= fleet.isolated_names else []
 
     def _find_leads(self, expert: int, head: Version, is_deferring: bool) -> dict[str, BlobSource]:
         """Return the deferred remainders that can be added now. The others wait for a later merge."""
@@ -246,7 +262,7 @@ class MergeTracker:
             merge.unavailable_counts[unavailable] += 1
             # Fewer roots may be the ones that are cut off.
             if merge.unavailable_counts[unavailable] >= ROOT_COUNT and not attempt.results:
-                merge.excluded.add(unavailable)
+                self._exclude_contributions(merge, {unavailable})
                 self._replan_merge(merge, f"{unavailable} is unreachable")
 
     def advance_merges(self) -> None:
@@ -305,6 +321,16 @@ class MergeTracker:
         ]
         return terms, clipped, advance_history(inputs, norm_context)
 
+    def _exclude_contributions(self, merge: _Merge, unavailable: Collection[str]) -> None:
+        """If one is on the cut-off side of a partition, exclude all there: each would use up a plan."""
+        isolated = self._context.fleet.isolated_names.difference(merge.attempt.roots)
+        cut_off = {
+            term.contribution_id
+            for term in merge.attempt.terms
+            if all(peer.name in isolated for peer in term.holders)
+        }
+        merge.excluded.update(unavailable, () if cut_off.isdisjoint(unavailable) else cut_off)
+
     def _advance_merge(self, merge: _Merge) -> None:
         attempt = merge.attempt
         result, holders = attempt.find_agreement()
@@ -319,7 +345,7 @@ class MergeTracker:
         if missing_count > 0 and not (
             self._replan_for_lost_holders(merge) or attempt.add_roots(missing_count)
         ):
-            merge.excluded.update(merge.unavailable_counts)
+            self._exclude_contributions(merge, merge.unavailable_counts)
             self._replan_merge(merge, f"no two peers completed the merge ({attempt.describe_failures()})")
 
     def _replan_for_lost_holders(self, merge: _Merge) -> bool:

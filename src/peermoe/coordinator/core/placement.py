@@ -156,7 +156,8 @@ class Placement:
             first, substitutes = peers[: self._copy_count], peers[self._copy_count :]
             group.rankings = tuple(first[i:] + first[:i] + substitutes for i in range(self._copy_count))
         peers = group.rankings[zlib.crc32(clinic.encode()) % self._copy_count]
-        return [peer for peer in peers if peer.name != clinic] if clinic in candidates else peers
+        peers = [peer for peer in peers if peer.name != clinic] if clinic in candidates else peers
+        return self._replace_unreachable_holders(clinic, peers) if self._fleet.isolated_names else peers
 
     def join_group(self, clinic: str, lineage: int) -> _Group:
         """A clinic keeps its group through the rounds in which it trains other experts."""
@@ -195,6 +196,15 @@ class Placement:
         for group in chain.from_iterable(self._groups.values()):
             new_names, group.announced = set(group.holders) - group.announced, set(group.holders)
             yield from ((author, new_names) for author in sorted(group.previous_active) if new_names)
+
+    def _replace_unreachable_holders(self, author: str, peers: list[Peer]) -> list[Peer]:
+        """An author on the cut-off side of a partition saves on that side."""
+        fleet = self._fleet
+        excluded = {author, *fleet.unreachable_peers.get(author, ())}
+        if not all(peer.name in excluded for peer in peers):
+            return peers
+        names = sorted(filter(fleet.can_store, fleet.isolated_names - excluded))
+        return fleet.list_peers(names[:_CANDIDATE_COUNT]) if len(names) >= 2 else peers
 
     def _estimate_group_cost(self) -> None:
         spec, members = self._state.genesis.model, self._fleet.members
