@@ -2,12 +2,15 @@
 
 import asyncio
 import logging
+import socket
 
 import pytest
+import uvloop
 from aiohttp import web
 
 from peermoe.config import ApiConfig, split_address
-from peermoe.http_api.server import HttpServer
+from peermoe.http_api.acceptor import Acceptor
+from peermoe.http_api.server import HttpServer, create_runner
 from peermoe.runtime.tasks import TaskOwner
 from tests.transport.nodes import find_free_address
 
@@ -64,3 +67,26 @@ async def test_a_failure_logs_no_path(open_connection, tmp_path, caplog, token, 
     assert status == expected_status
     assert "/failures/{name}" in caplog.text
     assert "quarrington" not in caplog.text
+
+
+@pytest.mark.parametrize("iteration_count", range(6))
+def test_connection_that_is_cancelled_during_its_setup_leaves_no_handler(iteration_count, caplog):
+    async def cancel_setup(listener):
+        runner = await create_runner(web.Application(), cancels_handlers=True)
+        acceptor = Acceptor(runner.server, [(listener, None)])
+        acceptor.set_accepting(True)
+        for _ in range(iteration_count):
+            await asyncio.sleep(0)
+        await acceptor.stop_accepting()
+        for _ in range(20):
+            await asyncio.sleep(0)
+        assert not runner.server.connections
+        await runner.cleanup()
+
+    with (
+        socket.create_server(("127.0.0.1", 0)) as listener,
+        socket.create_connection(listener.getsockname()) as client,
+    ):
+        client.sendall(b"GET / HTTP/1.1\r\nHost: node\r\n\r\n")
+        uvloop.run(cancel_setup(listener))
+    assert "Traceback" not in caplog.text

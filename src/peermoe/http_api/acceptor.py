@@ -83,5 +83,8 @@ class Acceptor:
         finally:
             if transport and handler.connected and handler in self.anonymous_handlers:
                 transport.abort()
+            elif transport is None and handler.connected:
+                # uvloop closes the transport of a cancelled call without telling its protocol.
+                handler.connection_lost(None)
             self.anonymous_handlers.discard(handler)
             self.handshake_times.pop(handler, None)
