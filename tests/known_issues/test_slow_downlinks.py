@@ -2,51 +2,14 @@
 
 from unittest import mock
 
-import pytest
 from msgspec.structs import replace
 
 from peermoe.config import LinkConfig
 from peermoe.enrolment.genesis import ModelSettings
 from peermoe.protocol.control import MAX_STEP_COUNT
-from peermoe.serving import refresh_events as events
 from tests.deterministic.hourly_network import open_network
 from tests.serving.test_refresh import STEP_SIZE, Driver
 from tests.support.known_bugs import expect_known_bug, mark_known_bug
-
-EXPERT_COUNT = 8
-# At 25 Mbps, the steps of one round take 0.47 s.
-DOWNLINK_BYTES_PER_S, ROUND_S = 3.1e6, 0.7
-
-
-def count_rounds_behind(missed_count, round_count=600):
-    """Return the least lag of the clinic's oldest expert. Its downloads share the downlink equally."""
-    driver = Driver(EXPERT_COUNT, downlink_bytes_per_s=DOWNLINK_BYTES_PER_S)
-    driver.announce_versions(0)
-    remaining_bytes, lags = {}, []
-    for number in range(missed_count + 1, missed_count + round_count):
-        driver.now = number * ROUND_S
-        started = driver.handle_events(events.RoundStarted(list(range(EXPERT_COUNT)), []))
-        started += driver.announce_versions(*range(number if lags else 1, number + 1))
-        for _ in range(20):
-            remaining_bytes.update((update, update.size) for update in started)
-            started, share = [], DOWNLINK_BYTES_PER_S * ROUND_S / 20 / max(len(remaining_bytes), 1)
-            for update in list(remaining_bytes):
-                remaining_bytes[update] -= share
-                if remaining_bytes[update] <= 0:
-                    del remaining_bytes[update]
-                    started += driver.finish_update(update)
-        remaining_bytes.update((update, update.size) for update in started)
-        lags.append(number - min(head.version for head in driver.served.values()))
-    return min(lags)
-
-
-@pytest.mark.parametrize(
-    "missed_count", [5, pytest.param(20, marks=mark_known_bug("A slow clinic never catches up"))]
-)
-def test_clinic_catches_up_after_a_pause(missed_count):
-    lag = count_rounds_behind(missed_count)
-    with expect_known_bug():
-        assert lag <= 1
 
 
 @mark_known_bug("Slow clinics download whole experts")

@@ -9,6 +9,7 @@ from peermoe.blobs.download import Source, Transfer, list_sources
 from peermoe.blobs.exchange import BlobExchange
 from peermoe.blobs.messages import Priority
 from peermoe.errors import RefusalError
+from peermoe.model.protocol import SHARED
 from peermoe.protocol.control import Relays
 from peermoe.runtime.tasks import TaskOwner, Worker
 from peermoe.serving.updates import Update, choose_sources
@@ -34,6 +35,8 @@ class Downloader:
         # A relay's recent steps of small experts, by digest and in order of arrival.
         self._cached_steps: dict[str, Buffer] = {}
         self._cached_bytes = 0
+        # expert -> step digest -> the download that its next update uses
+        self._held_steps: dict[int, dict[str, Transfer]] = {}
         self._downloaded: deque[tuple[Update, list[Transfer]]] = deque()
         self._loop = asyncio.get_running_loop()
         exchange.find_cached = self._cached_steps.get
@@ -45,11 +48,13 @@ class Downloader:
         self._on_finished = on_finished
         self._record_update = record_update
 
+    def hold_steps(self, update: Update) -> None:
+        held = self._held_steps.setdefault(update.head.expert, {})
+        held.update((transfer.digest, transfer) for transfer in self._start_transfers(update, held))
+
     def start_update(self, update: Update) -> None:
-        sources = self._list_sources(update)
-        transfers = [
-            self._exchange.start_transfer(*blob, sources, update.priority) for blob in update.list_blobs()
-        ]
+        held = {} if update.is_prefetch else self._held_steps.pop(update.head.expert, {})
+        transfers = self._start_transfers(update, held)
         remaining_count = len(transfers) + 1
 
         def count_transfer(_: Transfer | None) -> None:
@@ -81,6 +86,17 @@ class Downloader:
     def raise_priority(self, update: Update) -> None:
         for digest, size in update.list_blobs():
             self._exchange.raise_priority(digest, size, Priority.FOREGROUND)
+
+    def _start_transfers(self, update: Update, held: dict[str, Transfer]) -> list[Transfer]:
+        sources = self._list_sources(update)
+        # No expert trains without the shared parts, so they must not queue behind a package.
+        priority = Priority.MERGE if update.head.expert == SHARED else update.priority
+        return [
+            held[digest]
+            if digest in held and held[digest].is_verified
+            else self._exchange.start_transfer(digest, size, sources, priority)
+            for digest, size in update.list_blobs()
+        ]
 
     def _list_sources(self, update: Update) -> list[Source]:
         head, relays, name = update.head, self.relays, self._name

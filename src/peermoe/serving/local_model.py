@@ -98,6 +98,8 @@ class LocalModel:
         self._version_requests: dict[tuple[int, int], tuple[float, float]] = {}
         self._version_requested_at = -math.inf
         self._is_flush_scheduled = self._is_save_due = False
+        # Whether the last `wait_for_bases` was cancelled by the next round, or left out an expert.
+        self._were_bases_missing = False
         self._timer: asyncio.TimerHandle | None = None
         self._verification: asyncio.Task[None] | None = None
         self._disk_reported_at = -math.inf
@@ -176,7 +178,7 @@ class LocalModel:
         """Wait for the heads of `experts`, or only for valid bases if the heads exceed the download window.
 
         `is_used` tells whether the clinic has contributed to an expert on a version already.
-        Return the experts that can be trained: one that no peer delivers must not stop the others.
+        Return the trainable experts: one that is unavailable or far behind must not stop the others.
         """
 
         def has_valid_base(update: Update) -> bool:
@@ -191,16 +193,24 @@ class LocalModel:
 
         core = self._core
         updates = [core.plan_update(self.heads[expert]) for expert in experts if expert in core.stale]
-        if sum(update.size for update in updates) > core.window_bytes:
+        if is_far_behind := sum(update.size for update in updates) > core.window_bytes:
             updates = [update for update in updates if not has_valid_base(update)]
         versions = {update.head.expert: update.head.version for update in updates}
+        awaited = versions
+        near = [item.head for item in updates if item.base and len(item.steps) < MAX_STALENESS]
+        if is_far_behind and self._were_bases_missing and len(near) < len(updates):
+            # The next round would cancel this wait too, and steps may queue behind a package.
+            awaited = {head.expert: head.version for head in near[:1] if len(updates) == len(experts)}
+        self._were_bases_missing = True
         await self.wait_until_current(())
         await self._changed.wait_until(
             lambda: all(
-                core.failure_counts[e] >= MAX_FAILURE_COUNT for e in self._list_missing_experts(versions)
+                core.failure_counts[e] >= MAX_FAILURE_COUNT for e in self._list_missing_experts(awaited)
             )
         )
-        return [expert for expert in experts if self.get_version(expert) >= versions.get(expert, 0)]
+        missing = self._list_missing_experts(versions)
+        self._were_bases_missing = bool(missing)
+        return [expert for expert in experts if expert not in missing]
 
     async def wait_for_versions(self, min_versions: Mapping[int, int], *, is_urgent: bool = True) -> None:
         """Raises RefusalError if there is no such head, or if no peer delivers it."""
@@ -434,6 +444,8 @@ class LocalModel:
                     self._downloader.start_update(effect)
                 case events.RaisePriority():
                     self._downloader.raise_priority(effect.update)
+                case events.HoldSteps():
+                    self._downloader.hold_steps(effect.update)
                 case events.SendMessage():
                     self._link.send_message(*effect)
                 case events.ReportProblem():

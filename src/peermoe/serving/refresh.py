@@ -12,13 +12,14 @@ from peermoe.ledger.records import format_expert
 from peermoe.protocol.control import MAX_STEP_COUNT, Head, Heads, RequestHeads, Served, Step
 from peermoe.serving import refresh_events as events
 from peermoe.serving.refresh_events import Effect, Event
-from peermoe.serving.updates import Update, plan_update
+from peermoe.serving.updates import Update, get_package_id, plan_update
 from peermoe.serving.versions import PackageId, ServedVersion
 
 # After this many failures in a row, nothing waits for the download. It is still retried.
 MAX_FAILURE_COUNT = 4
 # Bounds the memory of downloads.
 _MAX_WINDOW_BYTES = 24 << 20
+_MAX_HELD_BYTES = 2 * _MAX_WINDOW_BYTES
 _MIN_RETRY_DELAY_S, _MAX_RETRY_DOUBLINGS = POLL_S / 4, 5
 # Deferred downloads start in time to end this long after the first head.
 _REFRESH_DEADLINE_S = 3 * POLL_S
@@ -52,8 +53,8 @@ class RefreshCore:
     def __init__(
         self, file_sizes: Mapping[int, int], inventory: Inventory, downlink_bytes_per_s: float
     ) -> None:
-        # Urgent and background updates each have this many bytes in flight. None can be cancelled, so a small
-        # window lets a change of priorities take effect soon.
+        # Urgent and background updates each have this many bytes of steps in flight, and as many of packages.
+        # None can be cancelled, so a small window lets a change of priorities take effect soon.
         self.window_bytes = min(POLL_S * downlink_bytes_per_s, _MAX_WINDOW_BYTES)
         self.heads: dict[int, Head] = {}
         # The heads when this process joined. Its disk may be old, so it accepts no head below them.
@@ -75,6 +76,7 @@ class RefreshCore:
         self._inventory = inventory
         self._downlink_bytes_per_s = downlink_bytes_per_s
         self._steps = {expert: deque[Step](maxlen=MAX_STEP_COUNT) for expert in file_sizes}
+        self._held_steps: dict[int, list[Step]] = {}
         self._prefetches: list[events.PrefetchRequested] = []
         self._common_experts = [expert for expert in file_sizes if expert < 0]
         self._round_experts: list[int] = []
@@ -111,15 +113,17 @@ class RefreshCore:
         return any(request.head == head for request in self._prefetches)
 
     def plan_update(self, head: Head) -> Update:
-        expert = head.expert
-        return plan_update(
-            head, self._steps[expert], self._inventory.list_packages(expert), self._file_sizes[expert]
-        )
+        return self._plan_from_packages(head, self._inventory.list_packages(head.expert))
 
     def step(self, event: Event, now: float) -> list[Effect]:
         match event:
             case events.Flush():
-                return [*self._expire_timers(now), *self._start_updates(event), *self._report_versions()]
+                return [
+                    *self._expire_timers(now),
+                    *self._start_updates(event),
+                    *self._hold_steps(event),
+                    *self._report_versions(),
+                ]
             case events.UpdateFinished():
                 return list(self._finish_update(event.update, event.error, now))
             case Heads():
@@ -162,6 +166,10 @@ class RefreshCore:
             case events.PackageLost():
                 self._check_expert(event.expert)
         return []
+
+    def _plan_from_packages(self, head: Head, packages: list[PackageId]) -> Update:
+        steps = [*self._held_steps.get(head.expert, ()), *self._steps[head.expert]]
+        return plan_update(head, steps, packages, self._file_sizes[head.expert])
 
     def _handle_head(self, head: Head, now: float) -> None:
         expert, known = head.expert, self.heads.get(head.expert)
@@ -239,19 +247,56 @@ class RefreshCore:
             self._retry_count = 0
 
     def _start_updates(self, event: events.Flush) -> Iterator[Effect]:
-        used_bytes = {False: 0, True: 0}
+        used_bytes = Counter[tuple[bool, bool]]()
         for update in self.active.values():
-            used_bytes[update.is_urgent] += update.size
+            used_bytes[update.is_urgent, update.base is None] += update.size
         for head, priority, is_prefetch in self._list_candidates(event.is_uploading):
             key, is_urgent = (head.expert, is_prefetch), priority == Priority.FOREGROUND
-            if key not in self.active and used_bytes[is_urgent] < self.window_bytes:
-                update = self.plan_update(head)._replace(priority=priority, is_prefetch=is_prefetch)
+            least_bytes = min(used_bytes[is_urgent, False], used_bytes[is_urgent, True])
+            # Held steps are in memory already.
+            is_held = head.expert in self._held_steps and not is_prefetch
+            if key in self.active or (least_bytes >= self.window_bytes and not is_held):
+                continue
+            update = self.plan_update(head)._replace(priority=priority, is_prefetch=is_prefetch)
+            if update.base is None and head.expert >= 0 and not is_prefetch:
+                self._held_steps.pop(head.expert, None)
+                # The steps that waited for the last package go first, or their backlog would grow with each.
+                if self._held_steps:
+                    continue
+            if used_bytes[is_urgent, update.base is None] < self.window_bytes or (is_held and update.base):
                 self.active[key] = update
-                used_bytes[is_urgent] += update.size
+                used_bytes[is_urgent, update.base is None] += update.size
+                if not is_prefetch:
+                    self._held_steps.pop(head.expert, None)
                 yield update
         if self._unloaded_experts and self.stale.keys().isdisjoint(self._unloaded_experts):
             yield events.LoadTensors(self._unloaded_experts)
             self._unloaded_experts = []
+
+    def _hold_steps(self, event: events.Flush) -> Iterator[Effect]:
+        """Peers would delete the steps that wait for a package, so each package would cause further ones."""
+        if self._inventory.has_small_experts or not any(
+            expert >= 0 and not is_prefetch and update.base is None
+            for (expert, is_prefetch), update in self.active.items()
+        ):
+            return
+        held_bytes = sum(step.size for steps in self._held_steps.values() for step in steps)
+        held_bytes += sum(update.size for update in self.active.values() if update.base)
+        for head, priority, is_prefetch in self._list_candidates(event.is_uploading):
+            if is_prefetch:
+                continue
+            active = self.active.get((head.expert, False))
+            update = (
+                self._plan_from_packages(head, [get_package_id(active.head)])
+                if active
+                else self.plan_update(head)
+            )
+            steps = tuple(step for step in update.steps if step not in self._held_steps.get(head.expert, ()))
+            size = sum(step.size for step in steps)
+            if steps and held_bytes + size <= _MAX_HELD_BYTES:
+                held_bytes += size
+                self._held_steps.setdefault(head.expert, []).extend(steps)
+                yield events.HoldSteps(update._replace(steps=steps, size=size, priority=priority))
 
     def _list_candidates(self, is_uploading: bool) -> Iterator[tuple[Head, int, bool]]:
         """Yield heads in the order of their downloads, with the priority and whether it is a prefetch."""

@@ -75,6 +75,12 @@ class RaisePriority(NamedTuple):
     update: Update
 
 
+class HoldSteps(NamedTuple):
+    """Download the steps of `update` now, and keep them for the expert's next update."""
+
+    update: Update
+
+
 class SendMessage(NamedTuple):
     message: ClinicMessage
     delay_s: float = 0.0
@@ -94,4 +100,4 @@ class LoadTensors(NamedTuple):
 
 
 # An Update is to be started, and ends with UpdateFinished.
-Effect = Update | RaisePriority | SendMessage | ReportProblem | ReportUnavailable | LoadTensors
+Effect = Update | RaisePriority | HoldSteps | SendMessage | ReportProblem | ReportUnavailable | LoadTensors

@@ -50,6 +50,8 @@ class Member:
     usage: dict[int, int] = field(default_factory=dict)
     followed: set[int] = field(default_factory=set)
     served_versions: dict[int, int] = field(default_factory=dict)
+    # The last closed round whose heads it has all served, or the round in which its session began.
+    current_round: int = 0
     served_promotion: Promotion | None = None
     health: Health | None = None
     last_problem: tuple[int, str] | None = None

@@ -214,6 +214,7 @@ class CoordinatorMachine:
             context.outbox.append_record(ClinicJoined(clinic=name, key=key))
         context.outbox.require_commit()
         member = self._fleet.connect_member(name, hello)
+        member.current_round = self._state.round_number
         self._scheduler.record_return(name, hello.redial_s)
         context.placement.join_group(name, SHARED)
         state = self._state
@@ -302,6 +303,7 @@ class CoordinatorMachine:
             case control.Served():
                 self._check_experts(message.versions)
                 member.served_versions.update(message.versions)
+                member.current_round = max(member.current_round, message.current_round or 0)
                 self._scheduler.handle_served(name, message)
             case control.Intent():
                 self._handle_intent(member, message)

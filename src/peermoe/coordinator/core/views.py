@@ -14,7 +14,7 @@ from peermoe.coordinator.core.replicas import ReplicaIndex
 from peermoe.coordinator.core.scheduler import Scheduler
 from peermoe.coordinator.core.stragglers import StragglerTimer
 from peermoe.errors import RefusalError
-from peermoe.ledger.records import format_expert
+from peermoe.ledger.records import MAX_STALENESS, format_expert
 from peermoe.ledger.state import LedgerState
 from peermoe.model.protocol import SHARED
 from peermoe.protocol.byte_limits import ByteLimits, compute_byte_limits
@@ -278,6 +278,13 @@ class CoreView:
         else:
             state = "unresponsive" if not member.is_live else "leaving" if member.is_leaving else "live"
         problem_round, problem = member.last_problem if member and member.last_problem else (None, None)
+        round_number = self.state.round_number
+        lag = round_number - member.current_round if member and member.is_live else 0
+        if lag > MAX_STALENESS and (problem_round or 0) < round_number - 1:
+            problem_round, problem = (
+                round_number,
+                f"behind: it has not served a current model for {lag} rounds",
+            )
         health = member.health if member else None
         promoted, adoption = (
             self.state.promotions.get_promotion(name),
