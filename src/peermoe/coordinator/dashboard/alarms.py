@@ -30,9 +30,11 @@ def describe_alarm(
         )
     if not is_committing:
         return f"Training has stopped: the ledger cannot commit ({status.detail})."
-    if status.round and status.live_inbound_count < _HOLDER_COUNT:
+    # An author is not a holder of its own contribution.
+    needed_count = _HOLDER_COUNT + (status.live_clinic_count == status.live_inbound_count)
+    if status.round and status.live_inbound_count < needed_count:
         return (
-            f"Training has stopped: saving needs {_HOLDER_COUNT} live clinics that accept connections, "
+            f"Training has stopped: saving needs {needed_count} live clinics that accept connections, "
             f"and there are {status.live_inbound_count}."
         )
     trainers = [health for health in live_reports if health.is_training]
@@ -55,6 +57,10 @@ def list_warnings(status: Status, absent_witnesses: Collection[str], hosts: Mapp
         warnings.append(
             f"The ledger has lost {len(absent_witnesses)} of {status.witness_count} witnesses.{consequence} "
             f"Start or reconnect {describe_witnesses(absent_witnesses, hosts)}."
+        )
+    if status.round and status.live_inbound_count == _HOLDER_COUNT < status.live_clinic_count:
+        warnings.append(
+            f"Only {_HOLDER_COUNT} live clinics accept connections, so their own contributions are not saved."
         )
     if status.lost_count:
         warnings.append(
