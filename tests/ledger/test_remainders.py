@@ -110,3 +110,17 @@ def test_remainder_is_held_exactly_as_long_as_its_release(state):
     assert tail_digest in state.get_remainders(0).blobs
     state.apply_record(records.ReleaseDeleted(name="first"))
     assert tail_digest not in state.get_remainders(0).blobs
+
+
+def test_shorter_retention_releases_the_remainders_of_earlier_versions(state):
+    merge_and_save_remainder(state)
+    merge_and_save_remainder(state, added_remainder_ids=("1",))
+    state.apply_record(records.RetentionChanged(retained_versions=0))
+    assert state.get_remainders(0).blobs.keys() == {create_digest((part, 2)) for part in ("lead", "tail")}
+    merge_and_save_remainder(state)
+    assert state.get_remainders(0).by_id.keys() == {"2", "3"}
+    merge_and_save_remainder(state, added_remainder_ids=("2", "3"))
+    state.apply_record(records.RetentionChanged(retained_versions=None))
+    merge_and_save_remainder(state, added_remainder_ids=("4",))
+    assert state.get_remainders(0).by_id.keys() == {"4", "5"}
+    assert [version.remainder_ids for version in state.list_retained_versions(0)] == [("4",), ("5",)]

@@ -255,6 +255,8 @@ class LedgerState(msgspec.Struct, kw_only=True):
                 for lineage, chain in self.lineages.items():
                     chain.min_merge_count = self._get_min_retained_count(lineage)
                 self.retention_limit = limit
+                for expert in self.remainders:
+                    self._prune_remainders(expert)
             case records.HoldersChanged():
                 self._change_holders(record)
             case records.LineageSplit():
@@ -452,6 +454,12 @@ class LedgerState(msgspec.Struct, kw_only=True):
 
     def _prune_remainders(self, expert: int) -> None:
         if index := self.remainders.get(expert):
+            if self.retention_limit is not None:
+                # A version that is only a valid base, and no rollback target, needs no remainder.
+                retained = map(self.list_retained_versions, self.list_lineages(expert))
+                numbers = {version.number for versions in retained for version in versions}
+                for number in self.versions[expert].keys() - numbers:
+                    self.versions[expert][number].remainder_ids = ()
             used_ids = {key for version in self.versions[expert].values() for key in version.remainder_ids}
             for released in self.releases.versions.get(expert, {}).values():
                 used_ids.update(released.remainder_ids)
