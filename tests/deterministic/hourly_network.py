@@ -48,10 +48,14 @@ class HourlyNetwork:
         clinic_allowance_bytes,
         matcher,
         shared_length,
+        links=None,
     ):
         self.world = world = World(seed)
         random.seed(seed)
-        links = {f"clinic-{i}": link for i, link in enumerate(assign_links("reference", clinic_count, seed))}
+        links = {
+            f"clinic-{i}": link
+            for i, link in enumerate(links or assign_links("reference", clinic_count, seed))
+        }
         witness_count = 5 if clinic_count >= 5 else 3
         witnesses = {name: f"witness-{name}" for name in world.random.sample(list(links), witness_count)}
         settings = ModelSettings(model="synthetic", expert_bytes=280, options={"expert_count": expert_count})
@@ -180,6 +184,7 @@ def open_network(
     clinic_allowance_bytes=_ALLOWANCE_BYTES_PER_CLINIC,
     matcher=None,
     shared_length=None,
+    links=None,
 ):
     """Yield the network 10 s after its second round."""
     with tempfile.TemporaryDirectory() as directory:
@@ -192,6 +197,7 @@ def open_network(
             clinic_allowance_bytes,
             matcher,
             shared_length,
+            links,
         )
         try:
             network.run_until(lambda: network.find_result(1))

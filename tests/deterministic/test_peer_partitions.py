@@ -2,7 +2,6 @@
 
 import contextlib
 import random
-from unittest import mock
 
 import pytest
 
@@ -15,12 +14,7 @@ ROUND_COUNT = 5
 @contextlib.contextmanager
 def open_partitioned_network(seed, fault_delay_s):
     """Yield the network some rounds after the split, and the smaller side."""
-    with (
-        mock.patch(
-            "tests.deterministic.hourly_network.assign_links", return_value=[Link(100, 100, True)] * 12
-        ),
-        open_network(seed, 12, 8) as network,
-    ):
+    with open_network(seed, 12, 8, links=[Link(100, 100, True)] * 12) as network:
         minority, world = set(random.Random(seed).sample(sorted(network.clinics), 5)), network.world
 
         def split_network(_):
