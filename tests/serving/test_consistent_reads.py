@@ -13,12 +13,15 @@ from tests.serving.test_local_model import open_model
 from tests.serving.test_predictor import ParityModel
 
 
-async def test_rollback_holds_readers_until_its_versions_and_personal_parts_are_ready(tmp_path):
+@pytest.mark.parametrize(
+    "fields", [{"step_digest": None}, {}, {"lineage": 70}], ids=["restored", "merged since", "moved since"]
+)
+async def test_rollback_holds_readers_until_its_versions_and_personal_parts_are_ready(tmp_path, fields):
     chains, is_fitted = Chains(4096), asyncio.Event()
     async with open_model(tmp_path, chains, 1e9) as (model, exchange):
         await exchange.deliver_until(lambda: model.is_caught_up)
         model.start_personalisation = lambda: asyncio.ensure_future(is_fitted.wait())
-        model.handle_heads([msgspec.structs.replace(chains.commit_version(0), step_digest=None)])
+        model.handle_heads([msgspec.structs.replace(chains.commit_version(0), rollback_version=1, **fields)])
         await exchange.deliver_until(lambda: not model.has_stale_experts)
         with pytest.raises(RefusalError, match="rollback"):
             model.check_readable()

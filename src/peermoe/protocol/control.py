@@ -400,6 +400,8 @@ class Head(msgspec.Struct, BlobDigestMixin, frozen=True, array_like=True, gc=Fal
     # None if the version is held as its weights file.
     package_digest: Digest | None = None
     package_size: Count = 0
+    # The last rollback has withdrawn the expert's lower numbers, on every lineage.
+    rollback_version: int = 0
 
     def list_steps(self) -> tuple[Step, ...]:
         if not self.parent_digest or not self.step_digest:

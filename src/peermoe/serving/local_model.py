@@ -273,7 +273,10 @@ class LocalModel:
         return self._core.rollback_count
 
     def is_rolled_back(self, versions: Mapping[int, VersionId]) -> bool:
-        return any(e in self.heads and is_rollback(self.heads[e], *item) for e, item in versions.items())
+        return any(
+            e in self.heads and is_rollback(self.heads[e], item.version, item.digest)
+            for e, item in versions.items()
+        )
 
     def check_joined(self) -> None:
         if not self.has_joined:

@@ -35,13 +35,9 @@ class Inventory(Protocol):
     def list_packages(self, expert: int) -> list[PackageId]: ...
 
 
-def is_rollback(head: Head, lineage: int, version: int, digest: str) -> bool:
-    """Return whether `head` rolls back `version`.
-
-    A merge has a step, the clinic's own move changes the lineage, and another clinic's keeps the digest.
-    """
-    is_successor = head.expert >= 0 and head.version > version and head.lineage == lineage
-    return is_successor and head.digest != digest and not head.step_digest
+def is_rollback(head: Head, version: int, digest: str) -> bool:
+    """Return whether a rollback has withdrawn the weights of `version`. Merges may have followed it."""
+    return version < head.rollback_version and head.digest != digest
 
 
 def _awaits_first_upload(head: Head) -> bool:
@@ -177,7 +173,7 @@ class RefreshCore:
             self._outdated.add(expert)
             self._schedule_retry(self._retry_count, now)
             return
-        if known and is_rollback(head, known.lineage, known.version, known.digest):
+        if known and is_rollback(head, known.version, known.digest):
             self.rollback_count += 1
             self._end_deferral()
         if known and _awaits_first_upload(known) and not _awaits_first_upload(head):

@@ -91,6 +91,8 @@ class HeadPublisher:
                 gateway=self.tree.choose_gateway(lineage, rates[0]) if rates else None,
                 package_digest=head.package_digest,
                 package_size=head.package_size,
+                # A rollback numbers the root lineage first.
+                rollback_version=self._state.lineages[expert].min_base_version,
             )
         return self._described[key]
 
