@@ -16,7 +16,12 @@ from peermoe.durations import OPERATION_TIMEOUT_S
 from peermoe.environment import HOST_ENVIRONMENT, Environment
 from peermoe.errors import RefusalError
 from peermoe.protocol import link
-from peermoe.protocol.byte_limits import ACTIVE_PROBE_RATIO, PROBE_BYTES, STANDBY_PROBE_RATIO
+from peermoe.protocol.byte_limits import (
+    ACTIVE_PROBE_RATIO,
+    HOST_PROBE_BYTES,
+    PROBE_BYTES,
+    STANDBY_PROBE_RATIO,
+)
 from peermoe.protocol.reconnects import (
     HANDSHAKE_BYTES,
     INTERRUPTED_BYTES,
@@ -89,9 +94,12 @@ class CoordinatorDialer:
         # Connections that fell silent although the coordinator accepted a new one at once.
         self.idle_drop_count = 0
         self.changed = Signal()
+        self.session: Connection | None = None
+        # open connection -> the duration in its last `LedgerOutage`
+        self._stated_outages: dict[Connection, float] = {}
         self._endpoint = endpoint
         self._loop = asyncio.get_running_loop()
-        self._started_at = self._outage_started_at = self._loop.time()
+        self._started_at = self._outage_started_at = self._last_closed_at = self._loop.time()
         self._paced_until: dict[bool, float] = {}
         self._has_connected = self._was_covered = False
         # open connection -> its address
@@ -187,6 +195,20 @@ class CoordinatorDialer:
         self._outage_started_at = self._loop.time()
         self.changed.notify_waiters()
 
+    def record_outage(self, connection: Connection, duration_s: float) -> None:
+        if connection not in self._stated_outages:
+            connection.closed.add_done_callback(lambda _: self._stated_outages.pop(connection))
+        self._stated_outages[connection] = duration_s
+        self.changed.notify_waiters()
+
+    def _compute_outage_interval(self, byte_count: int, disconnected_s: float = 0.0) -> float:
+        """`disconnected_s` is the outage's duration if no coordinator is connected to state it."""
+        if self.session:
+            outage_s = self._stated_outages.get(self.session, 0.0)
+        else:
+            outage_s = max(self._stated_outages.values(), default=0.0 if self._addresses else disconnected_s)
+        return self.limiter.compute_outage_interval(outage_s, byte_count)
+
     async def maintain_connection(
         self,
         address: str,
@@ -233,6 +255,7 @@ class CoordinatorDialer:
                 del self._addresses[result]
                 has_expired = result.lease.has_expired
                 error, closed_at = result.close_reason, self._loop.time()
+                self._last_closed_at, self._last_failure_bytes[keys[0]] = closed_at, 0
             self.last_error = f"{address}: {str(error) or type(error).__name__}"
             self.is_revoked |= not credentials and isinstance(error, RefusalError) and error.code == "revoked"
             self.changed.notify_waiters()
@@ -247,7 +270,7 @@ class CoordinatorDialer:
                 )
             rejection_count = rejection_count + 1 if is_rejection else 0
             max_delay_s = self._compute_early_duration(*keys) + TICK_S if is_postponed else math.inf
-            await self._wait_to_redial(closed_at, min_delay_s, rejection_count, max_delay_s)
+            await self._wait_to_redial(keys[0], closed_at, min_delay_s, rejection_count, max_delay_s)
             # A refusal or a timeout leaves the last wait for a handshake unused.
             has_handshake = not isinstance(result, ConnectionRefusedError | TimeoutError)
 
@@ -323,9 +346,13 @@ class CoordinatorDialer:
         """After the start of a process or an outage, the interval grows to the one that is reserved."""
         if self.idle_drop_count and self.allows_keepalives:
             return self.probe_interval_s / _KEEPALIVE_COUNT
-        reserved_s = (ACTIVE_PROBE_RATIO if is_active else STANDBY_PROBE_RATIO) * self.idle_probe_s
+        ratio = ACTIVE_PROBE_RATIO if is_active else STANDBY_PROBE_RATIO
         elapsed_s = self._loop.time() - self._outage_started_at
-        return max(min(_OUTAGE_SHARE * elapsed_s, reserved_s), ACTIVE_PROBE_RATIO * self.probe_interval_s)
+        return max(
+            min(_OUTAGE_SHARE * elapsed_s, ratio * self.idle_probe_s),
+            ACTIVE_PROBE_RATIO * self.probe_interval_s,
+            ratio * self._compute_outage_interval(HOST_PROBE_BYTES),
+        )
 
     def _compute_early_duration(self, key: str) -> float:
         """Return for how long a handshake of `key` still relies on counts that may come from a snapshot."""
@@ -371,7 +398,12 @@ class CoordinatorDialer:
         return not await self.changed.wait_until(is_exempt, delay_s)
 
     async def _wait_to_redial(
-        self, closed_at: float, min_delay_s: float, rejection_count: int, max_rejection_delay_s: float
+        self,
+        key: str,
+        closed_at: float,
+        min_delay_s: float,
+        rejection_count: int,
+        max_rejection_delay_s: float,
     ) -> None:
         failed_at, jitter = self._loop.time(), random.uniform(0.5, 1.5)
         if rejection_count:
@@ -379,9 +411,11 @@ class CoordinatorDialer:
             delay_s = jitter * min(2.0 ** min(rejection_count - 1, 10), _MAX_REJECTION_DELAY_S)
             await asyncio.sleep(min(delay_s, max_rejection_delay_s))
             return
+        byte_count = len(self._link_keys) * self._last_failure_bytes.get(key, 0)
         while True:
+            paced_s = self._compute_outage_interval(byte_count, failed_at - self._last_closed_at)
             outage_s = failed_at - max(closed_at, self._outage_started_at)
-            delay_s = jitter * max(min(_OUTAGE_SHARE * outage_s, self.probe_interval_s), min_delay_s)
+            delay_s = jitter * max(min(_OUTAGE_SHARE * outage_s, self.probe_interval_s), min_delay_s, paced_s)
             if (remaining_s := failed_at + delay_s - self._loop.time()) <= 0:
                 return
             await self.changed.wait_for_change(max(remaining_s, TICK_S))

@@ -105,6 +105,8 @@ class CoordinatorLink:
             for waiting in self._limit.add_tokens(message.byte_count):
                 self._queue_message(waiting, 0.0)
             self._request_tokens()
+        elif isinstance(message, link.LedgerOutage):
+            self.dialer.record_outage(connection, message.duration_s)
         elif isinstance(message, link.ResetReconnectLimit) and (
             connection is self.connection or self.is_revoked
         ):
@@ -203,6 +205,7 @@ class CoordinatorLink:
             previous.abort()
         self.connection, self.is_welcomed, self._queue = chosen, False, []
         self._limit.start_session()
+        self.dialer.session = chosen
         self.changed.notify_waiters()
         if chosen:
             frame = link.compress_frame([self._create_hello()])

@@ -39,6 +39,9 @@ class ClinicLinks:
         """Whether declarations wait for tokens at some clinic."""
         return any(self._denied.values())
 
+    def list_connections(self) -> list[Connection]:
+        return list(self._connections)
+
     def start_epoch(self, epoch: int, sessions: Sessions) -> None:
         self._epoch, self._sessions = epoch, sessions
         for connection in self._connections:

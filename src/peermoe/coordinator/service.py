@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import math
 import time
 from collections import deque
 from collections.abc import AsyncIterator
@@ -19,6 +20,7 @@ from peermoe.coordinator.core_driver import CoreDriver
 from peermoe.coordinator.history_copier import HistoryCopier
 from peermoe.coordinator.leader_watch import LeaderWatch
 from peermoe.coordinator.ledger_driver import MIN_TAIL_BYTES, LedgerDriver
+from peermoe.coordinator.outage_watch import OutageWatch
 from peermoe.coordinator.read_confirmation import (
     LEDGER_SOURCE,
     STATUS_SOURCE,
@@ -115,6 +117,7 @@ class CoordinatorService:
         self.ledger.count_spare_bytes = self._traffic.count_spare_bytes
         self._traffic.admission.lacks_witnesses = self.ledger.lacks_witnesses
         self._clinic_links = ClinicLinks(self.ledger.describe_wait, self._traffic)
+        self._outage = OutageWatch(self._traffic.admission.limiter)
         self._shared_cache = SharedWeightsCache(config.state_directory, environment, tasks)
         self._checkpoint_setting = CheckpointSetting(config.state_directory, environment, tasks)
         self._reported_bytes, self._reported_cpu_s = 0, 0.0
@@ -128,10 +131,11 @@ class CoordinatorService:
         self.endpoint.handlers = {
             tls.CLINIC_ROLE: self._clinic_links,
             tls.WITNESS_ROLE: WitnessLinks(self.ledger, self._clinic_links),
-            tls.COORDINATOR_ROLE: StandbyFeed(self.ledger, self._copier),
+            tls.COORDINATOR_ROLE: StandbyFeed(self.ledger, self._copier, self._outage.compute_probe_interval),
         }
         tasks.start_service(self._traffic.apply_limits(self._handle_meter_reading))
         tasks.start_service(self._measure_work_stalls())
+        tasks.start_service(self._outage.announce_outages(self._get_outage_key, self._list_node_connections))
         tasks.start_service(self._run_epochs())
         tasks.start_task(self._record_standby_role())
         self.leader_watch = LeaderWatch(self.ledger, config.rounds.interval_s, environment.get_wall_time)
@@ -248,6 +252,7 @@ class CoordinatorService:
                 self._create_aggregator,
                 self.wait_for_commit,
                 self._shared_cache,
+                self._outage.compute_probe_interval,
             )
             self._epoch = core, sessions
             self.progress = view.get_progress()
@@ -422,6 +427,15 @@ class CoordinatorService:
         """Includes the transfers of the shared parts that may come before the next commit."""
         bucket = sessions.bucket
         return bucket.used_bytes + bucket.reserved_bytes + sessions.shared.count_planned_bytes()
+
+    def _get_outage_key(self) -> float | None:
+        """Constant while one commit is pending, or while there is neither an epoch nor a leader."""
+        if self._epoch:
+            return self.commit_started_at
+        return None if self.ledger.find_leader() else -math.inf
+
+    def _list_node_connections(self) -> list[Connection]:
+        return [*self._clinic_links.list_connections(), *self.ledger.connections.values()]
 
     def _lacks_ledger(self) -> bool:
         """True until this process has had an epoch, or has a copy and follows another coordinator."""

@@ -54,7 +54,9 @@ class Sessions:
         create_aggregator: AggregatorFactory,
         wait_for_commit: Callable[[], Awaitable[None]],
         shared_cache: SharedWeightsCache,
+        get_min_probe_s: Callable[[], float],
     ) -> None:
+        self._get_min_probe_s = get_min_probe_s
         self.connections: dict[str, Connection] = {}
         # Notified after each commit.
         self.flushed = Signal()
@@ -203,7 +205,9 @@ class Sessions:
                 await asyncio.sleep(2 * TICK_S)
                 self._core.send_event(events.Tick())
             now, limits, current = self._loop.time(), view.get_byte_limits(), view.get_round()
-            if current and (current.is_extended or current.elapsed_s > limits.urgent_period_s):
+            # Only a ledger outage makes a round that is not extended outlast a period.
+            urgent_period_s = min(limits.urgent_period_s, limits.period_s)
+            if current and (current.is_extended or current.elapsed_s > urgent_period_s):
                 current = None
             previous, ratios = ratios, dict.fromkeys(view.list_urgent_clinics() if current else (), 1.0)
             if current and self._detector.suspects_outage:
@@ -215,13 +219,14 @@ class Sessions:
             changed = self.connections.keys() & dict(ratios.items() ^ previous.items())
             other_count = (len(self.connections) - len(ratios)) / _UPLOADING_PROBE_RATIO
             urgent_s = self._get_urgent_interval_s(sum(1 / ratio for ratio in ratios.values()) + other_count)
+            min_probe_s = self._get_min_probe_s()
             for name in sorted(changed) if tick % _FULL_SCAN_TICKS else self.connections:
                 probe_after_s = limits.idle_probe_s
                 if name in ratios:
                     probe_after_s = ratios[name] * urgent_s
                 elif current and view.has_unsaved_work(name):
                     probe_after_s = min(probe_after_s, _UPLOADING_PROBE_RATIO * urgent_s)
-                self.connections[name].set_probe_interval(probe_after_s)
+                self.connections[name].set_probe_interval(max(probe_after_s, min_probe_s))
             self._send_overdue_messages(now)
 
     def _send_overdue_messages(self, now: float) -> None:

@@ -1,5 +1,7 @@
 """The connection handler for the coordinator role: it sends committed batches to standbys."""
 
+from collections.abc import Callable
+
 import msgspec
 
 from peermoe.coordinator.history_copier import HistoryCopier
@@ -16,14 +18,17 @@ _KEEPALIVE_S = 100.0
 class StandbyFeed:
     max_frame_bytes = 128 << 20
 
-    def __init__(self, ledger: LedgerDriver, copier: HistoryCopier) -> None:
+    def __init__(
+        self, ledger: LedgerDriver, copier: HistoryCopier, get_min_probe_s: Callable[[], float]
+    ) -> None:
+        self._get_min_probe_s = get_min_probe_s
         self._ledger = ledger
         self._copier = copier
 
     async def handle_request(self, connection: Connection, body: bytes) -> Followed:
-        connection.watch_liveness(_KEEPALIVE_S)
         request = msgspec.msgpack.decode(body, type=Follow)
         while True:
+            connection.watch_liveness(max(_KEEPALIVE_S, self._get_min_probe_s()))
             # This raises a RefusalError while this coordinator is not the active one.
             has_quota = self._copier.can_send_snapshot()
             history: list[Batch] = await self._copier.read_page(request.first_index - 1)

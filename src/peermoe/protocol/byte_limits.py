@@ -30,6 +30,8 @@ _MIN_CONTRIBUTION_BYTES, _MIN_MERGE_BYTES = 2_000, 4_000
 _REMAINDER_TERM_BYTES, _REMAINDER_BYTES = 1_000, 10_000
 _HEAD_BYTES = 300
 PROBE_BYTES = 330
+# On the connections of a clinic and of its witness.
+HOST_PROBE_BYTES = 2 * PROBE_BYTES
 # The start of a session without its holdings, each compressed head in it, and a witness's part of an epoch.
 _SESSION_BYTES, _SESSION_HEAD_BYTES, _PROMISE_BYTES = 2_000, 80, 2_000
 # In a snapshot of the ledger.

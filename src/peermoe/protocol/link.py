@@ -62,9 +62,15 @@ class ResetReconnectLimit(_LinkMessage, frozen=True):
     clinic_count: Annotated[int, msgspec.Meta(ge=1)]
 
 
+class LedgerOutage(_LinkMessage, frozen=True):
+    """This coordinator has known of no working ledger for long, so probes slow down. 0 ends that."""
+
+    duration_s: Annotated[float, msgspec.Meta(ge=0)]
+
+
 WitnessLinkMessage = ReportReconnects | ResetReconnectLimit
 ClinicLinkMessage = Connected | OpenSession | CompressedFrame | RequestTokens | WitnessLinkMessage
-CoordinatorLinkMessage = Active | CompressedFrame | Tokens | ResetReconnectLimit
+CoordinatorLinkMessage = Active | CompressedFrame | Tokens | ResetReconnectLimit | LedgerOutage
 
 
 def is_link_message(body: bytes) -> bool:

@@ -26,6 +26,10 @@ _SYN_BYTES_PER_S = 100
 _MIN_SYN_SHARE, _MAX_SYN_SHARE = 0.03, 0.2
 # The part of `_MAX_SYN_SHARE` for early attempts. In a smaller network, `scale` leaves them more.
 _MAX_EARLY_SHARE = 0.02
+# An outage is long after this share of a period, and at least this time.
+_LONG_OUTAGE_SHARE, _MIN_LONG_OUTAGE_S = 0.25, 900.0
+# Of a clinic's part of the allowance, for each factor of e in a long outage's duration.
+_OUTAGE_BYTES_SHARE = 0.02
 
 
 def compute_clinic_allowance(genesis: NetworkCreated) -> float:
@@ -89,6 +93,14 @@ class ReconnectRateLimiter:
     def compute_delay(self, keys: Collection[str]) -> float:
         """Return the seconds until the next connection of `keys`, which pool their bursts."""
         return max(sum(map(self._get_refill_duration, keys)) / len(keys) - self.period_s, 0)
+
+    def compute_outage_interval(self, outage_s: float, byte_count: int) -> float:
+        """Return the least interval at which one node may spend `byte_count`, `outage_s` into an outage.
+
+        No round closes meanwhile, so the sum may grow only with the logarithm of `outage_s`.
+        """
+        excess_s = max(outage_s - max(_LONG_OUTAGE_SHARE * self.period_s, _MIN_LONG_OUTAGE_S), 0)
+        return excess_s * byte_count / (_OUTAGE_BYTES_SHARE * self._clinic_allowance)
 
     def count_bytes(self) -> int:
         refill_s = sum(map(self._get_refill_duration, self.refill_times))
