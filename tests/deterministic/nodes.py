@@ -90,7 +90,6 @@ class Coordinator(Node):
             world, name, CoordinatorConfig(**fields, listen_address=f"{name}:1", rounds=rounds), genesis
         )
         self._matcher = matcher
-        self.enrolled_at = 0.0
 
     def _create_service(self):
         service = CoordinatorService(
@@ -101,7 +100,6 @@ class Coordinator(Node):
             SimulatedEnvironment(self.process, self.observer),
             min_tail_bytes=0,
             create_aggregator=StatefulAggregator,
-            enrolled_at=self.enrolled_at,
         )
         service.archive.on_batch = self.observer.check_batch
         return service

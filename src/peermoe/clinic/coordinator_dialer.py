@@ -51,6 +51,8 @@ _REJECTED_CERTIFICATE_PATTERN = re.compile("CERTIFICATE_VERIFY_FAILED|_ALERT_")
 # Linux repeats a SYN after 1 s at the earliest, so a timeout of n times this value sends at most n.
 _SYN_TIMEOUT_S = 0.95
 _RECORD_INTERVAL_S = 5.0
+# A network with certificates this new restarts without a wait after a downtime this short.
+_NEW_CERTIFICATE_S, _SHORT_DOWNTIME_S = 600.0, 2 * _RECORD_INTERVAL_S
 
 
 def format_limiter_key(address: str, witness: Credentials | None) -> str:
@@ -113,6 +115,7 @@ class CoordinatorDialer:
         self._link_keys: list[str] = []
         self._environment = environment
         self._record = record = record or ReconnectRecord()
+        self._downtime_s = abs(environment.get_wall_time() - record.connected_at)
         if record.period_s:
             limiter.set_period(record.period_s, record.scale)
         if record.has_lost_counts:
@@ -359,8 +362,11 @@ class CoordinatorDialer:
         if self._was_covered or self._record.has_lost_counts or key not in self._link_keys:
             return 0.0
         cost_s = (1 + self._link_keys.index(key)) * HANDSHAKE_BYTES / SYN_BYTES * self.limiter.syn_interval_s
-        paid_at = self._started_at + min(cost_s, _OUTAGE_SHARE * self.certificate_age_s)
-        return max(paid_at - self._loop.time(), 0.0)
+        age_s = self.certificate_age_s
+        wait_s = self.limiter.compute_loop_delay(min(self._downtime_s, age_s) - _SHORT_DOWNTIME_S)
+        if age_s > _NEW_CERTIFICATE_S:
+            wait_s = max(wait_s, _OUTAGE_SHARE * age_s)
+        return max(self._started_at + min(cost_s, wait_s) - self._loop.time(), 0.0)
 
     def _compute_postponement_delay(self, key: str) -> float:
         return min(

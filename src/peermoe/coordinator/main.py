@@ -7,7 +7,7 @@ from peermoe.config import CoordinatorConfig, load_config
 from peermoe.coordinator.api import CoordinatorApi
 from peermoe.coordinator.enrolment import EnrolmentListener
 from peermoe.coordinator.service import CoordinatorService
-from peermoe.enrolment.authority import get_issue_time, load_certificate, verify_certificate
+from peermoe.enrolment.authority import verify_certificate
 from peermoe.ledger.records import load_genesis
 from peermoe.matching import DEFAULT_STRATEGY, create_matcher
 from peermoe.protocol.byte_limits import check_model_size
@@ -26,8 +26,7 @@ def run_coordinator(config_path: Path) -> None:
         genesis = load_genesis(config.genesis_file)
         check_model_size(genesis, config.rounds.minimum_clinics, config.rounds)
         matcher = create_matcher(config.rounds.matching or DEFAULT_STRATEGY, genesis.model)
-        enrolled_at = get_issue_time(load_certificate(config.credentials.certificate_file))
-        service = CoordinatorService(config, genesis, matcher, tasks, enrolled_at=enrolled_at)
+        service = CoordinatorService(config, genesis, matcher, tasks)
         api = CoordinatorApi(service)
         if config.enrolment:
             await EnrolmentListener(service).start_serving(tasks)

@@ -69,8 +69,6 @@ _RESULT_COUNT = 64
 _USE_COMMIT_SHARE, _MIN_USE_COMMIT_BYTES = 0.02, 32 << 10
 # The next epoch would inherit estimates that the meter has since lowered.
 _MAX_OVERCOUNT_BYTES = 12 << 10
-# Clinics wait a tenth of their certificate's age, which in a newer network is too short to bound a loop.
-_MIN_CERTIFICATE_AGE_S = 600.0
 UNCONFIRMED_EPOCH = "unconfirmed: the byte allowance has no room to ask the witnesses; ask again later"
 
 
@@ -84,10 +82,7 @@ class CoordinatorService:
         environment: Environment = HOST_ENVIRONMENT,
         min_tail_bytes: int = MIN_TAIL_BYTES,
         create_aggregator: AggregatorFactory = registry.create_aggregator,
-        enrolled_at: float = 0.0,
     ) -> None:
-        """`enrolled_at` is the Unix time at which the coordinator's certificate was issued."""
-        self._may_have_old_disk = abs(environment.get_wall_time() - enrolled_at) > _MIN_CERTIFICATE_AGE_S
         self.config = config
         self.genesis = genesis
         self._matcher = matcher
@@ -440,7 +435,7 @@ class CoordinatorService:
     def _lacks_ledger(self) -> bool:
         """True until this process has had an epoch, or has a copy and follows another coordinator."""
         has_ledger = self._epoch or self._taken_count or self.ledger.has_followed
-        return self.archive.is_empty or (self._may_have_old_disk and not has_ledger)
+        return self.archive.is_empty or not has_ledger
 
     def _get_bucket(self) -> ByteBucket:
         self.get_core()

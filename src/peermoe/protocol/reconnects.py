@@ -30,6 +30,8 @@ _MAX_EARLY_SHARE = 0.02
 _LONG_OUTAGE_SHARE, _MIN_LONG_OUTAGE_S = 0.25, 900.0
 # Of a clinic's part of the allowance, for each factor of e in a long outage's duration.
 _OUTAGE_BYTES_SHARE = 0.02
+# A clinic with this part of the allowance gets one restart for each factor of e in a loop's duration.
+_LOOP_ALLOWANCE_BYTES, _MAX_LOOP_EXPONENT = 650e3, 1.6
 
 
 def compute_clinic_allowance(genesis: NetworkCreated) -> float:
@@ -101,6 +103,12 @@ class ReconnectRateLimiter:
         """
         excess_s = max(outage_s - max(_LONG_OUTAGE_SHARE * self.period_s, _MIN_LONG_OUTAGE_S), 0)
         return excess_s * byte_count / (_OUTAGE_BYTES_SHARE * self._clinic_allowance)
+
+    def compute_loop_delay(self, downtime_s: float) -> float:
+        """Return the delay that bounds a restart loop from one snapshot, which appears as `downtime_s`."""
+        exponent = min(_LOOP_ALLOWANCE_BYTES / self._clinic_allowance, _MAX_LOOP_EXPONENT)
+        # The reserves admit one restart in each period.
+        return min(downtime_s * math.expm1(exponent), self.period_s)
 
     def count_bytes(self) -> int:
         refill_s = sum(map(self._get_refill_duration, self.refill_times))
