@@ -149,6 +149,11 @@ class ByteBucket:
         """Reconnections take precedence over other optional traffic. One source gets at most half."""
         return self.count_optional_bytes() + self.get_limits().reconnect_bytes - self._source_bytes[source]
 
+    def is_low(self) -> bool:
+        """Whether the reconnections after another restart of the coordinators may not be covered."""
+        limits = self.get_limits()
+        return self.count_optional_bytes() + limits.reconnect_bytes < limits.epoch_bytes
+
     def allows_repair(self) -> bool:
         """Whether the copies of a holder that is only silent may be replaced."""
         limits = self.get_limits()

@@ -90,18 +90,21 @@ class ClinicLinks:
             # The node has reported its interrupted handshakes too.
             names = [*message.names, format_unknown_name(admission.hosts.get(name, ""))]
             admission.limiter.reset_keys(names, message.period_s, message.scale)
+            self._traffic.start_delay.record_level(message.is_low, message.period_s)
 
     def retry_denied_tokens(self) -> None:
         self._denied = dict(request for request in self._denied.items() if not self._grant_tokens(*request))
 
     def reset_reconnect_limits(self, names: list[str], limits: ByteLimits) -> None:
         """Reset them here, and at the nodes that have a session or have sent a report."""
-        terms = limits.period_s, limits.backoff_scale
+        terms, is_low = (limits.period_s, limits.backoff_scale), self._get_sessions().bucket.is_low()
         self._traffic.admission.limiter.reset_keys(names, *terms)
         for name in names:
             reporter = self._reporters.pop(name, None)
             if connection := self._get_sessions().connections.get(name, reporter):
-                connection.send_notification(link.ResetReconnectLimit([name], *terms, limits.clinic_count))
+                connection.send_notification(
+                    link.ResetReconnectLimit([name], *terms, limits.clinic_count, is_low)
+                )
 
     def _get_sessions(self) -> Sessions:
         if self._sessions is None:

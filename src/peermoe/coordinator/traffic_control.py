@@ -1,7 +1,9 @@
 """Applies the token bucket to the coordinator's connections."""
 
 import asyncio
-from collections.abc import Callable
+import logging
+from collections.abc import Callable, Set
+from functools import partial
 
 import msgspec
 
@@ -11,6 +13,7 @@ from peermoe.coordinator.byte_bucket import ByteBucket
 from peermoe.coordinator.core.events import ByteLimitsChanged
 from peermoe.coordinator.core_driver import CoreDriver
 from peermoe.coordinator.ledger_driver import LedgerDriver
+from peermoe.coordinator.start_delay import StartDelay
 from peermoe.environment import Environment
 from peermoe.ledger.batch import BATCH_OVERHEAD_BYTES
 from peermoe.ledger.records import NetworkCreated
@@ -20,6 +23,8 @@ from peermoe.protocol.reconnects import HANDSHAKE_BYTES, ReconnectRateLimiter, c
 from peermoe.transport.endpoint import Endpoint
 from peermoe.transport.liveness import TICK_S
 from peermoe.transport.meter import ByteMeter
+
+logger = logging.getLogger(__name__)
 
 # Reading the meter takes a system call per connection.
 _METER_PERIOD_S_PER_CONNECTION = 0.001
@@ -66,24 +71,35 @@ class TrafficControl:
         # witness -> the highest batch index sent to it
         self._sent_indices: dict[str, int] = {}
         # Its own disk may be empty or old, so only the ledger tells how often a node has connected before.
-        endpoint.start_listening(config.listen_address, self.meter, self._record_handshake, lacks_ledger)
+        self._open_listener = partial(
+            endpoint.start_listening, config.listen_address, self.meter, self._record_handshake, lacks_ledger
+        )
+        self._set_filter = partial(environment.network.block_hosts, config.listen_address)
+        self._is_listening = False
+        self._blocked_hosts: Set[str] = set()
+        self.start_delay = StartDelay(config.state_directory, environment)
+        if not self.start_delay.delay_s:
+            self._start_listening()
         limiter = ReconnectRateLimiter(
             compute_clinic_allowance(genesis), config.rounds.interval_s, environment.get_precise_time
         )
-        self.admission = HostAdmission(
-            limiter,
-            lambda hosts: environment.network.block_hosts(config.listen_address, hosts),
-            config.state_directory,
-            environment,
-        )
+        self.admission = HostAdmission(limiter, self._block_hosts, config.state_directory, environment)
 
     async def apply_limits(self, on_reading: Callable[[], None]) -> None:
         """Run until cancelled. `on_reading` follows each update of the bucket."""
+        if delay_s := self.start_delay.delay_s:
+            logger.warning(
+                "restarts have nearly used up the byte allowance; the listener opens in %.0f s", delay_s
+            )
+            await asyncio.gather(self.start_delay.store_changes(), asyncio.sleep(delay_s))
+            self._start_listening()
         while True:
+            await self.start_delay.store_changes()
             connection_count = len(self._endpoint.connections)
             await asyncio.sleep(max(2 * TICK_S, _METER_PERIOD_S_PER_CONNECTION * connection_count))
             if self.bucket:
                 self.bucket.record_reading(self.meter.count_bytes(), asyncio.get_running_loop().time())
+                self.start_delay.record_level(self.bucket.is_low(), self.bucket.get_limits().period_s)
                 on_reading()
             await self.admission.apply_limits()
 
@@ -124,6 +140,18 @@ class TrafficControl:
             self.add_reconnect_bytes(witness, byte_count)
         self._sent_indices[witness] = max(sent_index, batches[-1].index)
         return msgspec.structs.replace(request, batches=batches)
+
+    def _start_listening(self) -> None:
+        self._open_listener()
+        self._is_listening = True
+        self.start_delay.record_listening()
+        if self._blocked_hosts:
+            self._set_filter(self._blocked_hosts)
+
+    def _block_hosts(self, hosts: Set[str]) -> None:
+        self._blocked_hosts = hosts
+        if self._is_listening:
+            self._set_filter(hosts)
 
     def _record_handshake(self, host: str, name: str | None, is_refused: bool) -> None:
         name = name or format_unknown_name(host)

@@ -106,6 +106,8 @@ class ByteLimits(NamedTuple):
     reconnect_bytes: int
     # The optional bytes that requests leave for reconnections and repair, if the network has enough.
     restart_bytes: int
+    # The connections to all coordinators, and the sessions of one epoch.
+    epoch_bytes: int
     # These three are for each clinic.
     request_bytes: int
     promotion_bytes: int
@@ -333,6 +335,7 @@ def compute_byte_limits(
         optional_bytes=int(free_bytes - reconnect_bytes),
         reconnect_bytes=int(reconnect_bytes),
         restart_bytes=int(min(period_s // _RESTART_INTERVAL_S, _MAX_RESTART_COUNT) * session_bytes),
+        epoch_bytes=session_bytes + standby_count * node_count * HANDSHAKE_BYTES,
         request_bytes=max(int(token_bytes / clinic_count), 1),
         promotion_bytes=promotion_bytes,
         burst_bytes=int(scale * burst_bytes),

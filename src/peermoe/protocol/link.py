@@ -60,6 +60,8 @@ class ResetReconnectLimit(_LinkMessage, frozen=True):
     period_s: Annotated[float, msgspec.Meta(gt=0)]
     scale: Annotated[float, msgspec.Meta(gt=0, le=1)]
     clinic_count: Annotated[int, msgspec.Meta(ge=1)]
+    # Whether the bucket may not cover another restart.
+    is_low: bool
 
 
 class LedgerOutage(_LinkMessage, frozen=True):

@@ -1,0 +1,59 @@
+"""Keeps a coordinator that is killed in a loop from spending the last reconnections of a period."""
+
+import contextlib
+from pathlib import Path
+
+import msgspec
+
+from peermoe.environment import Environment
+
+_FILE_NAME = "starts.v1"
+# A loop is this many processes in a row whose successor started within this time of their listener.
+_LOOP_LENGTH, _MAX_UPTIME_S = 2, 20.0
+_UPTIME_RATIO = 1.5
+# Of a period. With a short period, the back-off that the delay prevents is short too.
+_MAX_DELAY_SHARE = 0.01
+
+
+class _StartRecord(msgspec.Struct, frozen=True):
+    # Unix times. `listened_at` is None if the last process ended before it listened.
+    listened_at: float | None = None
+    low_until: float = 0.0
+    max_delay_s: float = 0.0
+    # Of the last processes that listened.
+    uptimes_s: tuple[float, ...] = ()
+
+
+class StartDelay:
+    """Once few reconnections are left, a process in a loop listens only after outliving its predecessors."""
+
+    def __init__(self, state_directory: Path, environment: Environment) -> None:
+        self._get_time = environment.get_wall_time
+        self._cache = environment.open_cache(state_directory / "reconnects")
+        self._worker = environment.create_worker("reconnects")
+        record, now = _StartRecord(), self._get_time()
+        with contextlib.suppress(OSError, ValueError, msgspec.DecodeError):
+            record = msgspec.json.decode(self._cache.read_file(_FILE_NAME), type=_StartRecord)
+        self._stored_record, uptimes_s = record, record.uptimes_s
+        if record.listened_at is not None:
+            uptimes_s = (*uptimes_s, abs(now - record.listened_at))[-_LOOP_LENGTH:]
+        self._record = msgspec.structs.replace(record, listened_at=None, uptimes_s=uptimes_s)
+        self.delay_s = 0.0
+        if now < record.low_until and len(uptimes_s) == _LOOP_LENGTH and max(uptimes_s) < _MAX_UPTIME_S:
+            self.delay_s = min(_UPTIME_RATIO * max(uptimes_s), record.max_delay_s)
+
+    def record_listening(self) -> None:
+        self._record = msgspec.structs.replace(self._record, listened_at=self._get_time())
+
+    def record_level(self, is_low: bool, period_s: float) -> None:
+        """`is_low` means that the token bucket may not cover another restart."""
+        if is_low != ((now := self._get_time()) < self._record.low_until):
+            self._record = msgspec.structs.replace(
+                self._record, low_until=is_low * (now + period_s), max_delay_s=_MAX_DELAY_SHARE * period_s
+            )
+
+    async def store_changes(self) -> None:
+        if self._record != self._stored_record:
+            self._stored_record, content = self._record, msgspec.json.encode(self._record)
+            with contextlib.suppress(OSError):
+                await self._worker.run_function(self._cache.write_file, _FILE_NAME, content)
