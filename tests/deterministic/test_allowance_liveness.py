@@ -163,3 +163,47 @@ def test_restart_loop_of_all_nodes_from_old_disks_stays_within_the_allowance():
     with open_network(0, 3, interval_s=300, clinic_allowance_bytes=CLINIC_ALLOWANCE_BYTES) as network:
         byte_count = measure_old_disk_loop(network, certificate_age_s=86_400, duration_s=280)
     assert 0 < byte_count < 3 * CLINIC_ALLOWANCE_BYTES
+
+
+def test_restart_loop_from_old_disks_with_new_certificates_stays_within_the_allowance():
+    with open_network(0, 3, interval_s=300, clinic_allowance_bytes=CLINIC_ALLOWANCE_BYTES) as network:
+        byte_count = measure_old_disk_loop(network, certificate_age_s=0, duration_s=300)
+    assert 0 < byte_count < 3 * CLINIC_ALLOWANCE_BYTES
+
+
+def test_clinics_reconnect_once_a_restart_loop_of_the_coordinators_ends():
+    with open_hourly_network(3) as network:
+        counter = ServerByteCounter(network)
+        for _ in range(30):
+            for node in network.coordinators:
+                node.start_process(node.stop_process())
+            network.advance_time(5)
+        network.advance_time(60)
+        assert count_live_clinics(network) == 3
+        assert counter.max_byte_count < 3 * CLINIC_ALLOWANCE_BYTES
+
+
+@pytest.mark.parametrize("stopped_role", ["witnesses", "coordinators", "both"])
+def test_ledger_outage_of_many_round_intervals_stays_within_one_allowance(stopped_role):
+    outage_s, clinic_allowance_bytes = 150 * 30, 200e3
+    with open_network(0, 3, 8, interval_s=30, clinic_allowance_bytes=clinic_allowance_bytes) as network:
+        world, counter = network.world, ServerByteCounter(network)
+        survivor, *others = network.clinics.values()
+        nodes = {
+            "witnesses": others,
+            "coordinators": network.coordinators,
+            "both": [find_active(network), *others],
+        }
+        images = {node: node.stop_process() for node in nodes[stopped_role]}
+        world.run_until(world.now + outage_s / 2)
+        first_half_bytes = counter.byte_count
+        world.run_until(world.now + outage_s / 2)
+        assert counter.byte_count - first_half_bytes < first_half_bytes / 4
+        for node, image in images.items():
+            node.start_process(image)
+        network.run_until(lambda: count_live_clinics(network) == 3 and network.find_result(4), outage_s / 5)
+        assert counter.max_byte_count < 3 * clinic_allowance_bytes
+        # The probes are frequent again, so the clinics notice a frozen coordinator.
+        session = survivor.service.context.link.connection
+        find_active(network).process.pause(100)
+        network.run_until(session.closed.done, timeout_s=60)

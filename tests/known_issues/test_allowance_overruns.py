@@ -28,13 +28,16 @@ def open_small_network(interval_s=300):
     )
 
 
-@mark_known_bug("The probes of a long outage exceed the byte allowance")
-def test_ledger_outage_of_many_round_intervals_stays_within_one_allowance():
+@mark_known_bug("Reconnections in a long outage exceed the byte allowance")
+def test_reconnections_in_an_outage_of_many_round_intervals_stay_within_one_allowance():
     with open_small_network(interval_s=30) as network:
         counter = ServerByteCounter(network)
-        for node in list(network.clinics.values())[1:]:
+        survivor, *others = network.clinics.values()
+        for node in others:
             node.stop_process()
-        network.world.run_until(network.world.now + 150 * 30)
+        for _ in range(40):
+            survivor.start_process(survivor.stop_process())
+            network.world.run_until(network.world.now + 60)
     with expect_known_bug():
         assert counter.max_byte_count < ALLOWANCE_BYTES
 
@@ -54,10 +57,9 @@ def test_clinics_reconnect_after_each_of_many_restarts():
         for _ in range(20):
             for node in network.coordinators:
                 node.start_process(node.stop_process())
-            network.advance_time(5)
-        network.advance_time(60)
-        with expect_known_bug():
-            assert count_live_clinics(network) == CLINIC_COUNT
+            network.advance_time(60)
+            with expect_known_bug():
+                assert count_live_clinics(network) == CLINIC_COUNT
 
 
 @mark_known_bug("Recovering a large ledger exceeds the byte allowance")
