@@ -5,6 +5,7 @@ import pytest
 from peermoe.coordinator.admission import HostAdmission
 from peermoe.coordinator.byte_bucket import ByteBucket
 from peermoe.environment import HOST_ENVIRONMENT
+from peermoe.errors import RefusalError
 from peermoe.protocol.byte_limits import compute_byte_limits
 from peermoe.protocol.reconnects import ReconnectRateLimiter
 from tests.ledger.builders import create_genesis
@@ -136,3 +137,16 @@ def test_requests_leave_bytes_for_restarts_unless_a_recovery_has_used_them(bucke
     assert bucket.count_source_bytes("clinic", leaves_restarts=True) < LIMITS.optional_bytes / 2
     bucket.record_reading(LIMITS.optional_bytes - 100_000, 0.0)
     assert bucket.count_source_bytes("clinic", leaves_restarts=True) == 100_000 + LIMITS.request_bytes
+
+
+def test_empty_bucket_admits_one_successful_command_of_each_name_in_each_refill(bucket):
+    for _ in range(2):
+        bucket.spend_bytes(LIMITS.spare_bytes)
+        with pytest.raises(RefusalError, match="misspelt"), bucket.admit_command("rollback", 1000):
+            raise RefusalError("bad_request", "misspelt")
+        for name in ("rollback", "pause"):
+            with bucket.admit_command(name, 1000):
+                assert bucket.reserved_bytes == 1000
+            with pytest.raises(RefusalError, match=f"another {name}"), bucket.admit_command(name, 0):
+                pass
+        bucket.close_round(0.0)

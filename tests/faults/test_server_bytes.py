@@ -125,3 +125,19 @@ def test_coordinator_crash_loop_stays_within_the_allowance(start_tracer_cluster)
             break
     assert total_bytes < allowance_bytes
     assert "used up the coordinator's byte allowance" in "".join(map(cluster.read_log, cluster.clinic_names))
+
+
+def test_repeated_rollbacks_are_refused_within_the_allowance(start_tracer_cluster):
+    cluster = start_tracer_cluster("--round-interval", 3600, expert_bytes=64 << 10)
+    cluster.allow_round()
+    cluster.wait_for_json(COORDINATOR, "/v1/status", lambda status: status["phase"] == "waiting")
+    allowance_bytes, target = cluster.get_status()["allowance_bytes"], {"round": 0}
+    cluster.post_json(COORDINATOR, "/v1/rollbacks", target)
+
+    # Each rollback costs more than 30,000 bytes, so these would exceed the allowance.
+    for _ in range(allowance_bytes // 30_000):
+        response = cluster.send_request(COORDINATOR, "POST", "/v1/rollbacks", target)
+
+    assert cluster.get_json(COORDINATOR, "/v1/status?confirm=false")["server_bytes"] < allowance_bytes
+    assert response.status == 503
+    assert b"no room for another rollback" in response.body

@@ -27,6 +27,14 @@ from peermoe.ledger.records import Record, encode_record_json
 from peermoe.protocol.reports import FleetView, RoundResult, Status
 
 _PAGE_BYTES = 256 << 10
+# POST routes whose every repeat costs server bytes. A resumption or a deletion follows one of them.
+_LIMITED_COMMANDS = {
+    "/v1/pause": "pause",
+    "/v1/releases": "release",
+    "/v1/releases/{name}/evaluations": "evaluation",
+    "/v1/promotions": "promotion",
+    "/v1/rollbacks": "rollback",
+}
 
 
 class _Page(msgspec.Struct):
@@ -81,7 +89,14 @@ class CoordinatorApi:
             ]
         )
         self.server.check_ready = self._monitor.check_ready
-        self.server.application.middlewares.append(self._confirm_refusals)
+        self.server.application.middlewares.extend((self._confirm_refusals, self._limit_commands))
+
+    @web.middleware
+    async def _limit_commands(self, request: web.Request, handler: Handler) -> web.StreamResponse:
+        resource = request.match_info.route.resource
+        name = _LIMITED_COMMANDS.get(resource.canonical) if resource and request.method == "POST" else None
+        with self._service.admit_command(name) if name else contextlib.nullcontext():
+            return await handler(request)
 
     @web.middleware
     async def _confirm_refusals(self, request: web.Request, handler: Handler) -> web.StreamResponse:

@@ -1,8 +1,10 @@
 """The token bucket over every byte to and from the coordinator. No I/O."""
 
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 
+from peermoe.errors import RefusalError
 from peermoe.protocol.byte_limits import ByteLimits
 
 # Of the allowance. Below this level, repair continues in a network that is too small for optional bytes.
@@ -45,6 +47,7 @@ class ByteBucket:
         self._inherited_idle_s = max(round_age_s, 0) if round_age_s < get_limits().period_s else 0.0
         self._source_bytes: Counter[str] = Counter()
         self._source_bytes_before_round = self._granted_bytes = 0
+        self._used_commands: set[str] = set()
         # Of the reserves for tokens and promotions: what `used_bytes` includes, or can no longer be spent.
         self._released_token_bytes = 0
 
@@ -91,6 +94,31 @@ class ByteBucket:
             return False
         self.spend_bytes(byte_count, source)
         return True
+
+    @contextmanager
+    def admit_command(self, name: str, byte_count: int) -> Iterator[None]:
+        """Reserve `byte_count` during an operator's command. Raises RefusalError if the bucket is empty.
+
+        The first command of each `name` after a refill always passes, because it may be urgent.
+        """
+        is_first = name not in self._used_commands
+        if not (is_first or self.allows_repair()):
+            raise RefusalError(
+                "ledger_unavailable",
+                f"the byte allowance has no room for another {name} until the next round, which "
+                "`peermoe round open` starts; nothing was changed",
+            )
+        self._used_commands.add(name)
+        self.reserved_bytes += byte_count
+        try:
+            yield
+        except RefusalError as error:
+            # After this code the command may have been committed.
+            if is_first and error.code != "ledger_unavailable":
+                self._used_commands.discard(name)
+            raise
+        finally:
+            self.reserved_bytes -= byte_count
 
     def get_spent_bytes(self, source: str) -> int:
         return self._source_bytes[source]
@@ -158,7 +186,8 @@ class ByteBucket:
         """Whether the copies of a holder that is only silent may be replaced."""
         limits = self.get_limits()
         has_optional_bytes = self.count_optional_bytes() + limits.reconnect_bytes // 2 > 0
-        return has_optional_bytes or self.used_bytes < _MIN_REPAIR_SHARE * limits.allowance_bytes
+        used_bytes = self.used_bytes + self.reserved_bytes
+        return has_optional_bytes or used_bytes < _MIN_REPAIR_SHARE * limits.allowance_bytes
 
     def _has_first_tokens(self) -> bool:
         """Each epoch grants them again, which must not use the reserves of the round and the back-off."""
@@ -182,5 +211,6 @@ class ByteBucket:
         self._bytes_before_round, self._refilled_at = 0, now
         self._inherited_bytes, self._is_round_open = 0, False
         self._source_bytes.clear()
+        self._used_commands.clear()
         self._granted_bytes = 0
         self._released_token_bytes, self._inherited_idle_s = 0, 0.0

@@ -47,6 +47,7 @@ from peermoe.ledger.records import (
 )
 from peermoe.matching.protocol import Matcher
 from peermoe.model import registry
+from peermoe.protocol.byte_limits import estimate_rollback_bytes
 from peermoe.protocol.control import CoordinatorMessage, Welcome
 from peermoe.protocol.link import compress_frame
 from peermoe.protocol.reports import RoundResult
@@ -184,6 +185,12 @@ class CoordinatorService:
         self.get_core()
         assert self._epoch
         return await self._epoch[1].confirmation.confirm_holders(names)
+
+    def admit_command(self, name: str) -> contextlib.AbstractContextManager[None]:
+        """Raises RefusalError. Concurrent rollbacks are large enough to outrun the meter."""
+        bucket = self._get_bucket()
+        byte_count = (name == "rollback") * estimate_rollback_bytes(self.genesis, bucket.get_limits())
+        return bucket.admit_command(name, byte_count)
 
     async def wait_for_commit(self) -> None:
         """Wait until everything applied so far is committed. A RefusalError leaves the outcome unknown."""

@@ -179,6 +179,12 @@ def estimate_release_query_bytes(genesis: NetworkCreated) -> int:
     return _RELEASE_QUERY_BYTES + genesis.model.expert_count * version_bytes
 
 
+def estimate_rollback_bytes(genesis: NetworkCreated, limits: ByteLimits) -> int:
+    """Return the cost of a head for each clinic and a record for each ledger copy, for all experts."""
+    node_count = limits.clinic_count + len(genesis.witnesses) + limits.standby_count
+    return node_count * len(genesis.initial_digests) * _HEAD_BYTES
+
+
 def estimate_snapshot_bytes(version_count: int, clinic_count: int = 0) -> int:
     return version_count * _SNAPSHOT_VERSION_BYTES + clinic_count * _SNAPSHOT_CLINIC_BYTES
 
