@@ -4,6 +4,7 @@ import re
 import shutil
 import subprocess
 import time
+from pathlib import Path
 
 import pytest
 
@@ -105,7 +106,8 @@ def test_polling_for_a_future_version_does_not_throttle_other_clients(start_trac
     assert cluster.get_status()["server_bytes"] - before < 2000 * 190 / 2
 
 
-def test_coordinator_crash_loop_stays_within_the_allowance(start_tracer_cluster):
+@pytest.mark.parametrize("keeps_start_record", [False, True])
+def test_coordinator_crash_loop_stays_within_the_allowance(start_tracer_cluster, keeps_start_record):
     """Every process reports its own meter, so their sum lacks only the refused connections between them."""
     cluster = start_tracer_cluster("--round-interval", 3600, expert_bytes=16 << 10)
     cluster.allow_round()
@@ -114,6 +116,8 @@ def test_coordinator_crash_loop_stays_within_the_allowance(start_tracer_cluster)
     # Each restart costs more than 60,000 bytes while every node reconnects.
     while restart_count < allowance_bytes // 60_000:
         cluster.kill_nodes(COORDINATOR)
+        if not keeps_start_record:
+            Path(cluster.nodes[COORDINATOR].state_directory, "reconnects/starts.v1").unlink(missing_ok=True)
         cluster.start_node(COORDINATOR, wait=False)
         restart_count += 1
         wait_until(lambda: cluster.send_request(COORDINATOR, "GET", "/metrics").status == 200)
@@ -124,7 +128,9 @@ def test_coordinator_crash_loop_stays_within_the_allowance(start_tracer_cluster)
         if restart_count > 3 and byte_count < 10_000:
             break
     assert total_bytes < allowance_bytes
-    assert "used up the coordinator's byte allowance" in "".join(map(cluster.read_log, cluster.clinic_names))
+    clinic_logs = "".join(map(cluster.read_log, cluster.clinic_names))
+    is_delayed = keeps_start_record and "the listener opens in" in cluster.read_log(COORDINATOR)
+    assert is_delayed or "used up the coordinator's byte allowance" in clinic_logs
 
 
 def test_repeated_rollbacks_are_refused_within_the_allowance(start_tracer_cluster):
