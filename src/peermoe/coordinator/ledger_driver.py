@@ -476,6 +476,8 @@ class LedgerDriver:
             if address := votes.find_leader():
                 logger.info("this coordinator is a standby of the one at %s", address)
                 self.has_followed, self._adopted_log = True, None
+                # The leader makes them voters, and a standby gets no reply that would show it.
+                self._non_voters.clear()
             following = address and self._tasks.start_task(
                 replica.follow_leader(address, self._endpoint, self.mirror)
             )
