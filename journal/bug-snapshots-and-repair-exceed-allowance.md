@@ -11,7 +11,13 @@ Holders that paused for 1,000 s reached 3.7%, with fewer waiting contributions t
 
 **Cost.** With an empty bucket, a dead holder's blobs keep one reachable copy until the next round. While a snapshot waits, the reserve for a recovery grows, so rounds shrink and requests get fewer bytes.
 
-**Still open.** A recovery must read the state, so one that exceeds the allowance cannot fit in a round. Only a limit on releases and refusals, lower than the documented one, could prevent that.
+**Still open.** A recovery must read the state, so one that exceeds the allowance cannot fit in a round. No round can open or close before the read ends, so a slower read
+counts in the same round. Compression cannot help, because the state is mostly digests: the 20,000 refusals of the expected failure have 640 kB of them,
+their recovery takes 765 kB, and the allowance is 600 kB. Without them a refused delta could be saved later, and a refused recovery would end the network.
+
+Only a smaller state could prevent that. The documented 100 releases and 31 checkpoints have at least 131 x 65 x 32 = 272 kB of digests. With the built-in model on 3 clinics,
+one read of that fits in 2.5 MB, but the estimated 1.1 MB snapshot's three copies do not, so the batches to read accumulate. Witnesses that compute snapshots
+themselves would remove that part. That changes the ledger's replication, and has not been tried.
 
 **Tests.** `test_snapshot_waits_until_its_copies_fit_in_a_round` and `test_repair_for_a_paused_holder_waits_for_the_next_round_if_the_bucket_is_empty`. The expected failure is in
 `tests/known_issues/test_allowance_overruns.py`.
