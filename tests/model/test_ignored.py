@@ -92,6 +92,7 @@ def test_unread_complaint_with_normal_vital_signs_gets_no_label(model, text):
         (["sore throat, HR 190"], None, [("heartrate", "untrained_value")]),
         (["chest pain", 30], "2", [("heartrate", "untrained_value")]),
         (["sore throat", 48], "4", []),
+        (["sore throat", "#VALUE!"], None, [("heartrate", "unreadable_value")]),
         (["chest pain", 8000], "2", [("heartrate", "implausible_value")]),
     ],
 )

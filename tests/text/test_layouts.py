@@ -101,3 +101,18 @@ def test_doctors_name_that_is_a_clinical_term_is_removed(name):
 
 def test_finding_before_a_street_name_is_kept():
     assert "overdose" in filter_text("found at 25 overdose Main Street")
+
+
+@pytest.mark.parametrize(
+    "identifier",
+    ["stone.com", "stone.co.uk/rash", "14 / 03 / 57", "3 / 14 / 1957", "14 - 03 - 57", "14. 03. 1957"],
+)
+def test_bare_domain_and_spaced_date_are_removed(identifier):
+    assert TextFilter(Vocabulary()).filter_text(f"cough {identifier} today") == "cough today"
+
+
+@pytest.mark.parametrize(
+    "text", ["GCS 4 / 5 / 6", "RR 12 - 20 - 30", "BP 62 / 30 / 40", "fall.coma", "pain 7 / 10"]
+)
+def test_spaced_values_are_no_date(text):
+    assert TextFilter(Vocabulary()).filter_text(text) == text

@@ -133,9 +133,8 @@ def join_cells(note_format: NoteFormat, values: Sequence[str]) -> Note:
     if len(values) == 1:
         return "" if is_missing(values[0]) else normalise_text(values[0])
     record = create_record(note_format.text_columns, values)
-    return (
-        record if record.text not in ("", DESTROYED_TEXT) or any(cell.text for cell in record.cells) else ""
-    )
+    has_value = any(cell.text not in ("", DESTROYED_TEXT) for cell in record.cells)
+    return record if has_value or record.text not in ("", DESTROYED_TEXT) else ""
 
 
 def _list_columns(note_format: NoteFormat) -> list[str]:

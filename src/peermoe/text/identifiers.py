@@ -31,6 +31,11 @@ _NUMBER_PATTERN: Final = re.compile(rf"{_START}\d{{0,11}}")
 _DATE_PATTERN: Final = re.compile(rf"\d{{1,4}}(?:[ ./-]{{1,3}}\d{{1,4}}\b(?![ -]?{_UNIT})){{0,2}}", re.I)
 _GROUPS_PATTERN: Final = re.compile(rf"\d{{1,12}}(?:(?: \d{{1,6}}\b(?![/.]\d|[ -]?{_UNIT})){{2,6}})?", re.I)
 _SPACED_DATE_PATTERN: Final = re.compile(rf"{_START}\d? [0-3]?\d (?:19|20)\d\d\b(?! ?{_UNIT})", re.I)
+# With dashes, only a leading zero or a full year tells a date from a series of readings.
+_SEPARATED_DATE_PATTERN: Final = re.compile(
+    r"(?<![\w/.])(?:[0-2]?\d|3[01])(?: ?/ ?(?:[0-2]?\d|3[01]) ?/ ?(?:19|20)?"
+    r"|( ?[-.] ?)(?:0\d\1(?:19|20)?|[1-3]?\d\1(?:19|20)))\d\d\b(?![/.]\d)"
+)
 # A dose is a round number, and `CC:` is the chief complaint.
 _FALSE_DOSE_PATTERN: Final = re.compile(
     rf"{_START}(?:\d{{4,5}}(?<!00)(?!\d)|\d{{3}}(?<![05])(?= ?(?:cc|unit)\b)|\d{{3,5}}(?= (?:cc|unit) ?:))",
@@ -93,4 +98,5 @@ def find_identifiers(text: str, has_long_number: bool) -> Iterator[range]:
             yield range(label.start(), end + is_enclosed)
     for pattern in (_SPACED_DATE_PATTERN, _FALSE_DOSE_PATTERN) if has_long_number else ():
         yield from (range(*match.span()) for match in pattern.finditer(text))
+    yield from (range(*match.span()) for match in _SEPARATED_DATE_PATTERN.finditer(text) if " " in match[0])
     yield from (range(*match.span()) for match in _ADDRESS_PATTERN.finditer(text) if _is_address(match))

@@ -53,7 +53,8 @@ _CASE_CLASSES: Final = {
 _ALPHANUMERIC: Final = rf"(?:{LETTER}|\d)"
 # Each alternative starts only at a token's start, and the bounds keep the search linear in the length.
 _TOKEN_PATTERN: Final = re.compile(
-    rf"""(?P<address>[\w.+'-]{{1,64}}@[\w-]+\.[\w.-]*\w | (?i:https?://|www\.)\S*[\w/])
+    rf"""(?P<address>[\w.+'-]{{1,64}}@[\w-]+\.[\w.-]*\w | (?i:https?://|www\.)\S*[\w/]
+        | (?:[\w-]{{1,40}}+\.){{1,3}}(?:(?:co|nhs|org|gov)\.uk|com|org|net|gov|edu)\b(?:/\S*[\w/])?)
     | (?P<dose>[1-9]\d{{0,2}},\d00(?![\d,]\d)|[1-9]\d{{3,5}}(?=(?i:mg|mcg|ml|iu|units?|u|g|cc)\b))
     | (?P<identifier>(?:[A-Z]{{1,4}}-)?(?:
         \d{{1,9}}(?P<separator>[-/.])\d{{1,9}}(?:(?P=separator)\d+)+(?!\.?\d)(?:T[\d:.]+Z?)?

@@ -118,6 +118,8 @@ def parse_cell(column: str, value: str) -> Cell:
 @functools.lru_cache(maxsize=_CACHED_CELL_COUNT)
 def _parse_short_cell(column: str, value: str) -> Cell:
     text, (quantity, declared_unit) = normalise_text(value), identify_column(column)
+    if _DESTROYED_TEXT_PATTERN.fullmatch(text):
+        return Cell(column, DESTROYED_TEXT, problem=UNREADABLE_VALUE)
     if is_missing(text) or (quantity and is_unrecorded(text)):
         return Cell(column, "")
     match = _START_PATTERN.match(_compile_label_pattern(quantity).sub("", text) if quantity else text)
