@@ -9,13 +9,16 @@ from aiohttp import web
 
 from peermoe.coordinator.core.events import EnrolmentDecided
 from peermoe.coordinator.service import CoordinatorService
+from peermoe.coordinator.standby_tokens import StandbyTokenChecks
+from peermoe.coordinator.token_lease import TokenLease
 from peermoe.durations import POLL_S
 from peermoe.errors import InputError, RefusalError
 from peermoe.http_api.content import create_json_response, decode_body
 from peermoe.http_api.operations import Operation
-from peermoe.http_api.tokens import Scope, Token, TokenSet, TokenStore
+from peermoe.http_api.tokens import ADMIN_TOKEN, Scope, Token, TokenSet, TokenStore
 from peermoe.ledger.api_tokens import TokenIndex
 from peermoe.ledger.records import Record, TokenCreated, TokenRevoked
+from peermoe.transport.tls import COORDINATOR_ROLE
 
 
 class _TokenRevocation(msgspec.Struct):
@@ -54,6 +57,10 @@ class LedgerTokenStore(TokenStore):
     def __init__(self, service: CoordinatorService) -> None:
         super().__init__(service.config.api.token_file)
         self._service = service
+        # By epoch, for the current one only.
+        self._leases: dict[int, TokenLease] = {}
+        self._standby_checks = StandbyTokenChecks(service)
+        service.endpoint.handlers = {**service.endpoint.handlers, COORDINATOR_ROLE: self._standby_checks}
 
     def list_routes(self) -> list[web.RouteDef]:
         return [
@@ -65,9 +72,26 @@ class LedgerTokenStore(TokenStore):
     async def keep_file_imported(self) -> None:
         while True:
             with contextlib.suppress(InputError, RefusalError):
-                self._service.get_core()
+                self._get_lease()
                 self._append_records(await asyncio.to_thread(self.read_token_set))
             await asyncio.sleep(POLL_S)
+
+    async def confirm_token(self, token: Token) -> None:
+        if token is ADMIN_TOKEN:
+            return
+        if self._service.ledger.find_leader():
+            cutoff_ms = await self._standby_checks.fetch_cutoff(token.name)
+        else:
+            await self._get_lease().renew_lease()
+            cutoff_ms = self._service.get_core().view.state.api_tokens.cutoffs_ms.get(token.name, 0)
+        if token.created_at_ms < cutoff_ms:
+            raise RefusalError("unauthorized", f"the token {token.name!r} is revoked")
+
+    def _get_lease(self) -> TokenLease:
+        """Raises RefusalError unless this coordinator is active."""
+        if (epoch := self._service.get_core().view.state.epoch) not in self._leases:
+            self._leases = {epoch: TokenLease(self._service)}
+        return self._leases[epoch]
 
     def _read_tokens(self) -> Mapping[str, Token]:
         state = self._service.ledger.get_known_state()
@@ -110,4 +134,5 @@ class LedgerTokenStore(TokenStore):
         token_set.revoke_name(name)
         self._append_records(token_set)
         await self._service.wait_for_commit()
+        await self._get_lease().wait_for_earlier_leases()
         return create_json_response({})

@@ -71,6 +71,15 @@ class _Crash(msgspec.Struct):
     point: CrashPoint
 
 
+class ResponseWithFallback(web.Response):
+    """A JSON response, and the 503 that replaces it if the request's token cannot be confirmed."""
+
+    def __init__(self, content: object, create_fallback: Callable[[RefusalError], web.Response]) -> None:
+        response = create_json_response(content)
+        super().__init__(body=response.body, headers=response.headers)
+        self.create_fallback = create_fallback
+
+
 def _redact_parser_error(record: logging.LogRecord) -> bool:
     """aiohttp's parser errors quote the request, which may hold a note."""
     if record.exc_info and isinstance(error := record.exc_info[1], PARSER_ERRORS):
@@ -255,7 +264,13 @@ class HttpServer(Collector):
                     )
             if operation.is_thread_safe:
                 return await handler(request), token
-            return await run_on_loop(self._node_loop, _call_handler(handler, request)), token
+            if token and request.method != "GET":
+                await self._tokens.confirm_token(token)
+            result = await run_on_loop(self._node_loop, _call_handler(handler, request))
+            # A refusal needs no confirmation, which a standby's open dashboard would request every second.
+            if token and request.method == "GET" and result.status != web.HTTPServiceUnavailable.status_code:
+                result = await self._confirm_response(result, token)
+            return result, token
         except asyncio.CancelledError:
             if not operation.is_polled:
                 _log_access(request, web.Response(status=_CLIENT_CLOSED_STATUS), token, None)
@@ -272,6 +287,15 @@ class HttpServer(Collector):
         if code in ("unauthorized", "insufficient_scope"):
             response.headers["WWW-Authenticate"] = _format_challenge(request, code)
         return response, token
+
+    async def _confirm_response(self, response: web.StreamResponse, token: Token) -> web.StreamResponse:
+        try:
+            await self._tokens.confirm_token(token)
+        except RefusalError as error:
+            if error.code in STATUS_BY_CODE or not isinstance(response, ResponseWithFallback):
+                raise
+            return response.create_fallback(error)
+        return response
 
     @web.middleware
     async def _authenticate_connection(self, request: web.Request, handler: Handler) -> web.StreamResponse:

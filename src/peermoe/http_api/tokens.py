@@ -86,6 +86,9 @@ class TokenStore:
                 "corrupt_file", "the scoped tokens are unreadable; see the node's log"
             ) from error
 
+    async def confirm_token(self, token: Token) -> None:
+        """Raise RefusalError if another machine may have revoked `token`, which `find_token` returned."""
+
     def list_tokens(self, ledger_set: TokenSet | None = None) -> list[Token]:
         return list(self.read_token_set().merge_set(ledger_set or TokenSet()).tokens.values())
 

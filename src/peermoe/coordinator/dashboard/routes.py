@@ -18,10 +18,12 @@ from peermoe.coordinator.dashboard.mirror import HistoryMirror
 from peermoe.coordinator.dashboard.overview import MAX_LISTED_COUNT, Overview, summarise_experts
 from peermoe.coordinator.dashboard.recorder import HistoryRecorder
 from peermoe.coordinator.monitor import Monitor
+from peermoe.coordinator.read_confirmation import NoTokensError
 from peermoe.durations import POLL_S
 from peermoe.errors import RefusalError
 from peermoe.http_api.content import create_json_response
 from peermoe.http_api.operations import Operation
+from peermoe.http_api.server import ResponseWithFallback
 from peermoe.http_api.tokens import Scope
 from peermoe.protocol.control import Health
 from peermoe.protocol.reports import ClinicView, CohortView, FleetView, Status
@@ -113,16 +115,19 @@ class Dashboard:
     @Operation("What the dashboard shows", (Scope.MONITOR,), Overview, is_polled=True)
     async def _get_overview(self, _: web.Request) -> web.Response:
         try:
-            return create_json_response(await self._build_overview())
+            return ResponseWithFallback(await self._build_overview(), self.create_outage_response)
         except RefusalError as error:
-            message = str(error)
-            if error.code != "standby" and (absent := self._monitor.list_absent_witnesses()):
-                hosts = describe_witnesses(absent, self._history.map_witness_hosts())
-                message = f"Training has stopped: {error}. Start or reconnect {hosts}."
-            links = self._mirror.list_links()
-            return create_json_response(
-                {"error": error.code, "message": message, "other_coordinators": links}, 503
-            )
+            return self.create_outage_response(error)
+
+    def create_outage_response(self, error: RefusalError) -> web.Response:
+        message, has_stopped = str(error), error.code != "standby" and not isinstance(error, NoTokensError)
+        if has_stopped and (absent := self._monitor.list_absent_witnesses()):
+            hosts = describe_witnesses(absent, self._history.map_witness_hosts())
+            message = f"Training has stopped: {error}. Start or reconnect {hosts}."
+        links = self._mirror.list_links()
+        return create_json_response(
+            {"error": error.code, "message": message, "other_coordinators": links}, 503
+        )
 
     @Operation("One clinic's state, work and exports", (Scope.MONITOR,), ClinicDetails, is_polled=True)
     async def _get_clinic(self, request: web.Request) -> web.Response:
