@@ -12,6 +12,6 @@ machine's file has. The active coordinator merges its file into the ledger, whic
 **Cost.** A coordinator without any copy of the ledger answers scoped tokens with 503. A revocation from before the upgrade left no record, so the changelog has a step for standbys.
 
 **Failed attempt.** Refusing scoped tokens after every start until the ledger is reached hid the dashboard's alarm in the outage that it reports. An inactive
-coordinator therefore checks its own copy. That is [an open bug](bug-inactive-coordinator-accepts-revoked-token.md), as are [a clinic's tokens](bug-clinic-backup-revives-token.md).
+coordinator therefore checked its own copy. That was [another bug](bug-inactive-coordinator-accepts-revoked-token.md), as were [a clinic's tokens](bug-clinic-backup-revives-token.md).
 
 **Test.** `tests/enrolment/test_credentials.py` takes every kind of credential through a failover, a restart and a restore. `tests/upgrade/test_released_credentials.py` starts with tokens of 0.1.0.

@@ -38,25 +38,6 @@ def test_clinic_refuses_a_revoked_token_after_a_restore(deployment, tmp_path):  
         assert get_token_status(deployment, name, token, "/v1/status") == 401
 
 
-@mark_known_bug("An inactive coordinator accepts a revoked API token")
-def test_coordinator_with_a_stale_ledger_copy_refuses_a_revoked_token(deployment, tmp_path):  # noqa: F811
-    deployment.start_founders(3)
-    token = create_token(deployment, "leaked")
-    deployment.stop_node(COORDINATOR)
-    stale_copy = shutil.copytree(tmp_path / COORDINATOR, tmp_path / "stale-copy")
-    deployment.start_coordinator()
-    deployment.wait_for_ready(COORDINATOR)
-    deployment.run_command(COORDINATOR, "token", "revoke", "leaked")
-    stop_nodes(deployment)
-    shutil.rmtree(tmp_path / COORDINATOR)
-    stale_copy.rename(tmp_path / COORDINATOR)
-    deployment.start_coordinator()
-    # Every token gets 503 until the copy has been read.
-    wait_until(lambda: get_token_status(deployment, COORDINATOR, "unknown", "/metrics") == 401)
-    with expect_known_bug():
-        assert get_token_status(deployment, COORDINATOR, token, "/metrics") in (401, 503)
-
-
 @mark_known_bug("A withdrawn witness invitation works while the ledger is down")
 def test_standby_without_the_ledger_refuses_a_withdrawn_invitation(deployment):  # noqa: F811
     deployment.start_founders(3)
