@@ -423,3 +423,36 @@ def test_training_leaves_a_mapped_file_of_pretrained_tensors_unchanged(tmp_path,
     expected = path.read_bytes()
     Clinic(create_pretrained_model(torch.from_numpy(np.load(path, mmap_mode=mmap_mode)))).run_rounds(1)
     assert path.read_bytes() == expected
+
+
+def test_unregistered_view_of_a_parameter_has_the_loaded_weights():
+    class ViewNetwork(Network):
+        def __init__(self):
+            super().__init__()
+            self.table = self.embedding.weight.detach()
+
+        def forward(self, numbers):
+            comparisons.append(torch.equal(self.table, self.embedding.weight))
+            return super().forward(numbers)
+
+    comparisons = []
+    Clinic(create_model(create_module=ViewNetwork)).run_rounds(1)
+    assert set(comparisons) == {True}
+
+
+def test_reused_layer_that_forward_reads_through_an_unregistered_reference_is_refused():
+    embedding = torch.nn.Embedding(3, 8)
+
+    class ClosureNetwork(Network):
+        def __init__(self):
+            super().__init__()
+            self.embedding = embedding
+
+        def forward(self, numbers):
+            return self.experts[0](embedding(numbers // 3))
+
+    model = create_model(
+        create_module=ClosureNetwork, encode_texts=lambda texts: torch.arange(len(texts)) % 9
+    )
+    with pytest.raises(InputError, match=r"reuses tensor 'embedding\.weight'"):
+        model.create_initial_weights(SHARED)

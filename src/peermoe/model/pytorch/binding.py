@@ -15,7 +15,7 @@ from peermoe.errors import InputError
 from peermoe.model.frozen import format_frozen_name
 from peermoe.model.protocol import FROZEN, SHARED, Shapes, Tensors, Vector
 from peermoe.model.pytorch.declaration import Declaration
-from peermoe.model.pytorch.isolation import isolate_module
+from peermoe.model.pytorch.isolation import create_isolated_module
 
 # Groups are numbered like experts.
 PERSONAL: Final = FROZEN - 1
@@ -133,7 +133,7 @@ class BoundModule:
         # The seed gives every clinic the same personal tensors and non-persistent buffers.
         with torch.random.fork_rng(devices=[]):
             torch.default_generator.manual_seed(declaration.seed)
-            self.module = isolate_module(declaration.create_module())
+            self.module = create_isolated_module(declaration)
         self.module.train()
         self._is_training = True
         self._has_mode_hooks = any(

@@ -1,23 +1,46 @@
 """Separates an instance of a module from the layers, tensors and storage that its factory reuses."""
 
+import contextlib
 import copy
 import weakref
+from collections.abc import Callable, Sequence
 from typing import Any, TypeVar
 
 import torch
+
+from peermoe.errors import InputError
+from peermoe.model.fingerprint import PROBE_TEXTS
+from peermoe.model.pytorch.declaration import Declaration
 
 _Member = TypeVar("_Member")
 # By `id`, because tensors compare by element.
 _used_members: weakref.WeakValueDictionary[int, object] = weakref.WeakValueDictionary()
 
 
-def isolate_module(module: torch.nn.Module) -> torch.nn.Module:
-    """Return `module` or its copy, such that a write or a change of mode reaches no other instance."""
+def create_isolated_module(declaration: Declaration) -> torch.nn.Module:
+    """A write to the result, or a change of its mode, reaches no other instance. Raises InputError."""
+    module = declaration.create_module()
+    # Keeping the storages keeps their addresses from being allocated again.
+    originals = {
+        name: tensor.untyped_storage()
+        for name, tensor in module.named_parameters()
+        if tensor.requires_grad and _has_storage(tensor)
+    }
     module = _copy_used_members(module, {})
-    tensors = [*module.parameters(), *module.buffers()]
-    _used_members.update({id(member): member for member in (*module.modules(), *tensors)})
-    _copy_storages(tensors)
+    tensors = list(filter(_has_storage, [*module.parameters(), *module.buffers()]))
+    _copy_foreign_storages(tensors)
+    storages = [tensor.untyped_storage() for tensor in tensors]
+    _used_members.update({id(member): member for member in (*module.modules(), *tensors, *storages)})
+    addresses = {storage.data_ptr() for storage in storages}
+    if copied_names := {
+        item.data_ptr(): name for name, item in originals.items() if item.data_ptr() not in addresses
+    }:
+        _check_originals_unread(declaration, module, copied_names)
     return module
+
+
+def _has_storage(value: object) -> bool:
+    return isinstance(value, torch.Tensor) and value.layout == torch.strided and value.numel() > 0
 
 
 def _copy_used_members(member: _Member, memo: dict[int, Any]) -> _Member:
@@ -31,13 +54,49 @@ def _copy_used_members(member: _Member, memo: dict[int, Any]) -> _Member:
     return member
 
 
-def _copy_storages(tensors: list[torch.Tensor]) -> None:
-    """Copy one storage at a time, so that the module is never in memory twice. Aliases stay aliases."""
-    aliases: dict[int, list[torch.Tensor]] = {}
-    for tensor in tensors:
-        if tensor.layout == torch.strided and tensor.numel():
-            aliases.setdefault(tensor.untyped_storage().data_ptr(), []).append(tensor)
-    for group in aliases.values():
-        storage = max((tensor.untyped_storage() for tensor in group), key=len).clone()  # type: ignore[no-untyped-call]
-        for tensor in group:
-            tensor.data = tensor.data.set_(storage, tensor.storage_offset(), tensor.shape, tensor.stride())
+def _copy_foreign_storages(tensors: Sequence[torch.Tensor]) -> None:
+    """Copy those of an earlier instance, and those that PyTorch has not allocated, such as a mapped file."""
+    copies: dict[int, torch.UntypedStorage] = {}
+    for tensor, storage in [(tensor, tensor.untyped_storage()) for tensor in tensors]:
+        if id(storage) in _used_members or not storage.resizable():
+            if id(storage) not in copies:
+                copies[id(storage)] = copy.copy(storage)
+            tensor.data = tensor.data.set_(
+                copies[id(storage)], tensor.storage_offset(), tensor.shape, tensor.stride()
+            )
+
+
+class _ReadRecorder(torch.overrides.TorchFunctionMode):
+    def __init__(self, addresses: set[int]) -> None:
+        super().__init__()
+        self._addresses = addresses
+
+    def __torch_function__(
+        self,
+        func: Callable[..., object],
+        types: object,
+        args: Sequence[Any] = (),
+        kwargs: dict[str, Any] | None = None,
+    ) -> object:
+        for argument in (*args, *(kwargs or {}).values()):
+            for tensor in filter(
+                _has_storage, argument if isinstance(argument, list | tuple) else [argument]
+            ):
+                self._addresses.add(tensor.untyped_storage().data_ptr())
+        return func(*args, **kwargs or {})
+
+
+def _check_originals_unread(
+    declaration: Declaration, module: torch.nn.Module, copied_names: dict[int, str]
+) -> None:
+    """A list, closure or global variable still refers to the original, which no version is loaded into."""
+    addresses: set[int] = set()
+    module.eval()
+    # Training reports a failure of the model's code.
+    with torch.no_grad(), contextlib.suppress(Exception), _ReadRecorder(addresses):
+        declaration.compute_logits(module, declaration.encode_texts(list(PROBE_TEXTS)))
+    if names := sorted(copied_names[address] for address in addresses & copied_names.keys()):
+        raise InputError(
+            f"create_module reuses tensor {names[0]!r}, and forward reads it through a reference that "
+            "the module has not registered; create or clone it inside create_module"
+        )
