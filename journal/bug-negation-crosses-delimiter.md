@@ -16,3 +16,5 @@ brackets. A tab becomes a dash, except where that would separate a name from its
 **Failed attempt.** Ending every scope at `prior`, `when`, `clear`, `#` and a spaced slash affirmed `no prior syncope` and `no signs / symptoms of syncope`.
 Such a word now ends only its item, and only after a finding. A hyphen or a slash without spaces is still no delimiter, because of `no near-syncope`
 and `no palpitations/syncope`.
+
+**Still open.** Without a delimiter, only a listed symptom or a verb after `not` ends a finding, so `no phlegm-syncope` negates both words.

@@ -9,6 +9,7 @@ from peermoe.model.builtin.features import extract_features
 from peermoe.model.builtin.spec import Options
 from peermoe.simulation.network import SimulatedNetwork
 from peermoe.text import TextFilter, Vocabulary
+from tests.support.known_bugs import expect_known_bug, mark_known_bug
 
 
 def get_terms(text):
@@ -146,7 +147,14 @@ def test_delimiter_ends_the_scope_of_a_negation(delimiter):
 @pytest.mark.parametrize(
     "text",
     [
-        *("not eating syncope", "not eating-syncope", "no phlegm / syncope", "no phlegm & syncope"),
+        *(
+            "not eating syncope",
+            "not eating-syncope",
+            "not witnessed-syncope",
+            "not tolerating fluids/syncope",
+            "no phlegm / syncope",
+            "no phlegm & syncope",
+        ),
         *("denies vomiting had syncope", "fever - no syncope - yes", "fever - denies - syncope"),
         *("no cough (syncope) or rash", "denies cough / syncope today"),
         *(
@@ -171,8 +179,14 @@ def test_statement_after_a_negated_item_is_affirmed(text):
         *("fall (no syncope)", "fall - no syncope", "fall - denies syncope", "has not had syncope"),
         *("no prior syncope", "denies any prior syncope", "no clear syncope", "denies having had syncope"),
         *("denies pain when walking or syncope", "no # or syncope", "no signs / symptoms of syncope"),
-        *("w / o syncope", "denies syncope today"),
+        *("w / o syncope", "denies syncope today", "has not experienced syncope", "not had any syncope"),
     ],
 )
 def test_delimiter_inside_a_negation_keeps_its_scope(text):
     assert get_terms("syncope").isdisjoint(get_terms(text))
+
+
+@mark_known_bug("A negation can reach into a run-on clause")
+def test_finding_after_an_unlisted_symptom_and_a_hyphen_is_affirmed():
+    with expect_known_bug():
+        assert get_terms("syncope") <= get_terms("no phlegm-syncope today")

@@ -85,6 +85,10 @@ _FINDING_ENDS: Final = _parse_tokens(
     breathing responding appetite sputum dizziness bleeding swelling wheeze wheezing pmh"""
 )
 _ADJECTIVE_PATTERN: Final = re.compile(rb"[a-z]{4,}(?:ic|ive|ous|less|[^e]ed)")
+# The object of these is the negated finding itself.
+_SYMPTOM_VERB_PATTERN: Final = re.compile(
+    rb"associat|accompan|complain|develop|endors|exhibit|experienc|express|feel|not|observ|report|show|suffer"
+)
 _MAX_ITEM_LENGTH: Final = 4
 _MAX_POSTFIX_ITEM_LENGTH: Final = 2
 # Bounds the work for one cue.
@@ -171,6 +175,13 @@ class _Scopes:
     def _find_stop_after(self, words: frozenset[bytes], item: range) -> int | None:
         return next((index + 1 for index in item if self._tokens[index] in words), None)
 
+    def _find_predicate_stop(self, item: range) -> int | None:
+        """A verb has at most one object: "not tolerating fluids syncope", "not witnessed syncope"."""
+        verb = self._tokens[item.start]
+        if verb in _DETERMINERS or _SYMPTOM_VERB_PATTERN.match(verb) or not verb.endswith((b"ed", b"ing")):
+            return None
+        return min(item.start + 1 + verb.endswith(b"ing"), item.stop)
+
     def _is_postfix(self, index: int) -> bool:
         tokens = self._tokens
         is_last = not _is_word(tokens[index + 1]) and tokens[index + 1] not in (b":", b"/", b"&")
@@ -233,6 +244,8 @@ class _Scopes:
         is_list = governs_list and _STATEMENT_WORDS.isdisjoint(tokens[start + 2 : stop])
         if not is_list and (finding_stop := self._find_stop_after(_FINDING_ENDS, item)):
             self._set_polarity(finding_stop, item.stop, AMBIGUOUS)
+        if tokens[index] == b"not" and (predicate_stop := self._find_predicate_stop(item)):
+            self._set_polarity(predicate_stop, item.stop, AMBIGUOUS)
         while stop - index < _MAX_SCOPE_LENGTH:
             if tokens[separator := self._skip_remark(stop)] not in _ITEM_SEPARATORS:
                 return
