@@ -12,3 +12,5 @@ where most notes affirm the column. A category without a trained word does too.
 **Cost.** More abstentions on new categories; not measured.
 
 **Test.** `tests/model/test_categories.py`
+
+**Variant.** A second tester found that `Yes, last dose this morning` was too long to count as a flag. In a column of flags, any length now counts.

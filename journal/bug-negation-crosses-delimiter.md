@@ -18,3 +18,6 @@ Such a word now ends only its item, and only after a finding. A hyphen or a slas
 and `no palpitations/syncope`.
 
 **Still open.** Without a delimiter, only a listed symptom or a verb after `not` ends a finding, so `no phlegm-syncope` negates both words.
+
+**Regression.** A second tester found that a cue before a delimiter negated the previous finding, as in `syncope - denied (L) arm pain`.
+If a word follows the delimiter, that finding now stays ambiguous.

@@ -11,3 +11,6 @@
 **Cost.** One pattern match for each cell; not measured.
 
 **Test.** `tests/data/test_misread_files.py`, `tests/data/test_auxiliary_rows.py`
+
+**Variants.** A second tester found headers with other names or another delimiter. A row is now also a header if a column of measurements
+holds the name of another quantity, or if its only cell splits into the names.

@@ -11,3 +11,5 @@
 **Cost.** On six data sets of short rows with columns, this and the fixes for flags and negation together raise abstentions from 1.43% to 1.49%. Accuracy goes from 60.21% to 60.18%.
 
 **Test.** `tests/model/test_ignored.py`
+
+**Variant.** A second tester found that a glucose of 20 was judged in mmol/L in a column of mg/dL. The unit of the column now applies.

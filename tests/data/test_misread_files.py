@@ -102,7 +102,17 @@ def test_notes_of_a_test_file_are_not_trained_on(tmp_path, selection):
     assert "20 of 100 notes repeat a test file" in snapshot.notices[0]
 
 
-@pytest.mark.parametrize("header", ["text,sbp,hr", "Text,SBP,H.R.", "text,sbp,pulse", "id,text,hr,sbp"])
+@pytest.mark.parametrize(
+    "header",
+    [
+        "text,sbp,hr",
+        "Text,SBP,H.R.",
+        "text,sbp,pulse",
+        "id,text,hr,sbp",
+        "note,systolic,pulse",
+        "text;sbp;hr",
+    ],
+)
 def test_second_header_in_another_order_is_refused(header):
     with pytest.raises(InputError, match="row 3: a second header"):
         read_values(f"text,hr,sbp\ncough,80,120\n{header}\nrash,120,80\n", "text", "hr", "sbp")

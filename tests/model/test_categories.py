@@ -84,7 +84,22 @@ def test_untrained_category_gets_no_reassuring_label(predict_row, priority):
     )
 
 
-TRUE_SPELLINGS = ["Y", "X", "\u2713", "+", "*", "Checked", "Present", "Yes.", "1 - Yes", "1=Yes", -1, 1, "Ja"]
+TRUE_SPELLINGS = [
+    "Y",
+    "X",
+    "\u2713",
+    "+",
+    "*",
+    "Checked",
+    "Present",
+    "Yes.",
+    "1 - Yes",
+    "1=Yes",
+    -1,
+    1,
+    "Ja",
+    "Yes, last dose this morning",
+]
 FALSE_SPELLINGS = ["N", "No", "FALSE", "0 - No", "Unchecked", 0]
 
 

@@ -154,6 +154,10 @@ def test_counts_and_dates_replace_no_normal_cell(text):
             "HR... 170",
             "HR; 170",
             "HR @ 170",
+            "170 HR",
+            "170 HR, 15 GCS",
+            "15 GCS 170 pulse",
+            "Time | HR | GCS\n10:00 | 80 | 15\n10:30 | 170 | 15",
             "HR | 170 | 60-100",
             "heart_rate 170",
             "Heart-rate 170",
@@ -173,7 +177,15 @@ def test_flags_and_layout_do_not_separate_a_value_from_its_label(text):
     [
         *("took her pulse. 3 children", "high BP, 45, male", "1. check pulse\n2. cough", "fever. 40, male"),
         *("cough for 1 hr. 35 male", "pulse regular and glucose 180", "fell 1 hr ago on route 35"),
-        *("high BP since age 45", "pulse taken by her mother 80", "high BP on metoprolol 50"),
+        *(
+            "high BP since age 45",
+            "cough, 36 HR",
+            "cough for 30 hr",
+            "7/10 pain",
+            "room 35 pulse regular",
+            "pulse taken by her mother 80",
+            "high BP on metoprolol 50",
+        ),
     ],
 )
 def test_number_in_another_clause_is_no_vital_sign(text):

@@ -133,8 +133,39 @@ def test_emergency_term_in_a_removed_name_allows_no_reassuring_label(model, text
     assert predict_row(model, text)["abstain_reason"] == "unreadable_input"
 
 
-@pytest.mark.parametrize("text", ["pulse counted twice 170", "HR 1700", "HR | RR | SpO2\n170 | 98"])
+@pytest.mark.parametrize(
+    "text",
+    [
+        "pulse counted twice 170",
+        "HR 1700",
+        "HR | 60-100 | 170",
+        "HR (60-100 bpm): 170",
+        "HR @ 0100: 170",
+        "HR | RR | SpO2\n170 | 98",
+    ],
+)
 def test_critical_value_that_may_belong_to_a_label_allows_no_reassuring_label(model, text):
     row = predict_row(model, f"sore throat, rash after bee sting. {text}")
     assert row["label"] is None
     assert {"field": "heartrate", "reason": "unreadable_value"} in row["ignored"]
+
+
+def test_critical_value_without_a_unit_is_judged_in_the_unit_of_its_column():
+    columns, generator = ("text", "glucose"), random.Random(0)
+    spec = registry.create_spec("builtin", LABELS, columns=columns)
+    network = SimulatedNetwork(
+        registry.load_model(spec), registry.create_aggregator(spec), create_matcher(DEFAULT_STRATEGY, spec)
+    )
+
+    def create_records(values):
+        return list(
+            join_records([{"text": "cough", "glucose": value} for value in values], NoteFormat(columns))
+        )
+
+    for name in "abcd":
+        network.add_clinic(name, create_records(generator.choices(range(80, 140), k=100)), [3, 3, 3, 4] * 25)
+    for _ in range(8):
+        network.run_round()
+    assert network.answer_texts("a", create_records([12, 100])).ignored == {
+        0: [("glucose", "untrained_value")]
+    }

@@ -10,9 +10,11 @@ from pathlib import Path
 from typing import NamedTuple
 
 from peermoe.errors import InputError
+from peermoe.model.columns.quantities import QUANTITIES, identify_column
 
 MAXIMUM_TITLE_LINE_COUNT = 100
 _MAX_HEADER_LINE_COUNT = 500
+_MAX_NAME_LENGTH = 40
 _DELIMITERS = ",;\t|"
 # The delimiter of a table with one column, in whose values commas are ordinary characters.
 _UNIT_SEPARATOR = "\x1f"
@@ -185,9 +187,24 @@ class _RowParser:
 
     def is_header(self, row: Row) -> bool:
         """Concatenated exports have further headers, in any spelling and perhaps with other columns."""
-        if not any(map(self.first_name_pattern.fullmatch, row.cells)):
+        cells = row.cells
+        for name, value in zip(self.column_names[1:], row.values[1:], strict=False):
+            # A column of measurements holds the name of another quantity.
+            quantity = (
+                value[:1].isalpha() and len(value) <= _MAX_NAME_LENGTH and identify_column(name).quantity
+            )
+            if (
+                quantity
+                and value.lower() not in ("pain", "o2")
+                and identify_column(value).quantity in set(QUANTITIES) - {quantity}
+                and not any(cell.strip()[:1].isdigit() for cell in cells)
+            ):
+                return True
+        if len(cells) > 1 and not any(cells[1:]):
+            cells = re.split(f"[{_DELIMITERS}]", cells[0])
+        if not any(map(self.first_name_pattern.fullmatch, cells)):
             return False
-        names = set(map(normalise_name, row.cells)) - {""}
+        names = set(map(normalise_name, cells)) - {""}
         match_count = len(names.intersection(map(normalise_name, self.header)))
         has_all_columns = len(self.column_names) > 1 and names.issuperset(self.column_names)
         return self.has_same_columns(row) or has_all_columns or match_count >= max(2, len(names) / 2)

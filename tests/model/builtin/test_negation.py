@@ -150,6 +150,12 @@ def test_delimiter_ends_the_scope_of_a_negation(delimiter):
         *(
             "not eating syncope",
             "not eating-syncope",
+            "syncope - denied (L) arm pain",
+            "syncope - **denied** injury",
+            "syncope: no #NOF",
+            "syncope - (neg) ECG",
+            "[x] syncope [ ] (L) weakness",
+            "syncope - denied - fever",
             "not witnessed-syncope",
             "not tolerating fluids/syncope",
             "no phlegm / syncope",

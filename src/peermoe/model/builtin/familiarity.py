@@ -155,7 +155,13 @@ class FamiliarityTest:
             return affirmed + denied > 0 or bool(
                 abs(cell.value) == 1 and self.select_trained_words([cell.column])
             )
-        if not flag and ((is_prose_column(cell.column) and not affirmed) or not is_category(cell)):
+        is_coded = (is_category(cell) or denied > 0) and not is_prose_column(cell.column)
+        if not (
+            flag
+            or affirmed
+            or is_coded
+            or (not is_prose_column(cell.column) and re.match(r"(?i)y(?:es)?\b", cell.text))
+        ):
             return False
         if flag or affirmed + denied > 0:
             return frequency <= self._min_flag_frequency

@@ -165,13 +165,17 @@ class Measurements:
 
     def find_critical_cells(self, shared: Tensors) -> dict[Cell, list[int]]:
         """Return the terms of each value that is critical or past two clinical thresholds."""
-        scales = self._get_scales(shared)
-        return {
-            cell: scale.list_terms(scale.convert_value(cell)) if scale.is_fitted else []
-            for cell in self._cells
-            if (scale := scales[cell.column]).quantity is not AGE
-            and (is_critical_cell(cell) or count_abnormal_levels(cell) > 1)
-        }
+        scales, terms = self._get_scales(shared), {}
+        for cell in self._cells:
+            scale, converted = scales[cell.column], cell
+            if cell.value is None or scale.quantity is None or scale.quantity is AGE:
+                continue
+            value = scale.convert_value(cell)
+            if scale.is_fitted:
+                converted = Cell(cell.column, cell.text, value, scale.quantity.base_unit)
+            if is_critical_cell(converted) or count_abnormal_levels(converted) > 1:
+                terms[cell] = scale.list_terms(value) if scale.is_fitted else []
+        return terms
 
     def list_cell_quantiles(self, shared: Tensors) -> list[tuple[Cell, Vector | None]]:
         """Return the distinct filled cells of no known quantity, each with its column's fitted quantiles."""

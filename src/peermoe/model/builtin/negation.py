@@ -122,7 +122,13 @@ class _Scopes:
             self._apply_prefix(index + 1)
         elif self._is_postfix(index):
             self.polarities[index] = cue in _PREFIX_CUES
-            self._apply_postfix(index, 1 if cue in _RESULT_CUES else _MAX_POSTFIX_ITEM_LENGTH)
+            # The cue may belong to either side in "syncope - denied - fever", unless a question follows.
+            is_ambiguous = not _is_word(tokens[index + 1]) and self._has_adjacent_word(index, 1)
+            next_stop = self._find_item_stop(self._skip_delimiters(index + 1, 1))
+            polarity = (
+                AMBIGUOUS if is_ambiguous and not tokens[next_stop] == tokens[index - 1] == b":" else NEGATED
+            )
+            self._apply_postfix(index, 1 if cue in _RESULT_CUES else _MAX_POSTFIX_ITEM_LENGTH, polarity)
         elif cue in _PREFIX_CUES:
             self.polarities[index] = NEGATED
             if self._may_be_answer(index):
@@ -149,6 +155,13 @@ class _Scopes:
         while self._tokens[index] in _DELIMITERS:
             index += step
         return index
+
+    def _has_adjacent_word(self, index: int, step: int) -> bool:
+        """Whether the next token in the direction `step`, beyond delimiters and brackets, is a word."""
+        for position in range(index + step, index + step * _MAX_SCOPE_LENGTH, step):
+            if self._tokens[position] not in _DELIMITERS and self._tokens[position] not in _CLOSING_BRACKETS:
+                break
+        return _is_word(self._tokens[position])
 
     def _skip_remark(self, index: int) -> int:
         """A list continues after a remark in brackets, which is not negated: "denies cough (dry), rash"."""
@@ -279,8 +292,8 @@ class _Scopes:
         clause = range(self._find_clause_edge(index, -1), self._find_clause_edge(index, 1))
         signs = [position for position in clause if tokens[position] in _SIGNS]
         polarity = NEGATED if sign[:1] != b"-" or self._has_positive_sign(index) else AMBIGUOUS
-        is_prefix = not _is_word(tokens[signs[0] - 1]) and _is_word(tokens[signs[-1] + 1])
-        if sign == b"- " or not _is_word(tokens[signs[-1] + 1]):
+        is_prefix = not self._has_adjacent_word(signs[0], -1)
+        if sign == b"- " or not self._has_adjacent_word(signs[-1], 1):
             self._apply_postfix(index, _MAX_POSTFIX_ITEM_LENGTH, polarity)
         else:
             stop = min(self._find_item_stop(index + 1), index + 1 + _MAX_ITEM_LENGTH)
@@ -294,7 +307,7 @@ class _Scopes:
         tokens = self._tokens
 
         def get_side(position: int) -> int:
-            return _is_word(tokens[position + 1]) - _is_word(tokens[position - 1])
+            return self._has_adjacent_word(position, 1) - self._has_adjacent_word(position, -1)
 
         for step in (-1, 1):
             for position in range(index, index + step * _MAX_SCOPE_LENGTH, step):

@@ -29,7 +29,7 @@ from peermoe.model.builtin.statistics import (
     measure_calibration,
 )
 from peermoe.model.columns import Note, join_words
-from peermoe.model.columns.record import UNTRAINED_VALUE
+from peermoe.model.columns.record import INCOMPATIBLE_UNIT, UNTRAINED_VALUE
 from peermoe.model.factors import Factors
 from peermoe.model.ignored import UNTRAINED_WORDS, UntrainedWords
 from peermoe.model.prediction import EMPTY_TEXT, UNFAMILIAR_TEXT, UNTRAINED_MODEL
@@ -241,7 +241,7 @@ class BuiltinTrainer(SamplingTrainer):
                 untrained_cells[cell] = UNTRAINED_VALUE
         for row, note in enumerate(texts if untrained_cells else ()):
             for cell in () if isinstance(note, str) else note.cells:
-                if cell in untrained_cells:
+                if cell in untrained_cells and (cell.column, INCOMPATIBLE_UNIT) not in ignored.get(row, ()):
                     ignored[row] = [*ignored.get(row, ()), (cell.column, untrained_cells[cell])]
         return replace(routed, ignored_cells=ignored)
 

@@ -63,8 +63,8 @@ _CONNECTOR: Final = (
     rf"(?:{_SYMBOL}|[.,;|?]){{0,8}}"
 )
 _TABLE_SEPARATOR: Final = r"(?:[ |,;:.-]++(?=\d)|[ |,;-]++)"
-# A label without a value, and the rest of its clause.
-_REMARK: Final = r"\b[^\d.,;|]{0,40}$"
+# After a label: the rest of its clause, or other numbers such as a reference range or a time.
+_REMARK: Final = r"\b(?:[^\d.,;|]{0,40}|(?:[^a-z.,;]|\.(?=\d)|\b(?:bpm|ref|normal|range|at|[ap]m)\b){0,40})$"
 # The text between two readings of one vital sign: `HR 80 -> 170`. `measured at 7` is a time.
 _TREND_PATTERN: Final = re.compile(
     rf",?(?: {_LINKING_WORD}){{1,4}} |,?(?: (?:{_LINKING_WORD}|{_VERB})){{1,4}} (?:to|reads?) "
@@ -77,7 +77,8 @@ _PRESSURE_PAIR_PATTERN: Final = re.compile(r"([5-9]\d|[12]\d\d)/([2-9]\d|1\d\d)"
 _PRESSURE_LABEL_PATTERN: Final = re.compile(r"(?:ni)?b\.?p|blood pressure", re.I)
 # A grade, a count or a time of day: `pulse 2+`, `low sugar 2 times`.
 _COUNT_PATTERN: Final = re.compile(
-    r"[0-4]\+|1?\d ?(?:times?(?! ?(?:per|a|/) ?min)|tab(?:let)?s?|pills?|episodes?|[ap]m|o'clock)\b", re.I
+    r"0\d{3}|[0-4]\+|1?\d ?(?:times?(?! ?(?:per|a|/) ?min)|tab(?:let)?s?|pills?|episodes?|[ap]m|o'clock)\b",
+    re.I,
 )
 # Unlike `pulse` and `BP`, these seldom end a sentence.
 _VITAL_SIGN_LABEL_PATTERN: Final = re.compile(r"HR|(?i:rr|s[ap] ?[o0]2|o2.?sat|sats|gcs|\w+.?rate)")
@@ -85,9 +86,13 @@ _FLOW_PATTERN: Final = re.compile(r"\d\d? ?l", re.I)
 _LABEL_START: Final = r"(?<![^\W_])(?<![a-z]['/])"
 _ANY_NAME: Final = "|".join(quantity.names for quantity in quantities.QUANTITIES)
 _ROW_VALUE_PATTERN: Final = re.compile(r"\d{1,3}+(?:[./]\d{1,3})?+(?: ?%)?+")
+# A row may start with a time of day.
 _ROW_PATTERN: Final = re.compile(
-    rf"(?<=[.|] ){_ROW_VALUE_PATTERN.pattern}(?:[ |,;]{{1,4}}{_ROW_VALUE_PATTERN.pattern}(?!\w)){{1,11}}"
+    rf"(?<=[.|] )(?:\d\d?:\d\d[ |,;]{{1,4}})?(?P<values>{_ROW_VALUE_PATTERN.pattern}"
+    rf"(?:(?! ?\| \|)[ |,;]{{1,4}}{_ROW_VALUE_PATTERN.pattern}(?![\w:])){{1,11}})"
 )
+_NEXT_ROW_PATTERN: Final = re.compile(rf"[ .|]{{0,6}}{_ROW_PATTERN.pattern}")
+_COMMON_DURATIONS: Final = ("12", "18", "24", "36", "48", "72")
 _MAX_LABEL_LENGTH: Final = 48
 _DIGIT_PATTERN: Final = re.compile(r"\d")
 
@@ -118,6 +123,14 @@ class MentionReader:
         self._distant_label_pattern = re.compile(rf"{_LABEL_START}(?=(?:{alternatives}){_REMARK})", re.I)
         heading = rf"{_LABEL_START}(?:{'|'.join(pattern for pattern, _ in labels)}|{_ANY_NAME})\b"
         self._heading_pattern = re.compile(heading, re.I)
+        pair = rf"({_ROW_VALUE_PATTERN.pattern}) ({heading})"
+        self._trailing_pair_pattern = re.compile(pair, re.I)
+        # The last label ends its clause, and has no value of its own.
+        self._trailing_labels_pattern = re.compile(
+            rf"(?=\d)(?<![\w/.:-]){pair}(?:[ ,;|.]{{1,3}}{pair}){{0,11}}"
+            rf"(?= ?(?:$|[,;|.)]))(?!\W{{1,8}}\d++(?! ?[a-z]))",
+            re.I,
+        )
         self._header_pattern = re.compile(
             rf"(?:{heading}(?: ?\([^()]{{1,8}}\))?{_TABLE_SEPARATOR}){{2,12}}+", re.I
         )
@@ -133,6 +146,7 @@ class MentionReader:
         if not _DIGIT_PATTERN.search(text):
             return record
         text = self._transpose_tables(text, unread_columns)
+        text = self._trailing_labels_pattern.sub(self._move_trailing_labels, text)
         cells = {cell.column: cell for cell in record.cells}
         parts, kept_start, previous_end = [], 0, 0
         previous_cells: list[Cell] = []
@@ -144,7 +158,7 @@ class MentionReader:
             if mentioned:
                 previous_end, previous_cells = match.end(), mentioned
             elif unread_columns is not None:
-                unread_columns += self._find_unread_columns(match, previous_end)
+                unread_columns += self._find_unread_columns(match)
             if used := [cell for cell in mentioned if self._is_preferred(cell, cells.get(cell.column))]:
                 cells |= {cell.column: cell for cell in used}
                 parts.append(text[kept_start:start].rstrip(" ,"))
@@ -156,30 +170,56 @@ class MentionReader:
 
     def _transpose_tables(self, text: str, unread_columns: list[str] | None) -> str:
         """Rewrite `HR | RR. 170 | 30`, a row of values below its header, as `HR 170, RR 30`."""
-        parts, end = [], 0
+        parts, end = list[str](), 0
         for header in self._header_pattern.finditer(text) if _ROW_PATTERN.search(text) else ():
-            if row := _ROW_PATTERN.match(text, header.end()):
-                names, values = self._heading_pattern.findall(header[0]), _ROW_VALUE_PATTERN.findall(row[0])
+            names, start, position = self._heading_pattern.findall(header[0]), header.start(), header.end()
+            while row := _NEXT_ROW_PATTERN.match(text, position):
+                values, position = _ROW_VALUE_PATTERN.findall(row["values"]), row.end()
                 if len(names) == len(values):
-                    parts += [text[end : header.start()], ", ".join(map("{} {}".format, names, values))]
-                    end = row.end()
-                elif unread_columns is not None:
-                    pairs = (
-                        f"{name} {value}" for name in dict.fromkeys(names) for value in dict.fromkeys(values)
-                    )
-                    unread_columns += [
-                        c.column for pair in pairs for c in self.read_note(pair).cells if is_critical_cell(c)
+                    parts += [
+                        text[end:start] or ", " * bool(parts),
+                        ", ".join(map("{} {}".format, names, values)),
                     ]
+                    start = end = position
+                    continue
+                start = position
+                if unread_columns is not None:
+                    pairs = dict.fromkeys(f"{name} {value}" for name in names for value in values)
+                    cells = (cell for pair in pairs for cell in self.read_note(pair).cells)
+                    unread_columns += [cell.column for cell in cells if is_critical_cell(cell)]
         return "".join([*parts, text[end:]])
 
-    def _find_unread_columns(self, match: re.Match[str], min_start: int) -> list[str]:
+    def _move_trailing_labels(self, match: re.Match[str]) -> str:
+        """Rewrite `170 HR, 80 SpO2` as `HR 170, SpO2 80`."""
+        text, pairs = match.string, self._trailing_pair_pattern.findall(match[0])
+        start = max(match.start() - self._max_label_length, 0)
+        label = self._label_pattern.search(text, start, match.start())
+        if label and "," not in label[0]:
+            return match[0]
+        (value, name), *other_pairs = pairs
+        is_duration = name.lower() == "hr" and (name != "HR" or text.isupper() or value in _COMMON_DURATIONS)
+        if not other_pairs and (
+            (is_duration and len(value) < 3)
+            or min(len(name), len(value)) == 1
+            or _FINDING_PATTERN.match(name.lower())
+            or not identify_column(name).quantity
+            or (
+                len(value) == 2
+                and not re.search(r"(?:^|[^\w ] ?)$", text[start : match.start()])
+                and not re.match("(?i)s[ap]o2|sats|rr", name)
+            )
+        ):
+            return match[0]
+        return ", ".join(f"{name} {value}" for value, name in pairs)
+
+    def _find_unread_columns(self, match: re.Match[str]) -> list[str]:
         """In `pulse taken by her mother 170`, the number may or may not be the pulse."""
         text, value, columns = match.string, match["value"], []
         if match["mean"] or not (
             _VALUE_END_PATTERN.match(text, match.end()) and re.match(r"[2-9]\d|1\d\d", value)
         ):
             return []
-        start = max(min_start, match.start() - self._max_label_length)
+        start = max(match.start() - self._max_label_length, 0)
         for label in self._distant_label_pattern.finditer(text, start, match.start()):
             index = label.lastindex or 0
             name, preceding = label[index].lower(), text[max(label.start() - 9, 0) : label.start()]
@@ -189,7 +229,11 @@ class MentionReader:
                 or _FINDING_PATTERN.match(name)
                 or (_PRESSURE_LABEL_PATTERN.match(name) and value.isdecimal())
                 or _NEGATION_PATTERN.search(preceding)
-                or (name == "hr" and re.search(r"(?i)(?:\d|an|one|per|last) ?$", preceding))
+                or (
+                    label[index] != "HR"
+                    and name == "hr"
+                    and re.search(r"(?i)(?:\d|an|one|per|last) ?$", preceding)
+                )
                 or self._heading_pattern.search(text, label.end(index), match.start())
             ):
                 targets = self._targets[index - 1]
