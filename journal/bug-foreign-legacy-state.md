@@ -9,7 +9,18 @@ because the first start migrates the database by which 0.1.0 is recognised.
 
 Cost: the names of those clinics in each snapshot of an upgraded network. The refusal comes only once a coordinator answers.
 
-Still open: a clinic that was a member of both networks under 0.1.0. Its directory names no network, and the other network's looks like its own backup. Dropping the waiting
-contributions of every upgraded clinic would close the gap, but would lose legitimate ones in every upgrade.
+That left a clinic that was a member of both networks. Its `Hello` now lists up to eight merged versions from its files of 0.1.0, and the coordinator looks them up.
 
-Tests: `test_released_state_of_another_network_stops_the_clinic`, and `tests/known_issues/test_swapped_legacy_state.py` for the open part.
+| The ledger | The clinic |
+|---|---|
+| Has one of them, and contradicts none | Adopts the directory. |
+| Has none, and contradicts those of two experts | Stops. One is not enough, because 0.1.0 could store earlier weights under a later number. |
+| Neither, as when nothing merged is stored, the history is not copied yet, or the first release's files, which have no numbers, match no recent version | Discards its waiting deltas on initial weights, and adopts the rest. Any other base, and every blob, is checked by its digest. |
+
+Cost: in the last case a clinic on its own directory also discards such a delta, which was never confirmed. Its client has had a 503, and must repeat it.
+Dropping the waiting contributions of every upgraded clinic was rejected, because that cost would arise in every upgrade.
+
+Still open: two networks with equal settings and notes can train bit-identical versions, so their directories are equal too. Only that rejected option would cover them
+(`tests/known_issues/test_identical_legacy_networks.py`).
+
+Tests: `test_released_state_of_another_network_stops_the_clinic`, `tests/upgrade/test_swapped_legacy_state.py` and `tests/ledger/test_legacy_history.py`.

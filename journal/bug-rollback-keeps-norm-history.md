@@ -18,5 +18,7 @@ A reserve of 141 would refuse the smallest documented network.
 
 **Test.** `tests/ledger/test_state.py`. A second tester confirmed it on a cluster.
 
-**Open.** Versions of 0.1.0 have no history, so a rollback to one keeps the bound: a delta entered with norm 20 instead of 0.9.
-The expected failure is `tests/known_issues/test_rollback_norm_history.py`.
+**Versions of 0.1.0** have no history in the state, so a rollback to one still kept the bound: a delta entered with norm 20 instead of 0.9. The coordinator now reads
+the target's merge from the archive, through any empty versions and rollbacks, and puts its `norm_history` into `version_rolled_back`. Filling the state at the upgrade instead would
+depend on where a replay starts. The history is cleared only if the first release, which recorded none, merged the target, or if the archive lacks the record: an urgent rollback
+must not wait rounds for that copy. Cost: one lookup for each lineage. Tests: `tests/ledger/test_legacy_history.py`, and `tests/upgrade/test_rollback_norm_history.py` on a cluster.

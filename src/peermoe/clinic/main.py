@@ -1,5 +1,6 @@
 """Entry point of a clinic process."""
 
+import contextlib
 import gc
 import sys
 from functools import partial
@@ -8,10 +9,12 @@ from pathlib import Path
 import msgspec
 
 from peermoe.clinic.api import ClinicApi
+from peermoe.clinic.core.author import BasesDiscarded
 from peermoe.clinic.node import ClinicNode
 from peermoe.clinic.prediction_process import fork_prediction_process, is_small_builtin_model
 from peermoe.clinic.state_owner import (
-    adopt_legacy_state,
+    StateOwner,
+    check_legacy_owner,
     check_pin_owner,
     create_owner,
     mark_legacy_state,
@@ -21,9 +24,26 @@ from peermoe.clinic.state_owner import (
 from peermoe.config import ClinicConfig, load_config
 from peermoe.enrolment.authority import get_issue_time, load_certificate, verify_certificate
 from peermoe.environment import HOST_ENVIRONMENT
+from peermoe.errors import RefusalError
 from peermoe.ledger.records import load_genesis
 from peermoe.runtime.process import run_node
 from peermoe.runtime.tasks import TaskOwner
+
+
+def _adopt_legacy_state(node: ClinicNode, owner: StateOwner, owns_state: bool | None) -> None:
+    directory, context = node.config.state_directory, node.context
+    check_legacy_owner(directory, owner, owns_state)
+    if owns_state is None:
+        # A delta of another network can have a valid base here only if that is their common initial weights.
+        node.author.handle_event(BasesDiscarded(set(context.genesis.initial_digests.values())))
+
+    async def record_owner() -> None:
+        with contextlib.suppress(RefusalError):
+            # This commits the releases, so that no later start resumes those deltas.
+            await context.store.put_blobs([])
+            record_state_owner(directory, owner)
+
+    context.tasks.start_task(record_owner())
 
 
 def run_clinic(config_path: Path, api_port: int | None = None) -> None:
@@ -55,7 +75,7 @@ def run_clinic(config_path: Path, api_port: int | None = None) -> None:
             check_pin_owner(config.state_directory, node.context.store.pins, owner.clinic)
         # A clinic that 0.1.0 started, but that never joined, has stored nothing.
         if is_legacy and (node.context.store.pins or any(node.weights.get_stored_versions().values())):
-            node.adopt_state = partial(adopt_legacy_state, config.state_directory, owner)
+            node.adopt_state = partial(_adopt_legacy_state, node, owner)
         elif not has_owner:
             record_state_owner(config.state_directory, owner)
         await ClinicApi(node, child).server.start_serving(tasks, has_own_thread=True)

@@ -181,7 +181,7 @@ class ClinicNode:
         )
         self.is_leaving = False
         # Set until the first Welcome if the state directory names no network. Raises InputError.
-        self.adopt_state: Callable[[bool], None] | None = None
+        self.adopt_state: Callable[[bool | None], None] | None = None
         self.endpoint.handlers = {
             tls.CLINIC_ROLE: _PeerHandler(self),
             tls.COORDINATOR_ROLE: _CoordinatorHandler(self),
@@ -300,6 +300,7 @@ class ClinicNode:
         for submission in self.author.core.submissions:
             if submission.declaration.is_external:
                 self.rounds.follow_expert(submission.declaration.expert)
+        legacy_versions = self.weights.list_legacy_versions(context.genesis.initial_digests)
         await context.link.maintain_session(
             lambda: control.Hello(
                 context.link.joined_sequence,
@@ -314,6 +315,7 @@ class ClinicNode:
                 self.model.list_known_versions(),
                 unmasking_key=self.rounds.shared_updates.unmasking_key,
                 redial_s=context.link.estimate_redial_s(),
+                legacy_versions=legacy_versions if self.adopt_state else [],
             )
         )
 
@@ -378,7 +380,7 @@ class _CoordinatorHandler:
         for message in self._node.context.link.receive_frame(connection, body):
             if isinstance(message, control.Welcome) and self._node.adopt_state:
                 try:
-                    self._node.adopt_state(message.is_legacy_member)
+                    self._node.adopt_state(message.owns_legacy_state)
                 except InputError as error:
                     # Later messages would declare the other network's contributions, and release its blobs.
                     connection.abort()

@@ -92,11 +92,11 @@ def mark_legacy_state(directory: Path) -> bool:
     return True
 
 
-def adopt_legacy_state(directory: Path, owner: StateOwner, is_legacy_member: bool) -> None:
-    """Raises InputError unless the clinic was a member of this network under release 0.1.0."""
-    if not is_legacy_member:
+def check_legacy_owner(directory: Path, owner: StateOwner, owns_state: bool | None) -> None:
+    """Raises InputError if `owns_state`, which is `Welcome.owns_legacy_state`, is False."""
+    if owns_state is False:
         raise InputError(
-            f"{directory} belongs to another network: release 0.1.0 wrote it, and this clinic never joined "
-            f"{owner.network!r} with that release; {_MOVE_ADVICE}"
+            f"{directory} belongs to another network: release 0.1.0 wrote it, and the ledger of "
+            f"{owner.network!r} lacks its versions, or a join of this clinic with that release; "
+            f"{_MOVE_ADVICE}"
         )
-    record_state_owner(directory, owner)

@@ -4,10 +4,14 @@ import asyncio
 from collections.abc import Callable
 from typing import TypeVar
 
+import msgspec
+
+from peermoe.blobs.merge_rule import NormHistory
 from peermoe.coordinator.archive import Archive
 from peermoe.coordinator.core import events
 from peermoe.coordinator.core.machine import CoordinatorMachine
 from peermoe.errors import RefusalError
+from peermoe.ledger.legacy_history import find_norm_history, list_legacy_targets, match_stored_versions
 
 EffectT = TypeVar("EffectT", bound=events.Effect)
 
@@ -26,6 +30,10 @@ class CoreDriver:
         """Return the effects that are left to the caller. Raises RefusalError if the core refuses `event`."""
         if not isinstance(event, events.Flush):
             self.has_input.set()
+        if isinstance(event, events.SessionOpened):
+            stored = event.hello.legacy_versions
+            are_known = match_stored_versions(self.view.state, self._archive.list_records, stored)
+            event = msgspec.structs.replace(event, are_versions_known=are_known)
         remaining: list[events.Effect] = []
         for effect in self._step(event, self._get_time()):
             if isinstance(effect, events.ReadHistory):
@@ -41,6 +49,11 @@ class CoreDriver:
         (effect,) = self.send_event(event)
         assert isinstance(effect, effect_type)
         return effect
+
+    def read_norm_histories(self, target: int | str) -> dict[tuple[int, int], NormHistory]:
+        """Return `RollbackRequested.norm_histories`."""
+        versions = list_legacy_targets(self.view.state, target)
+        return {version: find_norm_history(self._archive.list_records, *version) for version in versions}
 
     def _read_history(self, request: events.ReadHistory) -> events.HistoryRead:
         try:

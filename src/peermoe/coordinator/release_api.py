@@ -155,9 +155,10 @@ class ReleaseApi:
         if (body.round is None) == (body.release is None):
             raise RefusalError("bad_request", "expected exactly one of `round` and `release`")
         attempt_count, target = 0, body.release if body.release is not None else body.round or 0
+        norm_histories = self._service.get_core().read_norm_histories(target)
         for _ in range(_MAX_ATTEMPTS):
             core = self._service.get_core()
-            match core.send_event(events.RollbackRequested(target, 2 * POLL_S)):
+            match core.send_event(events.RollbackRequested(target, 2 * POLL_S, norm_histories)):
                 case [events.Recorded(records)]:
                     # A rollback to a release appends splits and moves between its versions.
                     answer = [

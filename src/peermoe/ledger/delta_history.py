@@ -78,6 +78,15 @@ def find_delta_save(
     return None
 
 
+def find_version_record(
+    list_records: RecordLookup, expert: int, number: int, max_sequence: int
+) -> VersionCommitted | VersionRolledBack | None:
+    for _, record in list_records(_format_version_key(expert, number), max_sequence):
+        assert isinstance(record, VersionCommitted | VersionRolledBack)
+        return record
+    return None
+
+
 def _may_lack_save(state: LedgerState, expert: int, base_digest: str, digest: str) -> bool:
     """`state.deltas` has no save that precedes a snapshot of the first 0.1.0 release, or that was revoked."""
     histories = state.deltas.histories.get(expert, {}).get(base_digest, {}).values()
@@ -102,10 +111,8 @@ def _has_base(
     if version := state.versions[expert].get(number):
         digest = version.digest
     else:
-        digest = state.genesis.initial_digests[expert]
-        for _, record in list_records(_format_version_key(expert, number), max_sequence):
-            assert isinstance(record, VersionCommitted | VersionRolledBack)
-            digest = record.digest
+        committed = find_version_record(list_records, expert, number, max_sequence)
+        digest = committed.digest if committed else state.genesis.initial_digests[expert]
     low, high = sorted((number, saved.base_version))
     return digest == saved.base_digest and not any(
         isinstance(record, VersionRolledBack) and low < record.version <= high

@@ -240,6 +240,8 @@ class VersionRolledBack(_Record, frozen=True, kw_only=True, tag="version_rolled_
     changes_cohorts: bool = False
     # True if the lineage keeps only the first and the last of consecutive equal versions.
     prunes_repeats: bool = False
+    # Set if the state has none for the restored version, because release 0.1.0 committed it.
+    norm_history: NormHistory | None = None
 
 
 class RetentionChanged(_Record, frozen=True, kw_only=True, tag="retention_changed"):

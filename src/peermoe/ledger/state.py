@@ -480,8 +480,8 @@ class LedgerState(msgspec.Struct, kw_only=True):
         _check_rule(is_known, "a deferred remainder is not retained", record)
         chain.pending.clear()
         chain.min_base_version = record.version
-        if target.norm_history:
-            chain.norm_history = target.norm_history
+        if norm_history := target.norm_history or record.norm_history:
+            chain.norm_history = norm_history
         elif target.number == 0 and self.legacy.is_upgraded:
             chain.norm_history = merge_rule.NO_HISTORY
         version = self._append_version(

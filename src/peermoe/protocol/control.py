@@ -33,6 +33,7 @@ ShortText = Annotated[str, Meta(max_length=500)]
 
 MAX_REPORTED_COLUMN_COUNT = 16
 MAX_UNREACHABLE_COUNT = 16
+MAX_LEGACY_VERSION_COUNT = 8
 
 
 class _Message(msgspec.Struct, frozen=True, array_like=True, tag=True):
@@ -68,6 +69,11 @@ class Hello(_Message, frozen=True):
     unmasking_key: PublicKey | None = None
     # How much later a clinic that has had the same outage may connect.
     redial_s: Annotated[int, Meta(ge=0, le=1 << 20)] = 0
+    # Until a state directory of release 0.1.0 is adopted, some of its merged versions: the expert, the number
+    # (0 if unknown) and the digest.
+    legacy_versions: Annotated[
+        list[tuple[int, Count, Digest]], Meta(max_length=MAX_LEGACY_VERSION_COUNT)
+    ] = []
 
 
 class Lost(_Message, frozen=True):
@@ -345,8 +351,9 @@ class Welcome(_Message, frozen=True):
     report_delay_s: float = 0.015
     # How long a busy coordinator may take to answer a probe, which waits behind other clinics' frames.
     max_answer_delay_s: float = 0.0
-    # Whether the clinic was a member under release 0.1.0, whose state directories name no network.
-    is_legacy_member: bool = False
+    # Whether the clinic's state directory of release 0.1.0, which names no network, is from this one. None if
+    # the clinic was a member then, and `Hello.legacy_versions` do not decide it.
+    owns_legacy_state: bool | None = False
 
 
 class ConfirmSession(_Message, frozen=True):

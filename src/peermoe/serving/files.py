@@ -56,6 +56,14 @@ class ExpertFiles:
         """Return the newest version that the files claim to hold."""
         return max((file.version for file in self._files), default=0)
 
+    def list_legacy_versions(self) -> list[tuple[int, str]]:
+        """Return the number and digest in each file of release 0.1.0. A step's number is unknown, so 0."""
+        return [
+            (0 if file.step_digest else file.version, file.package.digest)
+            for file in self._files
+            if file.name and not file.name.startswith("v3.")
+        ]
+
     def list_chain(self, package: PackageId) -> list[File]:
         """Return a stored package and the steps from it to `package`, or nothing."""
         chain, key = list[File](), package.blob_digest[:_KEY_LENGTH]

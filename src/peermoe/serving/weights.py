@@ -8,7 +8,7 @@ import contextlib
 import itertools
 import threading
 import weakref
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from functools import partial
 from typing import NamedTuple
 
@@ -18,7 +18,7 @@ from peermoe.errors import RefusalError
 from peermoe.ledger.records import NetworkCreated, format_expert
 from peermoe.model.layout import ModelLayout
 from peermoe.model.protocol import FROZEN, SHARED, ModelSpec, Tensors
-from peermoe.protocol.control import MAX_STEP_COUNT, Head
+from peermoe.protocol.control import MAX_LEGACY_VERSION_COUNT, MAX_STEP_COUNT, Head
 from peermoe.runtime.crash_points import reach_crash_point
 from peermoe.serving.factored import FactoredReader
 from peermoe.serving.files import ExpertFiles, File, list_files
@@ -106,6 +106,16 @@ class WeightStore:
 
     def get_stored_versions(self) -> dict[int, int]:
         return {expert: files.get_version() for expert, files in self._files.items()}
+
+    def list_legacy_versions(self, initial_digests: Mapping[int, str]) -> list[tuple[int, int, str]]:
+        """Return `Hello.legacy_versions`. Initial weights are left out, because networks can share them."""
+        versions = [
+            (expert, number, digest)
+            for expert, files in self._files.items()
+            for number, digest in files.list_legacy_versions()
+            if expert >= 0 and digest != initial_digests[expert]
+        ]
+        return sorted(versions, key=lambda version: -version[1])[:MAX_LEGACY_VERSION_COUNT]
 
     def get_saved_versions(self) -> dict[int, VersionId]:
         return {expert: VersionId(*entry[:3]) for expert, entry in self._saved_index.items()}

@@ -4,6 +4,7 @@ from collections.abc import Sequence
 
 import msgspec
 
+from peermoe.blobs.merge_rule import NormHistory
 from peermoe.coordinator.core.outbox import Output
 from peermoe.ledger.records import ContributionSaved, Record
 from peermoe.matching.protocol import Cohorts, MatchReport, Move, Split
@@ -25,6 +26,8 @@ class SessionOpened(_Item, frozen=True):
     clinic: str
     key: str
     hello: Hello
+    # Whether `hello.legacy_versions` are in the ledger. None if that is unknown.
+    are_versions_known: bool | None = None
 
 
 class SessionClosed(_Item, frozen=True):
@@ -153,6 +156,8 @@ class RollbackRequested(_Item, frozen=True):
 
     target: int | str
     delay_s: float = 0.0
+    # By the items of `list_legacy_targets`.
+    norm_histories: dict[tuple[int, int], NormHistory] = {}
 
 
 OperatorEvent = (

@@ -72,8 +72,8 @@ class CoordinatorMachine:
                 pass
             case events.ClockStepped(offset):
                 self._scheduler.wall_clock_offset = offset
-            case events.SessionOpened(clinic, key, hello):
-                self._connect_clinic(clinic, key, hello)
+            case events.SessionOpened(clinic, key, hello, are_versions_known):
+                self._connect_clinic(clinic, key, hello, are_versions_known)
             case events.SessionClosed(clinic):
                 self._disconnect_clinic(clinic)
             case events.LivenessChanged(clinic, is_live):
@@ -181,11 +181,11 @@ class CoordinatorMachine:
                 releases.delete_release(context, name)
             case events.PromotionRequested(name, clinics):
                 promotions.promote_release(context, name, clinics)
-            case events.RollbackRequested(target, delay_s):
+            case events.RollbackRequested(target, delay_s, norm_histories):
                 if isinstance(target, int):
-                    versions = rollbacks.roll_back_model(context, self._repairer, target)
+                    versions = rollbacks.roll_back_model(context, self._repairer, target, norm_histories)
                 else:
-                    versions = rollbacks.roll_back_to_release(context, self._repairer, target)
+                    versions = rollbacks.roll_back_to_release(context, self._repairer, target, norm_histories)
                 if versions is None:
                     # Further rounds could move the target out of the retention window, or never leave a gap.
                     self._scheduler.delay_rounds(delay_s)
@@ -193,7 +193,9 @@ class CoordinatorMachine:
                 self._scheduler.finish_rollback()
         return True
 
-    def _connect_clinic(self, name: str, key: str, hello: control.Hello) -> None:
+    def _connect_clinic(
+        self, name: str, key: str, hello: control.Hello, are_versions_known: bool | None
+    ) -> None:
         if key in self._state.revoked_keys:
             raise RefusalError("revoked", f"the key of {name} is revoked")
         self._state.check_key("clinic", name, key)
@@ -229,7 +231,7 @@ class CoordinatorMachine:
             promotions.describe_approval(state, name),
             max(_MIN_REPORT_DELAY_S, _REPORT_DELAY_S_PER_CLINIC * clinic_count),
             _ANSWER_DELAY_S_PER_CLINIC * clinic_count,
-            is_legacy_member=name in (state.legacy.clinics or ()),
+            owns_legacy_state=name in (state.legacy.clinics or ()) and are_versions_known,
         )
         context.outbox.send_message(name, welcome)
         self._set_liveness(name, True, is_new_process=is_new_process)

@@ -7,19 +7,23 @@ together with the reverted parts. Both functions return None while they have to 
 from collections.abc import Mapping, Sequence
 from functools import partial
 
+from peermoe.blobs.merge_rule import NormHistory
 from peermoe.coordinator.core.cohorts import move_clinics
 from peermoe.coordinator.core.context import Context
 from peermoe.coordinator.core.releases import get_release
 from peermoe.coordinator.core.repair import Repairer
 from peermoe.errors import RefusalError
+from peermoe.ledger.legacy_history import find_round_version
 from peermoe.ledger.records import LineageClosed, LineageSplit, VersionRolledBack, format_expert
 from peermoe.ledger.releases import ReleasedLineage, ReleasedVersion
 from peermoe.ledger.state import LedgerState, Version
 from peermoe.model.protocol import FROZEN
 
+_NormHistories = Mapping[tuple[int, int], NormHistory]
+
 
 def roll_back_model(
-    context: Context, repairer: Repairer, round_number: int
+    context: Context, repairer: Repairer, round_number: int, norm_histories: _NormHistories
 ) -> list[VersionRolledBack] | None:
     """Restore each lineage's weights as of the end of `round_number`, once two live peers hold them."""
     state = context.state
@@ -39,11 +43,8 @@ def roll_back_model(
         )
     targets = {}
     for lineage, chain in state.lineages.items():
-        retained = state.list_retained_versions(lineage)
-        target = next(
-            (item for item in reversed(retained) if state.legacy.is_in_round(item, round_number)), None
-        )
-        if target is None:
+        if (target := find_round_version(state, lineage, round_number)) is None:
+            retained = state.list_retained_versions(lineage)
             raise RefusalError(
                 "outside_retention",
                 f"round {round_number} is outside the retention window: the oldest retained version of "
@@ -56,13 +57,15 @@ def roll_back_model(
     if not all(holders.values()):
         return None
     records = [
-        _restore_version(context, repairer, lineage, targets[lineage], holders[lineage])
+        _restore_version(context, repairer, norm_histories, lineage, targets[lineage], holders[lineage])
         for lineage in targets
     ]
     return _publish_versions(context, records)
 
 
-def roll_back_to_release(context: Context, repairer: Repairer, name: str) -> list[VersionRolledBack] | None:
+def roll_back_to_release(
+    context: Context, repairer: Repairer, name: str, norm_histories: _NormHistories
+) -> list[VersionRolledBack] | None:
     """Give every clinic the weights that it had in the release. Cohorts change only between rounds."""
     state = context.state
     items = [item for item in get_release(state, name).lineages if item.expert != FROZEN]
@@ -84,7 +87,7 @@ def roll_back_to_release(context: Context, repairer: Repairer, name: str) -> lis
         return None
     context.rollback_times.pop(name, None)
     restore_version = partial(
-        _restore_version, context, repairer, release=name, changes_cohorts=changes_cohorts
+        _restore_version, context, repairer, norm_histories, release=name, changes_cohorts=changes_cohorts
     )
     records = []
     for item in items:
@@ -120,6 +123,7 @@ def _list_members(state: LedgerState, items: Sequence[ReleasedLineage]) -> Mappi
 def _restore_version(
     context: Context,
     repairer: Repairer,
+    norm_histories: _NormHistories,
     lineage: int,
     target: Version | ReleasedVersion,
     holders: tuple[str, ...],
@@ -147,6 +151,7 @@ def _restore_version(
         changes_cohorts=changes_cohorts,
         prunes_repeats=True,
         is_after_round=not state.is_round_open,
+        norm_history=norm_histories.get((chain.expert, target.number)),
     )
     context.outbox.append_record(record)
     return record

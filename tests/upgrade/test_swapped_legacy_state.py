@@ -1,0 +1,77 @@
+"""A state directory of 0.1.0 names no network, and a clinic was a member of two."""
+
+import shutil
+
+import numpy as np
+import pytest
+import safetensors.numpy
+
+from tests.support.cluster import COORDINATOR
+from tests.support.commands import wait_until
+from tests.support.deployment import Deployment
+from tests.upgrade.test_released_deployments import ARGUMENTS, CLINIC, pause_training, start_network
+
+pytestmark = pytest.mark.long_fault
+
+
+def stop_with_waiting_delta(deployment):
+    start_network(deployment)
+    pause_training(deployment)
+    deployment.stop_node(CLINIC)
+    config_file = deployment.get_config_file(CLINIC)
+    config_file.write_text(
+        config_file.read_text().replace("fault_injection = false", "fault_injection = true")
+    )
+    deployment.start_node(CLINIC)
+    state_directory = deployment.directory / CLINIC / "state"
+    # No trainer uses this expert, so it has the same weights in both networks.
+    expert = min(set(range(64)) - {item["expert"] for item in deployment.read_ledger("contribution_saved")})
+    base = deployment.wait_for_json(CLINIC, f"/v1/experts/{expert}")
+    weights = deployment.send_request(CLINIC, "GET", f"/v1/experts/{expert}/weights").body
+    delta = {name: np.full_like(tensor, 1e-3) for name, tensor in safetensors.numpy.load(weights).items()}
+    wait_until(lambda: len(list(state_directory.glob("checkpoints/*.safetensors"))) > 3, 300)
+    deployment.post_json(CLINIC, "/v1/faults/partition", {"scope": "peers"})
+    path = f"/v1/experts/{expert}/contributions?base_version=0&base_digest={base['digest']}&example_count=9"
+    assert deployment.send_request(CLINIC, "POST", path, safetensors.numpy.save(delta)).status == 503
+    for name in list(deployment.processes):
+        deployment.stop_node(name)
+    return state_directory
+
+
+def upgrade_with_waiting_delta(extract_commit, directory, pilot_arguments=None, has_checkpoints=True):
+    """Return "refused", "discarded" or "saved". With `pilot_arguments`, the state is another network's."""
+    with pytest.MonkeyPatch.context() as monkeypatch:
+        monkeypatch.setenv("PYTHONPATH", str(extract_commit("5fe5481") / "src"))
+        with Deployment(directory / "own", *ARGUMENTS, clinic_count=4) as deployment:
+            state_directory = stop_with_waiting_delta(deployment)
+            if pilot_arguments is not None:
+                shutil.rmtree(state_directory)
+                with Deployment(directory / "pilot", *ARGUMENTS, *pilot_arguments, clinic_count=4) as pilot:
+                    shutil.copytree(stop_with_waiting_delta(pilot), state_directory)
+            if not has_checkpoints:
+                shutil.rmtree(state_directory / "checkpoints")
+            monkeypatch.undo()
+            for name in (COORDINATOR, *deployment.clinic_names):
+                deployment.start_node(name)
+            process = deployment.processes[CLINIC]
+            wait_until(lambda: process.poll() or (state_directory / "owner.json").exists(), 300)
+            if process.poll():
+                assert "belongs to another network" in deployment.read_log(CLINIC)
+                return "refused"
+            deployment.wait_for_json(
+                CLINIC, "/v1/status", lambda item: not item["unsaved_contribution_count"], 120
+            )
+            is_saved = any(record["is_external"] for record in deployment.read_ledger("contribution_saved"))
+            return "saved" if is_saved else "discarded"
+
+
+def test_own_waiting_delta_is_saved(extract_commit, tmp_path):
+    assert upgrade_with_waiting_delta(extract_commit, tmp_path) == "saved"
+
+
+def test_directory_with_other_versions_is_refused(extract_commit, tmp_path):
+    assert upgrade_with_waiting_delta(extract_commit, tmp_path, ("--encoding", "float32")) == "refused"
+
+
+def test_delta_in_a_directory_without_versions_is_discarded(extract_commit, tmp_path):
+    assert upgrade_with_waiting_delta(extract_commit, tmp_path, (), has_checkpoints=False) == "discarded"
