@@ -23,7 +23,7 @@ async def test_rollback_without_holders_is_refused_before_the_commands_timeout(m
     monkeypatch.setattr(release_api, "asyncio", SimpleNamespace(sleep=record_delay))
     monkeypatch.setattr(release_api, "decode_body", decode_body)
     # The core has no effect while it waits for holders.
-    core = SimpleNamespace(send_event=lambda _: [], view=Driver().view)
+    core = SimpleNamespace(send_event=lambda _: [], read_norm_histories=lambda _: {}, view=Driver().view)
     with pytest.raises(RefusalError) as refusal:
         await release_api.ReleaseApi(SimpleNamespace(get_core=lambda: core))._roll_back_model(None)
     assert refusal.value.code == "peers_unreachable"

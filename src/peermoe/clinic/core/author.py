@@ -83,6 +83,8 @@ class Submission:
     is_refusal_recorded: bool = False
     # By `Declare.number`.
     declared_times: dict[int, float] = field(default_factory=dict)
+    # Those of the declarations with `needs_record`.
+    recording_numbers: set[int] = field(default_factory=set)
     # Answers since `joined_at` that were too slow to order the requests and a recorded refusal.
     age_query_count: int = 0
     overridden_sequence: int = 0
@@ -347,6 +349,7 @@ class AuthorCore:
         return [item for item in self.submissions if item.round_number == self._round_number]
 
     def _handle_answer(self, submission: Submission, message: Holders | Refusal) -> None:
+        is_unknown = isinstance(message, Refusal) and message.code == "unknown_base"
         if isinstance(message, Holders):
             self._leave_history_queue(submission)
             # The ledger had no refusal at this declaration, so any later one follows the requests before it.
@@ -362,11 +365,14 @@ class AuthorCore:
                 self._handle_recorded_refusal(submission, message)
         elif (
             submission.open_request_count
-            and (message.is_recorded or message.code == "unknown_base")
-            and submission.declared_times.get(message.number, -math.inf) < submission.joined_at
+            and (message.is_recorded or is_unknown)
+            and (
+                submission.declared_times.get(message.number, -math.inf) < submission.joined_at
+                or (is_unknown and message.number not in submission.recording_numbers)
+            )
         ):
             # Before the last request, the base may have been committed or the delta submitted elsewhere.
-            self._send_declaration(submission, is_urgent=True)
+            self._send_declaration(submission, is_urgent=True, needs_record=is_unknown)
         else:
             submission.is_refusal_recorded = message.is_recorded
             self._resolve_submission(submission, RefusalError(message.code, message.message))
@@ -503,11 +509,15 @@ class AuthorCore:
         if submission.round_number is not None:
             self._effects.append(Send(Withdraw(submission.round_number, submission.pin.expert)))
 
-    def _send_declaration(self, submission: Submission, *, is_urgent: bool) -> None:
+    def _send_declaration(
+        self, submission: Submission, *, is_urgent: bool, needs_record: bool = False
+    ) -> None:
         number = 0
         if submission.declaration.is_external:
             number = self._declaration_count = self._declaration_count + 1
             submission.declared_times[number] = self._now
+        if needs_record:
+            submission.recording_numbers.add(number)
         message = Declare(
             submission.declaration,
             submission.is_fsynced,
@@ -515,6 +525,7 @@ class AuthorCore:
             submission.overridden_sequence,
             submission.round_number,
             number,
+            needs_record,
         )
         # Early declarations let the largest cohorts seal while their members still train other experts.
         self._effects.append(Send(message, 0.0 if is_urgent else POLL_S / 2))

@@ -187,8 +187,13 @@ class SaveTracker:
                 # This request may have had the receipt before its author was revoked.
                 self._send_receipt(pin, message, same_delta.sequence, same_delta.record, True)
                 return True
-            fleet.record_problem(fleet.members[pin.clinic], state.round_number, error.code, str(error))
-            is_recorded = error.code != "catching_up" and self._record_refusal(pin, declaration, error.code)
+            if not message.needs_record:
+                fleet.record_problem(fleet.members[pin.clinic], state.round_number, error.code, str(error))
+            # Records for a backlog of unknown bases that no client awaits would use up the byte allowance.
+            needs_record = (
+                message.needs_record if error.code == "unknown_base" else error.code != "catching_up"
+            )
+            is_recorded = needs_record and self._record_refusal(pin, declaration, error.code)
             refusal = Refusal(
                 declaration, error.code, str(error), number=message.number, is_recorded=is_recorded
             )
