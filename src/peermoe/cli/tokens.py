@@ -40,6 +40,21 @@ def _fetch_ledger_tokens(api: NodeApi | None) -> TokenSet | None:
         return None
 
 
+def _revoke_clinic_token(store: TokenStore, api: NodeApi, name: str) -> None:
+    token_set = store.read_token_set()
+    # A repeat only asks for the confirmation.
+    if token_set.has_name(name) or name not in token_set.cutoffs_ms:
+        store.revoke_token(name)
+    try:
+        api.send_request("POST", "/v1/tokens/imports")
+    except RefusalError as error:
+        raise RefusalError(
+            error.code,
+            f"this machine refuses the token {name!r}, but the ledger has not confirmed the revocation, so "
+            f"an older backup would revive it; the clinic sends it once it is connected: {error}",
+        ) from error
+
+
 @app.command("create")
 def create_token(
     name: NameArgument,
@@ -71,8 +86,11 @@ def list_tokens(config: ConfigOption = None, token_file: TokenFileOption = None)
 def revoke_token(name: NameArgument, config: ConfigOption = None, token_file: TokenFileOption = None) -> None:
     """Refuse a token from now on."""
     store, api = _open_store(config, token_file), _find_coordinator_api(config)
-    if api is None:
+    if config is None:
         store.revoke_token(name)
+        return
+    if api is None:
+        _revoke_clinic_token(store, create_api(load_node_config(config)), name)
         return
     is_decided = False
     try:

@@ -15,6 +15,7 @@ from peermoe.clinic.core.author import RecordedRefusalError
 from peermoe.clinic.export import export_model
 from peermoe.clinic.node import ClinicNode
 from peermoe.clinic.prediction_process import PredictionProcess, is_small_builtin_model
+from peermoe.clinic.token_api import TokenRevocations
 from peermoe.errors import RefusalError
 from peermoe.http_api.content import create_json_response, decode_query, get_arrival_time, read_body
 from peermoe.http_api.operations import BINARY, Operation
@@ -86,7 +87,8 @@ class ClinicApi:
         )
         self._predictor.get_rollback_count = model.get_rollback_count
         self._predictor.is_unfitted = lambda: node.training.is_unfitted
-        self.server = ApiServer(node.config, node.endpoint, self._get_metrics)
+        revocations = TokenRevocations(node.context, node.config.api.token_file)
+        self.server = ApiServer(node.config, node.endpoint, self._get_metrics, revocations.store)
         self._process = child and PredictionProcess(node, self.server, child)
         self.server.check_ready = self._check_ready
         self.server.application.add_routes(
@@ -100,6 +102,7 @@ class ClinicApi:
                 web.get("/v1/blobs", self._list_blobs),
                 web.get("/v1/model", self._export_model),
                 web.post("/v1/leave", self._leave_network),
+                *revocations.list_routes(),
             ]
         )
 

@@ -50,6 +50,8 @@ class Slot(IntEnum):
     APPROVED = 3
     # The clinic's rollback count, or None while it carries out a rollback or lacks its personal parts.
     ROLLBACKS = 4
+    # The ledger's revocations of the clinic's API tokens.
+    TOKEN_CUTOFFS = 5
 
 
 def _get_expert_slot(expert: int) -> int:
@@ -66,6 +68,7 @@ class ModelPublisher:
         node.approved.guard_switch = lambda: self._guard_switch(Slot.APPROVED, self._pack_approval)
         node.training.on_job_done = self._publish_personal
         node.model.on_rollback_change = self._publish_rollbacks
+        node.context.link.on_token_cutoffs = self._publish_token_cutoffs
 
     async def publish_model(self) -> SharedSlots:
         """Start to mirror the model, once the clinic has caught up. Raises OSError."""
@@ -75,6 +78,7 @@ class ModelPublisher:
             self._slots = slots = create_slots(_get_expert_slot(self._node.spec.expert_count), slot_bytes)
             slots.write_packed(Slot.APPROVED, self._pack_approval())
         self._publish_rollbacks()
+        self._publish_token_cutoffs()
         context.tasks.start_task(self._run_empty_job())
         await context.worker.run_function(self._publish_experts, slots)
         return slots
@@ -118,6 +122,10 @@ class ModelPublisher:
         if self._slots:
             is_pending = model.is_rolling_back or self._node.training.is_unfitted
             self._slots.write_value(Slot.ROLLBACKS, None if is_pending else model.get_rollback_count())
+
+    def _publish_token_cutoffs(self) -> None:
+        if self._slots:
+            self._slots.write_value(Slot.TOKEN_CUTOFFS, self._node.context.link.token_cutoffs_ms)
 
     def _pack_approval(self) -> PackedValue:
         channel = self._node.approved

@@ -10,6 +10,7 @@ from aiohttp.typedefs import Handler
 
 from peermoe.clinic.model_mirror import MirroredModel, Slot
 from peermoe.clinic.model_storage import ModelStorage
+from peermoe.clinic.token_api import ClinicTokenStore
 from peermoe.config import ClinicConfig
 from peermoe.environment import HOST_ENVIRONMENT
 from peermoe.errors import InputError
@@ -18,7 +19,7 @@ from peermoe.http_api.server import HttpServer
 from peermoe.ledger.records import NetworkCreated
 from peermoe.runtime.child import ParentState, receive_message, run_as_child
 from peermoe.runtime.process import run_process
-from peermoe.runtime.shared_slots import SharedSlots
+from peermoe.runtime.shared_slots import SharedSlots, SlotReader
 from peermoe.runtime.tasks import TaskOwner
 from peermoe.serving.api import PredictionApi
 from peermoe.serving.prediction import Predictor
@@ -83,7 +84,10 @@ def _create_server(
         slots.write_value(Slot.COUNTS, (predictor.note_count, server.api_bytes))
         return response
 
-    server = HttpServer(config.api, get_no_metrics)
+    cutoffs = SlotReader(slots, Slot.TOKEN_CUTOFFS, dict[str, int])
+    server = HttpServer(
+        config.api, get_no_metrics, ClinicTokenStore(config.api.token_file, cutoffs.read_value)
+    )
     predictor.note_count, server.api_bytes = slots.read_value(Slot.COUNTS)[1] or (0, 0)
     server.application.middlewares.insert(0, dispatch_request)
     server.application.on_response_prepare.append(lambda *_: parent.wait_until_running())

@@ -28,7 +28,9 @@ from peermoe.transport.endpoint import Endpoint
 from peermoe.transport.liveness import TICK_S
 
 _MESSAGES_DECODER = msgspec.msgpack.Decoder(list[control.ClinicMessage])
-_REQUEST_DECODER = msgspec.msgpack.Decoder(Fetch | control.ListSharedHeads | control.DescribeRelease)
+_REQUEST_DECODER = msgspec.msgpack.Decoder(
+    Fetch | control.ListSharedHeads | control.DescribeRelease | link.RevokeApiTokens
+)
 # A session that has been silent this long is closed, which frees the messages queued for it.
 _SESSION_TIMEOUT_S = 120.0
 _FULL_SCAN_TICKS = 10
@@ -96,6 +98,11 @@ class Sessions:
             raise RefusalError("catching_up", "the clinic has no session")
         if isinstance(request, Fetch):
             return self._exchange.serve_fetch(connection, msgspec.structs.replace(request, upstream=None))
+        if isinstance(request, link.RevokeApiTokens):
+            index = self._core.view.state.api_tokens
+            records = index.list_missing_revocations(connection.identity.name, request.cutoffs_ms)
+            self._core.send_event(events.EnrolmentDecided(records))
+            return self._answer_after_commit(link.ApiTokenCutoffs(request.cutoffs_ms))
         if isinstance(request, control.DescribeRelease):
             return self._describe_release(connection, request)
         return self._answer_after_commit(self._core.view.list_shared_heads(connection.identity.name))
@@ -140,6 +147,11 @@ class Sessions:
         """A frame costs far more than a message, so those that nobody waits for join the next frame."""
         if not messages:
             return
+        # A clinic sends revocations only after its Welcome, so these are committed.
+        if type(messages[0]) is control.Welcome and (
+            cutoffs_ms := self._core.view.state.api_tokens.clinic_cutoffs_ms.get(connection.identity.name)
+        ):
+            connection.send_notification(link.ApiTokenCutoffs(cutoffs_ms))
         if all(map(_is_deferrable, messages)):
             due_at = self._loop.time() + control.MAX_RECEIPT_DELAY_S
             self._deferred_messages.setdefault(connection, (due_at, []))[1].extend(messages)

@@ -111,6 +111,11 @@ class TokenStore:
                 raise InputError(f"{self._path} has no token named {name!r}")
             token_set.revoke_name(name)
 
+    def merge_cutoffs(self, cutoffs_ms: dict[str, int]) -> None:
+        with self._edit_tokens() as token_set:
+            merged = token_set.merge_set(TokenSet(cutoffs_ms=cutoffs_ms))
+            token_set.tokens, token_set.cutoffs_ms = merged.tokens, merged.cutoffs_ms
+
     def read_token_set(self) -> TokenSet:
         if not self._path.exists():
             return TokenSet()

@@ -102,6 +102,8 @@ class TokenRevoked(_Record, frozen=True, kw_only=True, tag="token_revoked"):
 
     name: str
     cutoff_ms: int
+    # None for a token of the coordinator's API.
+    clinic: str | None = None
 
 
 class ClinicJoined(_Record, frozen=True, kw_only=True, tag="clinic_joined"):

@@ -70,9 +70,24 @@ class LedgerOutage(_LinkMessage, frozen=True):
     duration_s: Annotated[float, msgspec.Meta(ge=0)]
 
 
+class ApiTokenCutoffs(_LinkMessage, frozen=True):
+    """The ledger's revocations of the clinic's API tokens. If there are any, this precedes each Welcome."""
+
+    # name -> the Unix time before which its tokens are revoked
+    cutoffs_ms: dict[str, int]
+
+
+class RevokeApiTokens(msgspec.Struct, frozen=True, array_like=True, tag=True):
+    """A clinic's call, answered with the same `ApiTokenCutoffs` once they are committed."""
+
+    cutoffs_ms: dict[str, int]
+
+
 WitnessLinkMessage = ReportReconnects | ResetReconnectLimit
 ClinicLinkMessage = Connected | OpenSession | CompressedFrame | RequestTokens | WitnessLinkMessage
-CoordinatorLinkMessage = Active | CompressedFrame | Tokens | ResetReconnectLimit | LedgerOutage
+CoordinatorLinkMessage = (
+    Active | CompressedFrame | Tokens | ResetReconnectLimit | LedgerOutage | ApiTokenCutoffs
+)
 
 
 def is_link_message(body: bytes) -> bool:
