@@ -1,14 +1,19 @@
-# A clinic's backup revives its revoked API tokens
-
-**Status.** Open.
+# A clinic's backup revived its revoked API tokens
 
 **Found by.** A model, while it fixed [the coordinator's tokens](bug-revoked-api-token-revived.md).
 
-**Symptom.** After a restore of the clinic's directory from before a `token revoke`, the token works again.
+**Symptom.** After a restore of the clinic's directory from before a `token revoke`, the token worked again.
 
-**Cause.** Only that directory has the revocation.
+**Cause.** Only that directory had the revocation.
 
-**Not fixed.** A copy in `state` would be lost with the machine. The revocation must go into the ledger, which needs a message from the clinic, a record, and a refusal of scoped tokens
-at a restored clinic until it has read them. That was not attempted, for lack of time.
+**Fix.** The clinic commits each revocation as `token_revoked` with its name, and gets them all before each `Welcome`. Both of its processes keep them in memory, so a
+full disk or a file restored under the running node revives nothing, and predictions need no coordinator. Tokens are still created in the file alone, so those of 0.1.0 work.
 
-**Test.** `tests/known_issues/test_stale_credentials.py`, an expected failure.
+**Cost.** Until its first `Welcome`, a clinic answers scoped tokens with 503. It could not predict then anyway, but its metrics now need the main token.
+`token revoke` exits with 1 until the ledger confirms it. Each revoked name adds about 10 bytes and its length to each reconnection.
+
+**Limit.** `peermoe serve` contacts no node. On a restored directory whose clinic has not joined since, nothing can tell it of the revocation.
+
+**Rejected.** A copy in `state` would be lost with the machine.
+
+**Test.** `tests/enrolment/test_clinic_tokens.py`

@@ -1,7 +1,5 @@
 """Credentials that a machine checks without the running ledger."""
 
-import shutil
-
 import pytest
 
 from peermoe.enrolment.client import EnrolmentClient, create_pinned_context
@@ -19,23 +17,6 @@ pytestmark = pytest.mark.long_fault
 def stop_nodes(network):
     for name in list(network.processes):
         network.stop_node(name)
-
-
-@mark_known_bug("A clinic's backup revives its revoked API tokens")
-def test_clinic_refuses_a_revoked_token_after_a_restore(deployment, tmp_path):  # noqa: F811
-    deployment.start_founders(3)
-    name = deployment.clinic_names[0]
-    token = deployment.run_command(name, "token", "create", "leaked", "--scope=admin").stdout.strip()
-    backup = shutil.copytree(tmp_path / name, tmp_path / "backup", ignore=shutil.ignore_patterns("state"))
-    deployment.run_command(name, "token", "revoke", "leaked")
-    deployment.wait_for_response(name, "/metrics")
-    assert get_token_status(deployment, name, token, "/v1/status") == 401
-    deployment.stop_node(name)
-    shutil.copytree(backup, tmp_path / name, dirs_exist_ok=True)
-    deployment.start_node(name)
-    deployment.wait_for_ready(name)
-    with expect_known_bug():
-        assert get_token_status(deployment, name, token, "/v1/status") == 401
 
 
 @mark_known_bug("A withdrawn witness invitation works while the ledger is down")
