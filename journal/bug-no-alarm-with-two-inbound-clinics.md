@@ -9,3 +9,5 @@
 **Fix.** Without a live outbound-only clinic, the alarm requires three. With one, a warning says that the two do not save. It costs nothing.
 
 **Test.** `tests/coordinator/test_alarms.py`
+
+The tester's case then showed the alarm.

@@ -14,3 +14,18 @@ The schedule `lose_disks_after_compaction` waits for eight such segments, so tha
 
 **Open.** Both runs of 500 rounds still exceeded the limit of 3%: one by memory (3.1%, and 2.8% in the other), and one by the blob stores (3.6%, and 2.6%).
 Memory rises by about 2 MB in 100 rounds, for an unknown reason. The blob stores vary by up to 20% with the wipes. The expected failure is `tests/known_issues/test_soak.py`.
+
+## What grows
+
+One soak of 800 rounds sampled `mallinfo2` in the clinics, and traced two without a listener with `tracemalloc`. It found no leak.
+
+| Measurement | Result |
+|---|---|
+| Traced allocations | 9.0 to 9.8 MB throughout, without a trend |
+| The two holders that were sampled: bytes in use in the C heap | 40 to 47 MB, without a clear trend |
+| Their C heaps | From 57 to 66 MB, and from 60 to 64 MB: freed memory that the allocator keeps after each new peak |
+| Largest clinic, medians of 160 rounds | 141.1, 142.6, 144.4, 145.7, 144.9 MB |
+| Blob stores | 201.9, 212.1, 215.2, 214.1, 211.0 MB. Each holder's database had 1.4 to 6.6 MB of free pages, and a log of 5 to 6 MB. |
+
+Both appear to be high-water marks that are reached after about 500 rounds. Nothing was changed. `malloc_trim` after each round and `auto_vacuum`
+would return that space, at the cost of page faults and writes in every round; neither was tried in the soak.

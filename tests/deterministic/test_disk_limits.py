@@ -25,3 +25,22 @@ def test_every_round_merges_its_saved_contributions_at_the_disk_limit():
                 assert not any(chain.pending for chain in context.state.lineages.values())
                 network.advance_time(2)
             assert context.state.retention_limit < context.state.genesis.retained_versions
+
+
+def count_merged_contributions(limit_bytes):
+    """Return one count for each round. Two copies of the heads and the release take 5,300 bytes a holder."""
+    with open_network(0, 8, 8) as network:
+        context, merged_counts = network.get_context(), []
+        for name in sorted(context.fleet.inbound_names):
+            restart_with_limit(network, name, limit_bytes)
+        for _ in range(10):
+            network.run_round()
+            result = network.find_result(context.state.round_number)
+            merged_counts.append(sum(lineage.merged_count for lineage in result.lineages))
+            network.advance_time(2)
+        assert context.state.retention_limit == 0
+        return merged_counts
+
+
+def test_unmerged_contributions_leave_space_for_their_merges():
+    assert sum(count_merged_contributions(12_000)[5:]) > 0

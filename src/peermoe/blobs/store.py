@@ -46,6 +46,7 @@ CREATE TABLE blobs (digest TEXT PRIMARY KEY, size INTEGER, content BLOB)
 _MAX_INLINE_BYTES = 48 << 10
 # Left free so that releases and the witness's log can still be written.
 _RESERVED_BYTES = 16 << 20
+_MAX_MERGE_SHARE = 0.25
 _MIN_WRITE_BYTES_PER_S = 2 << 20
 # Any other error of a read, such as EMFILE or EACCES, says nothing about the stored bytes.
 _DAMAGE_ERRNOS = (errno.ENOENT, errno.EIO, errno.EBADMSG, errno.EUCLEAN)
@@ -126,6 +127,8 @@ class BlobStore:
         self._unverified_digests: set[str] = set()
         # Deletes cached files from the same disk, on the writer's thread. Returns False if there are none.
         self.free_cache_space: Callable[[], bool] = lambda: False
+        # Contributions leave this much of the limit free, because only a merge's result can release them.
+        self.merge_result_bytes = 0
         self._directory = directory / "blobs"
         self._database_file = directory / "blobs.sqlite"
         self._open_database = partial(
@@ -312,6 +315,8 @@ class BlobStore:
                 entry.pin.digest: entry.data for entry in entries if entry.pin.digest not in self.sizes
             }
             used_bytes = sum(self.sizes.values()) - sum(map(self.sizes.__getitem__, self.unreadable_digests))
+            if self._limit_bytes and all(entry.pin.clinic for entry in entries):
+                used_bytes += min(self.merge_result_bytes, int(_MAX_MERGE_SHARE * self._limit_bytes))
             # After `timeout_s` the waiting puts are refused, so that their senders use another holder. The
             # commit may still complete.
             timeout_s = OPERATION_TIMEOUT_S + sum(map(len, new_blobs.values())) / _MIN_WRITE_BYTES_PER_S

@@ -39,6 +39,10 @@ class Holder:
         self._replicating: set[Pin] = set()
         self._access_keys: dict[Pin, bytes] = {}
         context.exchange.is_restricted = self._is_restricted
+        # The weights, a step and a remainder.
+        context.store.merge_result_bytes = (
+            context.layout.expert.file_size + 2 * context.codec.typical_sum_size
+        )
         context.store.on_lost = lambda pins: context.link.send_message(Lost(pins))
         context.store.on_readable = lambda digest: self.report_blobs(
             [held for held in self.list_held_blobs() if held.pin.digest == digest]

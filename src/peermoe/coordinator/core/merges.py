@@ -156,8 +156,8 @@ class MergeTracker:
             failure = "no holder of a saved contribution is reachable"
         elif parent is None:
             failure = f"no holder of the head is reachable ({', '.join(head.holders)})"
-        elif len(roots) < 2:
-            if self._retention.is_step_due():
+        elif len(roots) < 2 or self._is_space_in_use():
+            if self._retention.is_step_due() or self._is_space_in_use():
                 self._awaiting_space[lineage] = partial(
                     self.start_merge, lineage, saved_share, excluded, plan_count
                 )
@@ -198,6 +198,10 @@ class MergeTracker:
             )
             return
         self._on_outcome(MergeOutcome(lineage, failure=failure))
+
+    def _is_space_in_use(self) -> bool:
+        """Roots with space for one result would fill it with those of different merges, and commit none."""
+        return bool(self._merges) and self._retention.is_exhausted()
 
     def _get_package_size(self, head: Version) -> int:
         return head.package_size or self._context.codec.layout.file_size
@@ -271,8 +275,11 @@ class MergeTracker:
                 del self._retries[lineage]
                 send_plan()
         if self._awaiting_space and not self._retention.is_step_due():
-            for lineage in list(self._awaiting_space):
-                self._awaiting_space.pop(lineage)()
+            for lineage in sorted(
+                self._awaiting_space, key=lambda key: self._state.lineages[key].merged_round
+            ):
+                if not self._is_space_in_use():
+                    self._awaiting_space.pop(lineage)()
         for merge in list(self._merges.values()):
             self._advance_merge(merge)
 

@@ -30,7 +30,13 @@ class RetentionLimiter:
             return False
         # With an empty window, each merge still frees its parent and its contributions.
         has_merged = self._count_merges() != self._merge_count
-        return state.retention_limit is None or has_merged or self._count_depth() > 0
+        # A clinic that refuses contributions may still have space for a merge's result.
+        is_first_step = state.round_number > self._changed_round
+        return state.retention_limit is None or has_merged or is_first_step or self._count_depth() > 0
+
+    def is_exhausted(self) -> bool:
+        """Whether this round has lacked space although no earlier version is retained."""
+        return self._state.retention_limit == 0 and self._changed_round == self._state.round_number
 
     def adjust_limit(self, is_merging: bool, release_surplus: Callable[[], None]) -> None:
         state, fleet = self._state, self._context.fleet
