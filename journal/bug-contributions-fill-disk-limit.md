@@ -12,7 +12,7 @@ Cost: contributions are refused earlier, and a network that is full fails some p
 
 **Failed attempts.** The reserve alone, and with the retry in each round, still ended without merges on the cluster.
 
-**Open.** The tester's case still almost stops: 4 merges in 26 rounds. The copies are not moved between clinics to make room on two of them,
+**Open.** The tester's case still stops: 24, 4 and 0 merges in three periods of 40 s. The copies are not moved between clinics to make room on two of them,
 and third copies of contributions stay.
 
 **Test.** `test_unmerged_contributions_leave_space_for_their_merges` in `tests/deterministic/test_disk_limits.py`; the expected failure is

@@ -22,3 +22,4 @@ them on a link that the steps fill.
 **Test.** `tests/serving/test_catching_up.py`, `tests/coordinator/test_lagging_clinics.py`. The tester's case did not reach its round rate on four
 shared cores. With 2 MB experts at 0.6 Mbps, the clinic saved 16 contributions in the first 94 s instead of none, and was listed as `behind`.
 The old code also caught up in that run, so only the refresh core shows the livelock itself.
+That model counts as small, so no steps were kept. With 2.2 MB experts, which keeps them, and 0.9 Mbps, the clinic saved in every 10 s, and was current after 61 s.
