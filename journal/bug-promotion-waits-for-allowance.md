@@ -13,6 +13,9 @@ from 11.6 kB to 3.9 kB. A clinic whose download fails reuses the answer, and wit
 **Measured** on 5 clinics with hourly rounds, after contributions had used up every clinic's tokens. Before, no clinic had switched after 30 s. Now four
 promotions in a row each took 0.6 to 1.2 s and 32 to 38 kB.
 
+Another tester showed it without any contribution: each query was charged an estimate of 27 kB, so a round's third `evaluate --fleet` or `promote` failed.
+The estimate is now 5 kB, and that case passes with three evaluations and two promotions.
+
 **Cost.** The reserve is 5 kB a clinic, or 0.6% of the built-in model's allowance.
 
 **Rejected.** Letting every such query pass would let retries exceed the allowance. A grant of tokens with the promotion would be spent by the waiting contributions.

@@ -207,3 +207,19 @@ def test_ledger_outage_of_many_round_intervals_stays_within_one_allowance(stoppe
         session = survivor.service.context.link.connection
         find_active(network).process.pause(100)
         network.run_until(session.closed.done, timeout_s=60)
+
+
+def wipe_old_clinic(network, has_witness):
+    node = next(node for node in network.clinics.values() if bool(node.config.witness) == has_witness)
+    node.enrolled_at, node.config = -86_400, replace(node.config, round_interval_s=3600)
+    node.stop_process()
+    node.start_process({})
+
+
+@pytest.mark.parametrize("has_witness", [False, True])
+def test_wiped_clinic_with_an_old_certificate_waits_for_one_handshake(has_witness):
+    with open_hourly_network(7) as network:
+        wipe_old_clinic(network, has_witness)
+        network.world.run_until(network.world.now + 400)
+        assert count_live_clinics(network) == 7
+        assert all(len(node.service.ledger.connections) == 5 for node in network.coordinators)

@@ -14,6 +14,8 @@ from tests.deterministic.test_allowance_liveness import (
     count_live_clinics,
     create_refusals,
     measure_old_disk_loop,
+    open_hourly_network,
+    wipe_old_clinic,
 )
 from tests.ledger.builders import create_genesis
 from tests.support.known_bugs import expect_known_bug, mark_known_bug
@@ -86,3 +88,12 @@ def test_reserves_fit_in_every_network_that_can_start():
     limits = shrink_round(genesis, limits, estimate_max_ledger_bytes(genesis, 3, 1))
     with expect_known_bug():
         assert limits.optional_bytes + limits.reconnect_bytes >= 0
+
+
+@mark_known_bug("A wiped clinic waits longer than documented")
+def test_wiped_clinic_connects_within_the_documented_wait():
+    with open_hourly_network(7) as network:
+        wipe_old_clinic(network, has_witness=False)
+        network.world.run_until(network.world.now + 3.7 * 60)
+        with expect_known_bug():
+            assert count_live_clinics(network) == 7

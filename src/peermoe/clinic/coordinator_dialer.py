@@ -113,6 +113,7 @@ class CoordinatorDialer:
         self._last_failure_bytes: dict[str, int] = {}
         # The witness's come first, because a recovery needs only those.
         self._link_keys: list[str] = []
+        self._address_indices: dict[str, int] = {}
         self._environment = environment
         self._record = record = record or ReconnectRecord()
         self._downtime_s = abs(environment.get_wall_time() - record.connected_at)
@@ -226,6 +227,7 @@ class CoordinatorDialer:
         if self._record.active_address not in (None, address):
             # Waits are consecutive. A standby that the witnesses reach first would take over.
             await asyncio.sleep(0)
+        await self._yield_to_earlier_links(address, bool(credentials))
         while True:
             is_paced = await self._pace_attempt(syn_count, has_handshake, bool(credentials))
             if (delay_s := self.limiter.compute_delay(keys)) > self.probe_interval_s:
@@ -372,6 +374,17 @@ class CoordinatorDialer:
         return min(
             self.limiter.compute_delay([_format_postponement_key(key)]), self._compute_early_duration(key)
         )
+
+    async def _yield_to_earlier_links(self, address: str, is_witness: bool) -> None:
+        """Order the long waits with lost counts. A covered session ends all, so it precedes the witness."""
+        address_index = self._address_indices.setdefault(address, len(self._address_indices))
+        if self._record.has_lost_counts and self.certificate_age_s > _NEW_CERTIFICATE_S:
+            handshake_s = HANDSHAKE_BYTES / SYN_BYTES * self.limiter.syn_interval_s
+            # The waits of the earlier links take longer than this, so it adds no delay.
+            step_s = min(handshake_s, _OUTAGE_SHARE * self.certificate_age_s) / 2
+            await self.changed.wait_until(
+                lambda: self._was_covered, (2 * address_index + is_witness) * step_s
+            )
 
     async def _pace_attempt(self, syn_count: int, has_handshake: bool, is_witness: bool) -> bool:
         """Wait for an attempt's bytes in advance, because a restart of both ends may lose their counts.

@@ -1,0 +1,19 @@
+# A wiped witness's host waited for several handshakes
+
+**Found by** a tester (a model). With the defaults, 7 clinics, a standby and a certificate three hours old, a witness's host that lost its state logged waits of
+345, 691, 1,036 and 1,382 s for its four connections, and did not predict within 450 s.
+
+**Cause.** With lost counts the waits are consecutive, and the witness's connections came first. Only a clinic's session can be covered, which ends all waits.
+
+**Fix.** The order is the clinic and then its witness, for each coordinator in the configured order.
+
+**Measured.** In the tester's case, the witness's host now predicts after 348 s, like any other clinic.
+
+**Still open.** That exceeds the documented 3.7 minutes. The expected failure is in `tests/known_issues/test_allowance_overruns.py`.
+
+**Cost.** A ledger that needs this witness gets it one wait later. If a standby is active, its session follows after two waits, or three on a witness's host.
+
+**Failed attempt.** One wait is 345 s because a clinic without a record assumes a period of twice the interval. Assuming the default deadline would halve it,
+but a loop from an empty disk then exceeded its 20% in a network with long deadlines.
+
+**Test.** `test_wiped_clinic_with_an_old_certificate_waits_for_one_handshake`.
