@@ -36,7 +36,7 @@ def load_released_snapshot(state):
 
 def find_restored_version(state, round_number):
     repairer = mock.Mock(**{"gather_holders.return_value": ("c", "d")})
-    restored = roll_back_model(mock.Mock(state=state), repairer, round_number)
+    restored = roll_back_model(mock.Mock(state=state), repairer, round_number, {})
     return next(record.restored_version for record in restored if record.lineage == 0)
 
 
