@@ -8,6 +8,7 @@ from peermoe.coordinator.api import CoordinatorApi, _Revocation
 from peermoe.coordinator.core import events
 from peermoe.errors import RefusalError
 from peermoe.ledger import records
+from peermoe.ledger.remainders import DeferredRemainder, MergeInputs, RemainderIndex
 from peermoe.protocol import control
 from tests.coordinator.test_machine import DECLARATION, Driver
 from tests.coordinator.test_repair_cost import advance_time, create_driver_with_releases
@@ -99,3 +100,24 @@ async def test_request_revokes_only_after_the_other_holder_has_answered():
         await api._record_revocation(_Revocation("c", wait_s=0))
     silent_names.clear()
     assert (await api._record_revocation(_Revocation("c", wait_s=0))).name == "c"
+
+
+def test_merged_input_of_a_remainder_is_copied_although_its_author_is_being_revoked():
+    driver = Driver()
+    driver.save_contribution()
+    state, expert = driver.view.state, DECLARATION.expert
+    contribution_id, pending = state.lineages[expert].pending.popitem()
+    inputs = MergeInputs(
+        version=1,
+        round=1,
+        parent_digest="parent",
+        contributions={contribution_id: pending},
+        coefficients=[1.0],
+        added_digests=[],
+        package_digest="package",
+        remainder_digest="remainder",
+    )
+    state.remainders[expert] = RemainderIndex(by_id={"1": DeferredRemainder(inputs)})
+    for name in (pending.record.clinic, *pending.holders):
+        driver.machine._exclude_clinic(name, False)
+    assert all(map(driver.view.awaits_copies, pending.holders))

@@ -45,8 +45,15 @@ def awaits_copies(
     silent_since = fleet.revocations[clinic].silent_since
     if silent_since is not None and fleet.now - silent_since >= _MAX_SILENCE_S:
         return False
+
+    def is_retiring(pending: Pending) -> bool:
+        """A merged contribution stays, and a deferred remainder is computed from it."""
+        record, chains = pending.record, context.state.lineages.values()
+        is_unmerged = any(record.contribution_id in chain.pending for chain in chains)
+        return is_unmerged and fleet.is_retiring(record.clinic)
+
     return any(
-        not (isinstance(subject, Pending) and fleet.is_retiring(subject.record.clinic))
+        not (isinstance(subject, Pending) and is_retiring(subject))
         for subject in replicas.list_last_copies(clinic, unconfirmed)
     )
 
