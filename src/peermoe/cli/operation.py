@@ -135,7 +135,15 @@ def leave_network(
     config: ConfigOption = None, cluster: ClusterOption = None, clinic: ClinicOption = None
 ) -> None:
     """Move this clinic's replicas to its peers, then revoke its key."""
-    answer = find_clinic(config, cluster, clinic).request_json("POST", "/v1/leave", {}, _TRANSFER_TIMEOUT_S)
+    api, answer = find_clinic(config, cluster, clinic), None
+    while answer is None:
+        try:
+            answer = api.request_json("POST", "/v1/leave", {}, _TRANSFER_TIMEOUT_S)
+        except RefusalError as error:
+            # The clinic's timeout for one request can be shorter than the wait for the next round.
+            if error.code != "peers_unreachable":
+                raise
+            typer.echo(f"Waiting, because {error}.", err=True)
     if answer["hosts_witness"]:
         typer.echo(
             "The clinic has left the network, but this machine still hosts a witness of the ledger. Keep its "

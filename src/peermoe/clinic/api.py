@@ -281,7 +281,9 @@ class ClinicApi:
         link.send_message(Leave())
         if not await link.changed.wait_until(lambda: link.is_revoked, _LEAVE_TIMEOUT_S):
             raise RefusalError(
-                "peers_unreachable", "the clinic's replicas have not all moved yet; ask again later"
+                "peers_unreachable",
+                "the clinic is still leaving: its saved contributions must be merged, which needs the next "
+                "round, and its replicas must move to other inbound clinics",
             )
         return create_json_response(
             {"name": self._context.name, "left": True, "hosts_witness": bool(node.witness)}
