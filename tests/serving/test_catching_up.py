@@ -17,6 +17,33 @@ EXPERT_COUNT = 8
 DOWNLINK_BYTES_PER_S, ROUND_S = 3.1e6, 0.7
 
 
+def count_rounds_behind(missed_count, round_count=600):
+    """Return the least lag of the clinic's oldest expert. Its downloads share the downlink equally."""
+    driver = Driver(EXPERT_COUNT, downlink_bytes_per_s=DOWNLINK_BYTES_PER_S)
+    driver.announce_versions(0)
+    remaining_bytes, lags = {}, []
+    for number in range(missed_count + 1, missed_count + round_count):
+        driver.now = number * ROUND_S
+        started = driver.handle_events(events.RoundStarted(list(range(EXPERT_COUNT)), []))
+        started += driver.announce_versions(*range(number if lags else 1, number + 1))
+        for _ in range(20):
+            remaining_bytes.update((update, update.size) for update in started)
+            started, share = [], DOWNLINK_BYTES_PER_S * ROUND_S / 20 / max(len(remaining_bytes), 1)
+            for update in list(remaining_bytes):
+                remaining_bytes[update] -= share
+                if remaining_bytes[update] <= 0:
+                    del remaining_bytes[update]
+                    started += driver.finish_update(update)
+        remaining_bytes.update((update, update.size) for update in started)
+        lags.append(number - min(head.version for head in driver.served.values()))
+    return min(lags)
+
+
+@pytest.mark.parametrize("missed_count", [5, 20])
+def test_clinic_catches_up_if_its_downloads_share_the_downlink(missed_count):
+    assert count_rounds_behind(missed_count) <= 1
+
+
 @pytest.mark.parametrize("missed_count", [5, 15, 20, 200])
 def test_clinic_catches_up_after_a_pause(missed_count):
     """Blobs arrive in the order of their requests, as in the transport."""
