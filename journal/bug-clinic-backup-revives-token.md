@@ -12,7 +12,7 @@ full disk or a file restored under the running node revives nothing, and predict
 **Cost.** Until its first `Welcome`, a clinic answers scoped tokens with 503. It could not predict then anyway, but its metrics now need the main token.
 `token revoke` exits with 1 until the ledger confirms it. Each revoked name adds about 10 bytes and its length to each reconnection.
 
-**Limit.** `peermoe serve` contacts no node. On a restored directory whose clinic has not joined since, nothing can tell it of the revocation.
+**Open.** `peermoe serve` contacts no node. On a restored directory whose clinic has not joined since, nothing can tell it of the revocation. The expected failure is in `tests/known_issues/test_stale_credentials.py`.
 
 **Rejected.** A copy in `state` would be lost with the machine.
 
