@@ -5,7 +5,7 @@
 **Symptom.** With a small API delta on the only trained expert, one of norm 300 on another expert got the coefficient 1.0 instead of 0.0042.
 
 **Cause.** An API delta waited only for lineages that did not themselves have API deltas alone, so it overlooked the trainers that had not saved there yet.
-The wait also ended if the trainers missed the round, or their merge failed.
+The wait also ended if the trainers missed the round after their `Intent`, or their merge failed.
 
 **Fix.** It waits while any trainer's contribution is announced or unmerged, if necessary until a later round.
 

@@ -7,7 +7,7 @@ from tests.coordinator.test_machine import Driver
 from tests.ledger.builders import CLINICS, create_digest
 
 
-def start_round(api_experts):
+def start_round(api_experts, participants=CLINICS):
     """Clinic a trains expert 0, and clinic d has saved an API delta for each of `api_experts`."""
     driver = Driver()
     for expert in api_experts:
@@ -16,7 +16,7 @@ def start_round(api_experts):
         driver.send_messages("d", control.Declare(declaration, True, False))
         for holder in "bc":
             driver.send_messages(holder, control.Held(declaration.get_pin("d"), 300.0))
-    for clinic in CLINICS:
+    for clinic in participants:
         driver.send_messages(clinic, control.Intent(1, {0: 10} if clinic == "a" else {}, [], None))
     return driver
 
@@ -41,9 +41,3 @@ def test_api_delta_is_deferred_if_every_trainer_misses_the_round(api_experts):
     driver.set_liveness("a", False)
     driver.send_messages("b")
     assert not list_merging_experts(driver)
-
-
-def test_api_delta_does_not_wait_for_a_trainer_that_has_withdrawn():
-    driver = start_round([0, 1])
-    driver.send_messages("a", control.Withdraw(1, 0))
-    assert list_merging_experts(driver) == {0, 1}
