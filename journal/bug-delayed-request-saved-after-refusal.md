@@ -6,10 +6,10 @@
 
 **Cause.** A clinic took a request's arrival for the time at which it was sent.
 
-**Fix.** The order is causal. A request with `after_refusal` overrides only the refusal with exactly that sequence, and otherwise gets a 307 that names it. The Python client
-always sends the parameter. A request with a proxy's header, or with HTTP/1.0, has an unknown age and is treated as `after_refusal=0`.
+**Fix.** The order is causal. A request with `after_refusal` overrides only the refusal with exactly that sequence, and otherwise gets a 428 that names it. The Python client
+always sends the parameter.
 
-**Cost.** Such a client uploads a refused delta twice to have it checked again. Behind a proxy, it has to follow a 307.
+**Cost.** Such a client uploads a refused delta twice to have it checked again.
 
 **Rejected.**
 
@@ -18,9 +18,10 @@ always sends the parameter. A request with a proxy's header, or with HTTP/1.0, h
 | A request identifier in the refusal's record | The caller's second call after a 503 has another identifier than the first, which a proxy may still hold. |
 | Any `after_refusal` at or above the sequence | A large constant would override every future refusal. |
 | Count equal bytes once across bases | It misses a delta that was trained again, and equal deltas on two bases are two contributions. |
-| `after_refusal=0` as the default for every request | It closes the open part. But a direct client of 0.1.0, which follows no redirect, could no longer have a new request checked again, as it is promised. |
+| `after_refusal=0` as the default for every request | It closes the open part. But a client of 0.1.0 could no longer have a new request checked again, as it is promised. |
+| That default for requests with a proxy's header, with status 307 | Built and undone. A tester (a model) showed that the client of 0.1.0 then failed for 125 of 923 deltas behind nginx, and that `curl --fail` exited with 0 without a save. |
 
-**Open.** A client without the parameter, behind a proxy that leaves no trace. The clinic receives the same bytes at the same time as for a new request, which
+**Open.** A client without the parameter, behind a proxy. The clinic receives the same bytes at the same time as for a new request, which
 [must be saved](bug-false-conflict.md), so no rule at the clinic can keep both promises.
 
 **Tests.** `tests/faults/test_delayed_requests.py` runs on a cluster; each of its delayed requests got 201 before. `tests/known_issues/test_refused_deltas.py` has the open part.

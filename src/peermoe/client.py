@@ -50,7 +50,7 @@ class _RedirectError(ApiError):
     """The delta was refused earlier. A request with `query` is known to follow that refusal."""
 
     def __init__(self, message: str, query: str) -> None:
-        super().__init__(http.client.TEMPORARY_REDIRECT, "refused_earlier", message)
+        super().__init__(http.client.PRECONDITION_REQUIRED, "refused_earlier", message)
         self.query = query
 
 

@@ -12,6 +12,7 @@ import safetensors.numpy
 from peermoe.client import ApiError, Client
 from tests.faults.promises import check_promises
 from tests.faults.scripted_model import TENSOR_NAME
+from tests.support.commands import wait_until
 
 CLUSTER_OPTIONS = {"encoding": "float32", "expert_bytes": 64 << 10}
 
@@ -49,7 +50,7 @@ def test_client_attempt_that_a_transparent_proxy_delivers_after_the_refusal_is_n
         with pytest.raises(ApiError, match="conflicting_contribution"):
             Client(urls, cluster.manifest.token).submit_contribution(*arguments)
     for _ in range(3):
-        assert send_raw_request(cluster, first, buffered.result())[0] == 307
+        assert send_raw_request(cluster, first, buffered.result())[0] == 428
     assert not cluster.list_records("contribution_saved", expert=expert, clinic=first)
     assert direct_client.submit_contribution(*arguments).contribution_id == tracer.contribution_id
     assert send_raw_request(cluster, first, buffered.result())[0] == 200
@@ -57,33 +58,26 @@ def test_client_attempt_that_a_transparent_proxy_delivers_after_the_refusal_is_n
     check_promises(cluster, expert)
 
 
-@pytest.mark.parametrize(
-    ("parameter", "protocol_and_header"),
-    [
-        ("", "HTTP/1.0"),
-        ("", "HTTP/1.1\r\nVia: 1.1 gateway"),
-        ("", "HTTP/1.1\r\nx-forwarded-for: 192.0.2.1"),
-        ("&after_refusal=0", "HTTP/1.1"),
-        ("&after_refusal=1000000000", "HTTP/1.1"),
-    ],
-)
-def test_request_of_unknown_age_is_saved_only_through_its_redirect(cluster, parameter, protocol_and_header):
-    def send_request(path):
-        body = safetensors.numpy.save({TENSOR_NAME: tracer.delta})
-        head = f"POST {path} {protocol_and_header}\r\nHost: clinic\r\nContent-Length: {len(body)}\r\n"
-        head += f"Authorization: Bearer {cluster.manifest.token}\r\n\r\n"
-        return send_raw_request(cluster, first, head.encode() + body)
+def send_proxied_request(cluster, tracer, path):
+    body = safetensors.numpy.save({TENSOR_NAME: tracer.delta})
+    head = f"POST {path} HTTP/1.0\r\nX-Forwarded-For: 192.0.2.1\r\nContent-Length: {len(body)}\r\n"
+    head += f"Authorization: Bearer {cluster.manifest.token}\r\n\r\n"
+    return send_raw_request(cluster, tracer.clinic, head.encode() + body)
 
+
+@pytest.mark.parametrize("after_refusal", [None, 0, 10**9])
+def test_new_request_is_saved_with_the_latest_refusal_or_without_the_parameter(cluster, after_refusal):
     (first, second), expert = cluster.outbound_names, cluster.allocate_expert()
     cluster.save_contribution(second, expert)
     tracer = cluster.create_tracer(first, expert)
-    path = tracer.path + parameter
+    path = tracer.path if after_refusal is None else f"{tracer.path}&after_refusal={after_refusal}"
     # The second refusal ends the request that follows the first.
     for _ in range(2):
         assert cluster.submit_tracer(replace(tracer, clinic=second)).status == 409
-        status, location = send_request(path)
-        assert status == 307
-        path = urljoin(path, location)
-    assert send_request(path)[0] == 201
+        if after_refusal is not None:
+            status, location = send_proxied_request(cluster, tracer, path)
+            assert status == 428
+            path = urljoin(path, location)
+    assert wait_until(lambda: {send_proxied_request(cluster, tracer, path)[0]} - {503}) <= {200, 201}
     assert cluster.save_tracer(tracer) == 200
     check_promises(cluster, expert)

@@ -9,7 +9,7 @@ from tests.faults.scripted_model import TENSOR_NAME
 from tests.support.known_bugs import expect_known_bug, mark_known_bug
 
 
-@mark_known_bug("An undetectable proxy can deliver a request after a 409", is_intermittent=True)
+@mark_known_bug("Without `after_refusal`, a delayed request can be saved after a 409", is_intermittent=True)
 def test_unmarked_request_that_a_proxy_forwards_after_the_refusal_is_not_saved(start_tracer_cluster):  # noqa: F811
     cluster = start_tracer_cluster(outbound_count=1)
     (first, second, *_), expert = cluster.clinic_names, cluster.allocate_expert()

@@ -62,7 +62,8 @@ def _describe_version(expert: int, served: VersionId | ServedVersion) -> dict[st
 def _create_redirect(request: web.Request, error: RecordedRefusalError) -> web.Response:
     """Only a client that still awaits the request follows it. A relative URL keeps a proxy's path prefix."""
     message = f"{error} if it has after_refusal={error.sequence}"
-    response = create_json_response({"error": "refused_earlier", "message": message}, 307)
+    # Not 307, which `curl --fail` takes for a success.
+    response = create_json_response({"error": "refused_earlier", "message": message}, 428)
     url = request.rel_url.update_query(after_refusal=error.sequence)
     response.headers["Location"] = f"?{url.raw_query_string}"
     return response
@@ -234,7 +235,7 @@ class ClinicApi:
                 declaration, data, age_s, query.after_refusal or 0
             )
         except RecordedRefusalError as error:
-            if math.isfinite(age_s):
+            if query.after_refusal is None:
                 raise
             return _create_redirect(request, error)
         answer = {

@@ -9,7 +9,7 @@ from typing import TypeVar
 from weakref import WeakKeyDictionary
 
 import msgspec
-from aiohttp import HttpVersion11, web
+from aiohttp import web
 from aiohttp.http_exceptions import HttpProcessingError
 
 from peermoe.durations import HTTP_TIMEOUT_S
@@ -23,7 +23,6 @@ T = TypeVar("T")
 PARSER_ERRORS = (HttpProcessingError, web.RequestPayloadError)
 # `get_arrival_time` of a request that the node's child forwards.
 ARRIVAL_HEADER = "X-Arrived-At"
-_PROXY_HEADERS = ("Via", "Forwarded", "X-Forwarded-For", "X-Forwarded-Host", "X-Forwarded-Proto", "X-Real-IP")
 # A body of this size fits in the initial TCP receive window.
 _MAX_BUFFERED_BYTES = 32 << 10
 # By a connection's task: the time of its TCP handshake or last response, and whether it is the handshake's.
@@ -45,14 +44,10 @@ def get_arrival_time(request: web.Request) -> float:
     """Return the earliest `time.monotonic` at which the request may have reached this host.
 
     The kernel's time of the last received data is too late for a request that waited for a paused process
-    to open the receive window, to complete a TLS handshake or to send `100 Continue`. A proxy may have held
-    a request for any time.
+    to open the receive window, to complete a TLS handshake or to send `100 Continue`.
     """
     if request.remote == "":
         return float(request.headers.get(ARRIVAL_HEADER, -math.inf))
-    # nginx adds none of these headers by default, but is the usual sender of HTTP/1.0.
-    if request.version < HttpVersion11 or any(name in request.headers for name in _PROXY_HEADERS):
-        return -math.inf
     now = time.monotonic()
     earliest_at, is_first = connection_times.get(request.task, (now, True))
     is_buffered = (request.content_length or math.inf) <= _MAX_BUFFERED_BYTES
