@@ -3,6 +3,8 @@
 import numpy as np
 import pytest
 
+pytest.importorskip("torch")
+
 from tests.model.pytorch.test_adapter import LABEL_INDICES, TEXTS, Clinic, Network, create_model, torch
 
 
