@@ -456,3 +456,20 @@ def test_reused_layer_that_forward_reads_through_an_unregistered_reference_is_re
     )
     with pytest.raises(InputError, match=r"reuses tensor 'embedding\.weight'"):
         model.create_initial_weights(SHARED)
+
+
+def test_forward_may_query_the_shape_of_reused_vectors():
+    vectors = torch.ones(3, 8)
+
+    class ScaledNetwork(Network):
+        def __init__(self):
+            super().__init__()
+            self.embedding = torch.nn.Embedding.from_pretrained(vectors, freeze=False)
+
+        def forward(self, numbers):
+            return super().forward(numbers).to(vectors.dtype) / vectors.shape[1] * vectors.size(0)
+
+    model = create_model(
+        create_module=ScaledNetwork, encode_texts=lambda texts: torch.arange(len(texts)) % len(vectors)
+    )
+    assert model.create_initial_weights(SHARED)["embedding.weight"].all()

@@ -2,6 +2,7 @@
 
 import contextlib
 import copy
+import re
 import weakref
 from collections.abc import Callable, Sequence
 from typing import Any, TypeVar
@@ -78,12 +79,18 @@ class _ReadRecorder(torch.overrides.TorchFunctionMode):
         args: Sequence[Any] = (),
         kwargs: dict[str, Any] | None = None,
     ) -> object:
-        for argument in (*args, *(kwargs or {}).values()):
-            for tensor in filter(
-                _has_storage, argument if isinstance(argument, list | tuple) else [argument]
-            ):
-                self._addresses.add(tensor.untyped_storage().data_ptr())
-        return func(*args, **kwargs or {})
+        result = func(*args, **kwargs or {})
+        # A query of the shape or type, and a new tensor of that type, depend on no weight.
+        is_tensor = any(map(_has_storage, _list_items(result)))
+        if is_tensor and not re.fullmatch(r"new_\w+|\w+_like", getattr(func, "__name__", "")):
+            for argument in (*args, *(kwargs or {}).values()):
+                for tensor in filter(_has_storage, _list_items(argument)):
+                    self._addresses.add(tensor.untyped_storage().data_ptr())
+        return result
+
+
+def _list_items(value: object) -> Sequence[Any]:
+    return value if isinstance(value, list | tuple) else [value]
 
 
 def _check_originals_unread(
