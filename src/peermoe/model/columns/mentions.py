@@ -93,6 +93,8 @@ _ROW_PATTERN: Final = re.compile(
 )
 _NEXT_ROW_PATTERN: Final = re.compile(rf"[ .|]{{0,6}}{_ROW_PATTERN.pattern}")
 _COMMON_DURATIONS: Final = ("12", "18", "24", "36", "48", "72")
+_DURATION_CUE: Final = r"(?i)\b(?:for|x|since|past|last|over|after|about|every|q) $"
+_TIME_PATTERN: Final = re.compile(r"(?<![\w.])[0-2]?\d:[0-5]\d$")
 _MAX_LABEL_LENGTH: Final = 48
 _DIGIT_PATTERN: Final = re.compile(r"\d")
 
@@ -123,6 +125,7 @@ class MentionReader:
         self._distant_label_pattern = re.compile(rf"{_LABEL_START}(?=(?:{alternatives}){_REMARK})", re.I)
         heading = rf"{_LABEL_START}(?:{'|'.join(pattern for pattern, _ in labels)}|{_ANY_NAME})\b"
         self._heading_pattern = re.compile(heading, re.I)
+        self._preceding_heading_pattern = re.compile(rf"{heading}[ :=]+$", re.I)
         pair = rf"({_ROW_VALUE_PATTERN.pattern}) ({heading})"
         self._trailing_pair_pattern = re.compile(pair, re.I)
         # The last label ends its clause, and has no value of its own.
@@ -158,7 +161,7 @@ class MentionReader:
             if mentioned:
                 previous_end, previous_cells = match.end(), mentioned
             elif unread_columns is not None:
-                unread_columns += self._find_unread_columns(match)
+                unread_columns += self._find_unread_columns(match, previous_end)
             if used := [cell for cell in mentioned if self._is_preferred(cell, cells.get(cell.column))]:
                 cells |= {cell.column: cell for cell in used}
                 parts.append(text[kept_start:start].rstrip(" ,"))
@@ -196,6 +199,14 @@ class MentionReader:
         label = self._label_pattern.search(text, start, match.start())
         if label and "," not in label[0]:
             return match[0]
+        preceding = text[start : match.start()]
+        # In `temp 100 SpO2 78 tachy`, each label precedes its number.
+        if re.search(r"[^\W\d]\w* \d", match[0]) and (
+            re.search(r"\w $", preceding)
+            or self._preceding_heading_pattern.search(preceding)
+            or _FINDING_PATTERN.match(pairs[-1][1].lower())
+        ):
+            return match[0]
         (value, name), *other_pairs = pairs
         is_duration = name.lower() == "hr" and (name != "HR" or text.isupper() or value in _COMMON_DURATIONS)
         if not other_pairs and (
@@ -210,9 +221,15 @@ class MentionReader:
             )
         ):
             return match[0]
-        return ", ".join(f"{name} {value}" for value, name in pairs)
+        has_duration = is_duration and (len(value) == 1 or re.search(_DURATION_CUE, preceding))
+        return ", ".join(
+            f"{value} {name}"
+            if (has_duration and not index) or _is_prose_pair(value, name)
+            else f"{name} {value}"
+            for index, (value, name) in enumerate(pairs)
+        )
 
-    def _find_unread_columns(self, match: re.Match[str]) -> list[str]:
+    def _find_unread_columns(self, match: re.Match[str], previous_end: int) -> list[str]:
         """In `pulse taken by her mother 170`, the number may or may not be the pulse."""
         text, value, columns = match.string, match["value"], []
         if match["mean"] or not (
@@ -220,6 +237,11 @@ class MentionReader:
         ):
             return []
         start = max(match.start() - self._max_label_length, 0)
+        if _TIME_PATTERN.search(text, start, match.end()):
+            return []
+        # After a reading, a range is the reference, and a decimal after an integer is another quantity.
+        if "-" in value or ("." in value and not re.search(r"\.\d", text[start:previous_end])):
+            start = max(start, previous_end)
         for label in self._distant_label_pattern.finditer(text, start, match.start()):
             index = label.lastindex or 0
             name, preceding = label[index].lower(), text[max(label.start() - 9, 0) : label.start()]
@@ -265,6 +287,8 @@ class MentionReader:
         if label and label.lastindex and self._is_measurement(label, match, min_start, is_plain):
             columns = self._targets[label.lastindex - 1]
             sign = "-" * (label[0].endswith(" -") and not identify_column(columns[0]).quantity)
+            # In `SpO2 78 HR pending`, the next label is no unit.
+            value = value.removesuffix(" HR") if _VITAL_SIGN_LABEL_PATTERN.match(label[0]) else value
             if cells := _parse_values(columns, sign + value):
                 # In `sbp 120 pain 0`, the label is only the name of a column.
                 is_listed = label[0] == f"{columns[0]} " and 0 < min_start == label.start() - 1
@@ -322,6 +346,12 @@ class MentionReader:
         return bool(
             _VALUE_END_PATTERN.match(text, match.end()) or self._heading_pattern.match(text, match.end() + 1)
         )
+
+
+def _is_prose_pair(value: str, name: str) -> bool:
+    """`7/10 pain` is a finding, and `28% O2` the oxygen that is given."""
+    is_supplied = name.lower() in ("o2", "oxygen") and re.fullmatch(r"(?:[2-5]\d|60|100) ?%", value)
+    return bool(is_supplied or _FINDING_PATTERN.match(name.lower()))
 
 
 def _is_duration(label: re.Match[str], value: str) -> bool:
