@@ -43,6 +43,8 @@ def test_each_expert_merges_on_the_side_that_has_its_head(seed, fault_delay_s):
             if find_head_holders(context, result.lineage) <= minority:
                 pending = context.state.lineages[result.lineage].pending.values()
                 assert all(minority.isdisjoint(item.holders) for item in pending)
+                # A split before the round keeps the shared parts from that side's trainers.
+                assert pending or fault_delay_s is None
             else:
                 assert result.merged_count == 7
         network.advance_time(200)
