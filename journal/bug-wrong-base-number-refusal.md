@@ -15,5 +15,4 @@ only if a client awaits the 409.
 
 **Test.** `test_refusal_of_a_wrong_base_number_ends_the_submission_with_the_valid_one`, on a cluster.
 
-**Open.** A tester (a model) showed the other order: the delta is already saved, and its retry with a wrong number gets 409. A receipt was not tried, because it would contradict
-the promise that an unknown or forked base gets 409. `tests/known_issues/test_refused_deltas.py` has the expected failure.
+The other order, in which the delta is already saved, has [its own entry](bug-wrong-base-number-denies-save.md).

@@ -67,7 +67,7 @@ class Ledger:
         )
         self.commit_record(record)
 
-    def request_save(self, clinic, base_version, base_digest=INITIAL):
+    def request_save(self, clinic, base_version, base_digest=INITIAL, needs_record=False):
         """Return a new coordinator's answer: the receipt's sequence, the refusal's code, or "new"."""
         model = self.state.genesis.model
         machine = CoordinatorMachine(self.state, RoundConfig(), create_matcher("usage", model), 0.0)
@@ -75,7 +75,8 @@ class Ledger:
         hello = control.Hello(self.state.joined_sequences[clinic], None, 100.0, 100.0, model, True, [])
         driver.send_event(events.SessionOpened(clinic, f"key-{clinic}", hello))
         declaration = control.Declaration(0, base_version, base_digest, DELTA, 10, True)
-        driver.send_event(events.MessagesReceived(clinic, [control.Declare(declaration, False, True)]))
+        declare = control.Declare(declaration, False, True, needs_record=needs_record)
+        driver.send_event(events.MessagesReceived(clinic, [declare]))
         for message in driver.request_effect(events.Flush(), events.Commit).output.messages[clinic]:
             match message:
                 case control.Receipt():
@@ -103,7 +104,11 @@ async def test_receipt_on_a_second_number_of_the_base_outlasts_the_base(ledger):
     assert ledger.request_save("b", 1) == sequence
     ledger.prune_bases()
     for _ in ("before the write", "after the write"):
-        assert [ledger.request_save("b", number) for number in range(3)] == [sequence, sequence, "stale_base"]
+        assert [ledger.request_save("b", number) for number in range(3)] == [
+            sequence,
+            sequence,
+            "bad_request",
+        ]
         await ledger.archive.read_tail()
 
 
@@ -144,6 +149,17 @@ async def test_delta_of_a_revoked_author_is_saved_again_or_keeps_its_receipt(led
 async def test_saved_identity_gives_no_receipt_for_another_base_digest(ledger):
     ledger.save_delta("a")
     assert ledger.request_save("a", 0, create_digest("fork")) == "forked_base"
+
+
+@pytest.mark.parametrize("clinic", "abd")
+async def test_wrong_base_number_does_not_deny_a_save(ledger, clinic):
+    sequence = ledger.save_delta("a")
+    ledger.commit_record(build_commit(ledger.state))
+    for _ in ("in the state", "in the history"):
+        for number in (-1, 1, ledger.state.get_head(0).number, 1000):
+            assert ledger.request_save(clinic, number, needs_record=True) == "bad_request"
+        assert ledger.request_save(clinic, 0) == sequence
+        ledger.prune_bases()
 
 
 async def test_older_file_copied_over_the_open_archive_denies_no_save(ledger, tmp_path):

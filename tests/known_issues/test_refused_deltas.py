@@ -1,7 +1,5 @@
 """A delta that is saved although a request for it gets 409."""
 
-from dataclasses import replace
-
 import safetensors.numpy
 
 from tests.faults.fixtures import start_tracer_cluster  # noqa: F401
@@ -21,12 +19,3 @@ def test_unmarked_request_that_a_proxy_forwards_after_the_refusal_is_not_saved(s
     status = cluster.send_request(first, "POST", tracer.path, body).status
     with expect_known_bug():
         assert status >= 400
-
-
-@mark_known_bug("A retry with a wrong base number gets 409 for a saved delta")
-def test_retry_with_a_wrong_base_number_is_not_refused(start_tracer_cluster):  # noqa: F811
-    cluster = start_tracer_cluster(outbound_count=1)
-    saved = cluster.save_contribution(cluster.clinic_names[0], cluster.allocate_expert())
-    status = cluster.submit_tracer(replace(saved, base_version=1000)).status
-    with expect_known_bug():
-        assert status == 200

@@ -65,9 +65,7 @@ def find_delta_save(
         return DeltaSave(*latest)
     if base and is_current and not _may_lack_save(state, expert, base_digest, digest):
         return None
-    # Any save after both the last pruning and the last rollback would be `latest`.
-    rollback = state.versions[expert].get(rollback_version)
-    max_sequence = max(state.pruned_sequences.get(expert, 0), rollback.sequence if rollback else 0)
+    max_sequence = _compute_max_sequence(state, expert)
     for sequence, record in reversed(
         [latest] if latest else list_records(format_delta_key(digest, expert, base_digest), max_sequence)
     ):
@@ -78,6 +76,26 @@ def find_delta_save(
     return None
 
 
+def find_misnumbered_save(
+    state: LedgerState,
+    list_records: RecordLookup,
+    expert: int,
+    base_version: int,
+    base_digest: str,
+    digest: str,
+) -> ContributionSaved | None:
+    """Return the latest save of `digest` on `base_digest`, unless `base_version` has that base digest."""
+    max_sequence = _compute_max_sequence(state, expert)
+    if _find_version_digest(state, list_records, expert, base_version, max_sequence) == base_digest:
+        return None
+    if latest := state.deltas.get_history(expert, base_digest, digest).save:
+        return latest[1]
+    for _, record in reversed(list_records(format_delta_key(digest, expert, base_digest), max_sequence)):
+        assert isinstance(record, ContributionSaved)
+        return record
+    return None
+
+
 def find_version_record(
     list_records: RecordLookup, expert: int, number: int, max_sequence: int
 ) -> VersionCommitted | VersionRolledBack | None:
@@ -85,6 +103,23 @@ def find_version_record(
         assert isinstance(record, VersionCommitted | VersionRolledBack)
         return record
     return None
+
+
+def _compute_max_sequence(state: LedgerState, expert: int) -> int:
+    """`state.deltas` has any save after both the last pruning and the last rollback."""
+    rollback = state.versions[expert].get(state.lineages[expert].min_base_version)
+    return max(state.pruned_sequences.get(expert, 0), rollback.sequence if rollback else 0)
+
+
+def _find_version_digest(
+    state: LedgerState, list_records: RecordLookup, expert: int, number: int, max_sequence: int
+) -> str | None:
+    if not 0 <= number <= state.last_numbers[expert]:
+        return None
+    version = state.versions[expert].get(number) or find_version_record(
+        list_records, expert, number, max_sequence
+    )
+    return version.digest if version else state.genesis.initial_digests[expert]
 
 
 def _may_lack_save(state: LedgerState, expert: int, base_digest: str, digest: str) -> bool:
@@ -108,11 +143,7 @@ def _has_base(
     expert = saved.expert
     if number == saved.base_version:
         return True
-    if version := state.versions[expert].get(number):
-        digest = version.digest
-    else:
-        committed = find_version_record(list_records, expert, number, max_sequence)
-        digest = committed.digest if committed else state.genesis.initial_digests[expert]
+    digest = _find_version_digest(state, list_records, expert, number, max_sequence)
     low, high = sorted((number, saved.base_version))
     return digest == saved.base_digest and not any(
         isinstance(record, VersionRolledBack) and low < record.version <= high

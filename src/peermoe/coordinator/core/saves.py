@@ -11,7 +11,7 @@ from peermoe.coordinator.core.context import Context
 from peermoe.coordinator.core.events import HistoryRead, ReadHistory
 from peermoe.coordinator.core.holdings import Reports
 from peermoe.errors import RefusalError
-from peermoe.ledger.delta_history import DeltaSave, NumberedRecords, find_delta_save
+from peermoe.ledger.delta_history import DeltaSave, NumberedRecords, find_delta_save, find_misnumbered_save
 from peermoe.ledger.pending import Pending
 from peermoe.ledger.records import ContributionRefused, ContributionSaved, format_contribution_id
 from peermoe.ledger.state import RuleViolationError
@@ -164,6 +164,8 @@ class SaveTracker:
             if declaration.is_external and not (saved and saved[1].digest == pin.digest):
                 same_delta = self._find_same_delta(pin, declaration.base_digest)
                 saved = same_delta[:2] if same_delta and not same_delta.is_revoked else saved
+            if declaration.is_external and not same_delta:
+                self._check_base_number(pin, message, saved[1] if saved else None)
             if saved:
                 if saved[1].digest != pin.digest:
                     reason = f"{saved[1].contribution_id} is already saved with digest {saved[1].digest}"
@@ -191,7 +193,9 @@ class SaveTracker:
                 fleet.record_problem(fleet.members[pin.clinic], state.round_number, error.code, str(error))
             # Records for a backlog of unknown bases that no client awaits would use up the byte allowance.
             needs_record = (
-                message.needs_record if error.code == "unknown_base" else error.code != "catching_up"
+                message.needs_record
+                if error.code == "unknown_base"
+                else error.code not in ("catching_up", "bad_request")
             )
             is_recorded = needs_record and self._record_refusal(pin, declaration, error.code)
             refusal = Refusal(
@@ -209,6 +213,22 @@ class SaveTracker:
                 self._send_refusal(pin, message, refusal)
                 return True
         return False
+
+    def _check_base_number(self, pin: Pin, message: Declare, saved: ContributionSaved | None) -> None:
+        """A 409 would deny the save of a delta whose retry has a wrong `base_version`."""
+        state, base_digest = self._state, message.declaration.base_digest
+        is_known = 0 <= pin.base_version <= state.last_numbers[pin.expert]
+        # No client receives an `unknown_base` for a declaration without `needs_record`.
+        if (saved and saved.base_digest == base_digest) or not (is_known or message.needs_record):
+            return
+        if record := find_misnumbered_save(
+            state, self._list_records, pin.expert, pin.base_version, base_digest, pin.digest
+        ):
+            raise RefusalError(
+                "bad_request",
+                f"base_version={pin.base_version} does not match base_digest; the delta is already saved "
+                f"with base_version={record.base_version}, so do not rebase it",
+            )
 
     def _check_shared_version(self, version: int | None) -> None:
         """A trainer may load its base after a rollback, and the shared parts before it."""
