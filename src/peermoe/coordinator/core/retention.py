@@ -64,13 +64,20 @@ class RetentionLimiter:
     def _lacks_space(self) -> bool:
         """Whether fewer than the two clinics that a merge needs are below their limits."""
         fleet = self._context.fleet
-        names = [
-            name
-            for name in fleet.inbound_names
-            if name in self._state.joined_sequences and fleet.get_absence_s(name) < _MAX_ABSENCE_S
-        ]
+        names = list(filter(self._is_potential_root, fleet.inbound_names))
         full_count = sum(map(fleet.is_at_limit, names))
         return full_count > 0 and len(names) - full_count < 2
+
+    def _is_potential_root(self, name: str) -> bool:
+        """Whether at most its `disk_limit_mb` or a short absence keeps the clinic from holding a result."""
+        fleet = self._context.fleet
+        if name not in self._state.joined_sequences:
+            return False
+        if name in fleet.isolated_names or fleet.members[name].is_leaving:
+            return False
+        if not fleet.is_live(name):
+            return fleet.get_absence_s(name) < _MAX_ABSENCE_S
+        return fleet.can_store(name) or fleet.is_at_limit(name)
 
     def _count_depth(self) -> int:
         """Return the most merges that any lineage retains."""
