@@ -13,7 +13,7 @@ from peermoe.coordinator.core.remainders import RemainderTracker
 from peermoe.coordinator.core.repair import Repairer
 from peermoe.coordinator.core.saves import get_pending_pin
 from peermoe.coordinator.core.surplus import SurplusCollector
-from peermoe.ledger.records import ClinicJoined, RemainderLost, RoundClosed, RoundOpened
+from peermoe.ledger.records import ClinicJoined, RemainderLost, RetentionChanged, RoundClosed, RoundOpened
 from peermoe.protocol import control
 from tests.coordinator.test_merges import Cohort
 from tests.ledger.builders import build_commit, build_save, create_digest
@@ -89,6 +89,25 @@ def test_backlog_is_full_only_while_roots_work_on_a_remainder_of_eight_rounds_ag
         cohort.state.apply_record(RoundClosed(round=number))
     assert tracker.is_backlog_full()
     cohort.context.fleet.now += 60
+    assert not tracker.is_backlog_full()
+
+
+def test_retention_limit_allows_no_backlog_of_first_attempts_or_successful_retries():
+    cohort, tracker = create_backlog(3)
+    cohort.state.apply_record(RetentionChanged(retained_versions=0))
+    plans = advance_one_second(cohort, tracker)
+    assert tracker.is_backlog_full()
+    for _ in range(100):
+        for root, plan in plans:
+            cohort.tracker.handle_failure(root, control.MergeFailed(compute_plan_hash(plan), "failed", None))
+        plans = advance_one_second(cohort, tracker)
+    assert not tracker.is_backlog_full()
+
+    tracker.schedule_remainders()
+    for _ in range(10):
+        complete_plans(cohort, advance_one_second(cohort, tracker))
+        tracker.advance_remainders()
+        assert tracker.is_backlog_full() == bool(cohort.state.remainders[0].list_inputs())
     assert not tracker.is_backlog_full()
 
 

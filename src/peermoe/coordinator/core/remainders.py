@@ -63,7 +63,11 @@ class RemainderTracker:
             self._advance_attempt(key, attempt)
 
     def is_backlog_full(self) -> bool:
-        """Only work in progress counts, so a remainder that cannot be computed delays no round."""
+        """Only work in progress counts, so a remainder that cannot be computed stops no round."""
+        if self._state.retention_limit is not None:
+            # The disk limits have no space for a backlog, and only a saved remainder frees its inputs.
+            is_retry_due = bool(self._failed) and self._context.fleet.now >= self._retry_at
+            return is_retry_due or any(map(Attempt.list_progressing_roots, self._attempts.values()))
         max_round = self._state.round_number - _MAX_BACKLOG_ROUNDS
         return any(
             merge_round <= max_round and self._attempts[key].list_progressing_roots()
