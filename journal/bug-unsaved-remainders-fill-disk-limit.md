@@ -12,6 +12,8 @@ remainder pins its merge's inputs, which no retention step frees.
 Every period of 15 s then had merges, in one run with 7 MB and three with 5 MB.
 Cost: at the limit, back-to-back rounds no longer overlap with remainders. With 7 MB on shared cores, 240 s had 248 rounds instead of 305, and 929 merges instead of 811.
 
-**Limit.** No space is reserved for a remainder, and the backlog before the first retention step is bounded only in rounds.
+**Open.** With limits of 4 MB, one of two runs had no merge in its last 60 s and 9 unsaved remainders; the other had none in its last 15 s.
+No space is reserved for a remainder, and the backlog before the first retention step is bounded only in rounds. Merges also continue while a failed remainder
+is in its back-off. Neither a reserve nor deferring those merges has been tried. The expected failure is `tests/known_issues/test_remainder_space.py`.
 
 **Test.** `test_retention_limit_allows_no_backlog_of_first_attempts_or_successful_retries` in `tests/coordinator/test_deferred_remainders.py`.
