@@ -1,4 +1,4 @@
-# An API delta is merged unclipped if the trainers miss their first round (open)
+# An API delta is merged unclipped if the trainers miss their first round (open in part)
 
 **Found by** a tester (a model) of [the earlier fix](bug-api-delta-skips-clipping.md).
 
@@ -10,4 +10,13 @@
 reported two live peers as unreachable. That gave 0.006 for paused and killed trainers, but 1.0 in one of two runs with cut-off ones. Over 30 tests then failed, and the run
 timed out before it reported why, so it was undone. Probably the fault tests' idle scripted trainers kept their API deltas waiting.
 
-**Test.** `tests/known_issues/test_absent_trainers.py`
+**Fix.** Only clinics whose `Health` has `is_training` and notes count. The delta waits if one of them routes notes to an expert and has announced work to this coordinator,
+or if all are absent and one has never sent an `Intent`. It does not wait after a merge by trainers that left no norm history, or for a trainer whose own API deltas have used its identities.
+On a cluster, one run each: 0.006 with paused and with killed trainers, 0.0002 with cut-off ones, and 0.0004 with all links cut.
+
+**Cost.** While every such trainer is absent or fails before the first merge, API deltas stay saved but unmerged.
+
+**Open.** This evidence is in memory, so a coordinator lacks it for trainers that have been absent or cut off since it started. That needs a ledger record, which was not tried.
+A round after the run's limit does not wait either, because no training follows.
+
+**Tests.** `tests/coordinator/test_first_norm_history.py`, and `tests/known_issues/test_absent_trainers.py` for the open part.

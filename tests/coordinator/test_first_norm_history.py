@@ -41,3 +41,27 @@ def test_api_delta_is_deferred_if_every_trainer_misses_the_round(api_experts):
     driver.set_liveness("a", False)
     driver.send_messages("b")
     assert not list_merging_experts(driver)
+
+
+def start_round_with_notes(intents):
+    """Clinic a has training notes, and sends an Intent for each of the example counts in `intents`."""
+    driver = start_round([1], [name for name in CLINICS if name != "a"])
+    driver.send_messages("a", control.Health("0.2.0", note_count=10, is_training=True))
+    for example_counts in intents:
+        driver.send_messages("a", control.Intent(1, example_counts, [], {0: 10}))
+    return driver
+
+
+@pytest.mark.parametrize("intents", [[], [{0: 10}], [{0: 10}, {}]])
+def test_api_delta_waits_for_a_trainer_that_is_absent_or_has_withdrawn(intents):
+    driver = start_round_with_notes(intents)
+    if intents:
+        driver.send_messages("a", control.Withdraw(1, 0))
+    else:
+        driver.set_liveness("a", False)
+        driver.send_messages("b")
+    assert not list_merging_experts(driver)
+
+
+def test_api_delta_does_not_wait_for_a_trainer_with_too_few_notes():
+    assert list_merging_experts(start_round_with_notes([{}])) == {1}

@@ -234,6 +234,7 @@ class Round:
     def handle_intent(self, member: Member, intent: Intent) -> None:
         clinic = member.name
         self._awaiting_intent.discard(clinic)
+        member.has_announced_work |= bool(intent.example_counts)
         participant = self.participants.setdefault(clinic, _Participant())
         # A clinic that restarted in this round may have chosen other experts, and will not serve the old.
         for expert in participant.experts - member.followed:
@@ -407,6 +408,39 @@ class Round:
         is_announced = not self._lineages[lineage].unsaved <= unawaited
         return is_announced or not all(item.record.is_external for item in pending)
 
+    def _expects_trainer_merge(self) -> bool:
+        """Whether this round or a later one is expected to merge a trainer's contribution."""
+        if any(self._has_trainer_work(lineage, set()) for lineage in self._lineages):
+            return True
+        # A merge by trainers that has left no norm history had only deltas of a negligible norm.
+        if not self.record.training or any(
+            self._is_merged(name, lineage)
+            for lineage, entry in self._lineages.items()
+            for name in entry.weights
+        ):
+            return False
+        trainers = [
+            member
+            for name, member in self._fleet.members.items()
+            if name in self._state.joined_sequences
+            and member.health
+            and member.health.is_training
+            and member.health.note_count
+        ]
+        are_all_absent = bool(trainers) and all(member.name in self._awaiting_intent for member in trainers)
+        # Before its first Intent, a trainer's notes are the only evidence that it will contribute.
+        return any(
+            self._can_contribute(member) if member.intent_round else are_all_absent for member in trainers
+        )
+
+    def _can_contribute(self, member: Member) -> bool:
+        """False for a trainer with too few notes, or whose own API deltas have used all its identities."""
+        state, name = self._state, member.name
+        heads = [state.get_head(state.get_lineage(name, expert)) for expert in member.example_counts]
+        # A trainer that cannot download the shared parts announces no expert.
+        has_identity = not heads or any(name not in head.authors for head in heads)
+        return member.has_announced_work and bool(member.usage) and has_identity
+
     def _stop_awaiting_stragglers(self) -> None:
         awaited = self.list_awaited_clinics(self._saving | self._awaiting_intent)
         now, timer = self._fleet.now, self._saving_timer
@@ -490,9 +524,7 @@ class Round:
                 MergeOutcome(lineage, failure="no contribution was saved" if entry.weights else None)
             )
             return
-        if self._merges.lacks_norm_history(lineage) and any(
-            self._has_trainer_work(other, set()) for other in self._lineages
-        ):
+        if self._merges.lacks_norm_history(lineage) and self._expects_trainer_merge():
             self.handle_outcome(
                 MergeOutcome(lineage, failure="API deltas wait for the trainers' first merge")
             )
