@@ -16,3 +16,13 @@ Back-to-back rounds do not wait.
 that returned while a commit was pending.
 
 **Test.** `tests/deterministic/test_round_stalls.py`. On a cluster, the round now merges 20 of 20.
+
+## After a restart of all nodes
+
+**Symptom.** After three hours without any node, the first hourly round closed with 4 of 7 authors. A tester (a model) found it.
+
+**Cause.** A new process stated no back-off in its `Hello`. But it waits about a minute for each coordinator address before a handshake, and again after a postponed one.
+
+**Fix.** The `Hello` includes those waits, and the round waits for up to four minutes instead of two. Cost: if a clinic stays down, that round is delayed by that much.
+
+**Test.** `test_round_after_a_long_downtime_of_all_nodes_includes_every_clinic`, which had 1 of 7 authors before.

@@ -70,6 +70,10 @@ def _format_postponement_key(key: str) -> str:
     return f"postponements of {key}"
 
 
+def _compute_rejection_delay(rejection_count: int) -> float:
+    return min(2.0 ** min(rejection_count - 1, 10), _MAX_REJECTION_DELAY_S)
+
+
 class CoordinatorDialer:
     def __init__(
         self,
@@ -103,6 +107,8 @@ class CoordinatorDialer:
         self._loop = asyncio.get_running_loop()
         self._started_at = self._outage_started_at = self._last_closed_at = self._loop.time()
         self._paced_until: dict[bool, float] = {}
+        # The last wait of `_pace_attempt` for all addresses, and the back-off after the last postponement.
+        self._paced_cycle_s = self._postponement_backoff_s = 0.0
         self._has_connected = self._was_covered = False
         # open connection -> its address
         self._addresses: dict[Connection, str] = {}
@@ -190,9 +196,13 @@ class CoordinatorDialer:
         self._unreported_failure_bytes = 0
 
     def compute_max_redial_s(self, outage_s: float) -> float:
-        """The sum of an attempt that gets no answer, and the delay with its largest jitter."""
+        """The sum of an unanswered attempt, the delay with its largest jitter, and a new process's waits."""
         delay_s = min(_OUTAGE_SHARE * outage_s, self.probe_interval_s)
-        return min(outage_s, OPERATION_TIMEOUT_S) + 1.5 * delay_s
+        redial_s = min(outage_s, OPERATION_TIMEOUT_S) + 1.5 * delay_s
+        # With lost counts, the clinics connect before the witnesses that start the ledger.
+        if self._was_covered or self._record.has_lost_counts:
+            return redial_s
+        return redial_s + self._paced_cycle_s + 1.5 * self._postponement_backoff_s
 
     def start_outage(self) -> None:
         """The active coordinator is gone, so every address is worth frequent attempts again."""
@@ -274,6 +284,9 @@ class CoordinatorDialer:
                     logged_message,
                 )
             rejection_count = rejection_count + 1 if is_rejection else 0
+            if is_postponed:
+                # Another clinic may be one attempt ahead.
+                self._postponement_backoff_s = _compute_rejection_delay(rejection_count + 1)
             max_delay_s = self._compute_early_duration(*keys) + TICK_S if is_postponed else math.inf
             await self._wait_to_redial(keys[0], closed_at, min_delay_s, rejection_count, max_delay_s)
             # A refusal or a timeout leaves the last wait for a handshake unused.
@@ -408,6 +421,7 @@ class CoordinatorDialer:
         wait_s = min(
             handshake_s + (syn_count + 1) * self.limiter.syn_interval_s, syn_count * _OUTAGE_SHARE * outage_s
         )
+        self._paced_cycle_s = len(self._address_indices) * wait_s
         # Waits are consecutive, except that a witness's overlap its clinic's in an ordinary start.
         key = is_witness and not record.has_lost_counts
         self._paced_until[key] = max(self._paced_until.get(key, now), now) + wait_s
@@ -427,7 +441,7 @@ class CoordinatorDialer:
         failed_at, jitter = self._loop.time(), random.uniform(0.5, 1.5)
         if rejection_count:
             # Each attempt costs a handshake, and most rejections last until an operator acts.
-            delay_s = jitter * min(2.0 ** min(rejection_count - 1, 10), _MAX_REJECTION_DELAY_S)
+            delay_s = jitter * _compute_rejection_delay(rejection_count)
             await asyncio.sleep(min(delay_s, max_rejection_delay_s))
             return
         byte_count = len(self._link_keys) * self._last_failure_bytes.get(key, 0)

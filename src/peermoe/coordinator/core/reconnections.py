@@ -6,7 +6,7 @@ from peermoe.coordinator.core.fleet import Fleet
 from peermoe.durations import OPERATION_TIMEOUT_S
 
 # A round is delayed for at most this share of the interval, and this long.
-_MAX_INTERVAL_SHARE, _MAX_WAIT_S = 0.2, 120.0
+_MAX_INTERVAL_SHARE, _MAX_WAIT_S = 0.2, 240.0
 
 
 class ReconnectionWindow:
