@@ -118,6 +118,12 @@ class RequestLimit:
                 if len(self._sent) == _MAX_TRACKED_COUNT:
                     self._sent.clear()
                 self._sent.add(message)
+            case control.Lost():
+                # The coordinator drops these reports, so that of a repaired copy is not a repeat.
+                pins = set(message.pins)
+                self._sent -= {
+                    sent for sent in self._sent if isinstance(sent, control.Held) and sent.pin in pins
+                }
         return 0
 
 
