@@ -170,6 +170,13 @@ def test_idle_time_before_the_upgrade_is_not_an_outage(tmp_path, is_copy):
         assert file.load_record(enrolled_at=7).connected_at == (1000 if is_copy else started_at)
 
 
+@pytest.mark.parametrize(("enrolled_at", "keeps_counts"), [(99, True), (101, False)])
+def test_new_certificate_discards_the_counts_of_its_predecessor(tmp_path, enrolled_at, keeps_counts):
+    file = ReconnectRecordFile(tmp_path)
+    file.write_record(ReconnectRecord(stored_at=100, used_bursts={"witness primary": 2.0}))
+    assert bool(file.load_record(enrolled_at).used_bursts) == keeps_counts
+
+
 def test_restart_after_a_short_outage_waits_a_tenth_of_the_outage():
     assert list_restart_dial_times(lambda: ReconnectRecord(-3), 10, 10)[0] == pytest.approx(0.3, abs=0.06)
 

@@ -44,6 +44,9 @@ class ReconnectRecordFile:
             record = ReconnectRecord(status.st_mtime if is_copy else self._environment.get_wall_time())
         elif record and path.exists() and path.stat().st_ctime > record.written_at + _MAX_WRITE_S:
             record = None
+        if record and enrolled_at > record.stored_at:
+            # The refused handshakes of a key must not delay the key that an operator has replaced it with.
+            record.used_bursts = {}
         if record is None or not self.write_record(record):
             self.write_record(record := ReconnectRecord(enrolled_at, has_lost_counts=True))
         return record

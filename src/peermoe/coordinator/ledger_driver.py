@@ -287,7 +287,7 @@ class LedgerDriver:
                 "forbidden",
                 f"the ledger has not enrolled this key of {name}, and this coordinator has no valid claim "
                 "for it; start the coordinator that accepted its `join`, or `join` with a new token from "
-                "`invite --recover`",
+                "`invite --recover`; the tokens of all replaced witnesses must come from one machine",
             )
         elif previous and previous.identity.key != key:
             # Any recovery that the new key could complete, an answering voter completes too.
