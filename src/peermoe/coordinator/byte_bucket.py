@@ -106,7 +106,7 @@ class ByteBucket:
             raise RefusalError(
                 "ledger_unavailable",
                 f"the byte allowance has no room for another {name} until the next round, which "
-                "`peermoe round open` starts; nothing was changed",
+                "`peermoe round open` starts (in a pause, after `peermoe resume`); nothing was changed",
             )
         self._used_commands.add(name)
         self.reserved_bytes += byte_count
