@@ -10,7 +10,8 @@ from peermoe.environment import Environment
 _FILE_NAME = "starts.v1"
 # A loop is this many processes in a row whose successor started within this time of their listener.
 _LOOP_LENGTH, _MAX_UPTIME_S = 2, 20.0
-_UPTIME_RATIO = 1.5
+# The delay is this multiple of the longest among this many of the loop's last uptimes.
+_UPTIME_RATIO, _MAX_UPTIME_COUNT = 1.5, 16
 # Of a period. With a short period, the back-off that the delay prevents is short too.
 _MAX_DELAY_SHARE = 0.01
 
@@ -36,10 +37,12 @@ class StartDelay:
             record = msgspec.json.decode(self._cache.read_file(_FILE_NAME), type=_StartRecord)
         self._stored_record, uptimes_s = record, record.uptimes_s
         if record.listened_at is not None:
-            uptimes_s = (*uptimes_s, abs(now - record.listened_at))[-_LOOP_LENGTH:]
+            if uptimes_s and uptimes_s[-1] >= _MAX_UPTIME_S:
+                uptimes_s = ()
+            uptimes_s = (*uptimes_s, abs(now - record.listened_at))[-_MAX_UPTIME_COUNT:]
         self._record = msgspec.structs.replace(record, listened_at=None, uptimes_s=uptimes_s)
         self.delay_s = 0.0
-        if now < record.low_until and len(uptimes_s) == _LOOP_LENGTH and max(uptimes_s) < _MAX_UPTIME_S:
+        if now < record.low_until and len(uptimes_s) >= _LOOP_LENGTH and max(uptimes_s) < _MAX_UPTIME_S:
             self.delay_s = min(_UPTIME_RATIO * max(uptimes_s), record.max_delay_s)
 
     def record_listening(self) -> None:
