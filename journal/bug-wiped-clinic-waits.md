@@ -9,11 +9,14 @@
 
 **Measured.** In the tester's case, the witness's host now predicts after 348 s, like any other clinic.
 
-**Still open.** That exceeds the documented 3.7 minutes. The expected failure is in `tests/known_issues/test_allowance_overruns.py`.
+**Second fix.** That was twice what its bytes need, because the clinic did not know the deadline. `join` now writes `round_deadline_s`, and the host predicts after 179 s.
+The documented 46 minutes for daily rounds assumed a period and a scale that such a clinic lacks. The computed wait fell from 113 to 57 minutes.
+
+**Still open.** With an active standby, the wait exceeds the documented 3.7 minutes. Each handshake needs its own wait, and the clinic cannot know the active address. The expected failure is in `tests/known_issues/test_allowance_overruns.py`.
 
 **Cost.** A ledger that needs this witness gets it one wait later. If a standby is active, its session follows after two waits, or three on a witness's host.
 
 **Failed attempt.** One wait is 345 s because a clinic without a record assumes a period of twice the interval. Assuming the default deadline would halve it,
 but a loop from an empty disk then exceeded its 20% in a network with long deadlines.
 
-**Test.** `test_wiped_clinic_with_an_old_certificate_waits_for_one_handshake`.
+**Test.** `test_wiped_clinic_with_an_old_certificate_waits_for_one_handshake` and `test_wiped_clinic_connects_within_the_documented_wait`.

@@ -116,7 +116,9 @@ class ClinicNode:
         )
         standby_count = len(set(config.coordinator_addresses)) - 1
         limits = estimate_byte_limits(genesis, config.round_interval_s, standby_count)
-        limiter.set_period(limiter.period_s, limits.backoff_scale)
+        deadline_s = config.round_deadline_s
+        period_s = config.round_interval_s + 2 * deadline_s if deadline_s else limiter.period_s
+        limiter.set_period(period_s, limits.backoff_scale)
         witness_name = environment.network.load_identity(config.witness).name if config.witness else None
         dialer = CoordinatorDialer(self.endpoint, limiter, record, environment)
         dialer.idle_probe_s = limits.idle_probe_s

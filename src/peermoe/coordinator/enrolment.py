@@ -26,6 +26,7 @@ from peermoe.http_api.content import create_json_response, decode_body
 from peermoe.http_api.server import create_runner, describe_route
 from peermoe.ledger.records import Record
 from peermoe.ledger.state import LedgerState
+from peermoe.protocol.byte_limits import compute_deadline
 from peermoe.runtime.tasks import TaskOwner
 from peermoe.runtime.timeouts import limit_running_time
 from peermoe.transport import tls
@@ -100,6 +101,7 @@ class EnrolmentListener:
         self._credentials = config.credentials
         self._genesis = service.genesis
         self._round_interval_s = config.rounds.interval_s
+        self._round_deadline_s = compute_deadline(service.genesis, config.rounds, slowest_uplink_mbps=10.0)
         self._ledger = service.ledger
         self._meter = service.meter
         self._reload_credentials = service.endpoint.reload_credentials
@@ -277,6 +279,7 @@ class EnrolmentListener:
             coordinator_addresses=self._config.coordinator_addresses,
             enrolment_addresses=self._config.enrolment_addresses,
             round_interval_s=self._round_interval_s,
+            round_deadline_s=self._round_deadline_s,
             time=time.time(),
             observed_host=_get_remote_host(request),
         )

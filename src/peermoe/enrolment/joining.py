@@ -69,6 +69,7 @@ def _create_config(directory: Path, site: SiteOptions, network: NetworkDescripti
         coordinator_addresses=network.coordinator_addresses,
         enrolment_addresses=network.enrolment_addresses,
         round_interval_s=network.round_interval_s,
+        round_deadline_s=network.round_deadline_s,
         listen_address=site.listen_address,
         advertised_address=site.advertised_address,
         data_directory=site.data_directory,

@@ -21,6 +21,7 @@ class NetworkDescription(msgspec.Struct, kw_only=True):
     coordinator_addresses: list[Address]
     enrolment_addresses: list[Address]
     round_interval_s: NonNegative
+    round_deadline_s: float | None = None
     # The coordinator's Unix time, and the IP address from which it sees the caller.
     time: float
     observed_host: str

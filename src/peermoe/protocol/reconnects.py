@@ -64,7 +64,7 @@ class ReconnectRateLimiter:
         # key -> the time at which its whole burst is available again
         self.refill_times: dict[str, float] = {}
         self._get_time = get_time
-        # The interval and two default deadlines, until the active coordinator's value is known.
+        # The interval and two long deadlines, until the active coordinator's value is known.
         self.period_s = 2 * round_interval_s + 60
         self.set_period(self.period_s)
 
