@@ -3,6 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
+from peermoe.errors import RefusalError
 from peermoe.ledger.records import ContributionRefused
 from peermoe.model.protocol import SHARED
 from tests.deterministic.failover import find_active
@@ -223,3 +224,68 @@ def test_wiped_clinic_with_an_old_certificate_waits_for_one_handshake(has_witnes
         network.world.run_until(network.world.now + 400)
         assert count_live_clinics(network) == 7
         assert all(len(node.service.ledger.connections) == 5 for node in network.coordinators)
+
+
+def test_round_after_a_long_downtime_of_all_nodes_includes_every_clinic():
+    with open_hourly_network(7) as network:
+        images = {node: node.stop_process() for node in network.list_nodes()}
+        network.world.run_until(network.world.now + 3 * 3600)
+        for node in network.clinics.values():
+            node.enrolled_at, node.config = -86_400, replace(node.config, round_interval_s=3600)
+        for index, (node, image) in enumerate(images.items()):
+            node.start_process(image, 2.0 * index)
+        network.world.run_until(network.world.now + 60)
+        result = network.run_until(lambda: network.find_result(3), timeout_s=400)
+        assert sum(entry.included_count > 0 for entry in result.clinics.values()) == 7
+
+
+def test_blob_that_is_lost_repeatedly_is_repaired_without_tokens():
+    with open_hourly_network(3) as network:
+        ServerByteCounter(network)
+        spend_request_tokens(network)
+        state = network.get_context().state
+        stores = {name: node.service.context.store for name, node in network.clinics.items()}
+
+        def list_pins(name):
+            return [pin for pin in stores[name].pins if pin.digest == state.get_head(0).blob_digest]
+
+        for _ in range(4):
+            name = state.get_head(0).holders[0]
+            pins, process = list_pins(name), network.clinics[name].process
+            process.run_function(stores[name].release_pins, pins)
+            process.run_function(stores[name].on_lost, pins)
+            network.advance_time(20)
+            assert not find_active(network).service.get_core().view.list_under_replicated()
+            assert all(map(list_pins, state.get_head(0).holders))
+
+
+@pytest.mark.parametrize("has_witness", [False, True])
+def test_wiped_clinic_connects_within_the_documented_wait(has_witness):
+    with open_hourly_network(7) as network:
+        for node in network.clinics.values():
+            # As `join` writes it.
+            node.config = replace(node.config, round_deadline_s=30.5)
+        wipe_old_clinic(network, has_witness)
+        network.world.run_until(network.world.now + 3.7 * 60)
+        assert count_live_clinics(network) == 7
+
+
+def test_refused_command_names_the_remedy_for_a_pause():
+    with open_hourly_network(3) as network:
+        bucket = find_active(network).service._get_bucket()
+        with bucket.admit_command("promotion", 0):
+            bucket.spend_bytes(bucket.get_limits().allowance_bytes)
+        with pytest.raises(RefusalError, match="peermoe resume"), bucket.admit_command("promotion", 0):
+            pass
+
+
+def test_clinics_reconnect_after_a_restart_loop_with_uneven_uptimes():
+    with open_hourly_network(3) as network:
+        counter = ServerByteCounter(network)
+        for uptime_s in [3, 3, 9] * 10:
+            for node in network.coordinators:
+                node.start_process(node.stop_process())
+            network.advance_time(uptime_s)
+        network.advance_time(60)
+        assert count_live_clinics(network) == 3
+        assert counter.max_byte_count < 3 * CLINIC_ALLOWANCE_BYTES

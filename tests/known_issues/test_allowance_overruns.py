@@ -1,5 +1,7 @@
 """The cases in which a round's server bytes still exceed the allowance."""
 
+from msgspec.structs import replace
+
 from peermoe.config import RoundConfig
 from peermoe.protocol.byte_limits import (
     check_model_size,
@@ -90,9 +92,27 @@ def test_reserves_fit_in_every_network_that_can_start():
         assert limits.optional_bytes + limits.reconnect_bytes >= 0
 
 
-@mark_known_bug("A wiped clinic waits longer than documented")
-def test_wiped_clinic_connects_within_the_documented_wait():
+@mark_known_bug("Many restarts in one round interval lock clinics out")
+def test_clinics_of_a_small_network_reconnect_after_a_restart_loop():
+    with open_small_network(interval_s=3600) as network:
+        ServerByteCounter(network)
+        for _ in range(20):
+            for node in network.coordinators:
+                node.start_process(node.stop_process())
+            network.advance_time(5)
+        network.advance_time(60)
+        with expect_known_bug():
+            assert count_live_clinics(network) == CLINIC_COUNT
+
+
+@mark_known_bug("A wiped clinic waits longer while a standby is active")
+def test_wiped_clinic_connects_to_an_active_standby_within_the_documented_wait():
     with open_hourly_network(7) as network:
+        network.coordinators[0].stop_process()
+        network.advance_time(30)
+        assert count_live_clinics(network) == 7
+        for node in network.clinics.values():
+            node.config = replace(node.config, round_deadline_s=30.5)
         wipe_old_clinic(network, has_witness=False)
         network.world.run_until(network.world.now + 3.7 * 60)
         with expect_known_bug():
