@@ -25,4 +25,4 @@ that returned while a commit was pending.
 
 **Fix.** The `Hello` includes those waits, and the round waits for up to four minutes instead of two. Cost: if a clinic stays down, that round is delayed by that much.
 
-**Test.** `test_round_after_a_long_downtime_of_all_nodes_includes_every_clinic`, which had 1 of 7 authors before.
+**Test.** `test_round_after_a_long_downtime_of_all_nodes_includes_every_clinic`, which had 1 of 7 authors before. On a cluster, the round now has 7 of 7.
