@@ -9,10 +9,10 @@ probabilities moved by 0.04 under an unchanged version. If the vectors were a ma
 the probe's writes, and missed those of loading and training.
 
 **Fix.** `model/pytorch/isolation.py` copies each layer, tensor or storage that an earlier instance has, and each storage that PyTorch has not allocated. A model whose
-`forward` still reads a trainable original is refused. Cost: those copies and one forward pass, only for such factories.
+`forward` still reads an original is refused. Cost: those copies and one forward pass, only for such factories.
 
 **Failed attempt.** The first fix copied every storage. A second tester showed that this detached an unregistered view, `self.table = self.embedding.weight.detach()`: 6 to 11 of 15
-labels were wrong in a model that had worked. A reused layer in a plain list gave 7 to 11 wrong labels. The refusal at first counted `len(vectors)` as a read, as a third tester found.
+labels were wrong in a model that had worked. A reused layer in a plain list gave 7 to 11 wrong labels. The refusal at first counted `len(vectors)` as a read, and omitted frozen layers, which then ignored `checkpoint`. A third tester found both.
 
 **Rejected.** `deepcopy` of the whole module doubles its peak memory, fails for `weight_norm`, and leaves closures bound to the original.
 

@@ -440,8 +440,9 @@ def test_unregistered_view_of_a_parameter_has_the_loaded_weights():
     assert set(comparisons) == {True}
 
 
-def test_reused_layer_that_forward_reads_through_an_unregistered_reference_is_refused():
-    embedding = torch.nn.Embedding(3, 8)
+@pytest.mark.parametrize("is_trainable", [True, False])
+def test_reused_layer_that_forward_reads_through_an_unregistered_reference_is_refused(is_trainable):
+    embedding = torch.nn.Embedding(3, 8).requires_grad_(is_trainable)
 
     class ClosureNetwork(Network):
         def __init__(self):

@@ -24,8 +24,8 @@ def create_isolated_module(declaration: Declaration) -> torch.nn.Module:
     # Keeping the storages keeps their addresses from being allocated again.
     originals = {
         name: tensor.untyped_storage()
-        for name, tensor in module.named_parameters()
-        if tensor.requires_grad and _has_storage(tensor)
+        for name, tensor in module.state_dict(keep_vars=True).items()
+        if _has_storage(tensor)
     }
     module = _copy_used_members(module, {})
     tensors = list(filter(_has_storage, [*module.parameters(), *module.buffers()]))
