@@ -12,6 +12,9 @@
 **Second fix.** That was twice what its bytes need, because the clinic did not know the deadline. `join` now writes `round_deadline_s`, and the host predicts after 179 s.
 The documented 46 minutes for daily rounds assumed a period and a scale that such a clinic lacks. The computed wait fell from 113 to 57 minutes.
 
+**Third fix.** The order at first applied only to certificates over ten minutes old. A newer one waited three tenths of its age, so the waits of
+`wipe_every_disk_after_promotion.hourly` grew geometrically, and under load it passed its limit of 170 s. With one order for all it took 97 s, beside a run of 1,000 clinics.
+
 **Still open.** With an active standby, the wait exceeds the documented 3.7 minutes. Each handshake needs its own wait, and the clinic cannot know the active address. The expected failure is in `tests/known_issues/test_allowance_overruns.py`.
 
 **Cost.** A ledger that needs this witness gets it one wait later. If a standby is active, its session follows after two waits, or three on a witness's host.

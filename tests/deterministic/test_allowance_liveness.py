@@ -210,11 +210,18 @@ def test_ledger_outage_of_many_round_intervals_stays_within_one_allowance(stoppe
         network.run_until(session.closed.done, timeout_s=60)
 
 
-def wipe_old_clinic(network, has_witness):
+def wipe_old_clinic(network, has_witness, enrolled_at=-86_400):
     node = next(node for node in network.clinics.values() if bool(node.config.witness) == has_witness)
-    node.enrolled_at, node.config = -86_400, replace(node.config, round_interval_s=3600)
+    node.enrolled_at, node.config = enrolled_at, replace(node.config, round_interval_s=3600)
     node.stop_process()
     node.start_process({})
+
+
+def test_wiped_witness_host_with_a_new_certificate_waits_for_a_tenth_of_its_age():
+    with open_hourly_network(7) as network:
+        wipe_old_clinic(network, True, network.world.now - 500)
+        network.world.run_until(network.world.now + 75)
+        assert count_live_clinics(network) == 7
 
 
 @pytest.mark.parametrize("has_witness", [False, True])

@@ -391,7 +391,7 @@ class CoordinatorDialer:
     async def _yield_to_earlier_links(self, address: str, is_witness: bool) -> None:
         """Order the long waits with lost counts. A covered session ends all, so it precedes the witness."""
         address_index = self._address_indices.setdefault(address, len(self._address_indices))
-        if self._record.has_lost_counts and self.certificate_age_s > _NEW_CERTIFICATE_S:
+        if self._record.has_lost_counts:
             handshake_s = HANDSHAKE_BYTES / SYN_BYTES * self.limiter.syn_interval_s
             # The waits of the earlier links take longer than this, so it adds no delay.
             step_s = min(handshake_s, _OUTAGE_SHARE * self.certificate_age_s) / 2
