@@ -41,10 +41,8 @@ def _fetch_ledger_tokens(api: NodeApi | None) -> TokenSet | None:
 
 
 def _revoke_clinic_token(store: TokenStore, api: NodeApi, name: str) -> None:
-    token_set = store.read_token_set()
-    # A repeat only asks for the confirmation.
-    if token_set.has_name(name) or name not in token_set.cutoffs_ms:
-        store.revoke_token(name)
+    # A newer backup may have a token that was created after this file's cutoff.
+    store.revoke_token(name, missing_ok=name in store.read_token_set().cutoffs_ms)
     try:
         api.send_request("POST", "/v1/tokens/imports")
     except RefusalError as error:

@@ -49,7 +49,7 @@ class TokenSet(msgspec.Struct):
         digests = [digest for digest, token in self.tokens.items() if token.name == name]
         # The cutoff must follow the creation even if the clock was set back.
         times_ms = [self.tokens.pop(digest).created_at_ms + 1 for digest in digests]
-        self.cutoffs_ms[name] = max([time.time_ns() // 10**6, *times_ms])
+        self.cutoffs_ms[name] = max([time.time_ns() // 10**6, self.cutoffs_ms.get(name, 0) + 1, *times_ms])
 
     def merge_set(self, other: "TokenSet") -> "TokenSet":
         """Return the tokens of both sets that neither has revoked."""
@@ -114,6 +114,12 @@ class TokenStore:
     def merge_cutoffs(self, cutoffs_ms: dict[str, int]) -> None:
         with self._edit_tokens() as token_set:
             merged = token_set.merge_set(TokenSet(cutoffs_ms=cutoffs_ms))
+            for digest in token_set.tokens.keys() - merged.tokens.keys():
+                logger.warning(
+                    "the API token %r is removed, because its revocation in the ledger is dated after its "
+                    "creation; `token create` replaces it",
+                    token_set.tokens[digest].name,
+                )
             token_set.tokens, token_set.cutoffs_ms = merged.tokens, merged.cutoffs_ms
 
     def read_token_set(self) -> TokenSet:

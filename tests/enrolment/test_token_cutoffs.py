@@ -1,0 +1,39 @@
+"""Cutoffs in a clinic's token file that a restore has set back."""
+
+import time
+from unittest.mock import Mock
+
+import pytest
+
+from peermoe.cli.tokens import _revoke_clinic_token
+from peermoe.http_api.tokens import Scope, Token, TokenSet, TokenStore
+
+HOUR_MS = 3_600_000
+
+
+def create_store(directory):
+    (token_file := directory / "token").write_text("secret")
+    return TokenStore(token_file)
+
+
+def merge_future_cutoff(store, name):
+    store.merge_cutoffs({name: time.time_ns() // 10**6 + HOUR_MS})
+
+
+@pytest.mark.parametrize("offset_ms", [-HOUR_MS, HOUR_MS])
+def test_a_repeated_revocation_covers_a_token_that_only_a_newer_backup_has(tmp_path, offset_ms):
+    store, rotated_at_ms = create_store(tmp_path), time.time_ns() // 10**6 + offset_ms
+    store.merge_cutoffs({"ehr": rotated_at_ms})
+    newer_backup = TokenSet(tokens={"digest": Token("ehr", frozenset([Scope.ADMIN]), rotated_at_ms)})
+    _revoke_clinic_token(store, Mock(), "ehr")
+    assert not store.list_tokens(newer_backup)
+
+
+def test_a_token_that_a_ledger_cutoff_removes_is_logged_and_can_be_created_again(tmp_path, caplog):
+    store = create_store(tmp_path)
+    store.create_token("ehr", [Scope.ADMIN])
+    merge_future_cutoff(store, "ehr")
+    assert "'ehr'" in caplog.text
+    secret = store.create_token("ehr", [Scope.ADMIN])
+    store.merge_cutoffs(store.read_token_set().cutoffs_ms)
+    assert store.find_token(secret.encode())
