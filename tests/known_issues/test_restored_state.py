@@ -1,0 +1,24 @@
+"""A clinic's files that contradict the ledger at its first join."""
+
+from peermoe.http_api.tokens import Scope
+from peermoe.ledger.legacy_history import match_stored_versions
+from tests.enrolment.test_token_cutoffs import create_store, merge_future_cutoff
+from tests.ledger.test_legacy_history import FOREIGN, history  # noqa: F401
+from tests.support.known_bugs import expect_known_bug, mark_known_bug
+
+
+@mark_known_bug("A restored clinic can delete a new API token")
+def test_a_token_created_after_a_restore_survives_a_future_cutoff(tmp_path):
+    store = create_store(tmp_path)
+    secret = store.create_token("ehr", [Scope.ADMIN])
+    merge_future_cutoff(store, "ehr")
+    with expect_known_bug():
+        assert store.find_token(secret.encode())
+
+
+@mark_known_bug("Unnumbered 0.1.0 versions hide another network's state")
+def test_one_equal_version_does_not_confirm_foreign_unnumbered_versions(history):  # noqa: F811
+    stored = [(0, 0, history.records[-1][1].digest), (1, 0, FOREIGN), (2, 0, FOREIGN)]
+    result = match_stored_versions(history.state, history.list_records, stored)
+    with expect_known_bug():
+        assert result is not True
