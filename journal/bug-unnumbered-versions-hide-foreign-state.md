@@ -1,11 +1,11 @@
 # Unnumbered 0.1.0 versions hide another network's state
 
-**Status.** Open.
+**Found by.** A tester (a model).
 
-**Found by.** A model's final check.
+**Cause.** The first release stored no version numbers, and an unknown digest without a number was skipped. One equal version then let another network's waiting delta be merged.
 
-**Cause.** The first release stored no version numbers, and an unknown digest without a number is skipped. One equal version then lets another network's waiting delta be merged.
+**Fix.** Such a digest leaves the network unidentified, so the clinic discards its unconfirmed deltas on initial weights. Cost: so does a clinic whose own stored version has been pruned.
 
-**Not fixed.** A clinic's own pruned version is unknown too, so counting it would discard valid deltas. It needs a lookup by digest in the history, which was not attempted.
+**Open.** The clinic starts instead of refusing the directory. That needs a lookup by digest in the history, which was not attempted.
 
-**Test.** `tests/known_issues/test_restored_state.py`, an expected failure.
+**Tests.** `tests/ledger/test_legacy_history.py`, and an expected failure in `tests/known_issues/test_restored_state.py`.

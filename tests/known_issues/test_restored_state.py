@@ -17,8 +17,8 @@ def test_a_token_created_after_a_restore_survives_a_future_cutoff(tmp_path):
 
 
 @mark_known_bug("Unnumbered 0.1.0 versions hide another network's state")
-def test_one_equal_version_does_not_confirm_foreign_unnumbered_versions(history):  # noqa: F811
-    stored = [(0, 0, history.records[-1][1].digest), (1, 0, FOREIGN), (2, 0, FOREIGN)]
+def test_foreign_unnumbered_versions_are_refused(history):  # noqa: F811
+    stored = [(1, 0, FOREIGN), (2, 0, FOREIGN)]
     result = match_stored_versions(history.state, history.list_records, stored)
     with expect_known_bug():
-        assert result is not True
+        assert result is False

@@ -67,3 +67,8 @@ def test_stored_versions_are_foreign_only_if_the_ledger_contradicts_two_experts(
     assert match_versions((0, 1, FOREIGN), (1, 5, FOREIGN)) is False
     assert match_versions((0, 1, FOREIGN), (1, 5, FOREIGN), list_records=refuse_lookup) is None
     assert match_versions((0, 0, pruned), (1, 5, FOREIGN)) is None
+
+
+def test_one_equal_version_does_not_confirm_foreign_unnumbered_versions(history):
+    stored = [(0, 0, history.records[-1][1].digest), (1, 0, FOREIGN), (2, 0, FOREIGN)]
+    assert match_stored_versions(history.state, history.list_records, stored) is None

@@ -53,13 +53,14 @@ def match_stored_versions(
     state: LedgerState, list_records: RecordLookup, stored: Iterable[tuple[int, int, str]]
 ) -> bool | None:
     """Return whether `Hello.legacy_versions` come from this network, or None if they do not show it."""
-    has_match, mismatched_experts = False, set()
+    has_match, has_unknown_digest, mismatched_experts = False, False, set()
     for expert, number, digest in stored:
         versions = state.versions.get(expert, {})
         if any(version.digest == digest for version in versions.values()):
             has_match = True
         elif not number:
-            continue
+            # The first release stored no numbers, so this version is either pruned or foreign.
+            has_unknown_digest = True
         elif number in versions or number > state.last_numbers.get(expert, 0):
             mismatched_experts.add(expert)
         elif record := _find_copied_record(list_records, expert, number):
@@ -69,7 +70,7 @@ def match_stored_versions(
                 mismatched_experts.add(expert)
     if has_match:
         # Networks with equal seeds and notes can have some equal versions.
-        return None if mismatched_experts else True
+        return None if mismatched_experts or has_unknown_digest else True
     return False if len(mismatched_experts) >= _MIN_MISMATCH_COUNT else None
 
 
