@@ -474,3 +474,19 @@ def test_forward_may_query_the_shape_of_reused_vectors():
         create_module=ScaledNetwork, encode_texts=lambda texts: torch.arange(len(texts)) % len(vectors)
     )
     assert model.create_initial_weights(SHARED)["embedding.weight"].all()
+
+
+def test_reused_parameter_that_forward_reads_as_a_number_is_refused():
+    scale = torch.nn.Parameter(torch.ones(()), requires_grad=False)
+
+    class ScaledNetwork(Network):
+        def __init__(self):
+            super().__init__()
+            self.frozen = scale
+
+        def forward(self, numbers):
+            return super().forward(numbers) * scale.item()
+
+    model = create_model(create_module=ScaledNetwork, encode_texts=lambda texts: torch.arange(len(texts)))
+    with pytest.raises(InputError, match="reuses tensor 'frozen'"):
+        model.create_initial_weights(SHARED)

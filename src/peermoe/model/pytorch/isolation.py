@@ -14,6 +14,7 @@ from peermoe.model.fingerprint import PROBE_TEXTS
 from peermoe.model.pytorch.declaration import Declaration
 
 _Member = TypeVar("_Member")
+_CONVERSION_NAMES = ("item", "tolist", "numpy", "__array__", "__float__", "__int__", "__bool__", "__index__")
 # By `id`, because tensors compare by element.
 _used_members: weakref.WeakValueDictionary[int, object] = weakref.WeakValueDictionary()
 
@@ -82,7 +83,8 @@ class _ReadRecorder(torch.overrides.TorchFunctionMode):
         result = func(*args, **kwargs or {})
         # A query of the shape or type, and a new tensor of that type, depend on no weight.
         is_tensor = any(map(_has_storage, _list_items(result)))
-        if is_tensor and not re.fullmatch(r"new_\w+|\w+_like", getattr(func, "__name__", "")):
+        name = getattr(func, "__name__", "")
+        if name in _CONVERSION_NAMES or (is_tensor and not re.fullmatch(r"new_\w+|\w+_like", name)):
             for argument in (*args, *(kwargs or {}).values()):
                 for tensor in filter(_has_storage, _list_items(argument)):
                     self._addresses.add(tensor.untyped_storage().data_ptr())
