@@ -6,4 +6,7 @@
 
 **Cause.** Unknown. The checker finished the runs of 1,000 clinics in which it had a machine apart from theirs, so a lack of CPU is likely.
 
-**Open.** It was not reproduced, because that takes 32 idle cores. There is no test, since no smaller trigger is known.
+**Attempt.** On 21c3216 a tester (a model) ran `peermoe check --duration 80` beside 1,000 clinics, with 5% paused, a lost disk and a takeover. It finished in 113 s without a violation.
+Its six final waits can each take 120 s and print nothing, which may have looked like a hang.
+
+**Open.** The benchmark `tiny` itself was not repeated. There is no test, since no smaller trigger is known.
