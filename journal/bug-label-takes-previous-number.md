@@ -9,6 +9,9 @@
 **Fix.** A run without punctuation keeps its labels first if a word precedes it or a finding ends it. Durations, findings and supplied oxygen stay text.
 Minutes, and a range or a decimal after an integer reading, are no second reading.
 
-**Cost.** `with 170 HR 80 SpO2` is ambiguous, and is read as a heart rate of 80.
+**Wrong guess.** A preceding word was at first taken as proof of that order. Another tester showed that `cough with 78% SpO2 96 HR` then got acuity 4.
+A unit before its label now settles the order, and a critical value in an ambiguous run is reported.
+
+**Cost.** `bed 12 HR 80 SpO2 98 BP` gets no mild label.
 
 **Test.** `tests/model/test_mention_order.py`

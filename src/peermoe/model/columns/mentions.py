@@ -1,7 +1,7 @@
 """Moves measurements that are written in the free text, such as `HR 170, BP 62/30`, to their columns."""
 
 import re
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from typing import Final
 
 from peermoe.model.columns import quantities
@@ -94,6 +94,7 @@ _ROW_PATTERN: Final = re.compile(
 _NEXT_ROW_PATTERN: Final = re.compile(rf"[ .|]{{0,6}}{_ROW_PATTERN.pattern}")
 _COMMON_DURATIONS: Final = ("12", "18", "24", "36", "48", "72")
 _DURATION_CUE: Final = r"(?i)\b(?:for|x|since|past|last|over|after|about|every|q) $"
+_UNIT_BEFORE_LABEL_PATTERN: Final = re.compile(r"% (?:s[ap] ?[o0]2|o2|sat)|/10 pain|/\d+ (?:ni)?b\.?p", re.I)
 _TIME_PATTERN: Final = re.compile(r"(?<![\w.])[0-2]?\d:[0-5]\d$")
 _MAX_LABEL_LENGTH: Final = 48
 _DIGIT_PATTERN: Final = re.compile(r"\d")
@@ -149,7 +150,9 @@ class MentionReader:
         if not _DIGIT_PATTERN.search(text):
             return record
         text = self._transpose_tables(text, unread_columns)
-        text = self._trailing_labels_pattern.sub(self._move_trailing_labels, text)
+        text = self._trailing_labels_pattern.sub(
+            lambda run: self._move_trailing_labels(run, unread_columns), text
+        )
         cells = {cell.column: cell for cell in record.cells}
         parts, kept_start, previous_end = [], 0, 0
         previous_cells: list[Cell] = []
@@ -187,12 +190,16 @@ class MentionReader:
                     continue
                 start = position
                 if unread_columns is not None:
-                    pairs = dict.fromkeys(f"{name} {value}" for name in names for value in values)
-                    cells = (cell for pair in pairs for cell in self.read_note(pair).cells)
-                    unread_columns += [cell.column for cell in cells if is_critical_cell(cell)]
+                    unread_columns += self._list_critical_columns(
+                        (value, name) for name in names for value in values
+                    )
         return "".join([*parts, text[end:]])
 
-    def _move_trailing_labels(self, match: re.Match[str]) -> str:
+    def _list_critical_columns(self, pairs: Iterable[tuple[str, str]]) -> list[str]:
+        records = (self.read_note(f"{name} {value}") for value, name in dict.fromkeys(pairs))
+        return [cell.column for record in records for cell in record.cells if is_critical_cell(cell)]
+
+    def _move_trailing_labels(self, match: re.Match[str], unread_columns: list[str] | None) -> str:
         """Rewrite `170 HR, 80 SpO2` as `HR 170, SpO2 80`."""
         text, pairs = match.string, self._trailing_pair_pattern.findall(match[0])
         start = max(match.start() - self._max_label_length, 0)
@@ -200,13 +207,15 @@ class MentionReader:
         if label and "," not in label[0]:
             return match[0]
         preceding = text[start : match.start()]
-        # In `temp 100 SpO2 78 tachy`, each label precedes its number.
-        if re.search(r"[^\W\d]\w* \d", match[0]) and (
-            re.search(r"\w $", preceding)
-            or self._preceding_heading_pattern.search(preceding)
-            or _FINDING_PATTERN.match(pairs[-1][1].lower())
-        ):
-            return match[0]
+        # Without punctuation, the labels may precede their numbers: `temp 100 SpO2 78 tachy`.
+        if re.search(r"[^\W\d]\w* \d", match[0]):
+            if self._preceding_heading_pattern.search(preceding):
+                return match[0]
+            may_precede = re.search(r"\w $", preceding) or _FINDING_PATTERN.match(pairs[-1][1].lower())
+            if may_precede and not _UNIT_BEFORE_LABEL_PATTERN.search(match[0]):
+                if unread_columns is not None:
+                    unread_columns += self._list_critical_columns(pairs)
+                return match[0]
         (value, name), *other_pairs = pairs
         is_duration = name.lower() == "hr" and (name != "HR" or text.isupper() or value in _COMMON_DURATIONS)
         if not other_pairs and (
@@ -288,7 +297,8 @@ class MentionReader:
             columns = self._targets[label.lastindex - 1]
             sign = "-" * (label[0].endswith(" -") and not identify_column(columns[0]).quantity)
             # In `SpO2 78 HR pending`, the next label is no unit.
-            value = value.removesuffix(" HR") if _VITAL_SIGN_LABEL_PATTERN.match(label[0]) else value
+            if _VITAL_SIGN_LABEL_PATTERN.match(label[0]) and not text.endswith("% ", 0, label.start()):
+                value = value.removesuffix(" HR")
             if cells := _parse_values(columns, sign + value):
                 # In `sbp 120 pain 0`, the label is only the name of a column.
                 is_listed = label[0] == f"{columns[0]} " and 0 < min_start == label.start() - 1
