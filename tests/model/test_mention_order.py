@@ -26,6 +26,7 @@ from peermoe.model.columns.mentions import MentionReader
         ("cough with 78% SpO2 96 HR", {"o2sat": 78, "heartrate": 96}),
         ("cough, VS 120/80 BP 170 HR 98% SpO2", {"o2sat": 98, "heartrate": 170}),
         ("rash, 170 HR 98% SpO2 2/10 pain", {"o2sat": 98, "heartrate": 170}),
+        ("cough, 78% SpO2 96 HR regular", {"o2sat": 78, "heartrate": 96}),
         ("sore throat, HR 80 at 14:30", {"heartrate": 80}),
         ("SpO2 98% (09:20)", {"o2sat": 98}),
         ("SpO2 98% (ref 90-100)", {"o2sat": 98}),

@@ -129,10 +129,10 @@ class MentionReader:
         self._preceding_heading_pattern = re.compile(rf"{heading}[ :=]+$", re.I)
         pair = rf"({_ROW_VALUE_PATTERN.pattern}) ({heading})"
         self._trailing_pair_pattern = re.compile(pair, re.I)
-        # The last label ends its clause, and has no value of its own.
+        # The last label has no value of its own, and ends its clause unless a unit has settled the order.
         self._trailing_labels_pattern = re.compile(
-            rf"(?=\d)(?<![\w/.:-]){pair}(?:[ ,;|.]{{1,3}}{pair}){{0,11}}"
-            rf"(?= ?(?:$|[,;|.)]))(?!\W{{1,8}}\d++(?! ?[a-z]))",
+            rf"(?=\d)(?<![\w/.:-])(?P<unit>(?=\d+% s[ap]o2 \d))?{pair}(?:[ ,;|.]{{1,3}}{pair}){{0,11}}"
+            rf"(?(unit)|(?= ?(?:$|[,;|.)])))(?!\W{{1,8}}\d++(?! ?[a-z]))",
             re.I,
         )
         self._header_pattern = re.compile(
