@@ -78,6 +78,8 @@ def test_new_request_is_saved_with_the_latest_refusal_or_without_the_parameter(c
             status, location = send_proxied_request(cluster, tracer, path)
             assert status == 428
             path = urljoin(path, location)
+    if after_refusal is not None:
+        assert send_proxied_request(cluster, tracer, path)[0] == 201
     assert wait_until(lambda: {send_proxied_request(cluster, tracer, path)[0]} - {503}) <= {200, 201}
     assert cluster.save_tracer(tracer) == 200
     check_promises(cluster, expert)
