@@ -1,3 +1,4 @@
+import asyncio
 import sqlite3
 from unittest import mock
 
@@ -75,3 +76,13 @@ async def test_corruption_during_a_write_replaces_the_database(archive, tmp_path
         await archive.read_batches(1, 0)
     assert await archive.read_batches(1, 0) == [GENESIS]
     assert list(tmp_path.glob("corrupt-*-ledger.sqlite"))
+
+
+async def test_shutdown_writes_the_last_batches(archive, tasks, tmp_path):
+    tasks.start_service(archive.flush_on_shutdown())
+    await asyncio.sleep(0)
+    archive.add_batch(SAVE_BATCH, SAVE_BATCH.decode_records())
+    await tasks.cancel_tasks()
+    restarted = Archive(tmp_path, GENESIS, tasks)
+    assert await restarted.read_tail() == [GENESIS, SAVE_BATCH]
+    assert restarted.lookup_identity("a:0:0", 2) == (2, SAVE)

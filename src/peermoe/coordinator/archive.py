@@ -34,6 +34,7 @@ _SCHEMA = (
     f"{LOG_SCHEMA[3]}; {save_index.VERSION_4_MIGRATION}",
 )
 WRITE_PERIOD_S = 0.5
+_FLUSH_TIMEOUT_S = 5.0
 _CACHED_BATCH_COUNT = 32
 _UNLIMITED_BYTES = 1 << 62
 
@@ -84,6 +85,15 @@ class Archive:
         with contextlib.suppress(RefusalError):
             await self._write_batches()
         return list(self._tail) or [self._genesis]
+
+    async def flush_on_shutdown(self) -> None:
+        """A service. Without it, an orderly stop would drop the batches of the last `WRITE_PERIOD_S`."""
+        try:
+            await asyncio.Event().wait()
+        finally:
+            # The witnesses have these batches, so a failing disk must not delay the stop.
+            with contextlib.suppress(RefusalError, TimeoutError):
+                await asyncio.wait_for(self._write_batches(), _FLUSH_TIMEOUT_S)
 
     async def read_first_index(self) -> int:
         if self._has_unrecorded_gap():

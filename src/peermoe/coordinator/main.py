@@ -27,6 +27,7 @@ def run_coordinator(config_path: Path) -> None:
         check_model_size(genesis, config.rounds.minimum_clinics, config.rounds)
         matcher = create_matcher(config.rounds.matching or DEFAULT_STRATEGY, genesis.model)
         service = CoordinatorService(config, genesis, matcher, tasks)
+        tasks.start_service(service.archive.flush_on_shutdown())
         api = CoordinatorApi(service)
         if config.enrolment:
             await EnrolmentListener(service).start_serving(tasks)
