@@ -116,3 +116,59 @@ def test_bare_domain_and_spaced_date_are_removed(identifier):
 )
 def test_spaced_values_are_no_date(text):
     assert TextFilter(Vocabulary()).filter_text(text) == text
+
+
+@pytest.mark.parametrize("suffix", ["edu", "gov", "net", "org"])
+@pytest.mark.parametrize("finding", ["syncope", "Syncopy", "chest pain", "sats 82", "T 39.5", "fall.syncope"])
+def test_missing_space_before_a_top_level_domain_changes_nothing(finding, suffix):
+    read_text = TextFilter(Vocabulary()).read_text
+    assert read_text(f"{finding}.{suffix} given") == read_text(f"{finding}. {suffix} given")
+
+
+@pytest.mark.parametrize(
+    ("text", "expected"),
+    [
+        ("collapsed@home.now unresponsive", "collapsed @ home. now unresponsive"),
+        ("seizure@10.30", "seizure @ 10.30"),
+        ("1400-not breathing", "not breathing"),
+        ("passed out-1400", "passed out"),
+        ("14/03/2024-Syncope", "Syncope"),
+        ("syncope/1400", "syncope"),
+        ("fell-1400/unresponsive", "fell /unresponsive"),
+    ],
+)
+def test_finding_that_is_attached_to_a_time_or_a_location_is_kept(text, expected):
+    assert filter_text(text) == expected
+
+
+@pytest.mark.parametrize(
+    ("identifier", "expected"),
+    [
+        *(
+            (identifier, Readability.PARTIAL)
+            for identifier in (
+                *("blue.edu", "down.net", "syncope.com", "syncope.nhs.uk", "syncope@work.no"),
+                *("syncope.jo@x.com", "jo@x.com.syncope", "www.x.com,syncope"),
+                *("Stone, 14 / 03 / 57", "Stone 14/03/57", "Burns, 14.03.1957"),
+            )
+        ),
+        *(
+            (identifier, Readability.READABLE)
+            for identifier in (
+                *("quarrington.edu", "stone.com", "jo.smith@example.org", "https://x.org/asthma"),
+                *("EMS-4821", "smith-12345", "march-2024", "MRN pain-12345"),
+                *("Stone DOB 14/03/57", "Stone, MRN 12345"),
+            )
+        ),
+    ],
+)
+def test_removed_identifier_that_may_include_a_finding_is_reported(identifier, expected):
+    result = TextFilter(Vocabulary()).read_text(f"cough {identifier} today")
+    assert (result.text.replace(",", ""), result.readability) == ("cough today", expected)
+
+
+@pytest.mark.parametrize(
+    "text", ["Kidney Stone, 14/03/24", "had TIA 14/03/24", "Burns 1400", "Burns, 03/2019"]
+)
+def test_finding_that_is_a_surname_is_kept_before_its_date(text):
+    assert filter_text(text) == text.rpartition(" ")[0]

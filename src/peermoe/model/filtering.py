@@ -112,7 +112,7 @@ class FilteredTrainer:
         if result.unknown_words or result.has_removed_identifier:
             may_hide_finding = result.readability is not Readability.READABLE
             # `Mr Jones Found down` may be a name, and so is removed.
-            may_hide_finding |= search_emergency_terms(text) > search_emergency_terms(result.text)
+            may_hide_finding |= bool(search_emergency_terms(text) - search_emergency_terms(result.text))
             if cell and (is_identifying_column(cell.column) or not result.unknown_words):
                 may_hide_finding = False
             may_hide_finding |= bool(cell and is_category(cell))

@@ -7,11 +7,17 @@ import re
 from collections.abc import Sequence
 from typing import Final, NamedTuple
 
+from peermoe.text.attached_words import list_splits
 from peermoe.text.correction import UNCORRECTED_CLASSES, join_prefixes, list_corrections
 from peermoe.text.normalisation import normalise_text
 from peermoe.text.spans import find_candidate_spans, is_after_label, is_before_verb, is_removed
 from peermoe.text.tokenised_text import ChunkClasses, Replacement, TokenisedText
-from peermoe.text.unknown_words import Readability, assess_readability, is_name_or_identifier
+from peermoe.text.unknown_words import (
+    Readability,
+    assess_readability,
+    is_identified_surname,
+    is_name_or_identifier,
+)
 from peermoe.text.vocabulary import Vocabulary, WordKind, find_word_kind, fold_word, is_listed_name
 
 _NEGATION_PATTERN: Final = re.compile(r"f[wABbi]{0,3}$")
@@ -51,7 +57,11 @@ def _find_removed_spans(note: TokenisedText) -> list[re.Match[str]]:
             lambda match: match[0].replace("A", "w") if _is_title_case_phrase(note, match) else match[0],
             classes,
         )
-    return list(filter(is_removed, find_candidate_spans(classes)))
+    return [
+        span
+        for span in find_candidate_spans(classes)
+        if is_removed(span) or is_identified_surname(note, span.start())
+    ]
 
 
 def _select_separator(note: TokenisedText, start: int, stop: int) -> str:
@@ -109,6 +119,8 @@ class TextFilter:
 
     def _correct_text(self, text: str) -> TokenisedText:
         note = TokenisedText(join_prefixes(normalise_text(text)), self._classes)
+        if "X" in note.classes and (splits := list(list_splits(note, self._classes.additions))):
+            note = TokenisedText(note.replace_tokens(splits), self._classes)
         if corrections := list_corrections(note):
             return TokenisedText(note.replace_tokens(corrections), self._classes)
         return note

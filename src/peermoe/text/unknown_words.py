@@ -5,6 +5,7 @@ from collections.abc import Sequence
 from enum import Enum, auto
 from typing import Final
 
+from peermoe.text.attached_words import may_hide_word
 from peermoe.text.correction import MIXED_TOKEN_PATTERN
 from peermoe.text.spans import is_after_label, is_before_identifier, is_before_verb
 from peermoe.text.spelling import PHONETIC_COST, find_correction
@@ -15,6 +16,12 @@ from peermoe.text.vocabulary import FUNCTION_WORDS, WordKind, find_word_kind, fo
 _UNKNOWN_LIMITS: Final = ((re.compile(r"[^.,o]+"), 6, 1 / 3), (re.compile(r".+"), 4, 1 / 4))
 _CONTENT_CLASSES: Final = "wABbNucCX"
 _CONTENT_PATTERN: Final = re.compile(f"[{_CONTENT_CLASSES}]")
+
+_BIRTH_DATE_PATTERN: Final = re.compile(r"(?:[,(] )?\d{1,4}(?:[ ./-]{1,3}\d{1,4}){2}")
+_RECORD_LABEL_PATTERN: Final = re.compile(r"(?:[,(] )?(?:dob|d [./] o|date of birth|[mu]rn|nhs|ssn)\b", re.I)
+_MAX_DATE_TOKEN_COUNT: Final = 6
+# This many characters show whether a note is in capitals.
+_CASE_SAMPLE_LENGTH: Final = 200
 
 
 class Readability(Enum):
@@ -35,6 +42,20 @@ def _is_certain_name(word: str) -> bool:
 def _is_probable_misspelling(word: str) -> bool:
     folded = fold_word(word)
     return not (is_listed_name(folded) or find_word_kind(folded)) and find_correction(word) is not None
+
+
+def _is_surname_before(note: TokenisedText, index: int, pattern: re.Pattern[str]) -> bool:
+    """Whether a clinical word that is a common surname stands alone before an identifier with `pattern`."""
+    if not note.classes.startswith(("BX", "B,X", "B(X"), index):
+        return False
+    is_capitalised = note.get_token(index).istitle() or note.text[:_CASE_SAMPLE_LENGTH].isupper()
+    following = " ".join(note.get_tokens(index + 1, index + 1 + _MAX_DATE_TOKEN_COUNT))
+    return is_capitalised and not note.get_token(index - 1)[:1].isupper() and bool(pattern.match(following))
+
+
+def is_identified_surname(note: TokenisedText, index: int) -> bool:
+    """`Stone, 14/03/57` and `Stone MRN 4821`."""
+    return any(_is_surname_before(note, index, item) for item in (_BIRTH_DATE_PATTERN, _RECORD_LABEL_PATTERN))
 
 
 def is_name_or_identifier(note: TokenisedText, match: re.Match[str]) -> bool:
@@ -87,6 +108,11 @@ def assess_readability(
     ):
         return Readability.UNREADABLE
     if any(_may_hide_phrase(note, span) for span in set(removed_spans).difference(unknown_spans)):
+        return Readability.PARTIAL
+    # `Burns, 14/03/24` may also be a finding with its date.
+    if any(_is_surname_before(note, span.start, _BIRTH_DATE_PATTERN) for span in removed_spans):
+        return Readability.PARTIAL
+    if any(note.classes[index] == "X" and may_hide_word(note.get_token(index)) for index in removed_indices):
         return Readability.PARTIAL
     unknown_indices = set[int]().union(*unknown_spans)
     for pattern, min_count, min_share in _UNKNOWN_LIMITS if unknown_indices else ():
