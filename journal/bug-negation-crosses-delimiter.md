@@ -17,7 +17,7 @@ brackets. A tab becomes a dash, except where that would separate a name from its
 Such a word now ends only its item, and only after a finding. A hyphen or a slash without spaces is still no delimiter, because of `no near-syncope`
 and `no palpitations/syncope`.
 
-**Still open.** Without a delimiter, only a listed symptom or a verb after `not` ends a finding, so `no phlegm-syncope` negates both words.
+**Without a delimiter,** see [run-on clauses](bug-negation-reaches-run-on-clause.md).
 
 **Regression.** A second tester found that a cue before a delimiter negated the previous finding, as in `syncope - denied (L) arm pain`.
 If a word follows the delimiter, that finding now stays ambiguous.

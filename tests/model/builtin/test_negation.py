@@ -192,7 +192,40 @@ def test_delimiter_inside_a_negation_keeps_its_scope(text):
     assert get_terms("syncope").isdisjoint(get_terms(text))
 
 
+@pytest.mark.parametrize("separator", [" ", "-"])
+@pytest.mark.parametrize(
+    ("negation", "finding"),
+    [
+        *((negation, "syncope") for negation in ("no phlegm", "no insulin", "denies phlegm", "nil alcohol")),
+        *(
+            (negation, "chest pain")
+            for negation in ("no palpitations", "no dysuria", "without numbness", "no fever or chills")
+        ),
+    ],
+)
+def test_finding_of_a_run_on_clause_is_affirmed(negation, separator, finding):
+    assert get_terms(finding) <= get_terms(f"{negation}{separator}{finding} today")
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        *("no palpitations/syncope", "no shortness of breath", "no seizure-like activity", "no h/o syncope"),
+        *(
+            "no exertional syncope",
+            "no frank syncope",
+            "no longer unresponsive",
+            "did not become unconscious",
+        ),
+        *("no fever or breathing difficulty", "no tibia fracture", "no alcohol withdrawal seizure"),
+        *("denies phlegm palpitations syncope", "no cough nor syncope"),
+    ],
+)
+def test_last_word_of_one_negated_phrase_is_negated(text):
+    assert get_terms(text.replace("/", " ").split()[-1]).isdisjoint(get_terms(text))
+
+
 @mark_known_bug("A negation can reach into a run-on clause")
-def test_finding_after_an_unlisted_symptom_and_a_hyphen_is_affirmed():
+def test_finding_after_a_negated_word_that_is_no_symptom_is_affirmed():
     with expect_known_bug():
-        assert get_terms("syncope") <= get_terms("no phlegm-syncope today")
+        assert get_terms("chest pain") <= get_terms("no insulin chest pain today")

@@ -1,8 +1,9 @@
 """Turns texts into hashed features: words, stems, bigrams of stems and binned numbers."""
 
+import functools
 import re
 import zlib
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from itertools import compress
 from typing import Final
@@ -177,15 +178,25 @@ def combine_hashes(first: Hashes, second: Hashes | np.uint32) -> Hashes:
     return mixed ^ (mixed >> np.uint32(16))
 
 
+def _create_slash_test(content: bytes) -> Callable[[int], bool]:
+    """A slash without spaces is no token. Few chunks need the tokens' offsets, so they are found lazily."""
+    list_offsets = functools.cache(lambda: [match.start() for match in _TOKEN_PATTERN.finditer(content)])
+    return lambda index: content.endswith(b"/", 0, list_offsets()[index])
+
+
 def _extract_chunk(texts: Sequence[str], options: Options) -> Features:
     encoded = (replace_symbols(text.casefold()).encode(errors="replace") for text in texts)
-    tokens = _TOKEN_PATTERN.findall(_SEPARATOR + _SEPARATOR.join(encoded))
+    content = _SEPARATOR + _SEPARATOR.join(encoded)
+    tokens = _TOKEN_PATTERN.findall(content)
     hashes = np.fromiter(map(zlib.crc32, tokens), np.uint32, len(tokens))
     kinds = _KINDS[np.frombuffer(bytes([token[0] for token in tokens]), np.uint8)]
     polarities = np.zeros(len(tokens), np.uint8)
     if options.negation:
         is_cue = _CUE_HASHES.take(np.searchsorted(_CUE_HASHES, hashes), mode="clip") == hashes
-        polarities = np.frombuffer(compute_polarities(tokens, np.flatnonzero(is_cue).tolist()), np.uint8)
+        cue_indices = np.flatnonzero(is_cue).tolist()
+        polarities = np.frombuffer(
+            compute_polarities(tokens, cue_indices, _create_slash_test(content)), np.uint8
+        )
     if not (is_kept := kinds != _SIGN).all():
         tokens = list(compress(tokens, is_kept.tolist()))
         hashes, kinds, polarities = hashes[is_kept], kinds[is_kept], polarities[is_kept]

@@ -5,7 +5,7 @@ and the model learns from the network's labels what the form means there.
 """
 
 import re
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from typing import Final
 
 AFFIRMED, NEGATED, AMBIGUOUS = range(3)
@@ -78,11 +78,42 @@ _SCOPE_ENDS: Final = _parse_tokens(
 )
 # After a finding, the rest of the item is an event that took place: "no warning before syncope".
 _CIRCUMSTANCE_WORDS: Final = _parse_tokens("before prior during following from until till when while")
-# A word after one of these may start the next finding: "no fever chest pain".
-_FINDING_ENDS: Final = _parse_tokens(
+_COMMON_FINDINGS: Final = _parse_tokens(
     """fever fevers chills cough nausea vomiting diarrhea diarrhoea rash pain headache trauma injury loc sob
-    cp allergies meds helmet seatbelt with w eating drinking feeding sleeping walking talking speaking
-    breathing responding appetite sputum dizziness bleeding swelling wheeze wheezing pmh"""
+    cp allergies meds helmet seatbelt appetite sputum dizziness bleeding swelling wheeze wheezing pmh"""
+)
+# A word after one of these may start the next finding: "no fever chest pain".
+_FINDING_ENDS: Final = _COMMON_FINDINGS | _parse_tokens(
+    "with w eating drinking feeding sleeping walking talking speaking breathing responding"
+)
+# These end a finding too, unless a slash or one of `_CONTINUATIONS` follows: "no phlegm-syncope".
+_SYMPTOM_PATTERN: Final = re.compile(
+    rb"""(?!witness|tibia|labia)[a-z]{2,}(?:itis|[aoy]sis|emesis|axis|pno?ea|rrho?ea|ness|oma|pathy|ache|ia|thorax)s?
+    | (?:abrasion|abscess|ache|allergy|angina|antibiotics|anticoagulants|anxiety|asthma
+        |bleed|blister|bloating|bruise|bruising|cancer|clot|complaint|concern|confusion|congestion|constipation
+        |contacts|contraction|copd|coryza|coughing|crackle|cramp|cramping|deficit|deformity|diabetes|discharge
+        |discomfort|distension|distress|drainage|drooling|droop|drugs|o?edema|emesis|epilepsy|erythema
+        |fall|fatigue|fracture|frequency|guarding|hallucination|heartburn|hives|htn|incontinence|infection
+        |injuries|itch|itching|jaundice|laceration|lesion|lethargy|lump|malaise|medications|migraine|mucus
+        |murmur|nosebleed|pains|palpitation|phlegm|pus|rashes|reflux|rigor|seizure|sneezing|spasm|spotting
+        |stridor|sweat|sweating|syncope|temp|temperature|thinner|tingling|tinnitus|travel|tremor|urgency
+        |vertigo|vomit|wheezes|wounds)s?""",
+    re.VERBOSE,
+)
+_CONTINUATIONS: Final = _STATEMENT_WORDS | _parse_tokens(
+    """about activity around associated at attack attacks currently disorder episode episodes exacerbation
+    flare from history in induced like observed of on over related reported risk sx symptoms to type w with
+    witnessed"""
+)
+# One of these starts a clause after any word but a modifier: "no insulin collapsed", but "no near syncope".
+_EVENTS: Final = _parse_tokens(
+    "collapsed fainted overdosed seizing seizure stabbed syncope unconscious unresponsive"
+)
+_MODIFIER_PATTERN: Final = re.compile(
+    rb"""[a-z]+(?:ac|al|ar|ble|[ae]nt|ed|ic|ile|ing|ive|ly|ous|ry)|[a-z]{1,2}|absence|acute|another|breakthrough
+    |definite|frank|full|known|longer|more|nor|onset|overt|past|post|pre|prior|repeat|second|signs?
+    |the|true|withdrawal|f?hx|pmhx""",
+    re.VERBOSE,
 )
 _ADJECTIVE_PATTERN: Final = re.compile(rb"[a-z]{4,}(?:ic|ive|ous|less|[^e]ed)")
 # The object of these is the negated finding itself.
@@ -108,7 +139,8 @@ def _is_word(token: bytes) -> bool:
 
 
 class _Scopes:
-    def __init__(self, tokens: Sequence[bytes]) -> None:
+    def __init__(self, tokens: Sequence[bytes], is_after_slash: Callable[[int], bool]) -> None:
+        self._is_after_slash = is_after_slash
         # The padding also precedes the first token, at negative indices.
         self._tokens = [*tokens, b".", b"."]
         self.polarities = bytearray(len(tokens))
@@ -188,6 +220,17 @@ class _Scopes:
     def _find_stop_after(self, words: frozenset[bytes], item: range) -> int | None:
         return next((index + 1 for index in item if self._tokens[index] in words), None)
 
+    def _mark_run_on_clause(self, item: range, is_noun_phrase: bool) -> None:
+        """The words of a negated item that follow its first symptom are ambiguous."""
+        for index in item[1:]:
+            previous, token = self._tokens[index - 1 : index + 1]
+            is_boundary = previous in _COMMON_FINDINGS or bool(_SYMPTOM_PATTERN.fullmatch(previous))
+            if is_noun_phrase and token in _EVENTS and previous not in _DETERMINERS | _CONTINUATIONS:
+                is_boundary |= not _MODIFIER_PATTERN.fullmatch(previous)
+            if is_boundary and token not in _CONTINUATIONS and not self._is_after_slash(index):
+                self._set_polarity(index, item.stop, AMBIGUOUS)
+                return
+
     def _find_predicate_stop(self, item: range) -> int | None:
         """A verb has at most one object: "not tolerating fluids syncope", "not witnessed syncope"."""
         verb = self._tokens[item.start]
@@ -257,6 +300,8 @@ class _Scopes:
         is_list = governs_list and _STATEMENT_WORDS.isdisjoint(tokens[start + 2 : stop])
         if not is_list and (finding_stop := self._find_stop_after(_FINDING_ENDS, item)):
             self._set_polarity(finding_stop, item.stop, AMBIGUOUS)
+        if not is_list:
+            self._mark_run_on_clause(item, tokens[index] != b"not")
         if tokens[index] == b"not" and (predicate_stop := self._find_predicate_stop(item)):
             self._set_polarity(predicate_stop, item.stop, AMBIGUOUS)
         while stop - index < _MAX_SCOPE_LENGTH:
@@ -267,6 +312,7 @@ class _Scopes:
             if tokens[start - 1] in _DISJUNCTIONS:
                 for item in (*pending_items, range(separator, min(stop, start + _MAX_ITEM_LENGTH))):
                     self._set_polarity(item.start, item.stop, NEGATED)
+                self._mark_run_on_clause(item, tokens[index] != b"not")
             elif stop == start or self._is_statement(start, stop):
                 return
             else:
@@ -320,9 +366,11 @@ class _Scopes:
         return False
 
 
-def compute_polarities(tokens: Sequence[bytes], cue_indices: Iterable[int]) -> bytearray:
+def compute_polarities(
+    tokens: Sequence[bytes], cue_indices: Iterable[int], is_after_slash: Callable[[int], bool]
+) -> bytearray:
     """Return each token's polarity. `cue_indices` are those of the tokens in `CUES`, in rising order."""
-    scopes = _Scopes(tokens)
+    scopes = _Scopes(tokens, is_after_slash)
     for index in cue_indices:
         scopes.apply_cue(index)
     return scopes.polarities
