@@ -12,6 +12,7 @@ from peermoe.model import registry
 from peermoe.model.prediction import compute_predictions
 from peermoe.simulation.network import SimulatedNetwork
 from peermoe.text import read_vocabulary
+from tests.support.known_bugs import expect_known_bug, mark_known_bug
 
 LABELS, COLUMNS = tuple("12345"), ("complaint", "priority", "anticoagulated", "seen by")
 ACUITIES = {"Orange": "2", "Green": "4", "White": "5", "09E01": "1", "06C01": "3", "26A05": "5"}
@@ -138,3 +139,36 @@ def test_no_spelling_of_an_urgent_flag_gets_a_mild_label(
         flag for flag, label in predict_labels(urgent_spellings).items() if label not in ("2", None)
     ] == []
     assert predict_labels(mild_spellings) == dict.fromkeys(mild_spellings, "4")
+
+
+def predict_new_phrase(column):
+    """Return the label of a mild visit whose cell in `column` combines trained words in a new order."""
+    columns = ("complaint", column)
+    spec = registry.create_spec("builtin", LABELS, columns=columns)
+    network = SimulatedNetwork(
+        registry.load_model(spec), registry.create_aggregator(spec), create_matcher(DEFAULT_STRATEGY, spec)
+    )
+    rows = [("ankle pain", "ice applied"), ("chest pain", "oxygen"), ("ankle pain", "applied ice")]
+    mild, urgent, new = join_records(
+        [dict(zip(columns, row, strict=True)) for row in rows], NoteFormat(columns)
+    )
+    for name in "abcd":
+        network.add_clinic(name, [mild, urgent] * 50, [3, 1] * 50)
+    for _ in range(8):
+        network.run_round()
+    return network.answer_texts("a", [new]).format_rows(LABELS)[0]["label"]
+
+
+@pytest.mark.parametrize(
+    ("column", "expected"),
+    [("treatment", "4"), ("presentation", "4"), ("treatment area", None), ("mode of presentation", None)],
+)
+def test_new_phrase_in_a_column_of_free_text_is_no_new_category(column, expected):
+    assert predict_new_phrase(column) == expected
+
+
+@mark_known_bug("Short free text can be read as a category")
+def test_new_phrase_in_a_free_text_column_with_an_unlisted_name_gets_a_label():
+    label = predict_new_phrase("first aid")
+    with expect_known_bug():
+        assert label == "4"
