@@ -490,3 +490,64 @@ def test_reused_parameter_that_forward_reads_as_a_number_is_refused():
     model = create_model(create_module=ScaledNetwork, encode_texts=lambda texts: torch.arange(len(texts)))
     with pytest.raises(InputError, match="reuses tensor 'frozen'"):
         model.create_initial_weights(SHARED)
+
+
+def create_global_reading_model(tensor, transform_logits, **changes):
+    class GlobalNetwork(Network):
+        def __init__(self):
+            super().__init__()
+            is_parameter = isinstance(tensor, torch.nn.Parameter)
+            register = self.embedding.register_parameter if is_parameter else self.embedding.register_buffer
+            register("table", tensor)
+
+        def forward(self, numbers):
+            return transform_logits(self, super().forward(numbers))
+
+    def encode_texts(texts):
+        return torch.tensor([int(text) if text.isdigit() else 0 for text in texts])
+
+    return create_model(create_module=GlobalNetwork, encode_texts=encode_texts, **changes)
+
+
+@pytest.mark.parametrize("method", ["type_as", "to"])
+def test_forward_may_take_the_type_of_a_reused_parameter(method):
+    table = torch.nn.Parameter(torch.ones(2))
+    model = create_global_reading_model(table, lambda _, logits: getattr(logits, method)(table))
+    assert model.create_initial_weights(SHARED)["embedding.table"].tolist() == [1, 1]
+
+
+@pytest.mark.parametrize("dtype", [torch.float32, torch.int64, torch.bool])
+def test_forward_may_read_the_original_of_a_constant_buffer(dtype):
+    table = torch.ones(2, dtype=dtype)
+    clinics = [
+        Clinic(create_global_reading_model(table, transform_logits))
+        for transform_logits in (
+            lambda _, logits: logits * table.sum(),
+            lambda module, logits: logits * module.embedding.table.sum(),
+        )
+    ]
+    for clinic in clinics:
+        clinic.run_rounds(2)
+    np.testing.assert_array_equal(*(clinic.predict_texts(TEXTS[:9]) for clinic in clinics))
+
+
+@pytest.mark.parametrize("is_original_changed", [False, True])
+def test_buffer_whose_original_is_read_must_not_change_in_training(is_original_changed):
+    table = torch.ones(2)
+
+    def transform_logits(module, logits):
+        (table if is_original_changed else module.embedding.table).add_(float(module.training))
+        return logits + table.sum()
+
+    model = create_global_reading_model(table, transform_logits)
+    with pytest.raises(InputError, match=r"reuses tensor 'embedding\.table'"):
+        Clinic(model).run_rounds(1)
+
+
+def test_buffer_whose_original_is_read_must_equal_that_of_the_checkpoint(tmp_path):
+    network, table, path = Network(), torch.ones(2), tmp_path / "checkpoint.safetensors"
+    network.embedding.register_buffer("table", 2 * table)
+    safetensors_torch.save_model(network, str(path))
+    model = create_global_reading_model(table, lambda _, logits: logits * table.sum(), checkpoint=path)
+    with pytest.raises(InputError, match=r"reuses tensor 'embedding\.table'"):
+        model.create_initial_weights(SHARED)
