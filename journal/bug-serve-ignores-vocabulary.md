@@ -8,4 +8,7 @@
 
 **Fix.** The clinic's setting applies to an export without a vocabulary. It costs nothing.
 
+**Variants.** A later tester noted that `serve` omitted the clinic's column names, and that `predict --model-file` had no such setting. Both of the
+clinic's settings now extend any export's vocabulary, and `predict` and `evaluate` take `--vocabulary`.
+
 **Test.** `tests/serving/test_served_vocabulary.py`

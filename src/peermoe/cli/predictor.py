@@ -13,7 +13,7 @@ from peermoe.config import NoteFormat
 from peermoe.data.schema import bind_columns, expand_explicit_columns
 from peermoe.errors import InputError
 from peermoe.model.columns import Note, Record, get_text
-from peermoe.model.export import load_offline_model
+from peermoe.model.export import OfflineModel
 from peermoe.model.registry import resolve_factory
 from peermoe.protocol.answers import Channel
 
@@ -37,6 +37,10 @@ class ModelSource:
     ] = None
     factory: Annotated[str | None, typer.Option(help="With --model-file, a custom model's factory.")] = None
     encoder: EncoderOption = None
+    vocabulary: Annotated[
+        Path | None,
+        typer.Option(metavar="FILE|none", help="With --model-file, the clinics' `vocabulary` setting."),
+    ] = None
     config: ConfigOption = None
     cluster: ClusterOption = None
     clinic: ClinicOption = None
@@ -90,9 +94,14 @@ def open_predictor(source: ModelSource) -> Predictor:
         )
     if source.model_file and source.channel:
         raise InputError("--channel selects a running clinic's model, and --model-file has only one")
+    if source.vocabulary and not source.model_file:
+        raise InputError("--vocabulary needs --model-file; a running clinic uses its own setting")
     if source.model_file:
-        model = load_offline_model(
-            source.model_file, source.factory and resolve_factory(source.factory, Path.cwd()), source.encoder
+        model = OfflineModel(
+            source.model_file,
+            source.factory and resolve_factory(source.factory, Path.cwd()),
+            source.encoder,
+            source.vocabulary,
         )
         labels = model.spec.labels
         return Predictor(

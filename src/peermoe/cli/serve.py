@@ -64,6 +64,7 @@ def serve_model(
         clinic.vocabulary if clinic else None,
     )
     if clinic and (api.port == clinic.api.port or (api.tls and api.tls == clinic.api.tls)):
+        server.adopt_renumbered_promotion(clinic.state_directory)
         server.check_bounds(read_bounds(clinic.state_directory))
     if not api.token_file.exists():
         write_api_token(api.token_file)

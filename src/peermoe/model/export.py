@@ -15,7 +15,7 @@ from peermoe.model.columns import Note
 from peermoe.model.frozen import format_frozen_name, inline_frozen_shapes, select_frozen
 from peermoe.model.prediction import Predictions, compute_predictions, concatenate_predictions
 from peermoe.model.protocol import FROZEN, SHARED, ModelSpec, Shapes, Tensors, Vector
-from peermoe.model.registry import PACKAGED_MODELS, load_model
+from peermoe.model.registry import PACKAGED_MODELS, add_column_names, load_model
 from peermoe.model.tensor_file import FileContent, TensorFile, stream_tensor_file
 
 FORMAT_VERSION: Final = 1
@@ -167,16 +167,18 @@ class OfflineModel:
         factory: str | None = None,
         encoder_directory: Path | None = None,
         vocabulary: Path | None = None,
+        column_names: Sequence[str] = (),
     ) -> None:
-        """`vocabulary` applies if the file records none, as no export of the first release does."""
+        """`vocabulary` and `column_names` extend the file's vocabulary, as a clinic's settings do."""
         self._file = file = ModelFile(path)
         file.verify_tensors()
         self.spec, self.versions, self.promotion = file.spec, file.versions, file.promotion
         self.initial_experts = file.initial_experts
-        vocabulary = None if self.spec.vocabulary else vocabulary
-        self.trainer = load_model(self.spec, factory, vocabulary, encoder_directory).create_trainer("offline")
-        if personal := file.read_personal():
-            self.trainer.import_personal(personal)
+        spec = add_column_names(self.spec, column_names)
+        self.trainer = load_model(spec, factory, vocabulary, encoder_directory).create_trainer("offline")
+        self.personal = file.read_personal()
+        if self.personal:
+            self.trainer.import_personal(self.personal)
         self.load_weights = functools.cache(file.read_weights)
         self._shared = self.load_weights(SHARED)
 

@@ -80,7 +80,7 @@ def load_model(
     """
     factory = None if factory in PACKAGED_MODELS else factory
     if spec.name == BUILTIN_MODEL and "word_frequencies" not in spec.shared_shapes:
-        spec = _add_column_names(spec, _FIRST_RELEASE_COLUMNS)
+        spec = add_column_names(spec, _FIRST_RELEASE_COLUMNS)
     if vocabulary is not None:
         overridden = (spec.vocabulary or Vocabulary()).apply_override(read_vocabulary(vocabulary))
         spec = msgspec.structs.replace(spec, vocabulary=overridden)
@@ -91,7 +91,7 @@ def load_model(
 
 def load_clinic_model(spec: ModelSpec, config: ClinicConfig) -> Model:
     network = spec.vocabulary or Vocabulary()
-    vocabulary = _add_column_names(spec, config.notes.text_columns[1:]).vocabulary or network
+    vocabulary = add_column_names(spec, config.notes.text_columns[1:]).vocabulary or network
     if config.vocabulary is not None:
         vocabulary = vocabulary.apply_override(read_vocabulary(config.vocabulary))
     if vocabulary != network or not vocabulary.is_closed:
@@ -101,7 +101,7 @@ def load_clinic_model(spec: ModelSpec, config: ClinicConfig) -> Model:
     return load_model(spec, config.model_factory, None, config.encoder_directory, cache_directory)
 
 
-def _add_column_names(spec: ModelSpec, names: Sequence[str]) -> ModelSpec:
+def add_column_names(spec: ModelSpec, names: Sequence[str]) -> ModelSpec:
     """In a network without columns, a client appends `heartrate 112` to a text, so `names` must pass."""
     words = map(fold_word, WORD_PATTERN.findall(" ".join(names)))
     additions = tuple(word for word in words if find_word_kind(word) is None)

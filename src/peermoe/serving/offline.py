@@ -17,15 +17,17 @@ from peermoe.http_api.tokens import Scope
 from peermoe.ledger.promotions import Promotion
 from peermoe.ledger.records import format_expert
 from peermoe.model.export import OfflineModel
-from peermoe.model.protocol import SHARED
+from peermoe.model.protocol import FROZEN, SHARED
 from peermoe.protocol.answers import Channel
 from peermoe.runtime.process import run_process
 from peermoe.runtime.tasks import TaskOwner
 from peermoe.serving.api import PredictionApi
 from peermoe.serving.prediction import Predictor
 from peermoe.serving.release_model import ApprovedModel, ReleaseModel
+from peermoe.serving.release_store import RELEASE_DIRECTORY_NAME, ReleaseStore, create_manifest
 from peermoe.serving.version_bounds import VersionBounds
 from peermoe.serving.versions import UNCONFIRMED, ServedVersion
+from peermoe.storage.cache import CacheDirectory
 
 logger = logging.getLogger(__name__)
 
@@ -42,7 +44,8 @@ class OfflineServer:
         vocabulary: Path | None = None,
     ) -> None:
         self._note_format = note_format
-        self._model = model = OfflineModel(model_file, factory, encoder_directory, vocabulary)
+        column_names = note_format.text_columns[1:] if note_format else ()
+        self._model = model = OfflineModel(model_file, factory, encoder_directory, vocabulary, column_names)
         self._versions = {
             expert: ServedVersion(
                 expert, model.versions.get(expert, UNCONFIRMED), "", bytes, model.load_weights(expert)
@@ -58,6 +61,25 @@ class OfflineServer:
         self._predictor = Predictor(
             self._versions.__getitem__, model.trainer, model.spec.labels, HOST_ENVIRONMENT, initial_digests
         )
+
+    def adopt_renumbered_promotion(self, state_directory: Path) -> None:
+        """A promotion for another clinic gives this clinic's unchanged model a higher version."""
+        model, path = self._model, state_directory / RELEASE_DIRECTORY_NAME
+        releases = ReleaseStore(path, CacheDirectory(path))
+        try:
+            adoption = releases.read_adoption()
+        except InputError:
+            return
+        if not (model.promotion and adoption and adoption.promotion.version > model.promotion[1]):
+            return
+        manifest = releases.find_manifest(digest=adoption.model_digest)
+        if (
+            manifest
+            and model.promotion[0] == adoption.promotion.release
+            and model.versions == {e: blob.version for e, blob in manifest.blobs.items() if e != FROZEN}
+            and create_manifest(manifest.blobs, model.personal).personal == manifest.personal
+        ):
+            model.promotion = adoption.promotion.release, adoption.promotion.version
 
     def check_bounds(self, bounds: VersionBounds) -> None:
         """Raises InputError if the clinic's clients would see a version go backwards."""
