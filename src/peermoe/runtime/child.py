@@ -7,7 +7,11 @@ import os
 import signal
 import socket
 import sys
-from collections.abc import Callable
+import threading
+import time
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
 from dataclasses import dataclass
 from typing import Final, NoReturn
 
@@ -15,6 +19,7 @@ from peermoe.runtime.exit_codes import run_and_exit
 
 _PR_SET_PDEATHSIG, _PR_SET_NAME = 1, 15
 _STOPPED_POLL_S: Final = 0.05
+_THREAD_EXIT_POLL_S: Final = 0.001
 _MAX_MESSAGE_BYTES, _MAX_DESCRIPTOR_COUNT = 256, 8
 
 
@@ -46,6 +51,22 @@ def receive_message(control: socket.socket) -> tuple[bytes, list[int]]:
     for descriptor in descriptors:
         os.set_inheritable(descriptor, False)
     return message, descriptors
+
+
+@contextmanager
+def open_prefork_executor(thread_count: int | None = None) -> Iterator[ThreadPoolExecutor]:
+    """Yield a thread pool after whose exit the process may fork.
+
+    `Thread.join` returns before the thread's native destructors have run. OpenSSL's takes a global lock,
+    which would stay locked in a child that is forked meanwhile.
+    """
+    thread_ids: list[int] = []
+    with ThreadPoolExecutor(
+        thread_count, initializer=lambda: thread_ids.append(threading.get_native_id())
+    ) as executor:
+        yield executor
+    while any(os.path.exists(f"/proc/self/task/{thread_id}") for thread_id in thread_ids):
+        time.sleep(_THREAD_EXIT_POLL_S)
 
 
 def fork_child(run_child: Callable[[socket.socket], None]) -> Child:

@@ -5,7 +5,6 @@ import random
 import secrets
 import sys
 import time
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from dataclasses import dataclass
 from pathlib import Path
@@ -22,6 +21,7 @@ from peermoe.errors import InputError
 from peermoe.ledger.records import NetworkCreated, load_genesis
 from peermoe.matching import create_matcher
 from peermoe.protocol.byte_limits import check_aggregation_size, check_model_size, check_reserve_sum
+from peermoe.runtime.child import open_prefork_executor
 from peermoe.storage.files import read_file
 from peermoe.testing.cluster import addresses, network
 from peermoe.testing.cluster.manifest import MANIFEST_NAME, Manifest, Node
@@ -203,7 +203,7 @@ def provision_cluster(options: ClusterOptions, resources: ExitStack) -> Provisio
     network.store_network(files, stored)
 
     writer = _NodeWriter(options, files, stored)
-    with ThreadPoolExecutor(_WRITER_COUNT) as executor:
+    with open_prefork_executor(_WRITER_COUNT) as executor:
         clinics = list(executor.map(writer.write_clinic, options.clinics))
     token = read_file(files.token_file).decode()
     manifest = Manifest(

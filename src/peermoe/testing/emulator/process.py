@@ -7,7 +7,6 @@ import signal
 import socket
 import sys
 from collections.abc import Sequence
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from functools import partial
 from typing import BinaryIO, Final
@@ -15,7 +14,7 @@ from typing import BinaryIO, Final
 import msgspec
 
 from peermoe.errors import InputError
-from peermoe.runtime.child import bind_to_parent
+from peermoe.runtime.child import bind_to_parent, open_prefork_executor
 from peermoe.runtime.exit_codes import run_and_exit
 from peermoe.runtime.process_settings import raise_descriptor_limit
 from peermoe.testing.emulator.api_proxy import serve_apis
@@ -116,7 +115,7 @@ class LinkEmulator:
         create_user_namespace()
         bind_to_parent(b"peermoe-links")
         queue_counts = [len(tunnels) if site.uplink_mbps > _MAX_FORWARDER_MBPS else 1 for site in sites]
-        with ThreadPoolExecutor() as executor:
+        with open_prefork_executor() as executor:
             created = list(zip(sites, executor.map(create_site, sites, queue_counts), strict=True))
         forwarder_pids = []
         for index, (tunnel, counters) in enumerate(zip(tunnels, self._counters, strict=True)):
