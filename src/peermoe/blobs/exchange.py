@@ -66,6 +66,8 @@ class BlobExchange:
         self.find_cached: Callable[[str], bytes | memoryview | None] = lambda _: None
         # Whether the local blob with a digest is available only with its access key.
         self.is_restricted: Callable[[str], bool] = lambda _: False
+        # Reads only copies that every member may fetch, which can have the digest of a restricted blob.
+        self.read_public: Callable[[str], Awaitable[bytes | memoryview | None]] | None = None
         # Returns the writable buffer of a download. Its pages take memory only once they are written.
         self.allocate_buffer: Callable[[int], memoryview] = lambda size: np.empty(size, np.uint8).data
         self._tasks = tasks
@@ -245,9 +247,10 @@ class BlobExchange:
             self._cached_bytes -= cached.transfer.size
 
     async def _read_permitted(self, transfer: Transfer) -> bytes | memoryview | None:
-        if not transfer.access_key and self.is_restricted(transfer.digest):
-            return None
-        data = await self.read_local(transfer.digest)
+        if transfer.access_key or not self.is_restricted(transfer.digest):
+            data = await self.read_local(transfer.digest)
+        else:
+            data = await self.read_public(transfer.digest) if self.read_public else None
         if data is None or len(data) != transfer.size:
             return None
         if not transfer.access_key:

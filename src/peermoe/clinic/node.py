@@ -108,6 +108,7 @@ class ClinicNode:
             else 0,
             slot_count=config.upload_slots,
         )
+        exchange.read_public = self._read_public_blob
         # Earlier releases stored their reconnection counts there.
         for path in config.state_directory.glob("dials.sqlite*"):
             path.unlink()
@@ -322,8 +323,10 @@ class ClinicNode:
         )
 
     async def _read_local_blob(self, digest: str) -> bytes | memoryview | None:
-        data = await self.context.store.read_blob(digest) or await self.model.read_blob(digest)
-        data = data or await self._releases.read_blob(digest)
+        return await self.context.store.read_blob(digest) or await self._read_public_blob(digest)
+
+    async def _read_public_blob(self, digest: str) -> bytes | memoryview | None:
+        data = await self.model.read_blob(digest) or await self._releases.read_blob(digest)
         if data is None and (expert := self._initial_experts.get(digest)) is not None:
             return await self.context.worker.run_function(self._storage.create_initial_weights, expert)
         return data
