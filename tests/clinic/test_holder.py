@@ -1,12 +1,14 @@
+import asyncio
 from unittest import mock
 
 import msgspec
 import pytest
 
 from peermoe.blobs.store import Pin
+from peermoe.clinic import holder as holder_module
 from peermoe.clinic.holder import Holder
 from peermoe.errors import InputError
-from peermoe.protocol.control import Declaration
+from peermoe.protocol.control import Declaration, Replicate
 
 DECLARATION = Declaration(0, 0, "a" * 64, "b" * 64, 10)
 
@@ -18,3 +20,26 @@ def test_state_of_another_clinic_is_refused(author, metadata):
     context.store.pins = {Pin(0, 0, DECLARATION.digest, author): msgspec.msgpack.encode(metadata)}
     with pytest.raises(InputError, match="another clinic than north"):
         Holder(context)
+
+
+async def test_a_repair_backlog_is_read_gradually_and_once_and_delays_no_head(monkeypatch):
+    context, is_stored, placed = mock.Mock(), asyncio.Event(), []
+    context.store.pins, context.codec.typical_sum_size = {}, 0
+    context.layout.max_file_size = context.layout.expert.file_size = 20_000_000
+    context.exchange.read_local = mock.AsyncMock(return_value=b"blob")
+
+    async def place_blobs(_, offers, *__):
+        placed.extend(offers)
+        await is_stored.wait()
+
+    monkeypatch.setattr(holder_module, "place_blobs", place_blobs)
+    holder, head = Holder(context), Pin(0, 2, "f" * 64)
+    backlog = [Pin(0, head_number, f"{index:064x}") for head_number in (1, 2) for index in range(50)]
+    requests = [*(Replicate([pin], [], 1, is_background=True) for pin in backlog), Replicate([head], [], 1)]
+    tasks = asyncio.gather(*map(holder.replicate_blobs, requests))
+    await asyncio.sleep(0)
+    read_count, first_pins = context.exchange.read_local.await_count, list(placed)
+    is_stored.set()
+    await tasks
+    assert (read_count, first_pins) == (4, [*backlog[:3], head])
+    assert placed[4:] == backlog[53:]

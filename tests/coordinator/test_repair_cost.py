@@ -116,3 +116,14 @@ def test_a_silent_third_holder_leaves_the_record_once_its_copy_is_lost(
         driver.connect_clinic("b")
     advance_time(driver, 2)
     assert driver.list_records(ReleaseHoldersChanged)[-1].holders == ("c", "d")
+
+
+def test_a_rollback_repeats_a_background_request_once_as_an_urgent_one():
+    driver = create_driver_with_releases(1)
+    driver.connect_clinic("b")
+    advance_time(driver, 1)
+    (version,) = driver.view.state.releases.versions[1].values()
+    for _ in range(2):
+        assert driver.machine._repairer.gather_holders(1, version) is None
+        advance_time(driver, 1)
+    assert [request.is_background for _, request in driver.list_messages(control.Replicate)] == [True, False]

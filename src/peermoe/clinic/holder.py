@@ -2,7 +2,7 @@
 
 import asyncio
 import logging
-from collections.abc import Coroutine
+from collections.abc import Coroutine, Hashable
 from typing import Any
 
 import msgspec
@@ -24,6 +24,10 @@ from peermoe.transport.connection import Connection
 
 logger = logging.getLogger(__name__)
 
+# A version's weights and remainder are in memory until their copy is stored.
+_REPLICATION_BYTES = 128 << 20
+_MIN_REPLICATION_COUNT = 2
+
 
 class Holder:
     def __init__(self, context: ClinicContext) -> None:
@@ -36,7 +40,10 @@ class Holder:
                     f"state_directory belongs to another clinic than {context.name}; move it away"
                 )
         self._context = context
-        self._replicating: set[Pin] = set()
+        self._replications: dict[Hashable, Replicate] = {}
+        slot_count = max(_REPLICATION_BYTES // (2 * context.layout.max_file_size), _MIN_REPLICATION_COUNT)
+        # By `is_background`, so that a head never queues behind a backlog of released versions.
+        self._replication_slots = asyncio.Semaphore(slot_count), asyncio.Semaphore(slot_count)
         self._access_keys: dict[Pin, bytes] = {}
         context.exchange.is_restricted = self._is_restricted
         # The weights, a step and a remainder.
@@ -104,19 +111,28 @@ class Holder:
         return _await_stored(self._context.tasks.start_task(self._store_and_forward(offers, request)))
 
     async def replicate_blobs(self, message: Replicate) -> None:
-        if message.pins[0] in self._replicating:
+        """A repeated request replaces the queued one, whose candidates may have failed since."""
+        pin = message.pins[0]
+        # The pin of a version changes with every merge of its lineage.
+        key = (message.is_background, pin if pin.clinic else (pin.expert, *(p.digest for p in message.pins)))
+        is_repeated = key in self._replications
+        self._replications[key] = message
+        if is_repeated:
             return
-        self._replicating.add(message.pins[0])
         try:
-            offers = {}
-            for pin in message.pins:
-                data = await self._context.exchange.read_local(pin.digest)
-                if data is None:
-                    return
-                offers[pin] = Offer(Transfer(pin.digest, len(data), Priority.REPAIR, data), Priority.REPAIR)
-            await place_blobs(self._context.exchange, offers, message.candidates, message.holder_count)
+            async with self._replication_slots[message.is_background]:
+                await self._send_copies(self._replications[key])
         finally:
-            self._replicating.remove(message.pins[0])
+            del self._replications[key]
+
+    async def _send_copies(self, message: Replicate) -> None:
+        offers = {}
+        for pin in message.pins:
+            data = await self._context.exchange.read_local(pin.digest)
+            if data is None:
+                return
+            offers[pin] = Offer(Transfer(pin.digest, len(data), Priority.REPAIR, data), Priority.REPAIR)
+        await place_blobs(self._context.exchange, offers, message.candidates, message.holder_count)
 
     async def _store_and_forward(self, offers: dict[Pin, Offer], request: Store) -> Stored | RefusalError:
         context, count = self._context, request.forward_count

@@ -154,18 +154,30 @@ class ReleaseApi:
         body = await decode_body(request, _Rollback)
         if (body.round is None) == (body.release is None):
             raise RefusalError("bad_request", "expected exactly one of `round` and `release`")
-        attempt_count, target = 0, body.release if body.release is not None else body.round or 0
+        return await self._commit_rollback(body.release if body.release is not None else body.round or 0)
+
+    async def _commit_rollback(self, target: int | str) -> web.Response:
+        attempt_count = 0
         norm_histories = self._service.get_core().read_norm_histories(target)
+        confirmed: set[str] = set()
+
+        def send_request() -> list[events.Effect]:
+            event = events.RollbackRequested(target, 2 * POLL_S, norm_histories, frozenset(confirmed))
+            return self._service.get_core().send_event(event)
+
         for _ in range(_MAX_ATTEMPTS):
-            core = self._service.get_core()
-            match core.send_event(events.RollbackRequested(target, 2 * POLL_S, norm_histories)):
+            match effects := send_request():
+                case [events.ConfirmHolders(names)]:
+                    confirmed.update(names - await self._service.confirm_holders(names))
+                    effects = send_request()
+            match effects:
                 case [events.Recorded(records)]:
                     # A rollback to a release appends splits and moves between its versions.
                     answer = [
                         format_record(*pair) for pair in records if isinstance(pair[1], VersionRolledBack)
                     ]
                     return await self._answer_after_commit({"records": answer})
-            attempt_count += body.release is None or not core.view.state.is_round_open
+            attempt_count += isinstance(target, int) or not self._service.get_core().view.state.is_round_open
             if attempt_count >= _HOLDER_ATTEMPTS:
                 raise RefusalError(
                     "peers_unreachable", "a version of that model has no two reachable holders"

@@ -534,6 +534,8 @@ class Replicate(_Message, frozen=True):
     pins: list[Pin]
     candidates: list[Peer]
     holder_count: int
+    # No merge or rollback waits for the copy.
+    is_background: bool = False
 
 
 class Prefetch(_Message, frozen=True):

@@ -158,6 +158,8 @@ class RollbackRequested(_Item, frozen=True):
     delay_s: float = 0.0
     # By the items of `list_legacy_targets`.
     norm_histories: dict[tuple[int, int], NormHistory] = {}
+    # The clinics that have answered since the request began. With None, every lease is trusted.
+    confirmed: frozenset[str] | None = None
 
 
 OperatorEvent = (
@@ -231,10 +233,24 @@ class PlaceSharedWeights(_Item, frozen=True):
     candidates: Sequence[Peer]
 
 
+class ConfirmHolders(_Item, frozen=True):
+    """A rollback waits only for these clinics to answer, because an idle lease outlasts a failure."""
+
+    names: frozenset[str]
+
+
 class Recorded(_Item, frozen=True):
     """The records of an operator's event, with their sequences. The next `Commit` includes them."""
 
     records: Sequence[tuple[int, Record]]
 
 
-Effect = Commit | DecideCohorts | ReadHistory | CollectSharedUpdate | PlaceSharedWeights | Recorded
+Effect = (
+    Commit
+    | DecideCohorts
+    | ReadHistory
+    | CollectSharedUpdate
+    | PlaceSharedWeights
+    | ConfirmHolders
+    | Recorded
+)

@@ -181,12 +181,15 @@ class CoordinatorMachine:
                 releases.delete_release(context, name)
             case events.PromotionRequested(name, clinics):
                 promotions.promote_release(context, name, clinics)
-            case events.RollbackRequested(target, delay_s, norm_histories):
+            case events.RollbackRequested(target, delay_s, histories, confirmed):
+                repairer = self._repairer
                 if isinstance(target, int):
-                    versions = rollbacks.roll_back_model(context, self._repairer, target, norm_histories)
+                    result = rollbacks.roll_back_model(context, repairer, target, histories, confirmed)
                 else:
-                    versions = rollbacks.roll_back_to_release(context, self._repairer, target, norm_histories)
-                if versions is None:
+                    result = rollbacks.roll_back_to_release(context, repairer, target, histories, confirmed)
+                if isinstance(result, events.ConfirmHolders):
+                    self._effects.append(result)
+                if not isinstance(result, list):
                     # Further rounds could move the target out of the retention window, or never leave a gap.
                     self._scheduler.delay_rounds(delay_s)
                     return False

@@ -40,6 +40,7 @@ class _Request(NamedTuple):
     next_at: float = -math.inf
     attempt_count: int = 0
     backoff_count: int = 0
+    is_background: bool = True
 
 
 class Repairer:
@@ -65,7 +66,7 @@ class Repairer:
             # A peer that has returned may be the missing source or target.
             self._return_count, next_at = self.replicas.return_count, self._fleet.now + _GRACE_S / 2
             self._requests = {
-                pin: _Request(min(request.next_at, next_at), request.attempt_count)
+                pin: request._replace(next_at=min(request.next_at, next_at), backoff_count=0)
                 for pin, request in self._requests.items()
             }
         for lineage, subject, _, _ in deficits:
@@ -106,26 +107,33 @@ class Repairer:
         return not (is_expired or self._fleet.members.keys() >= self._state.joined_sequences.keys())
 
     def gather_holders(
-        self, lineage: int, version: PublicSubject, max_request_count: float = math.inf
+        self,
+        lineage: int,
+        version: PublicSubject,
+        excluded: Collection[str] = (),
+        *,
+        max_request_count: float = math.inf,
+        is_background: bool = False,
     ) -> tuple[str, ...] | None:
         """Return two live holders of a version's blobs, or request copies and return None."""
         expert, holdings = self._state.lineages[lineage].expert, self._context.holdings
         digests = list(filter(None, (version.blob_digest, self.replicas.find_remainder(lineage, version))))
         confirmed = set.intersection(*(holdings.find_digest_holders(expert, digest) for digest in digests))
-        ordered = sorted(confirmed, key=lambda name: (name not in version.holders, name))
+        ordered = sorted(confirmed.difference(excluded), key=lambda name: (name not in version.holders, name))
         sources = list(filter(self._fleet.can_send_copies, ordered))
         if not sources and len(digests) == 1 and not isinstance(version, HeldBlob):
             is_initial = version.blob_digest == self._state.genesis.initial_digests[expert]
             sources = [
                 member.name
                 for member in self._fleet.list_live_members()
+                if member.name not in excluded
                 if (is_initial and member.has_initial_weights)
                 or member.served_versions.get(expert) == version.number
             ]
         head_number = self._state.get_head(lineage).number
         pins = [Pin(expert, head_number, digest, lineage=lineage) for digest in digests]
         return self._replicate_pins(
-            pins, list(filter(self.replicas.is_eligible, ordered)), sources, max_request_count
+            pins, list(filter(self.replicas.is_eligible, ordered)), sources, max_request_count, is_background
         )
 
     def _may_return(self, holder: str, confirmed: Collection[str], grace_s: float) -> bool:
@@ -159,7 +167,8 @@ class Repairer:
         intact = [name for name in version.holders if self._may_return(name, confirmed, math.inf)]
         # Both copies still exist, and most pauses end before a holder's versions could all be copied.
         absence_s = max(map(self._fleet.get_absence_s, intact)) if len(intact) >= 2 else math.inf
-        if holders := self.gather_holders(lineage, version, absence_s / _PACING_PERIOD_S):
+        max_count = absence_s / _PACING_PERIOD_S
+        if holders := self.gather_holders(lineage, version, max_request_count=max_count, is_background=True):
             # A silent holder stays on record, so that the next pause needs neither a copy nor a record.
             silent = [name for name in intact if name not in holders]
             self.record_holders(lineage, version, (*holders, *silent[:_MAX_SILENT_HOLDERS]), False)
@@ -213,12 +222,20 @@ class Repairer:
             )
 
     def _replicate_pins(
-        self, pins: list[Pin], holders: list[str], sources: list[str], max_request_count: float = math.inf
+        self,
+        pins: list[Pin],
+        holders: list[str],
+        sources: list[str],
+        max_request_count: float = math.inf,
+        is_background: bool = False,
     ) -> tuple[str, ...] | None:
         if len(holders) >= 2:
             self._requests.pop(pins[0], None)
             return tuple(holders[:2])
-        next_at, request_count, backoff_count = self._requests.get(pins[0], _Request())
+        next_at, request_count, backoff_count, was_background = self._requests.get(pins[0], _Request())
+        if was_background and not is_background:
+            # The earlier request may be at the end of its source's queue.
+            next_at, backoff_count = -math.inf, 0
         if sources and self._fleet.now >= next_at:
             source = sources[request_count % len(sources)]
             if self._request_counts[source] >= max_request_count:
@@ -231,8 +248,9 @@ class Repairer:
             names.sort(key=lambda name: -self._fleet.members[name].bandwidth_mbps)
             offset = (len(self._requests) + request_count) % max(fast_count, 1)
             if candidates := self._fleet.list_peers(names[offset:] + names[:offset])[:4]:
-                self._context.outbox.send_message(source, Replicate(pins, candidates, 2 - len(holders)))
+                message = Replicate(pins, candidates, 2 - len(holders), is_background)
+                self._context.outbox.send_message(source, message)
                 next_at = self._fleet.now + _GRACE_S / 2 * 2**backoff_count
                 backoff_count = min(backoff_count + 1, _MAX_BACKOFF_COUNT)
-                self._requests[pins[0]] = _Request(next_at, request_count + 1, backoff_count)
+                self._requests[pins[0]] = _Request(next_at, request_count + 1, backoff_count, is_background)
         return None

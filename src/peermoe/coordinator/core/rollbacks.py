@@ -1,7 +1,8 @@
 """Republishes an earlier model on every lineage, all or nothing.
 
 A lineage with unchanged weights gets a new version too: its saved and in-flight contributions were trained
-together with the reverted parts. Both functions return None while they have to wait; call them again later.
+together with the reverted parts. Both functions return None or `ConfirmHolders` while they have to wait; call
+them again later. No clinic predicts until it has the restored weights, so their holders must be reachable.
 """
 
 from collections.abc import Mapping, Sequence
@@ -10,6 +11,7 @@ from functools import partial
 from peermoe.blobs.merge_rule import NormHistory
 from peermoe.coordinator.core.cohorts import move_clinics
 from peermoe.coordinator.core.context import Context
+from peermoe.coordinator.core.events import ConfirmHolders
 from peermoe.coordinator.core.releases import get_release
 from peermoe.coordinator.core.repair import Repairer
 from peermoe.errors import RefusalError
@@ -23,8 +25,12 @@ _NormHistories = Mapping[tuple[int, int], NormHistory]
 
 
 def roll_back_model(
-    context: Context, repairer: Repairer, round_number: int, norm_histories: _NormHistories
-) -> list[VersionRolledBack] | None:
+    context: Context,
+    repairer: Repairer,
+    round_number: int,
+    norm_histories: _NormHistories,
+    confirmed: frozenset[str] | None = None,
+) -> list[VersionRolledBack] | ConfirmHolders | None:
     """Restore each lineage's weights as of the end of `round_number`, once two live peers hold them."""
     state = context.state
     if not 0 <= round_number <= state.round_number:
@@ -53,9 +59,14 @@ def roll_back_model(
             )
         if chain.expert != FROZEN:
             targets[lineage] = target
-    holders = {lineage: repairer.gather_holders(lineage, target) or () for lineage, target in targets.items()}
+    holders = {
+        lineage: repairer.gather_holders(lineage, target, context.fleet.isolated_names) or ()
+        for lineage, target in targets.items()
+    }
     if not all(holders.values()):
         return None
+    if request := _request_confirmation(holders, confirmed):
+        return request
     records = [
         _restore_version(context, repairer, norm_histories, lineage, targets[lineage], holders[lineage])
         for lineage in targets
@@ -64,8 +75,12 @@ def roll_back_model(
 
 
 def roll_back_to_release(
-    context: Context, repairer: Repairer, name: str, norm_histories: _NormHistories
-) -> list[VersionRolledBack] | None:
+    context: Context,
+    repairer: Repairer,
+    name: str,
+    norm_histories: _NormHistories,
+    confirmed: frozenset[str] | None = None,
+) -> list[VersionRolledBack] | ConfirmHolders | None:
     """Give every clinic the weights that it had in the release. Cohorts change only between rounds."""
     state = context.state
     items = [item for item in get_release(state, name).lineages if item.expert != FROZEN]
@@ -73,7 +88,11 @@ def roll_back_to_release(
     items = [item for item in items if item.lineage in state.lineages or members[item.lineage]]
     targets = {item.lineage: state.releases.versions[item.expert][item.digest] for item in items}
     holders = {
-        item.lineage: repairer.gather_holders(item.expert, targets[item.lineage]) or () for item in items
+        item.lineage: repairer.gather_holders(
+            item.expert, targets[item.lineage], context.fleet.isolated_names
+        )
+        or ()
+        for item in items
     }
     later = {key: chain.expert for key, chain in state.lineages.items() if key >= 0 and key not in targets}
     has_moves = any(
@@ -82,9 +101,11 @@ def roll_back_to_release(
         for clinic in members[item.lineage]
     )
     changes_cohorts = has_moves or bool(later)
+    context.rollback_times[name] = context.fleet.now
     if not all(holders.values()) or (state.is_round_open and changes_cohorts):
-        context.rollback_times[name] = context.fleet.now
         return None
+    if request := _request_confirmation(holders, confirmed):
+        return request
     context.rollback_times.pop(name, None)
     restore_version = partial(
         _restore_version, context, repairer, norm_histories, release=name, changes_cohorts=changes_cohorts
@@ -106,6 +127,13 @@ def roll_back_to_release(
         records.append(restore_version(lineage, targets[expert], holders[expert]))
         context.outbox.append_record(LineageClosed(expert=expert, lineage=lineage))
     return _publish_versions(context, records)
+
+
+def _request_confirmation(
+    holders: Mapping[int, tuple[str, ...]], confirmed: frozenset[str] | None
+) -> ConfirmHolders | None:
+    names = frozenset[str]().union(*holders.values())
+    return None if confirmed is None or names <= confirmed else ConfirmHolders(names - confirmed)
 
 
 def _list_members(state: LedgerState, items: Sequence[ReleasedLineage]) -> Mapping[int, list[str]]:

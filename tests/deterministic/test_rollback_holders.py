@@ -1,0 +1,74 @@
+"""A rollback commits only on holders from which the clinics can download."""
+
+import asyncio
+import contextlib
+
+import pytest
+
+from peermoe.coordinator.core.events import ReleaseRequested
+from peermoe.coordinator.release_api import ReleaseApi
+from peermoe.data.links import Link
+from tests.deterministic.failover import find_active
+from tests.deterministic.hourly_network import open_network
+
+
+@contextlib.contextmanager
+def open_released_network():
+    """Yield the network, and the two clinics that have the only copies of a version of the release."""
+    with open_network(0, 10, 4, links=[Link(100, 100, True)] * 10) as network:
+        node, context = find_active(network), network.get_context()
+        node.process.run_function(node.service.get_core().send_event, ReleaseRequested("reviewed"))
+        digest = context.state.get_head(0).blob_digest
+        for _ in range(12):
+            network.run_round()
+        network.advance_time(70)
+        holders = sorted(context.holdings.find_digest_holders(0, digest))
+        assert len(holders) == 2
+        yield network, holders
+
+
+def request_rollback(network):
+    """Return the refusal's code, or None after a commit."""
+    node = find_active(network)
+    coroutine = ReleaseApi(node.service)._commit_rollback("reviewed")
+    task = node.process.run_function(asyncio.create_task, coroutine)
+    network.run_until(task.done)
+    network.advance_time(20)
+    return task.exception() and task.exception().code
+
+
+def block_peer_links(network, names):
+    world = network.world
+    for name in names:
+        for other in network.clinics.keys() - {name}:
+            world.blocked_until[name, other] = world.blocked_until[other, name] = world.now + 1000
+
+
+def isolate_clinics(network, names):
+    block_peer_links(network, names)
+    network.run_round()
+    network.run_until(lambda: network.get_context().fleet.isolated_names == set(names))
+
+
+def list_restoring_clinics(network, excluded):
+    clinics = network.clinics.items()
+    return [name for name, node in clinics if name not in excluded and node.service.model.is_rolling_back]
+
+
+@pytest.mark.parametrize("is_paused", [False, True], ids=["isolated", "paused"])
+def test_a_rollback_is_refused_while_both_holders_are_unreachable(is_paused):
+    with open_released_network() as (network, holders):
+        if is_paused:
+            network.pause_clinics(holders, 1000)
+        else:
+            isolate_clinics(network, holders)
+        assert request_rollback(network) == "peers_unreachable"
+        assert list_restoring_clinics(network, holders) == []
+
+
+def test_a_rollback_replaces_one_isolated_holder():
+    with open_released_network() as (network, holders):
+        isolate_clinics(network, holders[:1])
+        assert request_rollback(network) is None
+        assert holders[0] not in network.get_context().state.get_head(0).holders
+        assert list_restoring_clinics(network, holders[:1]) == []
