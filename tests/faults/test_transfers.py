@@ -26,6 +26,13 @@ def get_sent_bytes(cluster, name):
     return cluster.get_json(name, "/v1/status")["peer_bytes_total"]
 
 
+def get_peak_slot_count(cluster, name):
+    """A clinic resets its peak when it reports it for a round."""
+    reports = [cluster.get_json(name, "/v1/status")]
+    reports += [result["clinics"].get(name, {}) for result in cluster.list_round_results()]
+    return max(report.get("peak_upload_slots", 0) for report in reports)
+
+
 def wait_for_idle_peers(cluster):
     """Return each inbound clinic's sent bytes, once none has changed for a second."""
 
@@ -79,12 +86,14 @@ def test_upload_slots_are_never_exceeded(start_tracer_cluster):
     cap_bandwidth(cluster)
     cluster.reconfigure_clinics(cluster.inbound_names, upload_slots=2)
     (author, *readers), expert = cluster.outbound_names, cluster.allocate_expert()
-    head = cluster.commit_version(author, expert)
+    cluster.save_contribution(author, expert)
 
     with ThreadPoolExecutor(len(readers)) as executor:
-        digests = set(executor.map(lambda name: cluster.read_weights(name, expert, 1)[1], readers))
-    assert digests == {head["digest"]}
-    peaks = [cluster.get_json(name, "/v1/status")["peak_upload_slots"] for name in cluster.inbound_names]
+        # The reads precede the merge, because a download that no client awaits takes only half of the slots.
+        digests = executor.map(lambda name: cluster.read_weights(name, expert, 1)[1], readers)
+        cluster.merge_contributions()
+    assert set(digests) == {cluster.get_head(expert)["digest"]}
+    peaks = [get_peak_slot_count(cluster, name) for name in cluster.inbound_names]
     # All readers get the same list of sources, so a second peer serves only after the first has refused.
     assert max(peaks) == 2 < sum(peaks)
     check_promises(cluster, expert)
