@@ -1,5 +1,7 @@
 """Every clinic keeps the whole model. These experts are large enough to be served from files."""
 
+from pathlib import Path
+
 import safetensors.numpy
 
 from tests.faults.scripted_model import EXPERT_COUNT, TENSOR_NAME
@@ -30,6 +32,9 @@ def test_paused_reader_catches_up_by_steps_and_a_restart_downloads_nothing(clust
     wait_for_version(cluster, reader, expert, 12)
     assert count_peer_bytes(cluster) - before < 4 * cluster.element_count
 
+    # A version is served before its files are written.
+    checkpoint_directory = Path(cluster.nodes[reader].state_directory, "checkpoints")
+    wait_until(lambda: any(checkpoint_directory.glob(f"v3.{expert}.12.{head['digest']}.*")))
     before = count_peer_bytes(cluster)
     cluster.restart_nodes(reader)
     assert cluster.read_weights(reader, expert)[:2] == (12, head["digest"])
