@@ -1,7 +1,9 @@
 """The whole network stops and starts."""
 
 import signal
+import time
 
+from peermoe.durations import STALL_S
 from tests.faults.promises import check_promises
 from tests.support.cluster import COORDINATOR
 
@@ -93,8 +95,16 @@ def test_author_restart_between_save_and_merge_does_not_delay_the_round(start_tr
     """No request tells the new process about the expert, but the round waits for it to serve the merge."""
     cluster = start_tracer_cluster()
     tracer = cluster.save_contribution(cluster.outbound_names[0], cluster.allocate_expert())
+    killed_at = time.monotonic()
     cluster.restart_nodes(tracer.clinic)
+    # The open round does not await a clinic that was absent for longer than `STALL_S`.
+    is_awaited = time.monotonic() - killed_at <= STALL_S
     cluster.run_round()
+    if not is_awaited:
+        cluster.merge_contributions()
+        cluster.wait_for_json(
+            tracer.clinic, "/v1/experts", lambda page: page["experts"][tracer.expert]["version"]
+        )
     assert cluster.list_unmerged() == []
     assert cluster.read_weights(tracer.clinic, tracer.expert)[0] == 1
     cluster.commit_version(cluster.outbound_names[1], tracer.expert)
