@@ -61,7 +61,7 @@ def test_vocabulary_applies_everywhere_and_changes_on_resumption(tmp_path):
 
         cluster.stop_launcher()
         cluster.start_launcher("--keep-running", "--rounds", 0, "--vocabulary", "none")
-        cluster.wait_for_ready(cluster.clinic_names[0])
+        cluster.wait_for_response(cluster.clinic_names[0], "/readyz")
         probabilities = predict_probabilities(cluster)
         assert [row == probabilities[0] for row in probabilities] == [True, True, True, False, False]
         assert not export_vocabulary(cluster).is_closed
