@@ -50,3 +50,17 @@ At a load average of 140, seven nodes that imported PyTorch at once needed about
 The in-process simulations run under a random `PYTHONHASHSEED`. That was suspected after one failure of `two-roots-paused`, wrongly: it had the
 same times under every hash seed, failing at one commit (8 seeds) and passing at a later one (24). 313 simulation and coordinator tests pass under 8 hash seeds.
 Six copies of 276 tests with sockets and timers pass at once on one core.
+
+## Injected stalls
+
+Plain repetition rarely shows a race, so a scratch module stalled each node at random for up to 0.04 to 0.25 s, a fifth of the time. It also delayed 15% of
+thread-pool jobs, and the tests polled every 4 ms. That found two bugs in the product, [a deadlock](bug-fork-inherits-openssl-lock.md) and
+[a needless download](bug-released-blob-hides-step.md), and these in tests:
+
+| Test | Cause | Fix |
+|---|---|---|
+| A restarted reader downloads nothing | It was killed after it served a version, but before it had written it. | The test waits for the file. |
+| An author restarts between save and merge | The restart takes 1.1 s, and after 2 s the open round no longer awaits the clinic. | The test measures the restart, and after a slow one waits for the merge and the download. |
+| Upload slots | Each round's report resets the peak, and background downloads take only half of the slots. Starting the reads earlier alone made it worse: 9 of 12 runs failed. | The reads precede the merge, and the peak includes the reports. 24 of 24 runs passed. |
+| The vocabulary on resumption | `/v1/status` answers before all experts are loaded. | The test waits for `/readyz`. |
+| Certificate renewal | With 16 workers on 6 cores, replacing the witness took 57 s, and the 30 s certificates expired. | None: that limit is unchanged. |
