@@ -86,7 +86,7 @@ class LedgerDriver:
         # What this epoch's recovery read.
         self.recovery_bytes = 0
         # Returns the part of a request that the token bucket admits now.
-        self.limit_append: Callable[[str, Append], Append | None] = lambda _, request: request
+        self.limit_append: Callable[[str, Append, bool], Append | None] = lambda _, request, __: request
         # Returns the bytes that the token bucket has for a snapshot, given whether that is overdue.
         self.count_spare_bytes: Callable[[bool], float] = lambda _: math.inf
         # Raises RefusalError for a witness's name and key that neither a state nor a valid claim has.
@@ -540,6 +540,11 @@ class LedgerDriver:
         finally:
             self._call_times.pop(connection, None)
 
+    def _may_lag(self, name: str) -> bool:
+        """Whether the witness is a voter, and commits have a majority without it."""
+        others = self.get_replication().list_current_voters() - self.list_stalled_witnesses() - {name}
+        return name not in self._non_voters and len(others) >= count_majority(len(self._witnesses))
+
     async def _serve_witness(self, name: str, connection: Connection) -> None:
         failing_since: float | None = None
         while self.connections.get(name) is connection:
@@ -551,9 +556,8 @@ class LedgerDriver:
             if isinstance(request, Append):
                 # One batch tests whether a witness can write again.
                 batches = request.batches[:1] if failing_since else request.batches
-                if not (
-                    request := self.limit_append(name, msgspec.structs.replace(request, batches=batches))
-                ):
+                request = msgspec.structs.replace(request, batches=batches)
+                if not (request := self.limit_append(name, request, self._may_lag(name))):
                     await asyncio.sleep(_CANDIDATE_DELAY_S)
                     continue
             sent_at = self._get_time()

@@ -127,7 +127,9 @@ class CoordinatorService:
         self.endpoint.handlers = {
             tls.CLINIC_ROLE: self._clinic_links,
             tls.WITNESS_ROLE: WitnessLinks(self.ledger, self._clinic_links),
-            tls.COORDINATOR_ROLE: StandbyFeed(self.ledger, self._copier, self._outage.compute_probe_interval),
+            tls.COORDINATOR_ROLE: StandbyFeed(
+                self.ledger, self._copier, self._outage.compute_probe_interval, self._traffic.limit_backlog
+            ),
         }
         tasks.start_service(self._traffic.apply_limits(self._handle_meter_reading))
         tasks.start_service(self._measure_work_stalls())

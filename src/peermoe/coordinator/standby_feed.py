@@ -19,9 +19,14 @@ class StandbyFeed:
     max_frame_bytes = 128 << 20
 
     def __init__(
-        self, ledger: LedgerDriver, copier: HistoryCopier, get_min_probe_s: Callable[[], float]
+        self,
+        ledger: LedgerDriver,
+        copier: HistoryCopier,
+        get_min_probe_s: Callable[[], float],
+        limit_backlog: Callable[[list[Batch]], list[Batch]],
     ) -> None:
         self._get_min_probe_s = get_min_probe_s
+        self._limit_backlog = limit_backlog
         self._ledger = ledger
         self._copier = copier
 
@@ -38,6 +43,8 @@ class StandbyFeed:
                 await self._copier.charge_batches(batches)
             elif starts_at_snapshot:
                 batches, starts_at_snapshot = [], False
+            else:
+                batches = self._limit_backlog(batches)
             mirror = self._ledger.mirror.create_reply(
                 connection, request.mirror, self._copier.try_spend_bytes
             )

@@ -12,10 +12,10 @@ from peermoe.coordinator.admission import HostAdmission, format_refused_name, fo
 from peermoe.coordinator.byte_bucket import ByteBucket
 from peermoe.coordinator.core.events import ByteLimitsChanged
 from peermoe.coordinator.core_driver import CoreDriver
-from peermoe.coordinator.ledger_driver import LedgerDriver
+from peermoe.coordinator.ledger_driver import MIN_TAIL_BYTES, LedgerDriver
 from peermoe.coordinator.start_delay import StartDelay
 from peermoe.environment import Environment
-from peermoe.ledger.batch import BATCH_OVERHEAD_BYTES
+from peermoe.ledger.batch import BATCH_OVERHEAD_BYTES, Batch, count_batch_bytes
 from peermoe.ledger.records import NetworkCreated
 from peermoe.ledger.witness import Append
 from peermoe.protocol.byte_limits import ByteLimits, shrink_round
@@ -28,6 +28,8 @@ logger = logging.getLogger(__name__)
 
 # Reading the meter takes a system call per connection.
 _METER_PERIOD_S_PER_CONNECTION = 0.001
+# Of the allowance. A smaller backlog is that of a node that is slow, or has restarted within the round.
+_FREE_BACKLOG_SHARE = 0.02
 
 
 class EpochLimits:
@@ -125,8 +127,24 @@ class TrafficControl:
         limits = self.bucket.get_limits()
         return self.bucket.count_optional_bytes() + limits.reconnect_bytes + is_overdue * limits.backoff_bytes
 
-    def limit_append(self, witness: str, request: Append) -> Append | None:
-        """Return the part of `request` that may be sent now. Only a batch's first transmission is free."""
+    def limit_backlog(self, batches: list[Batch]) -> list[Batch]:
+        """Return the prefix that a lagging node gets now. The reserves of earlier rounds have expired."""
+        if (bucket := self.bucket) is None:
+            return batches
+        max_free_bytes = max(MIN_TAIL_BYTES, _FREE_BACKLOG_SHARE * bucket.get_limits().allowance_bytes)
+        if count_batch_bytes([batch for batch in batches if not batch.is_snapshot]) <= max_free_bytes:
+            return batches
+        for index, batch in enumerate(batches):
+            if not bucket.allows_repair():
+                return batches[:index]
+            bucket.spend_bytes(count_batch_bytes([batch]), "ledger backlogs")
+        return batches
+
+    def limit_append(self, witness: str, request: Append, may_lag: bool) -> Append | None:
+        """Return the part of `request` that may be sent now.
+
+        A first transmission is free, unless it is the backlog of a witness that `may_lag`.
+        """
         batches, sent_index = request.batches, self._sent_indices.get(witness, 0)
         if batches[0].index <= sent_index:
             # Each byte lowers `count_reconnect_bytes` by two.
@@ -138,6 +156,8 @@ class TrafficControl:
                 if (byte_count := byte_count + len(batch.payload) + BATCH_OVERHEAD_BYTES) > max_bytes:
                     break
             self.add_reconnect_bytes(witness, byte_count)
+        elif may_lag and not (batches := self.limit_backlog(batches)):
+            return None
         self._sent_indices[witness] = max(sent_index, batches[-1].index)
         return msgspec.structs.replace(request, batches=batches)
 

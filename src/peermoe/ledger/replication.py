@@ -88,6 +88,16 @@ class Replication:
             if progress.confirmed_poll >= poll and not progress.admission
         }
 
+    def list_current_voters(self) -> set[str]:
+        """Return this epoch's voters that have every committed batch."""
+        return {
+            name
+            for name, progress in self._progress.items()
+            if progress.promised_epoch == self.epoch
+            and not progress.admission
+            and progress.acknowledged_index >= self.committed_index
+        }
+
     def is_caught_up(self, witness: str) -> bool:
         """Whether the witness votes and has the whole history, so that another may lose its disk."""
         progress = self._progress[witness]

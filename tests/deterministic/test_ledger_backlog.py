@@ -1,0 +1,56 @@
+"""Two witnesses and the standby return with their disks, and lack several allowances of batches."""
+
+import contextlib
+
+from peermoe.data.links import Link
+from tests.deterministic.failover import find_active
+from tests.deterministic.hourly_network import open_network
+from tests.deterministic.restart_loops import ServerByteCounter
+from tests.deterministic.test_allowance_liveness import create_refusals
+
+CLINIC_COUNT = 7
+ALLOWANCE_BYTES = CLINIC_COUNT * 200e3
+
+
+def list_catching_up(network):
+    return find_active(network).service.ledger.list_catching_up()
+
+
+@contextlib.contextmanager
+def open_lagging_network():
+    """Yield the network after the return, its byte counter, and the clinics of the other witnesses."""
+    links = [Link(100, 100, True)] * CLINIC_COUNT
+    with open_network(
+        0, CLINIC_COUNT, 4, clinic_allowance_bytes=ALLOWANCE_BYTES / CLINIC_COUNT, links=links
+    ) as network:
+        active, context = find_active(network), network.get_context()
+        hosts = [node for node in network.clinics.values() if node.config.witness]
+        standbys = [node for node in network.coordinators if node is not active]
+        stopped = [(node, node.stop_process()) for node in hosts[:2] + standbys]
+        for index, record in enumerate(create_refusals(context.state, 16_000), 1):
+            active.process.run_function(context.outbox.append_record, record)
+            if index % 1000 == 0:
+                network.advance_time(2)
+        counter = ServerByteCounter(network)
+        for node, images in stopped:
+            node.start_process(images)
+        network.advance_time(60)
+        assert len(active.service.ledger.connections) == 5
+        yield network, counter, hosts[2:]
+
+
+def test_returning_nodes_catch_up_over_several_rounds():
+    with open_lagging_network() as (network, counter, _):
+        for _ in range(6):
+            network.run_round()
+            network.advance_time(10)
+        assert counter.max_byte_count < ALLOWANCE_BYTES
+        assert list_catching_up(network) == []
+        assert len({node.service.ledger.get_known_state().sequence for node in network.coordinators}) == 1
+
+
+def test_a_lagging_witness_catches_up_at_once_if_the_majority_needs_it():
+    with open_lagging_network() as (network, _, hosts):
+        assert list_catching_up(network)
+        network.pause_clinics([node.name for node in hosts[:2]], 1000)
+        assert network.run_round().closed_s < 60
