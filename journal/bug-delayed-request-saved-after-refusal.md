@@ -25,3 +25,16 @@ always sends the parameter.
 [must be saved](bug-false-conflict.md), so no rule at the clinic can keep both promises.
 
 **Tests.** `tests/faults/test_delayed_requests.py` runs on a cluster; each of its delayed requests got 201 before. `tests/known_issues/test_refused_deltas.py` has the open part.
+
+## Why no rule at the clinic closes the open part
+
+Request R has a delta and base that clinic A refuses and clinic B accepts.
+
+| History | The client | The documented outcome |
+|---|---|---|
+| 1 | Sends R to B's proxy, closes that connection, and gets 409 from A. The proxy forwards R at time t. | R is earlier, so it is not saved. |
+| 2 | Gets 409 from A, and then sends R to B's proxy, which forwards it at time t. | R is new, so it is checked again and saved. |
+
+If the proxy keeps its own connection open, every node receives the same bytes at the same times in both, so B decides alike.
+Waiting does not help, because the proxy's delay has no bound. Only a further round trip to the client separates them, which is the 428.
+A client that knows no such round trip fails in history 2, as the attempt with 307 measured.
