@@ -124,10 +124,13 @@ class Author:
                 case core.Reprioritise(submission):
                     self._blobs[submission].offer.priority = submission.priority
                 case core.Finish(submission):
+                    upload = self._blobs.pop(submission).upload
+                    was_uploading = upload and upload.cancel()
                     if isinstance(submission.outcome, Receipt):
+                        # The receipt can overtake the holders' replies.
+                        if was_uploading:
+                            reach_crash_point("author.after_upload")
                         reach_crash_point("author.after_receipt")
-                    if upload := self._blobs.pop(submission).upload:
-                        upload.cancel()
                 case core.Release(pin):
                     context.store.release_pins([pin])
         if (due_at := self.core.due_at) < self._tick_at:
