@@ -25,3 +25,4 @@ the sizes of 20 MB neural packages were not measured again.
 
 **Reruns.** With the original schedule, 17 runs passed and none showed the mismatch. Three more ran out of time while other tests shared their cores: the schedule needs about
 three. Its padding then changed with the size of segments, to about 26,000 records in place of 50,000. In that form it passed 30 runs of 30 on commit 0fb4ea4, six at a time beside other load.
+The original schedule, from before a902e70, passed 30 runs of 30 on commit bdffd87, five at a time beside other load.
