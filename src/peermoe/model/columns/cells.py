@@ -1,6 +1,7 @@
 """Parses a structured column's cell as clinics write it: `62.0000`, `62/30`, `78% RA`, `37,5 C`, `2y 3m`."""
 
 import functools
+import math
 import re
 from collections.abc import Iterable, Sequence
 from typing import Final
@@ -15,6 +16,8 @@ _CACHED_CELL_COUNT: Final = 1 << 15
 _MAX_MEASUREMENT_LENGTH: Final = 80
 # In a column of no known quantity, a larger number is an identifier.
 _MAX_UNKNOWN_VALUE: Final = 999_999
+# The rounding of a value that is repeated in another unit.
+_CONVERSION_TOLERANCE: Final = 0.015
 
 # How databases, spreadsheets and statistics packages write a missing value.
 MISSING_VALUES: Final = frozenset(
@@ -80,7 +83,9 @@ QUALIFIER: Final = (
 _QUALIFIERS_PATTERN: Final = re.compile(rf"(?:[ ()\[\]*!+,;.\"\u2191\u2193-]|{DEGREES}|{QUALIFIER})*", re.I)
 _PROSE_PATTERN: Final = re.compile(r"[^\W\d]\D*")
 # A remark may start with an oxygen flow, but not with a second value.
-_SECOND_VALUE_PATTERN: Final = re.compile(r"(?<![a-z])\d(?![\d.]* ?(?:l|% ?(?:fio|o|vent)))", re.I)
+_SECOND_VALUE_PATTERN: Final = re.compile(
+    r"(?<![a-z])\d(?![\d.]* ?(?:l(?![aeoy][a-z]|o\b)|% ?(?:fio|o(?!n\b)|vent)))", re.I
+)
 
 
 @functools.cache
@@ -159,6 +164,11 @@ def _find_remark(suffix: str) -> str:
     return _QUALIFIERS_PATTERN.sub("", suffix, count=1)
 
 
+def _count_crossed_thresholds(value: float, quantity: Quantity) -> int:
+    low_count = sum(value < low for low in quantity.low_thresholds)
+    return low_count + sum(value >= high for high in quantity.high_thresholds)
+
+
 def count_abnormal_levels(cell: Cell) -> int:
     """A value without a unit counts in the plausible unit in which it is least abnormal."""
     quantity = identify_column(cell.column).quantity
@@ -167,8 +177,7 @@ def count_abnormal_levels(cell: Cell) -> int:
     units = [Unit()] if cell.unit else [quantity.units[name] for name in quantity.implicit_units]
     return min(
         (
-            sum(value < low for low in quantity.low_thresholds)
-            + sum(value >= high for high in quantity.high_thresholds)
+            _count_crossed_thresholds(value, quantity)
             for unit in units
             if quantity.is_plausible(value := unit.convert_to_base(cell.value))
         ),
@@ -237,8 +246,15 @@ def _convert_parts(number: float, suffix: str, quantity: Quantity) -> tuple[floa
     value, suffix = unit.convert_to_base(number), suffix[match.end() :]
     while (part := _NEXT_NUMBER_PATTERN.match(suffix)) and (match := pattern.match(suffix, part.end())):
         smaller_unit = quantity.units[match[1].lower()]
+        part_value = smaller_unit.convert_to_base(_parse_number(part[1], quantity))
         # `37 C 98.6 F` and `70 kg 154 lb` repeat one value.
+        is_repeated = smaller_unit != unit and math.isclose(part_value, value, rel_tol=_CONVERSION_TOLERANCE)
+        is_worse = _count_crossed_thresholds(part_value, quantity) > _count_crossed_thresholds(
+            value, quantity
+        )
         if smaller_unit.factor < unit.factor / 4:
-            value += smaller_unit.convert_to_base(_parse_number(part[1], quantity))
+            value += part_value
+        elif is_worse and not is_repeated:
+            break
         unit, suffix = smaller_unit, suffix[match.end() :]
     return value, suffix

@@ -1,7 +1,7 @@
 """Moves measurements that are written in the free text, such as `HR 170, BP 62/30`, to their columns."""
 
 import re
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from typing import Final
 
 from peermoe.model.columns import quantities
@@ -11,8 +11,8 @@ from peermoe.model.columns.record import IMPLAUSIBLE_VALUE, Cell, Note, Record
 from peermoe.text import normalise_text
 
 _DECIMAL: Final = r"\d{1,6}(?:\.\d{1,17}|,\d(?!\d))?"
-# After a space, these spellings of units are more often words: `HR 170 in triage`.
-_WORD: Final = r"hr[ :=]*\d|(?<=\ )(?:in|do|st|mon|[kmw])\b"
+# After a space, these spellings of units are more often words: `HR 170 in triage`. `170's` has no feet.
+_WORD: Final = r"hr[ :=]*\d|'s\b|(?<=\ )(?:in|do|st|mon|[kmw])\b"
 _VALUE_PATTERN: Final = re.compile(
     rf"""(?=\d)(?<![\d/])(?<!\d\.)(?!(?<=[o0])2\b)
     (?P<value>(?>{_DECIMAL}(?:-{_DECIMAL})?)(?:(?:'?s)?\ ?(?:/|over)\ ?(?:\d{{1,3}}|p(?:alp)?\b))?+
@@ -96,6 +96,20 @@ _COMMON_DURATIONS: Final = ("12", "18", "24", "36", "48", "72")
 _DURATION_CUE: Final = r"(?i)\b(?:for|x|since|past|last|over|after|about|every|q) $"
 _UNIT_BEFORE_LABEL_PATTERN: Final = re.compile(r"% (?:s[ap] ?[o0]2|o2|sat)|/10 pain|/\d+ (?:ni)?b\.?p", re.I)
 _TIME_PATTERN: Final = re.compile(r"(?<![\w.])[0-2]?\d:[0-5]\d$")
+# The text between a reading and a later one of a series: `HR 80, 120, 170`, `sats 98% at home, 78% now`.
+_SERIES_PATTERN: Final = re.compile(
+    rf"(?=.*[,;(])(?:[ ,;(]|\d{{2,3}}+%?|{_LINKING_WORD}|{_CONDITION})++", re.I
+)
+# Any other number in a series is as often the next vital sign: `BP 120/80, 72, 20`.
+_SERIES_VALUE_PATTERNS: Final = {
+    quantities.HEART_RATE: re.compile(r"\d{3}"),
+    quantities.SATURATION: re.compile(r"\d\d ?%"),
+}
+_SLASHED_LABELS_PATTERN: Final = re.compile(
+    rf"(?<![\w/])(?P<names>[a-z]\w{{0,9}}+(?:/[a-z]\w{{0,9}}+){{1,7}})[ :=]{{1,3}}"
+    rf"(?P<values>{_DECIMAL}%?(?:/{_DECIMAL}%?){{1,7}})",
+    re.I,
+)
 _MAX_LABEL_LENGTH: Final = 48
 _DIGIT_PATTERN: Final = re.compile(r"\d")
 
@@ -149,6 +163,8 @@ class MentionReader:
         text = record.text
         if not _DIGIT_PATTERN.search(text):
             return record
+        if unread_columns is not None:
+            unread_columns += self._list_critical_columns(_iterate_slashed_pairs(text))
         text = self._transpose_tables(text, unread_columns)
         text = self._trailing_labels_pattern.sub(
             lambda run: self._move_trailing_labels(run, unread_columns), text
@@ -165,6 +181,7 @@ class MentionReader:
                 previous_end, previous_cells = match.end(), mentioned
             elif unread_columns is not None:
                 unread_columns += self._find_unread_columns(match, previous_end)
+                unread_columns += _find_series_columns(match, previous_end, previous_cells)
             if used := [cell for cell in mentioned if self._is_preferred(cell, cells.get(cell.column))]:
                 cells |= {cell.column: cell for cell in used}
                 parts.append(text[kept_start:start].rstrip(" ,"))
@@ -387,6 +404,30 @@ def _is_next_reading(match: re.Match[str], previous_end: int) -> bool:
         _TREND_PATTERN.fullmatch(match.string, previous_end, match.start())
         and _VALUE_END_PATTERN.match(match.string, match.end())
     )
+
+
+def _find_series_columns(match: re.Match[str], previous_end: int, previous_cells: list[Cell]) -> list[str]:
+    """Return the columns of the previous mention for which `match` may be a later, critical reading."""
+    text, value = match.string, match["value"]
+    return [
+        cell.column
+        for cell in previous_cells
+        for quantity, pattern in _SERIES_VALUE_PATTERNS.items()
+        if identify_column(cell.column).quantity is quantity
+        and pattern.fullmatch(value)
+        and match.start() - previous_end <= _MAX_LABEL_LENGTH
+        and _SERIES_PATTERN.fullmatch(text, previous_end, match.start())
+        and _VALUE_END_PATTERN.match(text, match.end())
+        and is_critical_cell(parse_cell(cell.column, value))
+    ]
+
+
+def _iterate_slashed_pairs(text: str) -> Iterator[tuple[str, str]]:
+    """Yield each value of `HR/SpO2: 170/78` with its label."""
+    for match in _SLASHED_LABELS_PATTERN.finditer(text) if "/" in text else ():
+        values, names = match["values"].split("/"), match["names"].split("/")
+        if len(values) == len(names):
+            yield from zip(values, names, strict=True)
 
 
 def _is_pressure_pair(match: re.Match[str]) -> bool:
