@@ -41,6 +41,7 @@ logger = logging.getLogger(__name__)
 _MAX_CONNECTION_COUNT: Final = 256
 # A coordinator's request may name a whole roster.
 _MAX_OPERATOR_BYTES: Final = 16 << 20
+_CLAIMS_PATH: Final = "/v1/claims"
 _STATUS_BY_CODE: Final = {
     "bad_request": 400,
     "request_too_large": 413,
@@ -110,6 +111,7 @@ class EnrolmentListener:
             self._config, self._authority, self._genesis.witnesses, _ServiceLedger(service)
         )
         self._ledger.check_claimed_key = self._registrar.check_claimed_key
+        self._ledger.fetch_claims = self._fetch_claims
         self._ledger.on_epoch_start = self._registrar.apply_local_changes
         self._context = self._create_context()
         self._connections = ConnectionLimit(_MAX_CONNECTION_COUNT)
@@ -123,6 +125,7 @@ class EnrolmentListener:
         application.router.add_post("/v1/probes", self._probe_port)
         application.router.add_post("/v1/withdrawals", self._withdraw_invitations)
         application.router.add_post("/v1/offline-changes", self._commit_offline_changes)
+        application.router.add_post(_CLAIMS_PATH, self._list_claims)
         runner = await create_runner(application)
         try:
             listener = create_listener(self._config.listen_address, 1024)
@@ -156,10 +159,28 @@ class EnrolmentListener:
             delay_s = min(4 * delay_s, MAX_SLEEP_S)
             await self._ledger.changed.wait_until(lambda: self._ledger.find_leader() != leader, delay_s)
 
+    async def _fetch_claims(self) -> None:
+        """A recovery may need several replacements whose `join` different machines accepted."""
+
+        async def fetch_from_address(address: str) -> None:
+            try:
+                client = EnrolmentClient([address], create_node_context(self._credentials))
+                changes = await asyncio.to_thread(
+                    client.send_request, _CLAIMS_PATH, {}, messages.OfflineChanges
+                )
+                await self._registrar.add_remote_changes(changes)
+            except (InputError, RefusalError) as error:
+                logger.warning("cannot read the claims of the coordinator at %s: %s", address, error)
+
+        addresses = set(self._config.enrolment_addresses)
+        if len(addresses) > 1:
+            await asyncio.gather(*map(fetch_from_address, addresses - {self._config.listen_address}))
+
     @web.middleware
     async def _refuse_as_standby(self, request: web.Request, handler: Handler) -> web.StreamResponse:
         """Only the active coordinator knows for certain which invitations and keys are still valid."""
-        if self._ledger.find_leader():
+        # A candidate already holds the lease when it reads the claims.
+        if self._ledger.find_leader() and request.path != _CLAIMS_PATH:
             raise RefusalError("standby", self._ledger.describe_wait())
         return await handler(request)
 
@@ -262,6 +283,11 @@ class EnrolmentListener:
         body = await decode_body(request, messages.OfflineChanges, _MAX_OPERATOR_BYTES)
         await self._registrar.commit_offline_changes(body)
         return create_json_response({})
+
+    async def _list_claims(self, request: web.Request) -> web.Response:
+        self._authenticate_coordinator(request)
+        await decode_body(request, dict)
+        return create_json_response(await self._registrar.read_local_changes())
 
     async def _describe_network(self, request: web.Request) -> web.Response:
         query = await decode_body(request, messages.NetworkQuery)

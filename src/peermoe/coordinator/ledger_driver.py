@@ -7,8 +7,10 @@ import math
 import random
 import secrets
 import time
-from collections.abc import Callable
+from collections import Counter
+from collections.abc import Callable, Coroutine
 from functools import partial
+from typing import Any
 
 import msgspec
 
@@ -93,6 +95,9 @@ class LedgerDriver:
         self.check_claimed_key: Callable[[LedgerState, str, str], None] = lambda state, name, key: (
             state.check_key("witness", name, key)
         )
+        # Gives `check_claimed_key` the claims of the other coordinators that answer.
+        self.fetch_claims: Callable[[], Coroutine[Any, Any, None]] = partial(asyncio.sleep, 0)
+        self._refusal_counts: Counter[str] = Counter()
         # Called after the caller of `start_epoch` has created the core, and before any further socket read.
         self.on_epoch_start: Callable[[], None] = lambda: None
         self._is_snapshot_overdue = False
@@ -283,11 +288,15 @@ class LedgerDriver:
         if isinstance(self._machine, Replication) and not self._is_starting:
             self.get_known_state().check_key("witness", name, key)
         elif self._lacks_valid_claim(name, key):
+            self._refusal_counts[key] += 1
+            # Only at powers of two, because a withdrawn key may be refused throughout a long outage.
+            if self._refusal_counts[key].bit_count() == 1:
+                self._tasks.start_task(self.fetch_claims())
             raise RefusalError(
                 "forbidden",
                 f"the ledger has not enrolled this key of {name}, and this coordinator has no valid claim "
-                "for it; start the coordinator that accepted its `join`, or `join` with a new token from "
-                "`invite --recover`; the tokens of all replaced witnesses must come from one machine",
+                "for it; start the coordinator that accepted its `join` and open its enrolment port to this "
+                "one, or `join` with a new token from `invite --recover`",
             )
         elif previous and previous.identity.key != key:
             # Any recovery that the new key could complete, an answering voter completes too.
@@ -319,7 +328,12 @@ class LedgerDriver:
             unarchived, state = replica.adopt_log(recovery.adopted), replica.state
             self._endpoint.revoke_keys(state.revoked_keys)
             last_batch = recovery.adopted[-1]
-            self._adopted_log = (state, (last_batch.epoch, last_batch.index)) if state.epoch else None
+            adopted_log = (state, (last_batch.epoch, last_batch.index)) if state.epoch else None
+            self._adopted_log = adopted_log
+            if any(self._lacks_valid_claim(*witness) for witness in self._recovery_witnesses):
+                await self.fetch_claims()
+                # A late reply may have reset it, which would skip the checks below.
+                self._adopted_log = adopted_log
             for name, connection in list(self.connections.items()):
                 if self._lacks_valid_claim(name, connection.identity.key):
                     logger.warning("the key of %s is not enrolled, and has no valid claim here", name)

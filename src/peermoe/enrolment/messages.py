@@ -67,7 +67,10 @@ class WithdrawalReply(msgspec.Struct):
 
 
 class OfflineChanges(msgspec.Struct):
-    """POST /v1/offline-changes, with a coordinator's certificate: what only the caller's files have."""
+    """POST /v1/offline-changes, with a coordinator's certificate: what only the caller's files have.
+
+    Also the reply to a coordinator's POST /v1/claims, with all that the answering machine's files have.
+    """
 
     cutoffs_ms: dict[str, int]
     claims: list[Claim]

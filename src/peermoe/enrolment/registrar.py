@@ -205,9 +205,21 @@ class Registrar:
         self._cutoffs = CutoffStore(config)
         # The claims, also of other machines, that revoke a witness key which the majority may need.
         self._deferred_claims: set[Claim] = set()
+        # From other machines' files, for a recovery that needs their witnesses.
+        self._remote_claims: set[Claim] = set()
+        self._remote_cutoffs_ms: dict[str, int] = {}
+
+    async def read_local_changes(self) -> OfflineChanges:
+        return OfflineChanges(await asyncio.to_thread(self._cutoffs.read_cutoffs), self._claims)
+
+    async def add_remote_changes(self, changes: OfflineChanges) -> None:
+        """The other machine may have accepted an invitation that only this one's file withdraws."""
+        local_ms = await asyncio.to_thread(self._cutoffs.read_cutoffs)
+        self._remote_claims.update(claim for claim in changes.claims if not claim.is_withdrawn(local_ms))
+        self._remote_cutoffs_ms |= select_later_cutoffs(changes.cutoffs_ms, self._remote_cutoffs_ms)
 
     def check_claimed_key(self, state: LedgerState, name: str, key: str) -> None:
-        """Raise RefusalError if the witness `key` is invalid once `state` has this machine's claims."""
+        """Raise RefusalError if the witness `key` is invalid once `state` has all known claims."""
         if key in _get_keys(state, WITNESS_ROLE, name):
             return
         projected = create_state(state.genesis)
@@ -217,7 +229,7 @@ class Registrar:
         projected.used_invitations = set(state.used_invitations)
         projected.invitation_cutoffs_ms = dict(state.invitation_cutoffs_ms)
         projected.claim_cutoffs_ms = dict(state.claim_cutoffs_ms)
-        for claim in _sort_claims(self._claims):
+        for claim in _sort_claims([*self._claims, *self._remote_claims]):
             for record in _list_claim_records(projected, claim):
                 projected.apply_record(record)
         if key in projected.revoked_keys:
@@ -333,7 +345,9 @@ class Registrar:
         """Call this before an epoch's first session, which could otherwise join with a withdrawn key."""
         # `synchronise_cutoffs` reports a damaged file.
         with contextlib.suppress(InputError, RefusalError):
-            changes = OfflineChanges(self._cutoffs.read_cutoffs(), self._claims)
+            cutoffs_ms = self._cutoffs.read_cutoffs()
+            cutoffs_ms |= select_later_cutoffs(self._remote_cutoffs_ms, cutoffs_ms)
+            changes = OfflineChanges(cutoffs_ms, [*self._claims, *self._remote_claims])
             self._apply_changes(self._require_state(), changes)
 
     def _apply_changes(self, state: LedgerState, changes: OfflineChanges) -> None:

@@ -2,16 +2,14 @@
 
 import pytest
 
-from tests.enrolment.test_credentials import deployment  # noqa: F401
+from tests.enrolment.test_credentials import deployment, wait_for_witnesses  # noqa: F401
 from tests.support.cluster import COORDINATOR
 from tests.support.commands import wait_until
 from tests.support.deployment import STANDBY
-from tests.support.known_bugs import expect_known_bug, mark_known_bug
 
 pytestmark = pytest.mark.long_fault
 
 
-@mark_known_bug("Replacements invited on different machines do not start the ledger")
 def test_claims_on_two_coordinators_start_the_ledger(deployment):  # noqa: F811
     deployment.start_founders(3)
     wait_until(lambda: len(deployment.read_ledger("node_enrolled")) == 6)
@@ -29,11 +27,6 @@ def test_claims_on_two_coordinators_start_the_ledger(deployment):  # noqa: F811
         deployment.start_coordinator(coordinator)
     for name in ("north", "south"):
         deployment.start_node(name)
-
-    def is_ledger_running():
-        return any(
-            deployment.send_request(name, "GET", "/readyz").status == 200 for name in (COORDINATOR, STANDBY)
-        )
-
-    with expect_known_bug():
-        wait_until(is_ledger_running)
+    wait_for_witnesses(deployment, deployment.wait_for_active_coordinator())
+    for name in ("north", "south"):
+        deployment.wait_for_ready(name)
