@@ -6,6 +6,7 @@ from unittest.mock import Mock
 import pytest
 
 from peermoe.cli.tokens import _revoke_clinic_token
+from peermoe.errors import RefusalError
 from peermoe.http_api.tokens import Scope, Token, TokenSet, TokenStore
 
 HOUR_MS = 3_600_000
@@ -37,3 +38,12 @@ def test_a_token_that_a_ledger_cutoff_removes_is_logged_and_can_be_created_again
     secret = store.create_token("ehr", [Scope.ADMIN])
     store.merge_cutoffs(store.read_token_set().cutoffs_ms)
     assert store.find_token(secret.encode())
+
+
+def test_an_unconfirmed_revocation_says_that_a_departed_clinic_must_join_again(tmp_path):
+    store = create_store(tmp_path)
+    secret = store.create_token("ehr", [Scope.ADMIN])
+    api = Mock(send_request=Mock(side_effect=RefusalError("coordinator_unreachable", "no session")))
+    with pytest.raises(RefusalError, match="a new `join`"):
+        _revoke_clinic_token(store, api, "ehr")
+    assert store.find_token(secret.encode()) is None

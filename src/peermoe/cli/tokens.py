@@ -49,7 +49,8 @@ def _revoke_clinic_token(store: TokenStore, api: NodeApi, name: str) -> None:
         raise RefusalError(
             error.code,
             f"this machine refuses the token {name!r}, but the ledger has not confirmed the revocation, so "
-            f"an older backup would revive it; the clinic sends it once it is connected: {error}",
+            "an older backup would revive it; the clinic sends it once it is connected, which needs a new "
+            f"`join` if it has left or is revoked: {error}",
         ) from error
 
 
