@@ -27,6 +27,8 @@ ARRIVAL_HEADER = "X-Arrived-At"
 _MAX_BUFFERED_BYTES = 32 << 10
 # By a connection's task: the time of its TCP handshake or last response, and whether it is the handshake's.
 connection_times: WeakKeyDictionary[asyncio.Task[None], tuple[float, bool]] = WeakKeyDictionary()
+# By a connection's task: the size of its current response, once the handler has streamed all of it.
+streamed_sizes: WeakKeyDictionary[asyncio.Task[None], int] = WeakKeyDictionary()
 
 
 def create_json_response(content: object, status: int = 200) -> web.Response:

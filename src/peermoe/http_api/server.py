@@ -19,7 +19,13 @@ from prometheus_client.registry import Collector
 from peermoe.config import ApiConfig, NodeConfig, format_address
 from peermoe.errors import InputError, RefusalError
 from peermoe.http_api.acceptor import Acceptor
-from peermoe.http_api.content import PARSER_ERRORS, connection_times, create_json_response, decode_body
+from peermoe.http_api.content import (
+    PARSER_ERRORS,
+    connection_times,
+    create_json_response,
+    decode_body,
+    streamed_sizes,
+)
 from peermoe.http_api.operations import Operation, build_openapi, get_operation
 from peermoe.http_api.tls import create_tls_context
 from peermoe.http_api.tokens import Scope, Token, TokenStore
@@ -273,7 +279,11 @@ class HttpServer(Collector):
             return result, token
         except asyncio.CancelledError:
             if not operation.is_polled:
-                _log_access(request, web.Response(status=_CLIENT_CLOSED_STATUS), token, None)
+                # A client that has the whole response may disconnect before the handler returns.
+                size = streamed_sizes.get(request.task)
+                logged = web.StreamResponse(status=_CLIENT_CLOSED_STATUS if size is None else 200)
+                logged.content_length = size
+                _log_access(request, logged, token, None)
             raise
         except RefusalError as error:
             code, message, status = error.code, str(error), STATUS_BY_CODE.get(error.code, 503)
@@ -299,6 +309,7 @@ class HttpServer(Collector):
 
     @web.middleware
     async def _authenticate_connection(self, request: web.Request, handler: Handler) -> web.StreamResponse:
+        streamed_sizes.pop(request.task, None)
         if request.protocol in self._acceptor.anonymous_handlers:
             connection_times.setdefault(
                 request.task, (self._acceptor.handshake_times[request.protocol], True)

@@ -18,7 +18,7 @@ from peermoe.data.schema import (
     join_records,
 )
 from peermoe.errors import InputError, RefusalError
-from peermoe.http_api.content import create_json_response, decode_json, extend_body
+from peermoe.http_api.content import create_json_response, decode_json, extend_body, streamed_sizes
 from peermoe.http_api.operations import Operation
 from peermoe.http_api.tokens import Scope
 from peermoe.ledger.records import format_expert
@@ -110,9 +110,12 @@ async def stream_parts(
     async def write_parts() -> None:
         try:
             await response.prepare(request)
+            remaining_bytes = size
             while request.method != "HEAD" and (part := await read_part()) is not None:
                 for start in range(0, len(part), _CHUNK_BYTES):
-                    await response.write(memoryview(part)[start : start + _CHUNK_BYTES])
+                    await response.write(chunk := memoryview(part)[start : start + _CHUNK_BYTES])
+                    if not (remaining_bytes := remaining_bytes - chunk.nbytes):
+                        streamed_sizes[request.task] = size
                     await asyncio.sleep(0)
         except (ConnectionError, RefusalError):
             response.force_close()
