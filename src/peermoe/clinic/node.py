@@ -174,14 +174,16 @@ class ClinicNode:
         self.approved = ApprovedChannel(context, self._releases, self.training, bounds)
         self._merge_root = MergeRoot(context, self.reducer, self.holder)
         self.rounds = RoundDriver(context, self.model, self.training, self.author)
-        self.witness = config.witness and WitnessLink(
-            config.state_directory,
-            config.witness,
-            config.coordinator_addresses,
-            link.dialer,
-            tasks,
-            environment,
-        )
+        self.witness: WitnessLink | None = None
+        if config.witness:
+            self.witness = WitnessLink(
+                config.state_directory,
+                config.witness,
+                config.coordinator_addresses,
+                link.dialer,
+                tasks,
+                environment,
+            )
         self.is_leaving = False
         # Set until the first Welcome if the state directory names no network. Raises InputError.
         self.adopt_state: Callable[[bool | None], None] | None = None
