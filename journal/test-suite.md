@@ -64,3 +64,9 @@ thread-pool jobs, and the tests polled every 4 ms. That found two bugs in the pr
 | Upload slots | Each round's report resets the peak, and background downloads take only half of the slots. Starting the reads earlier alone made it worse: 9 of 12 runs failed. | The reads precede the merge, and the peak includes the reports. 24 of 24 runs passed. |
 | The vocabulary on resumption | `/v1/status` answers before all experts are loaded. | The test waits for `/readyz`. |
 | Certificate renewal | With 16 workers on 6 cores, replacing the witness took 57 s, and the 30 s certificates expired. | None: that limit is unchanged. |
+
+## Repeated schedules
+
+In one of seven runs of all directed schedules, `wipe_clinics_in_loop` could not delete a clinic's directory. That clinic's log showed that it was still running.
+The schedule waits only for its last node to start, and on the busy machine another had not written its pid file yet, so the kill went to its predecessor's pid.
+`kill_nodes` now also kills the processes that the harness has started for those nodes. The schedules are unchanged.

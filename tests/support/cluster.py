@@ -184,7 +184,14 @@ class LocalCluster(NodeApis):
         os.kill(self.get_pid(name), signal.SIGCONT)
 
     def kill_nodes(self, *names):
-        processes.kill_processes(map(self.get_pid, names))
+        # A process that has just started has not replaced its predecessor's pid file yet.
+        commands = [self.nodes[name].command for name in names]
+        started_pids = [
+            process.pid
+            for process in self._restarted_processes
+            if process.args in commands and process.poll() is None
+        ]
+        processes.kill_processes([*map(self.get_pid, names), *started_pids])
 
     def wait_for_exit(self, name, timeout_s=60):
         assert not processes.wait_for_exit([self.get_pid(name)], timeout_s), f"{name} is still running"
