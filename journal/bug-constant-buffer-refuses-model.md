@@ -6,9 +6,12 @@
 
 **Cause.** [The check for reused tensors](bug-instances-share-tensors.md) counted every tensor argument as read, and every buffer as variable.
 
-**Fix.** The argument of `to`, `type_as` and the like is no read. A buffer is refused only once its copy differs from the original, after a checkpoint
-or training. Five clinics now train such a model and label 14 of 14 notes correctly.
+**Fix.** The argument of `to`, `type_as` and the like is no read. It costs nothing.
 
-**Cost.** If training changes that buffer, the refusal comes in the first round instead of at the start.
+**Failed attempts.** A buffer was refused only once a checkpoint or training had changed it. A second tester upgraded a 0.1.0 network whose checkpoint
+had filled the buffer: `forward` ignored the loaded values, and all 15 notes got acuity 4. With a comparison at every load too, a clinic without
+the checkpoint started but answered no prediction. Both were undone.
+
+**Still open.** A constant buffer that `forward` reads through a global is refused, because nothing at the start shows that no version changes it.
 
 **Test.** `tests/model/pytorch/test_adapter.py`

@@ -14,6 +14,7 @@ from peermoe.model.layout import ModelLayout
 from peermoe.model.mean_aggregator import MeanAggregator
 from peermoe.model.protocol import FROZEN, SHARED
 from peermoe.model.registry import describe_spec_mismatch
+from tests.support.known_bugs import expect_known_bug, mark_known_bug
 
 torch = pytest.importorskip("torch")
 pytorch = pytest.importorskip("peermoe.model.pytorch")
@@ -516,19 +517,17 @@ def test_forward_may_take_the_type_of_a_reused_parameter(method):
     assert model.create_initial_weights(SHARED)["embedding.table"].tolist() == [1, 1]
 
 
-@pytest.mark.parametrize("dtype", [torch.float32, torch.int64, torch.bool])
-def test_forward_may_read_the_original_of_a_constant_buffer(dtype):
-    table = torch.ones(2, dtype=dtype)
-    clinics = [
-        Clinic(create_global_reading_model(table, transform_logits))
-        for transform_logits in (
-            lambda _, logits: logits * table.sum(),
-            lambda module, logits: logits * module.embedding.table.sum(),
-        )
-    ]
-    for clinic in clinics:
-        clinic.run_rounds(2)
-    np.testing.assert_array_equal(*(clinic.predict_texts(TEXTS[:9]) for clinic in clinics))
+@mark_known_bug("A constant global buffer makes a PyTorch model fail to start")
+def test_forward_may_read_the_original_of_a_constant_buffer():
+    table, refusal = torch.ones(2), None
+    model = create_global_reading_model(table, lambda _, logits: logits * table.sum())
+    try:
+        model.create_trainer("clinic")
+    except InputError as error:
+        if "reuses tensor" not in (refusal := str(error)):
+            raise
+    with expect_known_bug():
+        assert refusal is None
 
 
 @pytest.mark.parametrize("is_original_changed", [False, True])
@@ -551,3 +550,10 @@ def test_buffer_whose_original_is_read_must_equal_that_of_the_checkpoint(tmp_pat
     model = create_global_reading_model(table, lambda _, logits: logits * table.sum(), checkpoint=path)
     with pytest.raises(InputError, match=r"reuses tensor 'embedding\.table'"):
         model.create_initial_weights(SHARED)
+
+
+def test_buffer_whose_original_is_read_is_refused_without_the_checkpoint(tmp_path):
+    table, path = torch.ones(2), tmp_path / "missing.safetensors"
+    model = create_global_reading_model(table, lambda _, logits: logits * table.sum(), checkpoint=path)
+    with pytest.raises(InputError, match=r"reuses tensor 'embedding\.table'"):
+        model.create_trainer("clinic")

@@ -15,7 +15,7 @@ from peermoe.errors import InputError
 from peermoe.model.frozen import format_frozen_name
 from peermoe.model.protocol import FROZEN, SHARED, Shapes, Tensors, Vector
 from peermoe.model.pytorch.declaration import Declaration
-from peermoe.model.pytorch.isolation import create_isolated_module, create_reuse_error
+from peermoe.model.pytorch.isolation import create_isolated_module
 
 # Groups are numbered like experts.
 PERSONAL: Final = FROZEN - 1
@@ -133,7 +133,7 @@ class BoundModule:
         # The seed gives every clinic the same personal tensors and non-persistent buffers.
         with torch.random.fork_rng(devices=[]):
             torch.default_generator.manual_seed(declaration.seed)
-            self.module, self._original_buffers = create_isolated_module(declaration)
+            self.module = create_isolated_module(declaration)
         self.module.train()
         self._is_training = True
         self._has_mode_hooks = any(
@@ -185,10 +185,7 @@ class BoundModule:
     def read_weights(self, group: int) -> dict[str, Vector]:
         weights = {}
         for name, slot in self.list_slots(group).items():
-            view, original = slot.get_view(), self._original_buffers.get(slot.name)
-            # A checkpoint or training has changed one of the two.
-            if original is not None and not view.allclose(slot.select_part(original), equal_nan=True):
-                raise create_reuse_error(slot.name)
+            view = slot.get_view()
             if not view.is_floating_point() and (view.double().abs() > _MAX_EXACT_INTEGER).any():
                 raise InputError(
                     f"tensor {slot.name!r} has an integer of magnitude over {_MAX_EXACT_INTEGER}, which "

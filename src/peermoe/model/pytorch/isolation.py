@@ -21,15 +21,12 @@ _TEMPLATE_METHOD_NAMES = ("to", "type_as", "expand_as", "reshape_as", "view_as")
 _used_members: weakref.WeakValueDictionary[int, object] = weakref.WeakValueDictionary()
 
 
-def create_isolated_module(declaration: Declaration) -> tuple[torch.nn.Module, dict[str, torch.Tensor]]:
-    """A write to the module, or a change of its mode, reaches no other instance. Raises InputError.
-
-    Also return the original of each copied buffer that `forward` still reads. That buffer must be constant.
-    """
+def create_isolated_module(declaration: Declaration) -> torch.nn.Module:
+    """A write to the result, or a change of its mode, reaches no other instance. Raises InputError."""
     module = declaration.create_module()
     # Keeping the storages keeps their addresses from being allocated again.
     originals = {
-        name: tensor.detach()
+        name: tensor.untyped_storage()
         for name, tensor in module.state_dict(keep_vars=True).items()
         if _has_storage(tensor)
     }
@@ -39,20 +36,11 @@ def create_isolated_module(declaration: Declaration) -> tuple[torch.nn.Module, d
     storages = [tensor.untyped_storage() for tensor in tensors]
     _used_members.update({id(member): member for member in (*module.modules(), *tensors, *storages)})
     addresses = {storage.data_ptr() for storage in storages}
-    copied = {
-        name: item for name, item in originals.items() if item.untyped_storage().data_ptr() not in addresses
-    }
-    read = _select_read_originals(declaration, module, copied) if copied else {}
-    if names := sorted(read.keys() - dict(module.named_buffers(remove_duplicate=False)).keys()):
-        raise create_reuse_error(names[0])
-    return module, read
-
-
-def create_reuse_error(name: str) -> InputError:
-    return InputError(
-        f"create_module reuses tensor {name!r}, and forward reads it through a reference that "
-        "the module has not registered; create or clone it inside create_module"
-    )
+    if copied_names := {
+        item.data_ptr(): name for name, item in originals.items() if item.data_ptr() not in addresses
+    }:
+        _check_originals_unread(declaration, module, copied_names)
+    return module
 
 
 def _has_storage(value: object) -> bool:
@@ -109,13 +97,17 @@ def _list_items(value: object) -> Sequence[Any]:
     return value if isinstance(value, list | tuple) else [value]
 
 
-def _select_read_originals(
-    declaration: Declaration, module: torch.nn.Module, originals: dict[str, torch.Tensor]
-) -> dict[str, torch.Tensor]:
+def _check_originals_unread(
+    declaration: Declaration, module: torch.nn.Module, copied_names: dict[int, str]
+) -> None:
     """A list, closure or global variable still refers to the original, which no version is loaded into."""
     addresses: set[int] = set()
     module.eval()
     # Training reports a failure of the model's code.
     with torch.no_grad(), contextlib.suppress(Exception), _ReadRecorder(addresses):
         declaration.compute_logits(module, declaration.encode_texts(list(PROBE_TEXTS)))
-    return {name: item for name, item in originals.items() if item.untyped_storage().data_ptr() in addresses}
+    if names := sorted(copied_names[address] for address in addresses & copied_names.keys()):
+        raise InputError(
+            f"create_module reuses tensor {names[0]!r}, and forward reads it through a reference that "
+            "the module has not registered; create or clone it inside create_module"
+        )
