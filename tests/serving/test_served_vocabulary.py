@@ -96,3 +96,10 @@ def test_only_an_unchanged_export_follows_a_renumbered_promotion(
             load_served_model(path)
     else:
         assert load_served_model(path).promotion == ("v1", 9)
+
+
+def test_clinic_vocabulary_extends_that_of_the_network_in_an_unfiltered_export(tmp_path, load_served_model):
+    vocabulary = Vocabulary(is_closed=False, network=Vocabulary(additions=("desmayo",)))
+    model = load_served_model(write_export(tmp_path, vocabulary))
+    ignored = model.predict_texts(["pain tobillo", "pain rodilla", "pain desmayo"]).ignored
+    assert ignored == {1: [("text", "unknown_words: rodilla")]}

@@ -174,7 +174,11 @@ class OfflineModel:
         file.verify_tensors()
         self.spec, self.versions, self.promotion = file.spec, file.versions, file.promotion
         self.initial_experts = file.initial_experts
-        spec = add_column_names(self.spec, column_names)
+        spec = self.spec
+        if vocabulary and spec.vocabulary and not spec.vocabulary.is_closed and spec.vocabulary.network:
+            # `vocabulary` replaces the exporting clinic's `none`, which omits the network's additions.
+            spec = msgspec.structs.replace(spec, vocabulary=spec.vocabulary.network)
+        spec = add_column_names(spec, column_names)
         self.trainer = load_model(spec, factory, vocabulary, encoder_directory).create_trainer("offline")
         self.personal = file.read_personal()
         if self.personal:
