@@ -219,6 +219,8 @@ def test_finding_of_a_run_on_clause_is_affirmed(negation, separator, finding):
         ),
         *("no fever or breathing difficulty", "no tibia fracture", "no alcohol withdrawal seizure"),
         *("denies phlegm palpitations syncope", "no cough nor syncope"),
+        *("no prev seizure", "no childhood seizure", "no complete syncope", "denies fever or prev seizure"),
+        *("no coughing blood", "no coughing up blood"),
     ],
 )
 def test_last_word_of_one_negated_phrase_is_negated(text):
@@ -229,3 +231,9 @@ def test_last_word_of_one_negated_phrase_is_negated(text):
 def test_finding_after_a_negated_word_that_is_no_symptom_is_affirmed():
     with expect_known_bug():
         assert get_terms("chest pain") <= get_terms("no insulin chest pain today")
+
+
+@mark_known_bug("A negation can end too early")
+def test_event_after_an_unlisted_modifier_is_negated():
+    with expect_known_bug():
+        assert get_terms("seizure").isdisjoint(get_terms("no daytime seizure"))

@@ -112,7 +112,8 @@ _EVENTS: Final = _parse_tokens(
 _MODIFIER_PATTERN: Final = re.compile(
     rb"""[a-z]+(?:ac|al|ar|ble|[ae]nt|ed|ic|ile|ing|ive|ly|ous|ry)|[a-z]{1,2}|absence|acute|another|breakthrough
     |definite|frank|full|known|longer|more|nor|onset|overt|past|post|pre|prior|repeat|second|signs?
-    |the|true|withdrawal|f?hx|pmhx""",
+    |the|true|withdrawal|f?hx|pmhx|brief|childhood|complete|complex|evidence|lifetime|major|minor|multiple
+    |poss|prev|prob|pseudo|simple|susp""",
     re.VERBOSE,
 )
 _ADJECTIVE_PATTERN: Final = re.compile(rb"[a-z]{4,}(?:ic|ive|ous|less|[^e]ed)")
@@ -224,6 +225,8 @@ class _Scopes:
         """The words of a negated item that follow its first symptom are ambiguous."""
         for index in item[1:]:
             previous, token = self._tokens[index - 1 : index + 1]
+            if previous == b"coughing" and token in (b"blood", b"up"):
+                continue
             is_boundary = previous in _COMMON_FINDINGS or bool(_SYMPTOM_PATTERN.fullmatch(previous))
             if is_noun_phrase and token in _EVENTS and previous not in _DETERMINERS | _CONTINUATIONS:
                 is_boundary |= not _MODIFIER_PATTERN.fullmatch(previous)
