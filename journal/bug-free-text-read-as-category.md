@@ -6,10 +6,9 @@
 
 **Cause.** Only a column's name tells free text from categories, and these names were not listed.
 
-**Fix.** Sixteen more names count, but only as the last word: `treatment area` and `mode of presentation` still have categories.
+**Failed attempt.** Sixteen more names counted as free text. A second tester trained `clinical concern` with `Low` and `High`, and the untrained
+`Critical` got acuity 5. That is worse than an abstention, so the change was undone. Five clinics abstain on it again.
 
-**Cost.** If such a column does hold categories, a new one is checked only as the complaint's words are.
-
-**Still open.** Other names, such as `first aid`. The hashed term frequencies do not show how many values a column has.
+**Still open.** Neither such a name nor the hashed term frequencies show how many values a column has.
 
 **Test.** `tests/model/test_categories.py`

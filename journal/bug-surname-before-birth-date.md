@@ -8,6 +8,6 @@
 
 **Fix.** A full numeric date or a record label marks it too, unless it continues a capitalised phrase such as `Kidney Stone`.
 
-**Cost.** `Burns, 14/03/24` may be a finding, so a removal before an unlabelled date allows only an urgent label.
+**Cost.** `Burns, 14/03/24` may be a finding, so such a removal allows only an urgent label.
 
 **Test.** `tests/text/test_layouts.py`

@@ -141,14 +141,14 @@ def test_no_spelling_of_an_urgent_flag_gets_a_mild_label(
     assert predict_labels(mild_spellings) == dict.fromkeys(mild_spellings, "4")
 
 
-def predict_new_phrase(column):
-    """Return the label of a mild visit whose cell in `column` combines trained words in a new order."""
+def predict_new_phrase(column, phrase="applied ice"):
+    """Return the label of a mild visit whose cell in `column` is the untrained `phrase`."""
     columns = ("complaint", column)
     spec = registry.create_spec("builtin", LABELS, columns=columns)
     network = SimulatedNetwork(
         registry.load_model(spec), registry.create_aggregator(spec), create_matcher(DEFAULT_STRATEGY, spec)
     )
-    rows = [("ankle pain", "ice applied"), ("chest pain", "oxygen"), ("ankle pain", "applied ice")]
+    rows = [("ankle pain", "ice applied"), ("chest pain", "oxygen"), ("ankle pain", phrase)]
     mild, urgent, new = join_records(
         [dict(zip(columns, row, strict=True)) for row in rows], NoteFormat(columns)
     )
@@ -161,14 +161,25 @@ def predict_new_phrase(column):
 
 @pytest.mark.parametrize(
     ("column", "expected"),
-    [("treatment", "4"), ("presentation", "4"), ("treatment area", None), ("mode of presentation", None)],
+    [("treatment notes", "4"), ("treatment area", None), ("mode of presentation", None)],
 )
 def test_new_phrase_in_a_column_of_free_text_is_no_new_category(column, expected):
     assert predict_new_phrase(column) == expected
 
 
+@pytest.mark.parametrize("column", ["clinical concern", "intervention"])
+def test_untrained_category_in_a_column_with_an_ambiguous_name_gets_no_mild_label(column):
+    assert predict_new_phrase(column, "Critical") is None
+
+
+@pytest.mark.parametrize(("address", "expected"), [("jo@example.com", "4"), ("dizzy@home.now", None)])
+def test_address_that_may_include_a_finding_counts_in_a_free_text_column(address, expected):
+    assert predict_new_phrase("notes", f"ankle pain, ice applied, {address}") == expected
+
+
 @mark_known_bug("Short free text can be read as a category")
-def test_new_phrase_in_a_free_text_column_with_an_unlisted_name_gets_a_label():
-    label = predict_new_phrase("first aid")
+@pytest.mark.parametrize("column", ["first aid", "treatment", "presentation"])
+def test_new_phrase_in_a_free_text_column_with_an_unlisted_name_gets_a_label(column):
+    label = predict_new_phrase(column)
     with expect_known_bug():
         assert label == "4"

@@ -128,7 +128,7 @@ def test_missing_space_before_a_top_level_domain_changes_nothing(finding, suffix
 @pytest.mark.parametrize(
     ("text", "expected"),
     [
-        ("collapsed@home.now unresponsive", "collapsed @ home. now unresponsive"),
+        ("not-breathing-1400", "not breathing"),
         ("seizure@10.30", "seizure @ 10.30"),
         ("1400-not breathing", "not breathing"),
         ("passed out-1400", "passed out"),
@@ -150,6 +150,11 @@ def test_finding_that_is_attached_to_a_time_or_a_location_is_kept(text, expected
                 *("blue.edu", "down.net", "syncope.com", "syncope.nhs.uk", "syncope@work.no"),
                 *("syncope.jo@x.com", "jo@x.com.syncope", "www.x.com,syncope"),
                 *("Stone, 14 / 03 / 57", "Stone 14/03/57", "Burns, 14.03.1957"),
+                *("Stone DOB 14/03/57", "Stone, MRN 12345", "Burns (NHS 482 193 1234)"),
+                *("collapsed@home.now", "cath@live.ca", "ed@live.ie", "Cath@health.on.ca"),
+                *("cancer.org/smith", "Stone@10.30", "Quarrington@10.30.fell"),
+                *("MRI-2023-negative", "MRI-2023-negitive", "PCR-14/03/2024-neg", "ECG-1400-no"),
+                *("1400-neg", "1400-absent", "1400-none", "neg-ECG-1400", "seizure-denied-1400"),
             )
         ),
         *(
@@ -157,7 +162,7 @@ def test_finding_that_is_attached_to_a_time_or_a_location_is_kept(text, expected
             for identifier in (
                 *("quarrington.edu", "stone.com", "jo.smith@example.org", "https://x.org/asthma"),
                 *("EMS-4821", "smith-12345", "march-2024", "MRN pain-12345"),
-                *("Stone DOB 14/03/57", "Stone, MRN 12345"),
+                *("NO-482193", "No/482193"),
             )
         ),
     ],
@@ -172,3 +177,15 @@ def test_removed_identifier_that_may_include_a_finding_is_reported(identifier, e
 )
 def test_finding_that_is_a_surname_is_kept_before_its_date(text):
     assert filter_text(text) == text.rpartition(" ")[0]
+
+
+@pytest.mark.parametrize(
+    ("text", "expected"),
+    [
+        ("Visit-No-482193: syncope", "Visit: syncope"),
+        ("482193-NO: syncope", "syncope"),
+        ("seizure (MRI-2023-negative)", "seizure"),
+    ],
+)
+def test_cue_without_an_object_is_removed_with_its_identifier(text, expected):
+    assert filter_text(text) == expected

@@ -113,7 +113,8 @@ class FilteredTrainer:
             may_hide_finding = result.readability is not Readability.READABLE
             # `Mr Jones Found down` may be a name, and so is removed.
             may_hide_finding |= bool(search_emergency_terms(text) - search_emergency_terms(result.text))
-            if cell and (is_identifying_column(cell.column) or not result.unknown_words):
+            is_ambiguous = result.unknown_words or result.readability is Readability.PARTIAL
+            if cell and (is_identifying_column(cell.column) or not is_ambiguous):
                 may_hide_finding = False
             may_hide_finding |= bool(cell and is_category(cell))
             field = cell.column if cell else self.text_field

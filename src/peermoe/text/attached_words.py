@@ -3,16 +3,17 @@
 import re
 from collections.abc import Iterator, Set
 from functools import partial
-from itertools import takewhile
+from itertools import pairwise, takewhile
 from typing import Final
 
+from peermoe.text.spelling import find_correction
 from peermoe.text.tokenised_text import Replacement, TokenisedText
 from peermoe.text.tokens import classify_tokens
 from peermoe.text.vocabulary import WORD_PATTERN, WordKind, find_word_kind, fold_word, is_possible_name
 
 # These top-level domains are also words or abbreviations: `syncope.edu given`.
 _AMBIGUOUS_DOMAIN_PATTERN: Final = re.compile(r"(?!(?i:www)\.)([\w.-]+\.)((?:edu|gov|net|org)(?:/[a-z]+)?)")
-# `collapsed@home.now unresponsive` and `seizure@10.30`.
+# `seizure@10.30` is split. `collapsed@home.now` is not, because `cath@live.ca` has the same form.
 _AT_SIGN_PATTERN: Final = re.compile(
     r"([^@/]+)@(?:(?P<time>\d\d?\.\d\d(?:[ap]m|h|hrs)?(?:\.[a-z].*)?)"
     r"|(?!.*\.(?:co|com|edu|gov|net|org|uk|us)$)[\w.-]+)",
@@ -24,6 +25,11 @@ _SENTENCE_END_PATTERN: Final = re.compile(r"\.(?=[^\W\d])")
 _FINDING_KINDS: Final = (WordKind.CLINICAL, WordKind.CLINICAL_RARE_NAME)
 # A shorter word is usually a part of the identifier, as in `EMS-4821`. Lower case needs one letter less.
 _MIN_PREFIX_LENGTH, _MIN_SUFFIX_LENGTH = 4, 3
+# These negate only the words after them. The others can also negate the finding before the number.
+_PREFIX_CUES: Final = frozenset(["no", "not", "never", "without", "denies", "deny", "denying"])
+_CUES: Final = _PREFIX_CUES | {"neg", "negative", "denied", "nil", "none", "absent"}
+# `No` means "number" in `Visit-No-4821`, and so remains attached.
+_PART_PATTERN: Final = re.compile(r"(?i:no[-/](?=\d))?[^-/]+")
 
 
 def _is_prose(text: str, additions: Set[str]) -> bool:
@@ -35,31 +41,42 @@ def _is_prose(text: str, additions: Set[str]) -> bool:
 
 
 def _split_address(token: str, additions: Set[str]) -> str:
-    if (match := _AMBIGUOUS_DOMAIN_PATTERN.fullmatch(token)) and _is_prose(match[1], additions):
+    match = _AMBIGUOUS_DOMAIN_PATTERN.fullmatch(token)
+    if match and "/" not in token and _is_prose(match[1], additions):
         words = set(WORD_PATTERN.findall(fold_word(match[1]))).difference(additions)
         kinds = {find_word_kind(word) for word in words if len(word) > 1}
         return token if kinds == {WordKind.GENERAL} else f"{match[1]} {match[2]}"
-    if match := _AT_SIGN_PATTERN.fullmatch(token):
+    if (match := _AT_SIGN_PATTERN.fullmatch(token)) and match["time"]:
         text = _SENTENCE_END_PATTERN.sub(". ", token.replace("@", " @ "))
-        is_finding = find_word_kind(fold_word(match[1])) in _FINDING_KINDS
-        if match["time"] or (is_finding and _is_prose(text, additions)):
+        if _is_prose(text, additions):
             return text
     return token
 
 
-def _split_number(token: str, has_label: bool, additions: Set[str]) -> str:
-    """Detach the words of `1400-collapsed` and `seizure-14/03/2024`."""
+def _has_cue(part: str) -> bool:
+    word = fold_word(part)
+    correction = find_correction(word) if word.isalpha() and not find_word_kind(word) else None
+    return not _CUES.isdisjoint(correction.words if correction else [word])
+
+
+def _split_number(token: str, has_label: bool, following: str, additions: Set[str]) -> str:
+    """Detach the words of `1400-collapsed` and `seizure-14/03/2024`. `following` is the next token."""
 
     def is_word(min_length: int, part: str) -> bool:
         word_class = classify_tokens(part.lower(), additions)
         is_long = len(part) + part.islower() >= min_length or word_class == "f"
         return is_long and word_class in ("w", "c", "f", "V") and _is_prose(part, additions)
 
-    parts = re.split("[-/]", token)
+    parts = _PART_PATTERN.findall(token)
     start = 0 if has_label else len(list(takewhile(partial(is_word, _MIN_PREFIX_LENGTH), parts)))
     stop = len(parts) - len(list(takewhile(partial(is_word, _MIN_SUFFIX_LENGTH), reversed(parts))))
     if not 0 < stop - start < len(parts):
         return token
+    # A cue whose object is removed would negate another word: `seizure (MRI-2023-negative)`.
+    is_numeric = all(part[0].isdigit() for part in parts[start:stop])
+    for part, next_part in pairwise([*parts, following]):
+        if _has_cue(part) and not (is_numeric and part.lower() in _PREFIX_CUES and next_part[:1].isalpha()):
+            return token
     # The last space keeps the number from joining the next token.
     return " ".join([*parts[:start], "-".join(parts[start:stop]), *parts[stop:], ""])
 
@@ -70,19 +87,19 @@ def list_splits(note: TokenisedText, additions: Set[str]) -> Iterator[Replacemen
             text = _split_address(token, additions)
         else:
             has_label = re.search("[R#]:?$", note.classes[max(index - 2, 0) : index])
-            text = _split_number(token, bool(has_label), additions)
+            text = _split_number(token, bool(has_label), note.get_token(index + 1), additions)
         if text != token:
             yield Replacement(index, index + 1, text)
 
 
 def may_hide_word(token: str) -> bool:
-    """Whether a removed address may include an adjacent finding: `lips blue.edu`, `syncope.nhs.uk`."""
+    """Whether a removed identifier may include a finding or a cue: `syncope.nhs.uk`, `pulse 1400-absent`."""
     if not _ADDRESS_PATTERN.search(token):
-        return False
+        return any(map(_has_cue, _PART_PATTERN.findall(token)))
     words = WORD_PATTERN.findall(fold_word(token))
     if match := _AMBIGUOUS_DOMAIN_PATTERN.fullmatch(token):
         return any(map(find_word_kind, WORD_PATTERN.findall(fold_word(match[1]))))
-    if _AT_SIGN_PATTERN.fullmatch(token) and all(map(find_word_kind, words)):
+    if (match := _AT_SIGN_PATTERN.fullmatch(token)) and (match["time"] or all(map(find_word_kind, words))):
         return True
     return any(
         len(word) > 2 and find_word_kind(word) in _FINDING_KINDS

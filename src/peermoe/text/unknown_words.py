@@ -109,8 +109,8 @@ def assess_readability(
         return Readability.UNREADABLE
     if any(_may_hide_phrase(note, span) for span in set(removed_spans).difference(unknown_spans)):
         return Readability.PARTIAL
-    # `Burns, 14/03/24` may also be a finding with its date.
-    if any(_is_surname_before(note, span.start, _BIRTH_DATE_PATTERN) for span in removed_spans):
+    # `Burns, 14/03/24` and `?TIA, MRN 4821` may also be findings.
+    if any(is_identified_surname(note, span.start) for span in removed_spans):
         return Readability.PARTIAL
     if any(note.classes[index] == "X" and may_hide_word(note.get_token(index)) for index in removed_indices):
         return Readability.PARTIAL

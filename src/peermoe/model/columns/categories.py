@@ -29,10 +29,7 @@ _CATEGORY_NAME_PATTERN: Final = re.compile(
 )
 _PROSE_COLUMN_PATTERN: Final = re.compile(
     r"note|comment|remark|text|narrative|desc|detail|summary|complaint|reason|symptom|history|hx|hpi|pmh"
-    r"|diagnos|problem|medication|meds|allerg|assessment|other"
-    # Not in `treatment area` or `mode of presentation`.
-    r"|(?<!of.)(?:presentation|treatment|intervention|management|finding|observation|impression|examination"
-    r"|exam|concern|advice|story|situation|background|circumstance)s?(?:.?(?:given|provided))?$",
+    r"|diagnos|problem|medication|meds|allerg|assessment|other",
     re.I,
 )
 
