@@ -237,3 +237,45 @@ def test_finding_after_a_negated_word_that_is_no_symptom_is_affirmed():
 def test_event_after_an_unlisted_modifier_is_negated():
     with expect_known_bug():
         assert get_terms("seizure").isdisjoint(get_terms("no daytime seizure"))
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        *("denied fever, reported seizure", "denied fever and complained of seizure"),
+        *("denies fever, wife witnessed seizure", "denies fever, parents report cough, seizure"),
+        *("denies fever, active seizure", "denies fever, new seizure", "denies fever, suspected seizure"),
+        *("no fever, possible seizure or syncope", "no fever, possible syncope or seizure"),
+        *("not eating, seizure or syncope this morning", "denies fever, witnessed seizure"),
+    ],
+)
+def test_reported_finding_after_a_negated_item_is_affirmed(text):
+    assert get_terms("seizure") <= get_terms(text)
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        *("denies fever, witnessed seizure, or syncope", "denies fever, new weakness or seizure"),
+        *("denies fever, possible pregnancy, cough, or seizure", "denies new weakness, new seizure"),
+        *("denies fever, new medications, seizure", "denies fever, blurred vision, seizure"),
+        *("no fever or witnessed seizure", "no fever, cough or seizure reported"),
+        *("no LOC, witnessed seizure or vomiting", "not vomiting, diarrhea or seizure"),
+        *("not associated with fever, seizure or syncope", "not experiencing fever, seizure or syncope"),
+    ],
+)
+def test_qualified_item_does_not_end_a_negated_list(text):
+    assert get_terms("seizure").isdisjoint(get_terms(text))
+
+
+@mark_known_bug("A negation can reach into a run-on clause")
+@pytest.mark.parametrize(
+    "text",
+    [
+        *("denies fever, second seizure", "no seizure until today"),
+        *("Seizure: No \u2610 Yes \u2612", "Fever No Seizure Y"),
+    ],
+)
+def test_finding_with_an_unlisted_affirmation_is_affirmed(text):
+    with expect_known_bug():
+        assert get_terms("seizure") <= get_terms(text)

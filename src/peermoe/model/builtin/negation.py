@@ -70,6 +70,13 @@ _STATEMENT_WORDS: Final = _parse_tokens(
     """x since for today yesterday tonight overnight ago is was are noted present by after took given lives
     came sent seen hx nkda pale clammy"""
 )
+# These make the rest of a list ambiguous: "denied fever, reported seizure".
+_REPORT_WORDS: Final = _parse_tokens(
+    """admitted complain complained described describes developed endorsed experienced likely noticed possible
+    possibly probable probably report reported reportedly said saw says stated suspected witnessed"""
+)
+# After a comma, these make only their own item ambiguous: "denies fever, new facial droop".
+_ONSET_WORDS: Final = _parse_tokens("active actively new ongoing witnessed")
 # A finding after one of these is reported: "no relief from chest pain", "not walking due to chest pain".
 _SCOPE_ENDS: Final = _parse_tokens(
     """relief improvement improving improved better change resolution resolving help helping
@@ -137,6 +144,10 @@ def replace_symbols(text: str) -> str:
 
 def _is_word(token: bytes) -> bool:
     return token[0] >= 0x61 and token not in _NON_WORDS
+
+
+def _is_symptom(token: bytes) -> bool:
+    return token in _COMMON_FINDINGS or bool(_SYMPTOM_PATTERN.fullmatch(token))
 
 
 class _Scopes:
@@ -227,7 +238,7 @@ class _Scopes:
             previous, token = self._tokens[index - 1 : index + 1]
             if previous == b"coughing" and token in (b"blood", b"up"):
                 continue
-            is_boundary = previous in _COMMON_FINDINGS or bool(_SYMPTOM_PATTERN.fullmatch(previous))
+            is_boundary = _is_symptom(previous)
             if is_noun_phrase and token in _EVENTS and previous not in _DETERMINERS | _CONTINUATIONS:
                 is_boundary |= not _MODIFIER_PATTERN.fullmatch(previous)
             if is_boundary and token not in _CONTINUATIONS and not self._is_after_slash(index):
@@ -277,6 +288,22 @@ class _Scopes:
             or not _STATEMENT_WORDS.isdisjoint(tokens[start:stop])
         )
 
+    def _is_report(self, cue_index: int, start: int, stop: int) -> bool:
+        """Whether the list item from `start` to `stop` may begin a clause that the cue does not govern."""
+        tokens, word = self._tokens, self._tokens[start]
+        # A noun continues no list of verbs: "not eating, seizure or syncope".
+        is_noun_after_verb = (
+            tokens[cue_index] == b"not"
+            and start == cue_index + 3
+            and self._find_predicate_stop(range(cue_index + 1, start - 1))
+            and not word.endswith(b"ing")
+            and _is_symptom(word)
+            and not _is_symptom(tokens[cue_index + 1])
+        )
+        # Without a subject, "witnessed" is an adjective.
+        start += word in _ONSET_WORDS
+        return bool(is_noun_after_verb) or not _REPORT_WORDS.isdisjoint(tokens[start : stop - 1])
+
     def _apply_prefix(self, index: int) -> None:
         tokens = self._tokens
         governs_list = tokens[index] in _LIST_CUES or tokens[index + 1] in (b"for", b":")
@@ -307,22 +334,28 @@ class _Scopes:
             self._mark_run_on_clause(item, tokens[index] != b"not")
         if tokens[index] == b"not" and (predicate_stop := self._find_predicate_stop(item)):
             self._set_polarity(predicate_stop, item.stop, AMBIGUOUS)
+        first_word, has_report = tokens[start], False
         while stop - index < _MAX_SCOPE_LENGTH:
             if tokens[separator := self._skip_remark(stop)] not in _ITEM_SEPARATORS:
                 return
             start = separator + 1 + (tokens[separator + 1] in _ITEM_SEPARATORS)
             stop = self._find_item_stop(start)
-            if tokens[start - 1] in _DISJUNCTIONS:
+            # A report may have its own "or", but ", or" closes the negated list.
+            if tokens[start - 1] in _DISJUNCTIONS and not (has_report and tokens[separator] == b"or"):
                 for item in (*pending_items, range(separator, min(stop, start + _MAX_ITEM_LENGTH))):
                     self._set_polarity(item.start, item.stop, NEGATED)
                 self._mark_run_on_clause(item, tokens[index] != b"not")
             elif stop == start or self._is_statement(start, stop):
                 return
             else:
+                has_report |= self._is_report(index, start, stop)
                 governs_list &= not (
-                    tokens[start] in _QUALIFIERS or _ADJECTIVE_PATTERN.fullmatch(tokens[stop - 1])
+                    has_report
+                    or tokens[start] in _QUALIFIERS
+                    or _ADJECTIVE_PATTERN.fullmatch(tokens[stop - 1])
                 )
-                self._set_polarity(separator, stop, NEGATED if governs_list else AMBIGUOUS)
+                is_onset = tokens[start - 1] == b"," and tokens[start] in _ONSET_WORDS - {first_word}
+                self._set_polarity(separator, stop, NEGATED if governs_list and not is_onset else AMBIGUOUS)
             pending_items.append(range(separator, stop))
             # A conjunction introduces the last item.
             if tokens[start - 1] not in (b",", b"/") and tokens[stop] == b",":
