@@ -6,6 +6,9 @@ A second number with a unit counted as a conversion, as in `37 C 98.6 F`, and wa
 and `78% on` as a share of oxygen. A second reading that is more abnormal now makes the cell an `unreadable_value`, unless it is within 1.5% of the first
 in another unit. On five clinics, the tester's five records then abstained.
 
-The cost is an abstention where the second reading is only mildly abnormal. Refusing every pair that differs would also have refused `78%, 98%`.
+The next tester found that the first fix also refused `78% RA, 92% on NRB`, which had been urgent, and missed `98%, 78% off O2`. A critical first reading now stays,
+and any saturation below 90 in a remark counts, unless it is named as oxygen.
+
+The cost is an abstention where the second number is only mildly abnormal, or an unnamed share of oxygen as in `98% (21%)`. Refusing every pair that differs would also have refused `78%, 98%`.
 
 Test: `tests/model/test_later_readings.py`.

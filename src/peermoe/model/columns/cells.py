@@ -83,8 +83,10 @@ QUALIFIER: Final = (
 _QUALIFIERS_PATTERN: Final = re.compile(rf"(?:[ ()\[\]*!+,;.\"\u2191\u2193-]|{DEGREES}|{QUALIFIER})*", re.I)
 _PROSE_PATTERN: Final = re.compile(r"[^\W\d]\D*")
 # A remark may start with an oxygen flow, but not with a second value.
-_SECOND_VALUE_PATTERN: Final = re.compile(
-    r"(?<![a-z])\d(?![\d.]* ?(?:l(?![aeoy][a-z]|o\b)|% ?(?:fio|o(?!n\b)|vent)))", re.I
+_SECOND_VALUE_PATTERN: Final = re.compile(r"(?<![a-z])\d(?![\d.]* ?(?:l|% ?(?:fio|o|vent)))", re.I)
+# `78% off O2` is no share of oxygen, and `78 L` is above any flow.
+_LOW_SATURATION_PATTERN: Final = re.compile(
+    r"(?<![\w.])(?:[5-8]\d ?%|6[1-9]|[78]\d)(?!\d| ?%? ?(?:fio|o2|ox|vent))", re.I
 )
 
 
@@ -189,7 +191,11 @@ def is_critical_cell(cell: Cell) -> bool:
     quantity = identify_column(cell.column).quantity
     if not quantity or cell.value is None:
         return False
-    return not quantity.critical_thresholds[0] <= cell.value < quantity.critical_thresholds[1]
+    return _is_critical(cell.value, quantity)
+
+
+def _is_critical(value: float, quantity: Quantity) -> bool:
+    return not quantity.critical_thresholds[0] <= value < quantity.critical_thresholds[1]
 
 
 def _parse_range(cell: Cell, number: float, suffix: str, quantity: Quantity, unit: Unit | None) -> Cell:
@@ -223,7 +229,10 @@ def _parse_quantity(cell: Cell, number: float, suffix: str, quantity: Quantity, 
     requires_known_unit = quantity.is_ambiguous or quantity.units is quantities.TIME_UNITS
     if value is None and remark and (requires_known_unit or _ANY_UNIT_PATTERN.match(suffix)):
         return Cell(column, text, problem=INCOMPATIBLE_UNIT)
-    if _SECOND_VALUE_PATTERN.search(remark):
+    may_hide_saturation = quantity is quantities.SATURATION and not _is_critical(number, quantity)
+    if _SECOND_VALUE_PATTERN.search(remark) or (
+        may_hide_saturation and _LOW_SATURATION_PATTERN.search(remark)
+    ):
         return Cell(column, text, problem=UNREADABLE_VALUE)
     words = text if is_pair else remark
     if value is None:
@@ -254,7 +263,7 @@ def _convert_parts(number: float, suffix: str, quantity: Quantity) -> tuple[floa
         )
         if smaller_unit.factor < unit.factor / 4:
             value += part_value
-        elif is_worse and not is_repeated:
+        elif is_worse and not (is_repeated or _is_critical(value, quantity)):
             break
         unit, suffix = smaller_unit, suffix[match.end() :]
     return value, suffix
