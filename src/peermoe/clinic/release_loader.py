@@ -48,6 +48,8 @@ class ReleaseLoader:
         self._context = context
         self._definition = definition
         self._training = training
+        # `leave` turns off `training.is_enabled`, but the clinic still serves its releases.
+        self._is_training = config.train
         self._memory_bytes = _MEMORY_SHARE * config.expert_memory_mb * 1e6
         # Of the last promotion only.
         self._promoted_contents: dict[Promotion, ReleaseContents] = {}
@@ -135,7 +137,7 @@ class ReleaseLoader:
                 texts,
                 label_indices,
                 weights.load_tensors,
-                self._training.is_enabled,
+                self._is_training,
                 prepared.adopt_notes,
             )
             weights.evict_experts()
