@@ -16,7 +16,11 @@ On a cluster, one run each: 0.006 with paused and with killed trainers, 0.0002 w
 
 **Cost.** While every such trainer is absent or fails before the first merge, API deltas stay saved but unmerged.
 
-**Open.** This evidence is in memory, so a coordinator lacks it for trainers that have been absent or cut off since it started. That needs a ledger record, which was not tried.
+**Second fix.** This evidence was in memory, so a takeover lost it. The record `trainers_changed` now stores it, on a change, before a round's records or an API delta's save.
+Writing it once a second failed `test_paused_coordinator_wakes_after_a_takeover`, because an idle ledger then changed.
+With the coordinator restarted during the fault, one cluster run each gave 0.006 with paused trainers and 0.0001 with cut-off ones. A restart no longer ends the wait.
+
+**Open.** A trainer that has never reported to any coordinator cannot be told from a clinic that does not train, and one that has never had the initial model not from one with too few notes.
 A round after the run's limit does not wait either, because no training follows.
 
 **Tests.** `tests/coordinator/test_first_norm_history.py`, and `tests/known_issues/test_absent_trainers.py` for the open part.

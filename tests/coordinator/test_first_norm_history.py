@@ -2,20 +2,25 @@
 
 import pytest
 
+from peermoe.ledger.records import NodeRevoked, TrainersChanged
 from peermoe.protocol import control
 from tests.coordinator.test_machine import Driver
 from tests.ledger.builders import CLINICS, create_digest
+
+
+def save_api_delta(driver, expert):
+    base_digest = driver.genesis.initial_digests[expert]
+    declaration = control.Declaration(expert, 0, base_digest, create_digest(("api", expert)), 10, True)
+    driver.send_messages("d", control.Declare(declaration, True, False))
+    for holder in "bc":
+        driver.send_messages(holder, control.Held(declaration.get_pin("d"), 300.0))
 
 
 def start_round(api_experts, participants=CLINICS):
     """Clinic a trains expert 0, and clinic d has saved an API delta for each of `api_experts`."""
     driver = Driver()
     for expert in api_experts:
-        base_digest = driver.genesis.initial_digests[expert]
-        declaration = control.Declaration(expert, 0, base_digest, create_digest(("api", expert)), 10, True)
-        driver.send_messages("d", control.Declare(declaration, True, False))
-        for holder in "bc":
-            driver.send_messages(holder, control.Held(declaration.get_pin("d"), 300.0))
+        save_api_delta(driver, expert)
     for clinic in participants:
         driver.send_messages(clinic, control.Intent(1, {0: 10} if clinic == "a" else {}, [], None))
     return driver
@@ -43,9 +48,9 @@ def test_api_delta_is_deferred_if_every_trainer_misses_the_round(api_experts):
     assert not list_merging_experts(driver)
 
 
-def start_round_with_notes(intents):
+def start_round_with_notes(intents, api_experts=(1,)):
     """Clinic a has training notes, and sends an Intent for each of the example counts in `intents`."""
-    driver = start_round([1], [name for name in CLINICS if name != "a"])
+    driver = start_round(api_experts, [name for name in CLINICS if name != "a"])
     driver.send_messages("a", control.Health("0.2.0", note_count=10, is_training=True))
     for example_counts in intents:
         driver.send_messages("a", control.Intent(1, example_counts, [], {0: 10}))
@@ -65,3 +70,40 @@ def test_api_delta_waits_for_a_trainer_that_is_absent_or_has_withdrawn(intents):
 
 def test_api_delta_does_not_wait_for_a_trainer_with_too_few_notes():
     assert list_merging_experts(start_round_with_notes([{}])) == {1}
+
+
+def restart_after_trainer_report(intents, clinics):
+    driver = start_round_with_notes(intents, api_experts=())
+    save_api_delta(driver, 1)
+    driver.restart_coordinator(driver.replay_records(), clinics)
+    return driver
+
+
+def send_empty_intents(driver, clinics):
+    for clinic in clinics:
+        driver.send_messages(clinic, control.Intent(1, {}, [], None))
+
+
+@pytest.mark.parametrize(("intents", "clinics"), [([], "bcd"), ([{0: 10}], "bcd"), ([{0: 10}], "abcd")])
+def test_api_delta_waits_for_a_trainer_that_is_absent_or_cut_off_since_a_takeover(intents, clinics):
+    driver = restart_after_trainer_report(intents, clinics)
+    if "a" in clinics:
+        driver.send_messages("a", control.Health("0.2.0", note_count=10, is_training=True))
+    send_empty_intents(driver, clinics)
+    assert not list_merging_experts(driver)
+    assert len(driver.list_records(TrainersChanged)) == 1
+
+
+@pytest.mark.parametrize(("note_count", "is_training"), [(10, False), (None, False), (0, True)])
+def test_api_delta_does_not_wait_for_a_recorded_trainer_that_has_stopped_training(note_count, is_training):
+    driver = restart_after_trainer_report([{0: 10}], CLINICS)
+    driver.send_messages("a", control.Health("0.2.0", note_count=note_count, is_training=is_training))
+    send_empty_intents(driver, CLINICS)
+    assert list_merging_experts(driver) == {1}
+
+
+def test_api_delta_does_not_wait_for_a_revoked_trainer():
+    driver = restart_after_trainer_report([{0: 10}], "bcd")
+    driver.view.state.apply_record(NodeRevoked(name="a", role="clinic", keys=("key-a",), reason="test"))
+    send_empty_intents(driver, "bcd")
+    assert list_merging_experts(driver) == {1}

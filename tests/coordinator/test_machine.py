@@ -34,6 +34,31 @@ class Driver:
         self.send_event(events.SessionOpened(clinic, f"key-{clinic}", hello))
         self.send_messages(clinic)
 
+    def replay_records(self):
+        state = create_state(self.genesis)
+        for record in self.records:
+            state.apply_record(record)
+        return state
+
+    def restart_coordinator(self, state, clinics):
+        """Connect only `clinics`, which hold every blob, and advance the clock until the round resumes."""
+        matcher = create_matcher("usage", self.genesis.model)
+        self.machine = CoordinatorMachine(state, RoundConfig(interval_s=0), matcher, self.now)
+        self.view, self.messages, held = self.machine.view, [], []
+        for lineage, chain in state.lineages.items():
+            held.append(control.Held(Pin(0, chain.expert, state.get_head(lineage).digest, lineage=lineage)))
+            for save in (pending.record for pending in chain.pending.values()):
+                declaration = control.Declaration(
+                    save.expert, save.base_version, save.base_digest, save.digest, save.example_count
+                )
+                held.append(control.Held(declaration.get_pin(save.clinic), save.norm))
+        for clinic in clinics:
+            self.connect_clinic(clinic, held)
+        while not self.list_messages(control.RoundOpen):
+            assert self.now < 3600
+            self.set_clock(self.now + 1)
+            self.send_messages(clinics[0])
+
     def set_time(self, now):
         self.set_clock(now)
 

@@ -4,7 +4,7 @@ from tests.support.known_bugs import expect_known_bug, mark_known_bug
 
 
 @mark_known_bug("An API delta is not clipped if the coordinator knows no trainer")
-def test_api_delta_waits_for_an_absent_trainer_that_has_not_reported_to_this_coordinator():
+def test_api_delta_waits_for_an_absent_trainer_that_has_not_reported_to_any_coordinator():
     driver = start_round([1], [name for name in CLINICS if name != "a"])
     assert not list_merging_experts(driver)
     driver.set_liveness("a", False)

@@ -111,6 +111,11 @@ class ClinicJoined(_Record, frozen=True, kw_only=True, tag="clinic_joined"):
     key: str
 
 
+class TrainersChanged(_Record, frozen=True, kw_only=True, tag="trainers_changed"):
+    # clinic -> whether it has ever announced work, or None if it no longer has training notes
+    trainers: dict[str, bool | None]
+
+
 class RoundOpened(_Record, frozen=True, kw_only=True, tag="round_opened"):
     round: int
     opened_at: float
@@ -361,6 +366,7 @@ Record = (
     | ClaimsWithdrawn
     | TokenCreated
     | TokenRevoked
+    | TrainersChanged
 )
 
 

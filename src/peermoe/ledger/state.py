@@ -12,6 +12,7 @@ from peermoe.errors import RefusalError
 from peermoe.ledger import records
 from peermoe.ledger.api_tokens import TokenIndex
 from peermoe.ledger.deltas import DeltaIndex
+from peermoe.ledger.example_counts import ExampleCountIndex
 from peermoe.ledger.legacy import LegacyIndex
 from peermoe.ledger.pending import Pending
 from peermoe.ledger.promotions import Adoption, Promotion, PromotionIndex
@@ -63,6 +64,7 @@ class Lineage(msgspec.Struct, kw_only=True):
     merged_round: int = 0
     # Clinics whose contribution on the parent entered the latest merge.
     merged_authors: set[str] = set()
+    example_counts: ExampleCountIndex = msgspec.field(default_factory=ExampleCountIndex)
     pending: dict[str, Pending] = {}
     norm_history: merge_rule.NormHistory = merge_rule.NO_HISTORY
 
@@ -87,6 +89,8 @@ class LedgerState(msgspec.Struct, kw_only=True):
     unenrolled_keys: set[str] = set()
     api_tokens: TokenIndex = msgspec.field(default_factory=TokenIndex)
     joined_sequences: dict[str, int] = {}
+    # clinic with training notes -> whether it has ever announced work
+    trainers: dict[str, bool] = {}
     lineages: dict[int, Lineage] = {}
     next_lineage: int = 0
     # expert -> number -> version, for every version in an open lineage's ancestry
@@ -293,6 +297,10 @@ class LedgerState(msgspec.Struct, kw_only=True):
                 if is_new and self.invitation_cutoffs_ms:
                     self.unenrolled_keys.add(record.key)
                 self.joined_sequences[record.clinic] = self.sequence + 1
+            case records.TrainersChanged():
+                _check_rule(record.trainers.keys() <= self.joined_sequences.keys(), "not a member", record)
+                trainers = {**self.trainers, **record.trainers}
+                self.trainers = {name: value for name, value in trainers.items() if value is not None}
             case records.NodeEnrolled():
                 _check_rule(record.invitation not in self.used_invitations, "the invitation is used", record)
                 self._add_key(record.role, record.name, record.key)
@@ -351,6 +359,7 @@ class LedgerState(msgspec.Struct, kw_only=True):
         self.unenrolled_keys.difference_update(record.keys)
         if record.role == "clinic":
             self.joined_sequences.pop(record.name, None)
+            self.trainers.pop(record.name, None)
         for chain in self.lineages.values():
             for contribution_id in record.retired_contributions:
                 if pending := chain.pending.pop(contribution_id, None):
@@ -427,6 +436,11 @@ class LedgerState(msgspec.Struct, kw_only=True):
             version.parent_digest, version.step_digest = parent.digest, record.step_digest
             version.step_size, version.remainder_size = record.step_size, record.remainder_size
             chain.merged_round = record.round
+            if self.legacy.is_upgraded:
+                # An audit compares earlier states with snapshots that lack `example_counts`.
+                saves = (entry.record for entry in merged if not entry.record.is_external)
+                counts = {save.clinic: save.example_count for save in saves}
+                chain.example_counts.add_merge(record.round, counts)
             chain.merged_authors = {
                 entry.record.clinic for entry in merged if entry.base_merge_count == parent.merge_count
             }

@@ -12,7 +12,9 @@ from peermoe.coordinator.core.context import Context
 from peermoe.coordinator.core.fleet import Member
 from peermoe.coordinator.core.merges import MergeOutcome, MergeTracker
 from peermoe.coordinator.core.stragglers import StragglerTimer, list_overdue_members, update_speeds
+from peermoe.coordinator.core.trainers import list_trainers
 from peermoe.durations import STALL_S
+from peermoe.ledger.example_counts import EXPECTED_ROUND_COUNT
 from peermoe.ledger.records import RoundOpened, format_contribution_id, format_expert
 from peermoe.protocol.control import Assignment, Declare, Intent, Withdraw
 from peermoe.protocol.reports import ClinicResult, LineageResult, RoundResult
@@ -22,8 +24,6 @@ from peermoe.transport.endpoint import Peer
 _MAX_MISSED_ROUND_COUNT = 2
 _MAX_TRAINING_S = 1800.0
 _MIN_CLINICS_PER_RETURNED = 300
-# An absent clinic's examples are expected for this many rounds after its last Intent.
-_EXPECTED_ROUND_COUNT = 2
 # The share is above a third, so that a failure of that many clinics is still noticed at once.
 _MIN_UNPROBED_COUNT, _MIN_UNPROBED_SHARE, _UNPROBED_S_PER_CLINIC = 200, 0.4, 0.002
 
@@ -419,27 +419,23 @@ class Round:
             for name in entry.weights
         ):
             return False
-        trainers = [
-            member
-            for name, member in self._fleet.members.items()
-            if name in self._state.joined_sequences
-            and member.health
-            and member.health.is_training
-            and member.health.note_count
-        ]
-        are_all_absent = bool(trainers) and all(member.name in self._awaiting_intent for member in trainers)
+        trainers = list_trainers(self._context)
         # Before its first Intent, a trainer's notes are the only evidence that it will contribute.
-        return any(
-            self._can_contribute(member) if member.intent_round else are_all_absent for member in trainers
-        )
+        if self.participants.keys().isdisjoint(trainers) and not all(map(self._has_sent_intent, trainers)):
+            return True
+        return any(has_announced and self._can_contribute(name) for name, has_announced in trainers.items())
 
-    def _can_contribute(self, member: Member) -> bool:
-        """False for a trainer with too few notes, or whose own API deltas have used all its identities."""
-        state, name = self._state, member.name
-        heads = [state.get_head(state.get_lineage(name, expert)) for expert in member.example_counts]
+    def _has_sent_intent(self, clinic: str) -> bool:
+        """Whether this coordinator has received an Intent from `clinic` in any round."""
+        return clinic in self._fleet.members and self._fleet.members[clinic].intent_round > 0
+
+    def _can_contribute(self, name: str) -> bool:
+        """False for a trainer whose own API deltas have used all its identities."""
+        state, member = self._state, self._fleet.members.get(name)
+        experts = member.example_counts if member else ()
+        heads = [state.get_head(state.get_lineage(name, expert)) for expert in experts]
         # A trainer that cannot download the shared parts announces no expert.
-        has_identity = not heads or any(name not in head.authors for head in heads)
-        return member.has_announced_work and bool(member.usage) and has_identity
+        return not heads or any(name not in head.authors for head in heads)
 
     def _stop_awaiting_stragglers(self) -> None:
         awaited = self.list_awaited_clinics(self._saving | self._awaiting_intent)
@@ -542,11 +538,27 @@ class Round:
             member = self._fleet.members[clinic]
             if (
                 entry.expert in member.example_counts
-                and member.intent_round >= self.number - _EXPECTED_ROUND_COUNT
+                and member.intent_round >= self.number - EXPECTED_ROUND_COUNT
                 and self._state.get_lineage(clinic, entry.expert) == lineage
             ):
                 absent[clinic] = member.example_counts[entry.expert]
+        if self.record.training:
+            absent |= self._estimate_unreported_counts(lineage)
         records = [pending.record for pending in self._state.lineages[lineage].pending.values()]
         for record in records:
             absent.pop(record.clinic, None)
         return compute_present_share([record.example_count for record in records], absent.values())
+
+    def _estimate_unreported_counts(self, lineage: int) -> dict[str, int]:
+        """Return the ledger's example counts for clinics that have been absent since the takeover."""
+        state, chain = self._state, self._state.lineages[lineage]
+        authors = sorted(chain.merged_authors.difference(self.participants))
+        trainers = [name for name in authors if chain.expert not in state.followed.get(name, ())]
+        counts = chain.example_counts.estimate_counts(self.number, chain.merged_round, trainers)
+        return {
+            clinic: count
+            for clinic, count in counts.items()
+            if clinic in state.joined_sequences
+            and not self._has_sent_intent(clinic)
+            and state.get_lineage(clinic, chain.expert) == lineage
+        }

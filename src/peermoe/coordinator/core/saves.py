@@ -10,6 +10,7 @@ from peermoe.blobs.store import Pin
 from peermoe.coordinator.core.context import Context
 from peermoe.coordinator.core.events import HistoryRead, ReadHistory
 from peermoe.coordinator.core.holdings import Reports
+from peermoe.coordinator.core.trainers import record_trainers
 from peermoe.errors import RefusalError
 from peermoe.ledger.delta_history import DeltaSave, NumberedRecords, find_delta_save, find_misnumbered_save
 from peermoe.ledger.pending import Pending
@@ -123,6 +124,8 @@ class SaveTracker:
         # The ledger's own rules repeat every check that applies to a trainer's contribution.
         if len(holders) < 2 or (declaration.is_external and self._answer_if_decided(pin, message)):
             return
+        if declaration.is_external and not self._state.get_norm_context(pin.expert).network.is_from_trainers:
+            record_trainers(self._context)
         record = ContributionSaved(
             contribution_id=format_contribution_id(pin.clinic, pin.expert, pin.base_version),
             clinic=pin.clinic,

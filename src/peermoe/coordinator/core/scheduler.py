@@ -21,6 +21,7 @@ from peermoe.coordinator.core.retention import RetentionLimiter
 from peermoe.coordinator.core.round import Round
 from peermoe.coordinator.core.shared_sample import choose_sample
 from peermoe.coordinator.core.stragglers import StragglerTimer
+from peermoe.coordinator.core.trainers import record_trainers
 from peermoe.durations import OPERATION_TIMEOUT_S, POLL_S
 from peermoe.errors import RefusalError
 from peermoe.ledger.records import RoundClosed, RoundOpened
@@ -253,6 +254,7 @@ class Scheduler:
         self._context.placement.rebalance_groups()
         self._context.heads.tree.rebuild_tree()
         request_connections(self._context)
+        record_trainers(self._context)
         self._context.outbox.append_record(RoundClosed(round=self.round.number))
         rotate_checkpoints(
             self._context,
@@ -361,6 +363,7 @@ class Scheduler:
             return
         self._is_round_resumed = self._state.is_round_open
         if not self._is_round_resumed:
+            record_trainers(self._context)
             self._context.outbox.append_record(
                 RoundOpened(
                     round=self._state.round_number + 1,
