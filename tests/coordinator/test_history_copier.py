@@ -20,6 +20,7 @@ async def test_hung_witness_does_not_block_the_copy_of_the_history(monkeypatch):
     ledger = mock.Mock(connections={"hung": mock.Mock(call_peer=wait_forever), "healthy": healthy})
     ledger.get_replication().get_first_index.return_value = 1
     bucket = mock.Mock(count_source_bytes=lambda *_, **__: 1 << 20)
+    bucket.limit_history_download = lambda page_bytes, _: page_bytes
     task = asyncio.create_task(history_copier.HistoryCopier(ledger, archive, lambda: bucket).copy_history())
     try:
         await asyncio.wait_for(is_copied.wait(), 10)

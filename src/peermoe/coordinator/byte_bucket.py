@@ -160,18 +160,30 @@ class ByteBucket:
         limits, own_bytes = self.get_limits(), self._source_bytes[source]
         elapsed_share = self._get_elapsed_share(limits.refill_interval_s)
         withheld_bytes = int(own_bytes * (1 - elapsed_share)) - self._count_released_reconnect_bytes()
-        # The next opening returns the last round's bytes to the next aggregation.
-        earlier_bytes = max(self._carried_bytes, self._inherited_bytes)
-        expected_bytes = max(self.count_expected_bytes() - earlier_bytes, 0)
+        expected_bytes = self._count_withheld_aggregation_bytes()
         # Reconnections take precedence over that aggregation, so one amount is withheld for both.
         left_bytes = self.count_optional_bytes() + self._granted_bytes
-        min_request_bytes = 2 * limits.clinic_count * limits.request_bytes
+        min_request_bytes = self._count_min_request_bytes()
         restart_bytes = min(
             limits.restart_bytes, int(_MAX_RESTART_SHARE * max(left_bytes - min_request_bytes, 0))
         )
         withheld_bytes += max(expected_bytes, restart_bytes * leaves_restarts)
         shared_bytes = self.count_optional_bytes() - withheld_bytes
         return self._has_first_tokens() * max(limits.request_bytes - own_bytes, 0) + max(shared_bytes, 0)
+
+    def limit_history_download(self, page_bytes: int, source: str) -> int:
+        """Return how much of `page_bytes` a coordinator may use to download the history that it lacks.
+
+        It starts before the clinics have reconnected. Until the epoch's first refill it leaves the bytes of
+        their sessions and their minimum of tokens, unless the period is too short to have `restart_bytes`.
+        """
+        limits = self.get_limits()
+        if not (self._inherited_bytes and limits.restart_bytes):
+            return page_bytes
+        spent_bytes = self.used_bytes - self._inherited_bytes - self._source_bytes[source]
+        withheld_bytes = max(limits.epoch_bytes - spent_bytes, 0) + self._count_min_request_bytes()
+        withheld_bytes += self._count_withheld_aggregation_bytes()
+        return max(min(page_bytes, self.count_optional_bytes() - withheld_bytes), 0)
 
     def count_reconnect_bytes(self, source: str) -> int:
         """Reconnections take precedence over other optional traffic. One source gets at most half."""
@@ -193,6 +205,15 @@ class ByteBucket:
         """Each epoch grants them again, which must not use the reserves of the round and the back-off."""
         limits = self.get_limits()
         return self._inherited_bytes <= max(limits.spare_bytes - limits.backoff_bytes, 0)
+
+    def _count_min_request_bytes(self) -> int:
+        limits = self.get_limits()
+        return 2 * limits.clinic_count * limits.request_bytes
+
+    def _count_withheld_aggregation_bytes(self) -> int:
+        # The next opening returns the last round's bytes to the next aggregation.
+        earlier_bytes = max(self._carried_bytes, self._inherited_bytes)
+        return max(self.count_expected_bytes() - earlier_bytes, 0)
 
     def _count_released_reconnect_bytes(self) -> int:
         limits = self.get_limits()

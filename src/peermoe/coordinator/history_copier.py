@@ -37,9 +37,11 @@ class HistoryCopier:
         self._archive = archive
         self._get_bucket = get_bucket
 
-    def count_page_bytes(self) -> int:
+    def count_page_bytes(self, *, is_download: bool = False) -> int:
         """Return how much may be copied now, which may be nothing."""
         byte_count = min(_PAGE_BYTES, self._get_bucket().count_source_bytes(_SOURCE, leaves_restarts=True))
+        if is_download:
+            byte_count = self._get_bucket().limit_history_download(byte_count, _SOURCE)
         return byte_count if byte_count >= _MIN_PAGE_BYTES else 0
 
     def can_send_snapshot(self) -> bool:
@@ -102,7 +104,9 @@ class HistoryCopier:
                 await call_witness(PrependHistory(batches))
                 if replication.get_first_index(name) > batches[-1].index:
                     return False
-            while (missing_index := archive.first_index - 1) and (page_bytes := self.count_page_bytes()):
+            while (missing_index := archive.first_index - 1) and (
+                page_bytes := self.count_page_bytes(is_download=True)
+            ):
                 async with self._reserve_bytes(page_bytes):
                     reply = await call_witness(ReadBatches(missing_index, page_bytes, is_backward=True))
                 self._get_bucket().spend_bytes(count_batch_bytes(reply.batches), _SOURCE)
