@@ -10,5 +10,30 @@
 
 **Test.** `test_declarations_that_wait_for_the_history_share_one_backoff`. On real processes, the valid delta now gets 201.
 
-**Open.** It still happens intermittently: in 1 of 8 completed cluster runs, the valid delta got 503 for a used-up byte allowance.
-That run had the least competition for CPU. In all 8, the 20 stale declarations still waited after 60 s. The cause is not established.
+## The history's download used the same bytes
+
+**Found by** a developer (a model): in 1 of 8 cluster runs after that fix, the valid delta still got 503.
+
+**Cause.** A source leaves as much as it has used, which is nothing before its first page, so that page took all available bytes. It also
+preceded the clinics' reconnections. In an instrumented cluster run, which passed, 807 kB were optional after the recovery. The first page took
+231 kB and the reconnections 313 kB, which left 253 kB. The clinic drew 54 kB for 21 declarations and their repeats; its first tokens are 13 kB.
+The recovery's own read varies with the batches since the last snapshot. The failed run had no such trace, but the simulation gives its
+symptom when fewer bytes are left.
+
+The declarations still wait after 60 s because the history of 120 rounds does not fit in the optional bytes of that round.
+
+**Fix.** Until the epoch's first refill, the download leaves the unmetered part of `epoch_bytes`, and twice all clinics' first tokens.
+Copies to witnesses and standbys are unchanged, because they restore redundancy.
+
+**Cost.** With few optional bytes, the download may start only after the next round. Reads of old records and stale deltas wait for it.
+
+**Test.** `test_history_download_leaves_tokens_for_a_valid_delta_after_stale_ones`. The one cluster run with the fix got 201. One simulated run each:
+
+| Optional bytes at the disk loss | Left after it, and the valid delta, before | With the fix |
+|---|---|---|
+| 400 kB | -61 kB, 503 | 77 kB, saved |
+| 350 kB | -59 kB, 503 | 27 kB, 503 |
+| 200 kB | -144 kB, 503 | -123 kB, 503 |
+
+**Open.** In the last two rows nothing is downloaded: the recovery and the reconnections alone leave less than the stale declarations cost.
+A clinic could keep some tokens for deltas on current bases, which was not tried. `tests/known_issues/test_stale_declarations.py` shows it.
