@@ -9,4 +9,4 @@
 **Attempt.** On 21c3216 a tester (a model) ran `peermoe check --duration 80` beside 1,000 clinics, with 5% paused, a lost disk and a takeover. It finished in 113 s without a violation.
 Its six final waits can each take 120 s and print nothing, which may have looked like a hang.
 
-**Open.** The benchmark `tiny` itself was not repeated. There is no test, since no smaller trigger is known.
+**Open.** No smaller trigger is known. `tests/known_issues/test_large_check.py` repeats the benchmark `tiny` as an expected failure, with `PEERMOE_SCALE=1`.
