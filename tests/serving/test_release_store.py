@@ -4,7 +4,12 @@ import numpy as np
 
 from peermoe.blobs.store import compute_digest
 from peermoe.protocol.control import ReleaseBlob
-from peermoe.serving.release_store import ReleaseStore, compute_release_key, create_manifest
+from peermoe.serving.release_store import (
+    ReleaseStore,
+    compute_manifest_key,
+    compute_release_key,
+    create_manifest,
+)
 from peermoe.storage.cache import CacheDirectory
 
 
@@ -14,7 +19,7 @@ def test_deletion_keeps_the_release_in_use_and_the_newest_personal_parts(tmp_pat
         store.write_blob(digest := compute_digest(bytes([index])), bytes([index]))
         blobs = {0: ReleaseBlob(index, digest, None, 0)}
         manifests.append(create_manifest(blobs, {"offsets": np.full(3, index, np.float32)}))
-        store.write_manifest(manifests[-1])
+        store.write_manifest(manifests[-1], "v1")
         for path in tmp_path.glob(f"*{compute_release_key(blobs)}*"):
             os.utime(path, (index, index))
     store = ReleaseStore(tmp_path, CacheDirectory(tmp_path))
@@ -32,7 +37,7 @@ def test_personal_parts_are_kept_for_as_long_as_their_release_exists(tmp_path):
         manifests.append(create_manifest(blobs, {"offsets": np.full(3, index, np.float32)}))
         names.append(f"v1.{index}")
         store.pin_release(names[-1], blobs, names)
-        store.write_manifest(manifests[-1])
+        store.write_manifest(manifests[-1], names[-1])
         for path in tmp_path.glob(f"*{compute_release_key(blobs)}*"):
             os.utime(path, (index, index))
 
@@ -52,7 +57,7 @@ def test_a_fit_with_notes_keeps_the_adopted_manifest_without_notes(tmp_path):
     blobs = {0: ReleaseBlob(0, compute_digest(b""), None, 0)}
     adopted = create_manifest(blobs, {"offsets": np.zeros(3, np.float32)}, has_notes=False)
     evaluated = create_manifest(blobs, {"offsets": np.ones(3, np.float32)})
-    store.write_manifest(adopted)
-    store.write_manifest(evaluated)
+    store.write_manifest(adopted, "v1")
+    store.write_manifest(evaluated, "v1")
     assert store.find_manifest(digest=adopted.compute_digest()) == adopted
-    assert store.find_manifest(key=compute_release_key(blobs)) == evaluated
+    assert store.find_manifest(key=compute_manifest_key("v1", blobs)) == evaluated

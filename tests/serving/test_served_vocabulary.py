@@ -87,7 +87,7 @@ def test_only_an_unchanged_export_follows_a_renumbered_promotion(
     )
     (directory := tmp_path / RELEASE_DIRECTORY_NAME).mkdir()
     releases = ReleaseStore(directory, CacheDirectory(directory))
-    releases.write_manifest(manifest)
+    releases.write_manifest(manifest, "v1")
     promotion = Promotion("v2" if changed_part == "release" else "v1", 9)
     releases.write_adoption(Adoption(promotion, manifest.compute_digest()))
     monkeypatch.setattr(serve, "read_bounds", lambda _: VersionBounds(approved_version=9))

@@ -25,7 +25,7 @@ from peermoe.protocol.control import AdoptPromotion, Approval, ApprovedServed, E
 from peermoe.runtime.loops import run_on_loop
 from peermoe.runtime.tasks import Signal
 from peermoe.serving.release_model import ApprovedModel
-from peermoe.serving.release_store import Manifest, compute_release_key
+from peermoe.serving.release_store import Manifest, compute_manifest_key, compute_release_key
 from peermoe.serving.version_bounds import BoundsRecorder
 
 logger = logging.getLogger(__name__)
@@ -124,9 +124,9 @@ class ApprovedChannel:
             raise RefusalError("no_test_notes", f"test.csv has fewer than {_MIN_TEST_NOTE_COUNT} notes")
         async with self._lock:
             self._evaluated_blobs = blobs = await self._loader.fetch_release(request.release)
-            stored = await self._find_manifest(blobs)
+            stored = await self._find_manifest(request.release, blobs)
             manifest = stored if stored and self._is_in_use(stored) else await self._fit_manifest(blobs)
-            await self._run_function(self._store.write_manifest, manifest)
+            await self._run_function(self._store.write_manifest, manifest, request.release)
             await self._delete_unused_files()
             return await self._loader.score_manifest(manifest, notes, request.urgent_indices)
 
@@ -152,9 +152,14 @@ class ApprovedChannel:
         is_adopted = adoption is not None and adoption.model_digest == manifest.compute_digest()
         return is_adopted or manifest in self._list_open_manifests()
 
-    async def _find_manifest(self, blobs: dict[int, ReleaseBlob]) -> Manifest | None:
-        key = compute_release_key(blobs)
-        found = next((m for m in self._list_open_manifests() if compute_release_key(m.blobs) == key), None)
+    async def _find_manifest(self, release: str, blobs: dict[int, ReleaseBlob]) -> Manifest | None:
+        key = compute_manifest_key(release, blobs)
+        candidates = [self._prepared] if self._prepared else []
+        if self.served and self.served_manifest:
+            candidates.insert(0, (self.served.promotion, self.served_manifest))
+        found = next(
+            (m for item, m in candidates if compute_manifest_key(item.release, m.blobs) == key), None
+        )
         if found is None or (not found.has_notes and self._training.expects_notes()):
             found = await self._run_function(lambda: self._store.find_manifest(key=key))
         if found is None or (not found.has_notes and self._training.expects_notes()):
@@ -203,7 +208,7 @@ class ApprovedChannel:
                     continue
                 adoption = Adoption(served.promotion, manifest.compute_digest())
                 with suppress(RefusalError):
-                    await self._run_function(self._store.write_manifest, manifest)
+                    await self._run_function(self._store.write_manifest, manifest, served.promotion.release)
                     await self._run_function(self._store.write_adoption, adoption)
                 blob = list(manifest.blobs.values())[index % len(manifest.blobs)]
                 if await self._run_function(self._store.read_blob, blob.blob_digest) is None:
@@ -225,8 +230,8 @@ class ApprovedChannel:
         if self._prepared is None or self._prepared[0] != promotion:
             blobs = await self._loader.fetch_promotion(promotion)
             await self._training.ingestion.read_exports()
-            manifest = await self._find_manifest(blobs) or await self._fit_manifest(blobs)
-            await self._run_function(self._store.write_manifest, manifest)
+            manifest = await self._find_manifest(promotion.release, blobs) or await self._fit_manifest(blobs)
+            await self._run_function(self._store.write_manifest, manifest, promotion.release)
             self._prepared = promotion, manifest
         self._link.send_message(AdoptPromotion(promotion.version, self._prepared[1].compute_digest()))
 
@@ -245,7 +250,7 @@ class ApprovedChannel:
             if not (model := await self._loader.open_model(manifest, handle_damage)):
                 raise RefusalError("corrupt_blob", "the disk has damaged a release that was just fetched")
         if manifest and model:
-            await self._run_function(self._store.write_manifest, manifest)
+            await self._run_function(self._store.write_manifest, manifest, adoption.promotion.release)
             await self._run_function(self._store.write_adoption, adoption)
             await self._bounds.record_approval(adoption.promotion.version).wait()
             with self.guard_switch():

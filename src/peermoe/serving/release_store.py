@@ -1,7 +1,7 @@
 """A clinic's copies of the releases that it serves or has evaluated.
 
 v1.DIGEST.blob         an expert's weights as their holders store them, which can be fetched again
-v1.KEY.COPY.manifest   the digest and the content of a `Manifest`, fsynced
+v1.KEY.ID.N.manifest   copy N of a `Manifest` and its digest, fsynced; ID is the digest of the release's name
 v1.KEY.NAME.pin        keeps the manifests of KEY while the release NAME exists; only its name is read
 v1.adoption.json       what the clinic last served, for `export --offline`
 """
@@ -64,6 +64,11 @@ def compute_release_key(blobs: Mapping[int, ReleaseBlob]) -> str:
     return compute_digest(" ".join(blobs[expert].digest for expert in sorted(blobs)).encode())
 
 
+def compute_manifest_key(release: str, blobs: Mapping[int, ReleaseBlob]) -> str:
+    """Releases with equal weights may be fitted on different notes, so each name has its own manifest."""
+    return f"{compute_release_key(blobs)}.{compute_digest(release.encode())}"
+
+
 class ReleaseStore:
     """Every read is verified. The caller serialises writes, which raise RefusalError."""
 
@@ -114,7 +119,7 @@ class ReleaseStore:
                 self._directory.delete_file(path.name)
 
     def find_manifest(self, *, key: str = "", digest: str | None = None) -> Manifest | None:
-        """Return an intact manifest with the release `key`, or with the model `digest`."""
+        """Return an intact manifest with `key` from `compute_manifest_key`, or with the model `digest`."""
         for name in self._list_names(f"v1.{key}", ".manifest"):
             content = self._read_file(name)
             if content[:_DIGEST_LENGTH] == compute_digest(content[_DIGEST_LENGTH:]).encode():
@@ -123,8 +128,8 @@ class ReleaseStore:
                     return manifest
         return None
 
-    def write_manifest(self, manifest: Manifest) -> None:
-        key, content = compute_release_key(manifest.blobs), msgspec.msgpack.encode(manifest)
+    def write_manifest(self, manifest: Manifest, release: str) -> None:
+        key, content = compute_manifest_key(release, manifest.blobs), msgspec.msgpack.encode(manifest)
         # A manifest without notes stays adopted while a fit with notes is evaluated, which sorts first.
         prefix = "" if manifest.has_notes else "unfitted-"
         for index in range(_MANIFEST_COPY_COUNT):

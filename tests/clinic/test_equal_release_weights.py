@@ -1,0 +1,35 @@
+"""Releases with equal weights have separate personal parts."""
+
+import pytest
+
+from tests.support.approval import ApprovalHarness
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+async def test_promotion_serves_the_fit_scored_for_its_release(tmp_path, is_restarted):
+    clinic = ApprovalHarness(tmp_path, b"first")
+    assert await clinic.evaluate_release("r1") == b"first"
+    clinic.ingestion.train_notes = b"second"
+    assert await clinic.evaluate_release("r1.0") == b"second"
+    if is_restarted:
+        clinic = ApprovalHarness(tmp_path, b"third")
+    assert await clinic.promote_release("r1") == b"first"
+    assert await clinic.promote_release("r1.0") == b"second"
+    assert await clinic.promote_release("r1") == b"first"
+
+
+async def test_promotion_without_an_evaluation_fits_the_current_notes(tmp_path):
+    clinic = ApprovalHarness(tmp_path, b"rejected")
+    await clinic.evaluate_release("r1")
+    clinic.ingestion.train_notes = b"corrected"
+    assert await clinic.promote_release("r2") == b"corrected"
+
+
+async def test_evaluations_keep_the_adopted_fit(tmp_path):
+    clinic = ApprovalHarness(tmp_path, b"first")
+    await clinic.promote_release("r1")
+    clinic.ingestion.train_notes = b"second"
+    assert await clinic.evaluate_release("r1") == b"first"
+    assert await clinic.evaluate_release("r2") == b"second"
+    clinic = ApprovalHarness(tmp_path, b"third", clinic.adoption)
+    assert await clinic.promote_release("r1") == b"first"

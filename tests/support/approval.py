@@ -1,0 +1,51 @@
+"""An `ApprovedChannel` with a real store and no background tasks, whose releases all have equal weights."""
+
+from unittest.mock import AsyncMock, Mock
+
+from peermoe.blobs.store import compute_digest
+from peermoe.clinic.approval import ApprovedChannel
+from peermoe.ledger.promotions import Adoption, Promotion
+from peermoe.protocol.control import Approval, ReleaseBlob
+from peermoe.serving.release_store import Manifest, ReleaseStore
+from peermoe.storage.cache import CacheDirectory
+
+BLOBS = {0: ReleaseBlob(0, compute_digest(b""), None, 0)}
+
+
+class ApprovalHarness:
+    """A fit's personal parts are the bytes in `ingestion.train_notes`. `adoption` is the ledger's record."""
+
+    def __init__(self, directory, train_notes, adoption=None):
+        self.adoption = adoption
+        self.ingestion = Mock(read_exports=AsyncMock(), train_notes=train_notes)
+        self.ingestion.test_notes.texts = ["note"] * 5
+        self._context = Mock(environment=Mock(file_check_period_s=0))
+        self._context.tasks.start_service = lambda coroutine: coroutine.close()
+        loader = AsyncMock(store=ReleaseStore(directory, CacheDirectory(directory)))
+        loader.worker.run_function.side_effect = lambda function, *arguments: function(*arguments)
+        loader.fetch_release.return_value = loader.fetch_promotion.return_value = BLOBS
+        loader.fit_manifest.side_effect = self._fit_manifest
+        loader.score_manifest.side_effect = lambda manifest, *_: manifest.personal
+        training = Mock(ingestion=self.ingestion, expects_notes=lambda: bool(self.ingestion.train_notes))
+        bounds = Mock(record_approval=lambda _: AsyncMock())
+        self.channel = ApprovedChannel(self._context, loader, training, bounds)
+
+    async def evaluate_release(self, release):
+        """Return the personal parts that were scored."""
+        return await self.channel.evaluate_release(Mock(release=release))
+
+    async def apply_approval(self, promotion):
+        self.channel.handle_approval(Approval(promotion, self.adoption))
+        await self.channel._update_channel()
+
+    async def promote_release(self, release):
+        """Return the personal parts that are served."""
+        promotion = Promotion(release, self.adoption.promotion.version + 1 if self.adoption else 1)
+        await self.apply_approval(promotion)
+        self.adoption = Adoption(promotion, self._context.link.send_message.call_args.args[0].model_digest)
+        await self.apply_approval(promotion)
+        return self.channel.served_manifest.personal
+
+    def _fit_manifest(self, blobs):
+        notes = self.ingestion.train_notes
+        return Manifest(blobs, notes or b"", has_notes=bool(notes))
