@@ -333,3 +333,22 @@ async def test_failed_attempts_of_an_outage_do_not_delay_the_next_handshake(erro
     for _ in range(200):
         assert await dialer.dial_coordinator("primary", None) is error
     assert limiter.compute_delay(["primary"]) == 0
+
+
+@pytest.mark.parametrize(
+    ("reports", "expected_sent", "expected_waiting"),
+    [
+        (["abc", "a", "", "a", ""], ["a", ""], [""]),
+        (["abc", ""], [""], []),
+        (["bc", "c"], ["b", ""], ["c"]),
+    ],
+)
+def test_without_tokens_each_unreachable_peer_is_retracted_once(reports, expected_sent, expected_waiting):
+    limit, sent = RequestLimit(), []
+    limit.add_tokens(1)
+    assert limit.admit_message(control.Unreachable(("a", "b")))
+    for names in reports:
+        sent.extend(filter(limit.admit_message, limit.split_message(control.Unreachable(tuple(names)))))
+    assert ["".join(message.names) for message in sent] == expected_sent
+    assert ["".join(message.names) for message in limit.add_tokens(500)] == expected_waiting
+    assert not limit.has_tokens

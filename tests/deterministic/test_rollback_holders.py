@@ -5,7 +5,7 @@ import contextlib
 
 import pytest
 
-from peermoe.coordinator.core.events import ReleaseRequested
+from peermoe.coordinator.core.events import Recorded, ReleaseRequested, RollbackRequested
 from peermoe.coordinator.release_api import ReleaseApi
 from peermoe.data.links import Link
 from tests.deterministic.failover import find_active
@@ -37,15 +37,15 @@ def request_rollback(network):
     return task.exception() and task.exception().code
 
 
-def block_peer_links(network, names):
+def block_peer_links(network, names, duration_s=1000):
     world = network.world
     for name in names:
         for other in network.clinics.keys() - {name}:
-            world.blocked_until[name, other] = world.blocked_until[other, name] = world.now + 1000
+            world.blocked_until[name, other] = world.blocked_until[other, name] = world.now + duration_s
 
 
-def isolate_clinics(network, names):
-    block_peer_links(network, names)
+def isolate_clinics(network, names, duration_s=1000):
+    block_peer_links(network, names, duration_s)
     network.run_round()
     network.run_until(lambda: network.get_context().fleet.isolated_names == set(names))
 
@@ -72,3 +72,26 @@ def test_a_rollback_replaces_one_isolated_holder():
         assert request_rollback(network) is None
         assert holders[0] not in network.get_context().state.get_head(0).holders
         assert list_restoring_clinics(network, holders[:1]) == []
+
+
+def test_the_copy_that_replaces_an_isolated_holder_is_kept_for_the_next_attempt():
+    with open_released_network() as (network, holders):
+        isolate_clinics(network, holders[:1])
+        node = find_active(network)
+        send_event = node.service.get_core().send_event
+        assert node.process.run_function(send_event, RollbackRequested("reviewed")) == []
+        network.advance_time(20)
+        effects = node.process.run_function(send_event, RollbackRequested("reviewed"))
+        assert list(map(type, effects)) == [Recorded]
+
+
+def test_a_rollback_commits_once_holders_without_tokens_are_reachable_again():
+    with open_released_network() as (network, holders):
+        isolate_clinics(network, holders, duration_s=100)
+        limits = [network.clinics[name].service.context.link._limit for name in network.clinics]
+        for limit in limits:
+            limit.spend_bytes(10**15)
+        network.advance_time(max(network.world.blocked_until.values()) - network.world.now + 45)
+        assert not any(limit.has_tokens for limit in limits)
+        assert network.get_context().fleet.isolated_names == set()
+        assert request_rollback(network) is None

@@ -165,7 +165,8 @@ class CoordinatorLink:
     def send_message(self, message: ClinicMessage, delay_s: float = _BATCH_DELAY_S) -> None:
         """Send within `delay_s`, if the request limit admits it. Senders repeat their messages on Welcome."""
         if self.connection:
-            self._queue_message(message, delay_s)
+            for part in self._limit.split_message(message):
+                self._queue_message(part, delay_s)
             self._request_tokens()
 
     def _queue_message(self, message: ClinicMessage, delay_s: float) -> None:

@@ -29,6 +29,8 @@ class RequestLimit:
         self._sent: set[control.Held | control.Withdraw] = set()
         # expert -> the last round whose reserve has paid for a query for its holders
         self._query_rounds: dict[int, int] = {}
+        # The names of the session's last admitted `Unreachable`.
+        self._unreachable_names: set[str] = set()
 
     @property
     def has_tokens(self) -> bool:
@@ -44,6 +46,7 @@ class RequestLimit:
         self._waiting.clear()
         self._backlog_costs.clear()
         self._sent.clear()
+        self._unreachable_names.clear()
 
     def spend_bytes(self, byte_count: int) -> None:
         self._balance -= byte_count
@@ -52,6 +55,14 @@ class RequestLimit:
         # A refusal with a `sequence` concerns one delta, not its base.
         if self._waiting and refusal.code != "catching_up" and not refusal.sequence:
             self._refused_bases.add(_get_base(refusal.declaration))
+
+    def split_message(self, message: control.ClinicMessage) -> list[control.ClinicMessage]:
+        """Without tokens, the new names of an `Unreachable` must not delay the retraction of old ones."""
+        if isinstance(message, control.Unreachable) and not self.has_tokens:
+            remaining = control.Unreachable(tuple(n for n in message.names if n in self._unreachable_names))
+            if remaining != message and self._is_retraction(remaining):
+                return [remaining, message]
+        return [message]
 
     def admit_message(self, message: control.ClinicMessage) -> bool:
         """Return whether to send `message` now. Otherwise `add_tokens` may return it later."""
@@ -65,8 +76,13 @@ class RequestLimit:
                 self._waiting.pop(key, None)
                 self._backlog_costs.pop(key, None)
                 return True
-        if key not in self._waiting and (byte_count == 0 or self._balance > 0):
+        # A retraction may overdraw the balance, at most once for each name of a report that had tokens.
+        if is_retraction := self._is_retraction(message):
+            self._waiting.pop(key, None)
+        if key not in self._waiting and (byte_count == 0 or self._balance > 0 or is_retraction):
             self._balance -= self._backlog_costs.pop(key, byte_count)
+            if isinstance(message, control.Unreachable):
+                self._unreachable_names = set(message.names)
             return True
         # A late repeat of Held could overtake the report of the blob's loss, and a query would be outdated.
         is_dropped = isinstance(message, control.Held) or (
@@ -101,6 +117,9 @@ class RequestLimit:
         if not waiting or len(self._refused_bases) > _MAX_TRACKED_COUNT:
             self._refused_bases.clear()
         return list(waiting.values())
+
+    def _is_retraction(self, message: control.ClinicMessage) -> bool:
+        return isinstance(message, control.Unreachable) and set(message.names) < self._unreachable_names
 
     def _estimate_bytes(self, message: control.ClinicMessage) -> int:
         match message:

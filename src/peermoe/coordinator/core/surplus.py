@@ -99,7 +99,7 @@ class SurplusCollector:
                     holdings.discard_copy(name, expert, digest)
 
     def _trim_holders(self, lineage: int, subject: PublicSubject) -> bool:
-        """Return whether every holder of record is live and has its copy. Then two of them are enough."""
+        """Return whether every holder of record is reachable and has its copy. Then two are enough."""
         replicas, fleet = self._repairer.replicas, self._context.fleet
         reporters = replicas.find_reporters(lineage, subject)
         confirmed_count = sum(name in reporters and replicas.is_eligible(name) for name in subject.holders)
@@ -110,6 +110,9 @@ class SurplusCollector:
             )
             if confirmed_count >= 2 and intact != subject.holders:
                 self._repairer.record_holders(lineage, subject, intact, False)
+            return False
+        if not fleet.isolated_names.isdisjoint(subject.holders):
+            # A rollback replaces an isolated holder, and records the new copy only in its commit.
             return False
         if len(subject.holders) > 2 and all(
             fleet.now - fleet.members[name].absent_since >= _STABLE_S for name in subject.holders
