@@ -101,7 +101,7 @@ def test_author_restart_between_save_and_merge_does_not_delay_the_round(start_tr
     is_awaited = time.monotonic() - killed_at <= STALL_S
     cluster.run_round()
     if not is_awaited:
-        cluster.merge_contributions()
+        cluster.run_round()
         cluster.wait_for_json(
             tracer.clinic, "/v1/experts", lambda page: page["experts"][tracer.expert]["version"]
         )
