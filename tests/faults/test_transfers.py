@@ -95,5 +95,5 @@ def test_upload_slots_are_never_exceeded(start_tracer_cluster):
     assert set(digests) == {cluster.get_head(expert)["digest"]}
     peaks = [get_peak_slot_count(cluster, name) for name in cluster.inbound_names]
     # All readers get the same list of sources, so a second peer serves only after the first has refused.
-    assert max(peaks) == 2 < sum(peaks)
+    assert sorted(peaks)[-2:] == [2, 2]
     check_promises(cluster, expert)
