@@ -1,6 +1,7 @@
 """The registrar's rules, on the real ledger state without a network."""
 
 import asyncio
+import time
 
 import msgspec
 import pytest
@@ -12,7 +13,7 @@ from peermoe.enrolment.claims import ClaimStore
 from peermoe.enrolment.cutoffs import CutoffStore
 from peermoe.enrolment.genesis import ModelSettings, create_genesis
 from peermoe.enrolment.invitation import create_invitation, encode_token
-from peermoe.enrolment.messages import EnrolmentRequest, WithdrawalRequest
+from peermoe.enrolment.messages import EnrolmentRequest, OfflineChanges, WithdrawalRequest
 from peermoe.errors import RefusalError
 from peermoe.ledger.records import (
     PLACEHOLDER_PREFIX,
@@ -360,3 +361,18 @@ async def test_a_connected_founding_witness_is_enrolled_until_its_claim_arrives(
     expected_keys = set() if late_claim == "withdrawn" else {claimed_key}
     assert network.state.get_enrolled_keys("witness", "witness-2") == expected_keys
     assert (key in network.state.revoked_keys) == (late_claim != "valid")
+
+
+async def test_a_withdrawal_that_is_read_from_another_machine_invalidates_a_local_claim(network):
+    # The ledger knows of the first host's invitation.
+    network.state.invitation_cutoffs_ms["witness-2"] = 1
+    token = invite_host(network, "harbour", is_recovery=True)
+    cutoff_ms = CutoffStore(network.config).read_cutoffs()["witness-2"] + 1
+    while time.time_ns() // 10**6 < cutoff_ms:
+        await asyncio.sleep(0.001)
+    network.is_running = False
+    key = get_fingerprint((await network.enrol_key(token)).witness)
+    network.registrar.check_claimed_key(network.state, "witness-2", key)
+    await network.registrar.add_remote_changes(OfflineChanges({"witness-2": cutoff_ms}, []))
+    with pytest.raises(RefusalError, match="has not enrolled this key"):
+        network.registrar.check_claimed_key(network.state, "witness-2", key)

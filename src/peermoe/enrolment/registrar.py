@@ -230,6 +230,8 @@ class Registrar:
         projected.invitation_cutoffs_ms = dict(state.invitation_cutoffs_ms)
         projected.claim_cutoffs_ms = dict(state.claim_cutoffs_ms)
         for claim in _sort_claims([*self._claims, *self._remote_claims]):
+            if claim.is_withdrawn(self._remote_cutoffs_ms):
+                continue
             for record in _list_claim_records(projected, claim):
                 projected.apply_record(record)
         if key in projected.revoked_keys:
