@@ -10,7 +10,7 @@ from tests.support.deployment import STANDBY
 pytestmark = pytest.mark.long_fault
 
 
-def test_claims_on_two_coordinators_start_the_ledger(deployment):  # noqa: F811
+def create_split_claims(deployment):  # noqa: F811
     deployment.start_founders(3)
     wait_until(lambda: len(deployment.read_ledger("node_enrolled")) == 6)
     deployment.create_standby()
@@ -23,10 +23,18 @@ def test_claims_on_two_coordinators_start_the_ledger(deployment):  # noqa: F811
             name, deployment.invite_clinics(option, "--recover", coordinator=coordinator)[name]
         )
         deployment.stop_node(coordinator)
+
+
+def start_recovery(deployment):  # noqa: F811
     for coordinator in (COORDINATOR, STANDBY):
         deployment.start_coordinator(coordinator)
     for name in ("north", "south"):
         deployment.start_node(name)
+
+
+def test_claims_on_two_coordinators_start_the_ledger(deployment):  # noqa: F811
+    create_split_claims(deployment)
+    start_recovery(deployment)
     wait_for_witnesses(deployment, deployment.wait_for_active_coordinator())
     for name in ("north", "south"):
         deployment.wait_for_ready(name)
