@@ -15,6 +15,7 @@ from peermoe.model.filtering import FilteredTrainer
 from peermoe.model.prediction import compute_predictions
 from peermoe.simulation.network import SimulatedNetwork
 from peermoe.text import TextFilter, Vocabulary
+from tests.support.known_bugs import expect_known_bug, mark_known_bug
 
 LABELS, COLUMNS = tuple("12345"), ("complaint", "heartrate")
 ACUITIES = {
@@ -126,6 +127,39 @@ def test_custom_model_gives_no_reassuring_label_beside_an_unusable_cell(heart_ra
         LABELS
     )
     assert (row["label"], row["ignored"]) == (None, [{"field": "heartrate", "reason": reason}])
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        *("denies fever, 1400-seizure", "denies fever, seizure-1400", "1400-denies fever, 1430-seizure"),
+        *("denies fever, rash, stridor-14/03/2024", "denying fever and 0915-stridor"),
+        "denies fever per Dr. Jones, 1400-seizure",
+    ],
+)
+def test_finding_attached_to_a_time_after_a_negation_allows_no_reassuring_label(model, text):
+    assert predict_row(model, f"sore throat. {text}")["abstain_reason"] == "unreadable_input"
+
+
+@pytest.mark.parametrize(
+    ("text", "expected_label"),
+    [
+        ("no fever. sore throat-1400", "4"),
+        ("sore throat-1400, no fever", "4"),
+        ("sore throat. 1400-denies fever", "4"),
+        ("anaphylaxis. denies fever, 1400-seizure", "1"),
+    ],
+)
+def test_attached_time_keeps_a_label_that_is_urgent_or_follows_no_negation(model, text, expected_label):
+    assert predict_row(model, text)["label"] == expected_label
+
+
+@mark_known_bug("A negation can reach into a run-on clause")
+@pytest.mark.parametrize("text", ["seizure 1400", "seizure on 14/03/2024"])
+def test_finding_with_a_separate_time_after_a_negation_allows_no_reassuring_label(model, text):
+    label = predict_row(model, f"sore throat. denies fever, {text}")["label"]
+    with expect_known_bug():
+        assert label in (None, "1", "2")
 
 
 @pytest.mark.parametrize("text", ["sore throat, Mr Jones Found down", "sore throat, seen by Dr. Coma today"])

@@ -1,7 +1,7 @@
 """Separates the words that a missing space has joined into a token that resembles an address or a number."""
 
 import re
-from collections.abc import Iterator, Set
+from collections.abc import Iterable, Iterator, Set
 from functools import partial
 from itertools import pairwise, takewhile
 from typing import Final
@@ -90,6 +90,24 @@ def list_splits(note: TokenisedText, additions: Set[str]) -> Iterator[Replacemen
             text = _split_number(token, bool(has_label), note.get_token(index + 1), additions)
         if text != token:
             yield Replacement(index, index + 1, text)
+
+
+def has_split_after_cue(note: TokenisedText, splits: Iterable[Replacement]) -> bool:
+    """Whether a cue precedes one of `splits` in its sentence.
+
+    Without its number, the detached word may read as a negated item: `denies fever, 1400-seizure`.
+    """
+    split_indices, has_cue = {split.start for split in splits}, False
+    for index in range(max(split_indices, default=-1) + 1):
+        if has_cue and index in split_indices:
+            return True
+        token = note.get_token(index)
+        if token in (".", ";", "|", "?", "!"):
+            # The full stop of a title or an initial is removed with the name.
+            has_cue &= note.classes.endswith(("T.", "i."), 0, index + 1)
+        else:
+            has_cue |= token.lower() == "w/o" or any(map(_has_cue, _PART_PATTERN.findall(token)))
+    return False
 
 
 def may_hide_word(token: str) -> bool:

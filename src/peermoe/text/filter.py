@@ -7,7 +7,7 @@ import re
 from collections.abc import Sequence
 from typing import Final, NamedTuple
 
-from peermoe.text.attached_words import list_splits
+from peermoe.text.attached_words import has_split_after_cue, list_splits
 from peermoe.text.correction import UNCORRECTED_CLASSES, join_prefixes, list_corrections
 from peermoe.text.normalisation import normalise_text
 from peermoe.text.spans import find_candidate_spans, is_after_label, is_before_verb, is_removed
@@ -100,16 +100,20 @@ class TextFilter:
         """Return the result of `filter_text`, with what it removed."""
         if not self._is_closed:
             return FilteredText(normalise_text(text))
-        note = self._correct_text(text)
+        original, splits = self._tokenise_text(text)
+        note = self._apply_corrections(original, splits)
         if not (spans := _find_removed_spans(note)):
             return FilteredText(note.text)
         unknown_spans = [range(*span.span()) for span in spans if not is_name_or_identifier(note, span)]
         tokens = (note.get_token(index) for span in unknown_spans for index in span)
+        readability = assess_readability(note, unknown_spans, [range(*span.span()) for span in spans])
+        if readability is Readability.READABLE and has_split_after_cue(original, splits):
+            readability = Readability.PARTIAL
         return FilteredText(
             _remove_spans(note, spans),
             tuple(dict.fromkeys(token for token in tokens if token not in ",-.")),
             len(unknown_spans) < len(spans),
-            assess_readability(note, unknown_spans, [range(*span.span()) for span in spans]),
+            readability,
         )
 
     def measure_kept_share(self, texts: Sequence[str]) -> float:
@@ -118,8 +122,15 @@ class TextFilter:
         return sum(len(self.filter_text(text).split()) for text in texts) / word_count if word_count else 1.0
 
     def _correct_text(self, text: str) -> TokenisedText:
+        return self._apply_corrections(*self._tokenise_text(text))
+
+    def _tokenise_text(self, text: str) -> tuple[TokenisedText, list[Replacement]]:
+        """Return the note, and the splits of its attached words."""
         note = TokenisedText(join_prefixes(normalise_text(text)), self._classes)
-        if "X" in note.classes and (splits := list(list_splits(note, self._classes.additions))):
+        return note, list(list_splits(note, self._classes.additions)) if "X" in note.classes else []
+
+    def _apply_corrections(self, note: TokenisedText, splits: Sequence[Replacement]) -> TokenisedText:
+        if splits:
             note = TokenisedText(note.replace_tokens(splits), self._classes)
         if corrections := list_corrections(note):
             return TokenisedText(note.replace_tokens(corrections), self._classes)

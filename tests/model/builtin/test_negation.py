@@ -272,10 +272,24 @@ def test_qualified_item_does_not_end_a_negated_list(text):
 @pytest.mark.parametrize(
     "text",
     [
-        *("denies fever, second seizure", "no seizure until today"),
+        *("denies fever, second seizure", "no seizure until today", "denies fever, seizure last night"),
         *("Seizure: No \u2610 Yes \u2612", "Fever No Seizure Y"),
     ],
 )
 def test_finding_with_an_unlisted_affirmation_is_affirmed(text):
     with expect_known_bug():
         assert get_terms("seizure") <= get_terms(text)
+
+
+@mark_known_bug("A negation can end too early")
+@pytest.mark.parametrize(
+    "text",
+    [
+        "denies fever, possible pregnancy, syncope or seizure",
+        "no fever, any witnessed seizure or syncope",
+        "no fever, report of seizure or syncope",
+    ],
+)
+def test_items_after_a_report_word_in_a_negated_list_are_negated(text):
+    with expect_known_bug():
+        assert get_terms("syncope").isdisjoint(get_terms(text))
