@@ -54,3 +54,14 @@ def test_a_lagging_witness_catches_up_at_once_if_the_majority_needs_it():
         assert list_catching_up(network)
         network.pause_clinics([node.name for node in hosts[:2]], 1000)
         assert network.run_round().closed_s < 60
+
+
+def test_lagging_witnesses_count_for_the_revocation_of_a_current_witness():
+    with open_lagging_network() as (network, _, hosts):
+        assert len(list_catching_up(network)) == 2
+        active = find_active(network)
+        check = active.service.ledger.check_majority_without(f"witness-{hosts[0].name}")
+        task = active.process.run_function(active.process.create_task, check)
+        network.run_until(task.done)
+        assert task.exception() is None
+        assert len(list_catching_up(network)) < 2

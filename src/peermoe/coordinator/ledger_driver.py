@@ -134,6 +134,8 @@ class LedgerDriver:
         self._recovery_voters: set[tuple[str, str]] = set()
         self._unenrolled_voters: set[tuple[str, str]] = set()
         self._non_voters: set[str] = set()
+        # The `name` of each running `check_majority_without`.
+        self._excluded_witnesses: list[str] = []
         # Connections whose name is connected with another key.
         self._waiting_views: dict[Connection, LeaseView] = {}
         self._admitted_times: dict[str, float] = {}
@@ -184,7 +186,12 @@ class LedgerDriver:
             # A witness whose revocation is not committed yet still answers.
             return replication.list_confirming_voters(poll) & (list_enrolled_names() - {name})
 
-        await self.changed.wait_until(lambda: len(list_other_voters()) >= majority, 2 * STALL_S)
+        # A lagging witness answers the poll only with its backlog, which this majority may need.
+        self._excluded_witnesses.append(name)
+        try:
+            await self.changed.wait_until(lambda: len(list_other_voters()) >= majority, 2 * STALL_S)
+        finally:
+            self._excluded_witnesses.remove(name)
         if len(voters := list_other_voters()) < majority:
             steps = (
                 f"start {other}" if other in list_enrolled_names() else f"invite a host for {other}"
@@ -555,8 +562,9 @@ class LedgerDriver:
             self._call_times.pop(connection, None)
 
     def _may_lag(self, name: str) -> bool:
-        """Whether the witness is a voter, and commits have a majority without it."""
+        """Whether the witness is a voter, and commits and revocations have a majority without it."""
         others = self.get_replication().list_current_voters() - self.list_stalled_witnesses() - {name}
+        others.difference_update(self._excluded_witnesses)
         return name not in self._non_voters and len(others) >= count_majority(len(self._witnesses))
 
     async def _serve_witness(self, name: str, connection: Connection) -> None:
