@@ -103,3 +103,16 @@ def test_upgrade_forgets_the_remainders_that_peers_have_released(state):
         "head",
         "later",
     }
+
+
+@pytest.mark.parametrize(("lineage", "holders"), [(1, ("c", "d")), (0, ("b", "c"))])
+def test_upgrade_keeps_a_shared_remainder_only_for_the_expert_and_holders_of_its_head(
+    state, lineage, holders
+):
+    for name in ("zeros", "head"):
+        state.apply_record(build_save(state))
+        state.apply_record(build_commit(state, remainder_digest=name))
+    head = state.get_head(lineage)
+    head.remainder_digest, head.holders = "zeros", holders
+    state.apply_record(records.EpochStarted(epoch=1, protocol_version=3))
+    assert tuple(item.holder for item in iterate_holdings(state) if item.digest == "zeros") == holders

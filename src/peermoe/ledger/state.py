@@ -339,14 +339,19 @@ class LedgerState(msgspec.Struct, kw_only=True):
         return self.sequence
 
     def _record_upgrade(self) -> None:
-        """Under release 0.1.0, peers held only the remainders of heads."""
+        """Under release 0.1.0, only the holders of a head held its remainder, and only for its expert."""
         self.legacy.clinics = set(self.joined_sequences)
-        held_digests = {self.get_head(lineage).remainder_digest for lineage in self.lineages}
+        held_copies = {
+            (chain.expert, self.get_head(lineage).remainder_digest, holder)
+            for lineage, chain in self.lineages.items()
+            for holder in self.get_head(lineage).holders
+        }
         for expert, retained in self.versions.items():
             released = self.releases.versions.get(expert, {})
             versions: list[Version | ReleasedVersion] = [*retained.values(), *released.values()]
             for version in versions:
-                if version.remainder_digest not in held_digests:
+                copies = {(expert, version.remainder_digest, holder) for holder in version.holders}
+                if not copies <= held_copies:
                     version.remainder_digest, version.remainder_size = None, 0
 
     def _add_key(self, role: str, name: str, key: str) -> None:
