@@ -7,7 +7,7 @@ and `78% on` as a share of oxygen. A second reading that is more abnormal now ma
 in another unit. On five clinics, the tester's five records then abstained.
 
 The next tester found that the first fix also refused `78% RA, 92% on NRB`, which had been urgent, and missed `98%, 78% off O2`. A critical first reading now stays,
-and any saturation below 90 in a remark counts, unless it is named as oxygen.
+and any saturation below 90 in a remark counts, unless it is named as oxygen. That second fix again took `160 later` for litres, as a third tester found; it no longer does.
 
 The cost is an abstention where the second number is only mildly abnormal, or an unnamed share of oxygen as in `98% (21%)`. Refusing every pair that differs would also have refused `78%, 98%`.
 

@@ -86,8 +86,12 @@ _PROSE_PATTERN: Final = re.compile(r"[^\W\d]\D*")
 _SECOND_VALUE_PATTERN: Final = re.compile(r"(?<![a-z])\d(?![\d.]* ?(?:l|% ?(?:fio|o|vent)))", re.I)
 # `78% off O2` is no share of oxygen, and `78 L` is above any flow.
 _LOW_SATURATION_PATTERN: Final = re.compile(
-    r"(?<![\w.])(?:[5-8]\d ?%|6[1-9]|[78]\d)(?!\d| ?%? ?(?:fio|o2|ox|vent))", re.I
+    r"(?<![\w.])(?:(?:[5-8]\d(?:\.\d+)? ?%|6[1-9]|[78]\d)(?!\d| ?%? ?(?:fio|o2|ox|vent))"
+    r"|[34]\d ?% ?(?:off|on (?:ra|(?:room )?air))\b)",
+    re.I,
 )
+# The `l` of `160 later` or `70 left` is no litre.
+_NON_FLOW_PATTERN: Final = re.compile(r"(?<![a-z])\d[\d.]* ?l(?:[aeoy][a-z]|o\b)", re.I)
 
 
 @functools.cache
@@ -229,10 +233,7 @@ def _parse_quantity(cell: Cell, number: float, suffix: str, quantity: Quantity, 
     requires_known_unit = quantity.is_ambiguous or quantity.units is quantities.TIME_UNITS
     if value is None and remark and (requires_known_unit or _ANY_UNIT_PATTERN.match(suffix)):
         return Cell(column, text, problem=INCOMPATIBLE_UNIT)
-    may_hide_saturation = quantity is quantities.SATURATION and not _is_critical(number, quantity)
-    if _SECOND_VALUE_PATTERN.search(remark) or (
-        may_hide_saturation and _LOW_SATURATION_PATTERN.search(remark)
-    ):
+    if _SECOND_VALUE_PATTERN.search(remark):
         return Cell(column, text, problem=UNREADABLE_VALUE)
     words = text if is_pair else remark
     if value is None:
@@ -243,7 +244,17 @@ def _parse_quantity(cell: Cell, number: float, suffix: str, quantity: Quantity, 
             return Cell(column, text, number, "", words)
     if not quantity.is_plausible(value):
         return Cell(column, text, problem=IMPLAUSIBLE_VALUE)
+    if not _is_critical(value, quantity) and _has_later_reading(remark, quantity):
+        return Cell(column, text, problem=UNREADABLE_VALUE)
     return Cell(column, text, value, quantity.base_unit, words)
+
+
+def _has_later_reading(remark: str, quantity: Quantity) -> bool:
+    """Whether a number in `remark` only resembles an oxygen flow or share."""
+    is_saturation = quantity is quantities.SATURATION
+    return bool(
+        _NON_FLOW_PATTERN.search(remark) or (is_saturation and _LOW_SATURATION_PATTERN.search(remark))
+    )
 
 
 def _convert_parts(number: float, suffix: str, quantity: Quantity) -> tuple[float | None, str]:
