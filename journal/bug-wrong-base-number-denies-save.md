@@ -6,19 +6,15 @@
 
 **Cause.** The coordinator looked for the save only under a number that has `base_digest`.
 
-**Fix.** If the number does not have that digest, it looks up the delta by `base_digest` alone, in the state and the history. If that finds a save, the answer is 400 `bad_request`,
-with the saved number. A delta that was never saved still gets 409.
+**First fix (0.2.0).** If the number does not have that digest, the coordinator looks up the delta by `base_digest` alone, in the state and the history. It answered 400
+if that found a save. A review (by a model) showed that this narrowed two promises: a saved delta's retry gets 200, and a bad base gets 409.
 
-**Rejected.** A receipt would confirm a base that the ledger does not have, which the checker reports as `accepted_fork`. After a rollback to the same weights, it could also be that of a retired save.
+**Fix.** That lookup now returns the receipt. The digest identifies the base, which is in the ledger, and `contribution_id` names the saved number, so the answer is true.
+Nothing is saved or merged by it. A delta that was never saved on that digest still gets 409.
 
-**Cost.** An unknown or forked base gets 400 instead of 409 in this one case. Its 409 now needs a history lookup, so it can be 503 while a new coordinator copies the history.
+**Rejected.** 409 if a rollback has republished `base_digest` since the save. A number that names neither version cannot show which one the client means,
+and an identical request would get 200 before the rollback and 409 after it. Only the restored version's own number selects the new base, as for a retry with the old number.
 
-**Tests.** `test_wrong_base_number_does_not_deny_a_save`, and `test_retry_with_a_wrong_base_number_does_not_deny_the_save` on a cluster.
+**Cost.** The 409 of an unknown or forked base needs a history lookup, so it can be 503 while a new coordinator copies the history.
 
-## Why the 409 cannot be restored
-
-Let the request have delta D, a valid `base_digest` and a number without that digest. Its client's previous request for D got 503.
-In one history that request was saved and merged; in the other it was never saved, and the answer must be 409.
-With 409 in both, the client sees the same statuses and codes, so it acts alike. If it submits D on a current base, the first history counts it twice.
-If it does not, the second omits it. The coordinator cannot undo the merge, nor recognise a delta that was trained again.
-So the status or code must differ for a saved delta. A 409 with an additional field would only help clients that read it.
+**Tests.** `test_wrong_base_number_*` in `tests/coordinator/test_delta_outcomes.py`, and `test_retry_with_a_wrong_base_number_does_not_deny_the_save` on a cluster.

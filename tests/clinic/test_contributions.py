@@ -50,10 +50,10 @@ def test_unknown_base(cluster, version):
 
 def test_retry_with_a_wrong_base_number_does_not_deny_the_save(cluster):
     saved = cluster.save_contribution(cluster.inbound_names[0], cluster.allocate_expert())
-    response = cluster.submit_tracer(replace(saved, base_version=1000))
-    assert (response.status, response.parse_json()["error"]) == (400, "bad_request")
-    assert "already saved with base_version=0" in response.parse_json()["message"]
-    assert cluster.submit_tracer(saved).status == 200
+    receipt = cluster.submit_tracer(saved).parse_json()
+    for clinic in (saved.clinic, cluster.outbound_names[0]):
+        response = cluster.submit_tracer(replace(saved, clinic=clinic, base_version=1000))
+        assert (response.status, response.parse_json()) == (200, receipt)
 
 
 def test_forked_base(cluster):

@@ -104,11 +104,7 @@ async def test_receipt_on_a_second_number_of_the_base_outlasts_the_base(ledger):
     assert ledger.request_save("b", 1) == sequence
     ledger.prune_bases()
     for _ in ("before the write", "after the write"):
-        assert [ledger.request_save("b", number) for number in range(3)] == [
-            sequence,
-            sequence,
-            "bad_request",
-        ]
+        assert [ledger.request_save("b", number) for number in range(3)] == [sequence] * 3
         await ledger.archive.read_tail()
 
 
@@ -157,9 +153,27 @@ async def test_wrong_base_number_does_not_deny_a_save(ledger, clinic):
     ledger.commit_record(build_commit(ledger.state))
     for _ in ("in the state", "in the history"):
         for number in (-1, 1, ledger.state.get_head(0).number, 1000):
-            assert ledger.request_save(clinic, number, needs_record=True) == "bad_request"
+            assert ledger.request_save(clinic, number, needs_record=True) == sequence
         assert ledger.request_save(clinic, 0) == sequence
         ledger.prune_bases()
+
+
+async def test_wrong_base_number_gets_the_latest_receipt_after_a_rollback(ledger):
+    first = ledger.save_delta("a")
+    ledger.roll_back_to_head()
+    assert [ledger.request_save("b", number, needs_record=True) for number in (1000, 1)] == [first, "new"]
+    second = ledger.save_delta("a")
+    for _ in ("in the state", "in the history"):
+        answers = [ledger.request_save("b", number, needs_record=True) for number in (0, 1, 1000)]
+        assert answers == [first, second, second]
+        ledger.prune_bases()
+
+
+@pytest.mark.parametrize(("number", "code"), [(1, "forked_base"), (1000, "unknown_base")])
+async def test_wrong_base_number_of_an_unsaved_delta_is_refused(ledger, number, code):
+    ledger.commit_record(build_save(ledger.state, "a"))
+    ledger.commit_record(build_commit(ledger.state))
+    assert ledger.request_save("b", number, needs_record=True) == code
 
 
 async def test_older_file_copied_over_the_open_archive_denies_no_save(ledger, tmp_path):

@@ -83,16 +83,17 @@ def find_misnumbered_save(
     base_version: int,
     base_digest: str,
     digest: str,
-) -> ContributionSaved | None:
+) -> tuple[int, ContributionSaved] | None:
     """Return the latest save of `digest` on `base_digest`, unless `base_version` has that base digest."""
     max_sequence = _compute_max_sequence(state, expert)
     if _find_version_digest(state, list_records, expert, base_version, max_sequence) == base_digest:
         return None
     if latest := state.deltas.get_history(expert, base_digest, digest).save:
-        return latest[1]
-    for _, record in reversed(list_records(format_delta_key(digest, expert, base_digest), max_sequence)):
+        return latest
+    key = format_delta_key(digest, expert, base_digest)
+    for sequence, record in reversed(list_records(key, max_sequence)):
         assert isinstance(record, ContributionSaved)
-        return record
+        return sequence, record
     return None
 
 

@@ -168,7 +168,7 @@ class SaveTracker:
                 same_delta = self._find_same_delta(pin, declaration.base_digest)
                 saved = same_delta[:2] if same_delta and not same_delta.is_revoked else saved
             if declaration.is_external and not same_delta:
-                self._check_base_number(pin, message, saved[1] if saved else None)
+                saved = self._find_misnumbered_save(pin, message, saved[1] if saved else None) or saved
             if saved:
                 if saved[1].digest != pin.digest:
                     reason = f"{saved[1].contribution_id} is already saved with digest {saved[1].digest}"
@@ -196,9 +196,7 @@ class SaveTracker:
                 fleet.record_problem(fleet.members[pin.clinic], state.round_number, error.code, str(error))
             # Records for a backlog of unknown bases that no client awaits would use up the byte allowance.
             needs_record = (
-                message.needs_record
-                if error.code == "unknown_base"
-                else error.code not in ("catching_up", "bad_request")
+                message.needs_record if error.code == "unknown_base" else error.code != "catching_up"
             )
             is_recorded = needs_record and self._record_refusal(pin, declaration, error.code)
             refusal = Refusal(
@@ -217,21 +215,18 @@ class SaveTracker:
                 return True
         return False
 
-    def _check_base_number(self, pin: Pin, message: Declare, saved: ContributionSaved | None) -> None:
+    def _find_misnumbered_save(
+        self, pin: Pin, message: Declare, saved: ContributionSaved | None
+    ) -> tuple[int, ContributionSaved] | None:
         """A 409 would deny the save of a delta whose retry has a wrong `base_version`."""
         state, base_digest = self._state, message.declaration.base_digest
         is_known = 0 <= pin.base_version <= state.last_numbers[pin.expert]
         # No client receives an `unknown_base` for a declaration without `needs_record`.
         if (saved and saved.base_digest == base_digest) or not (is_known or message.needs_record):
-            return
-        if record := find_misnumbered_save(
+            return None
+        return find_misnumbered_save(
             state, self._list_records, pin.expert, pin.base_version, base_digest, pin.digest
-        ):
-            raise RefusalError(
-                "bad_request",
-                f"base_version={pin.base_version} does not match base_digest; the delta is already saved "
-                f"with base_version={record.base_version}, so do not rebase it",
-            )
+        )
 
     def _check_shared_version(self, version: int | None) -> None:
         """A trainer may load its base after a rollback, and the shared parts before it."""
@@ -295,7 +290,9 @@ class SaveTracker:
     def _send_receipt(
         self, pin: Pin, message: Declare, sequence: int, record: ContributionSaved, is_awaited: bool
     ) -> None:
-        self._declarations[pin.clinic].pop(pin, None)
+        waiting = self._declarations[pin.clinic].get(pin)
+        if waiting and waiting.declaration.base_digest == record.base_digest:
+            del self._declarations[pin.clinic][pin]
         is_original = record.clinic == pin.clinic and record.base_version == pin.base_version
         original_id = None if is_original else record.contribution_id
         base_digest = record.base_digest if record.is_external else None
