@@ -70,12 +70,17 @@ class NodeApis:
         )
 
     def save_constant_delta(self, clinic, expert, value, example_count):
-        """Return the contribution's id. Its base is the version that `clinic` serves."""
+        """Return the contribution's id."""
+        request = self.create_constant_delta(clinic, expert, value, example_count)
+        return self.post_json(clinic, *request)["contribution_id"]
+
+    def create_constant_delta(self, clinic, expert, value, example_count):
+        """Return the path and body of its request. Its base is the version that `clinic` serves."""
         base = self.send_request(clinic, "GET", f"/v1/experts/{expert}/weights")
         delta = {name: np.full_like(item, value) for name, item in safetensors.numpy.load(base.body).items()}
         version, digest = base.headers["X-Version"], base.headers["X-Digest"]
         path = format_contribution_path(expert, version, digest, example_count)
-        return self.post_json(clinic, path, safetensors.numpy.save(delta))["contribution_id"]
+        return path, safetensors.numpy.save(delta)
 
     def read_ledger(self, record_type=None, coordinator=COORDINATOR, after=0):
         records = []

@@ -94,7 +94,7 @@ class Deployment(NodeApis):
 
     def wait_for_active_coordinator(self):
         def find_active():
-            names = (COORDINATOR, STANDBY)
+            names = [name for name in (COORDINATOR, STANDBY) if name in self.processes]
             return next((n for n in names if self.send_request(n, "GET", "/v1/status").status == 200), None)
 
         return wait_until(find_active)

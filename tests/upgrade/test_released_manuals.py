@@ -1,4 +1,4 @@
-"""The commands and programs in the manuals of the two releases 0.1.0 keep working."""
+"""The commands and programs in the manuals of each release keep working."""
 
 import importlib.util
 import os
@@ -18,6 +18,7 @@ CHANGELOG_FILE = Path(__file__).parents[2] / "CHANGELOG.md"
 REMOVED_ELEMENTS = {
     "a601946": {"peermoe cluster up --reduction", "peermoe benchmark round --reduction"},
     "5fe5481": set(),
+    "d246a43": set(),
 }
 
 pytestmark = pytest.mark.parametrize("commit", REMOVED_ELEMENTS)
@@ -41,7 +42,7 @@ def test_options_and_imported_signatures_remain_or_have_an_upgrade_step(extract_
     if importlib.util.find_spec("torch") is None:
         python_names = [name for name in python_names if ".pytorch." not in name]
     released = list_interface(python_names, PYTHONPATH=str(directory / "src"))
-    assert "peermoe promote" not in released, "the released code was not imported"
+    assert ("peermoe promote" in released) == (commit == "d246a43"), "the released code was not imported"
     assert "peermoe.model.builtin.create_spec options" in released
     assert released - list_interface(python_names) == REMOVED_ELEMENTS[commit]
     for element in REMOVED_ELEMENTS[commit]:

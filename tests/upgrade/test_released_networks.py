@@ -1,5 +1,6 @@
-"""Networks, configurations and exports that the two releases 0.1.0 wrote open whole and go on training."""
+"""Networks, configurations and exports that each release wrote open whole and go on training."""
 
+import itertools
 import json
 import shutil
 import subprocess
@@ -14,7 +15,7 @@ from tests.support.cluster import LocalCluster
 from tests.support.commands import run_peermoe, wait_until
 from tests.support.sweeps import mark_exhaustive
 
-FIRST_COMMIT, SECOND_COMMIT = "a601946", "5fe5481"
+FIRST_COMMIT, SECOND_COMMIT, THIRD_COMMIT = "a601946", "5fe5481", "d246a43"
 ROUND_COUNT = 3
 CLINIC = "clinic-0005"
 EXPERTS = ("shared", *range(64))
@@ -28,10 +29,13 @@ SignatureMatcher.decide_changes = decide_changes
 
 @pytest.fixture(scope="module")
 def released_directories(extract_commit, tmp_path_factory):
-    directory = shutil.copytree(extract_commit(SECOND_COMMIT), tmp_path_factory.mktemp("split") / "source")
-    with (directory / "src/peermoe/matching/matcher.py").open("a") as file:
-        file.write(FORCED_SPLIT)
-    return {FIRST_COMMIT: extract_commit(FIRST_COMMIT), SECOND_COMMIT: directory}
+    directories = {FIRST_COMMIT: extract_commit(FIRST_COMMIT)}
+    for commit in (SECOND_COMMIT, THIRD_COMMIT):
+        directory = shutil.copytree(extract_commit(commit), tmp_path_factory.mktemp("split") / "source")
+        with (directory / "src/peermoe/matching/matcher.py").open("a") as file:
+            file.write(FORCED_SPLIT)
+        directories[commit] = directory
+    return directories
 
 
 @pytest.fixture
@@ -69,7 +73,7 @@ def predict_offline(model_file, texts, *options, **keywords):
     mark_exhaustive(
         [
             *((FIRST_COMMIT, model) for model in ("builtin", "builtin-1MB", "pytorch")),
-            *((SECOND_COMMIT, model) for model in ("builtin", "neural", "pytorch")),
+            *itertools.product((SECOND_COMMIT, THIRD_COMMIT), ("builtin", "neural", "pytorch")),
         ],
         excluding=[(FIRST_COMMIT, "builtin"), (SECOND_COMMIT, "builtin")],
     ),
@@ -77,7 +81,7 @@ def predict_offline(model_file, texts, *options, **keywords):
 def test_released_network_resumes(
     released_directories, port_reservations, tmp_path, monkeypatch, commit, model
 ):
-    released_directory, has_releases = released_directories[commit], commit == SECOND_COMMIT
+    released_directory, has_releases = released_directories[commit], commit != FIRST_COMMIT
     factory = f"{released_directory}/examples/torch_moe.py:create_model"
     options = {
         "builtin": [],
@@ -115,7 +119,8 @@ def test_released_network_resumes(
         assert reserve_blocks(1, blocks, port_reservations) == blocks
         probabilities = predict_offline(model_file, texts, *offline_options)
     assert records[0]["encoding"] == ("lowrank" if has_releases else "int4")
-    assert "channel" not in answer, "the first run did not use the released code"
+    # The forced split identifies the code of 0.2.0, which has channels.
+    assert ("channel" in answer) == (commit == THIRD_COMMIT), "the first run did not use the released code"
     assert predict_offline(model_file, texts, *offline_options) == pytest.approx(probabilities, abs=0.02)
 
     # The stored configurations start as they are.
@@ -141,9 +146,11 @@ def test_released_network_resumes(
         assert min(row["inclusion_rate"] for row in rounds) > 0.9
         merged = [r for r in cluster.read_ledger("version_committed") if r["round"] > ROUND_COUNT]
         assert {record["expert"] for record in merged} >= {"shared", 0}
-        assert cluster.get_json("coordinator", "/v1/fleet")["problem_counts"].keys() <= {
-            "shared_update_declined"
-        }
+        # The two restarts use round 4's allowance. In one case fewer than three shared updates then fit.
+        allowed_problems = {"shared_update_declined"}
+        if (commit, model) == (THIRD_COMMIT, "pytorch"):
+            allowed_problems.add("too_few_shared_updates")
+        assert cluster.get_json("coordinator", "/v1/fleet")["problem_counts"].keys() <= allowed_problems
         assert pending_ids <= {
             item["contribution_id"] for record in merged for item in record["contributions"]
         }
