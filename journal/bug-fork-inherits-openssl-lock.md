@@ -13,6 +13,6 @@ during OpenSSL's destructor copies its lock in the locked state, and each node t
 **Fix.** Both pools that precede a fork wait until the kernel has ended their threads. A script with only the pool, the fork and one key hung in
 90 of 6,000 forks before, and in none of 6,000 afterwards, with 12 copies on 6 cores.
 
-**Cost.** A poll every millisecond until the threads have ended, once at start.
+**Cost.** A poll until the threads have ended, once at start.
 
 **Test.** `tests/cluster/test_provision.py`

@@ -1,9 +1,11 @@
 """The launcher forks after `provision_cluster`, so a thread that still exits would leave its locks held."""
 
 import ctypes
+import errno
 import os
 import threading
 from contextlib import ExitStack
+from unittest.mock import Mock
 
 from peermoe.data.links import Link
 from peermoe.testing.cluster import provision
@@ -15,6 +17,7 @@ DESTRUCTOR_DURATION_US = 500_000
 def test_writer_threads_have_run_their_native_destructors(tmp_path, monkeypatch):
     libc, key, thread_ids = ctypes.CDLL(None), ctypes.c_uint(), []
     write_clinic = provision._NodeWriter.write_clinic
+    monkeypatch.setattr("time.sleep", Mock(side_effect=OSError(errno.EINVAL, "as under libfaketime")))
 
     def write_with_slow_destructor(writer, clinic):
         thread_ids.append(threading.get_native_id())

@@ -8,7 +8,6 @@ import signal
 import socket
 import sys
 import threading
-import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
@@ -19,7 +18,6 @@ from peermoe.runtime.exit_codes import run_and_exit
 
 _PR_SET_PDEATHSIG, _PR_SET_NAME = 1, 15
 _STOPPED_POLL_S: Final = 0.05
-_THREAD_EXIT_POLL_S: Final = 0.001
 _MAX_MESSAGE_BYTES, _MAX_DESCRIPTOR_COUNT = 256, 8
 
 
@@ -66,7 +64,8 @@ def open_prefork_executor(thread_count: int | None = None) -> Iterator[ThreadPoo
     ) as executor:
         yield executor
     while any(os.path.exists(f"/proc/self/task/{thread_id}") for thread_id in thread_ids):
-        time.sleep(_THREAD_EXIT_POLL_S)
+        # Under libfaketime, `time.sleep` can raise EINVAL.
+        os.sched_yield()
 
 
 def fork_child(run_child: Callable[[socket.socket], None]) -> Child:
