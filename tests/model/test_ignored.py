@@ -15,7 +15,6 @@ from peermoe.model.filtering import FilteredTrainer
 from peermoe.model.prediction import compute_predictions
 from peermoe.simulation.network import SimulatedNetwork
 from peermoe.text import TextFilter, Vocabulary
-from tests.support.known_bugs import expect_known_bug, mark_known_bug
 
 LABELS, COLUMNS = tuple("12345"), ("complaint", "heartrate")
 ACUITIES = {
@@ -154,12 +153,10 @@ def test_attached_time_keeps_a_label_that_is_urgent_or_follows_no_negation(model
     assert predict_row(model, text)["label"] == expected_label
 
 
-@mark_known_bug("A negation can reach into a run-on clause")
 @pytest.mark.parametrize("text", ["seizure 1400", "seizure on 14/03/2024"])
 def test_finding_with_a_separate_time_after_a_negation_allows_no_reassuring_label(model, text):
     label = predict_row(model, f"sore throat. denies fever, {text}")["label"]
-    with expect_known_bug():
-        assert label in (None, "1", "2")
+    assert label in (None, "1", "2")
 
 
 @pytest.mark.parametrize("text", ["sore throat, Mr Jones Found down", "sore throat, seen by Dr. Coma today"])

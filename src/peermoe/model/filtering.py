@@ -46,6 +46,9 @@ class FilteredBatch:
     def experts(self) -> Sequence[Sequence[int]]:
         return self.trainer_batch.experts
 
+    def list_removal_neighbours(self) -> list[str]:
+        return [" ".join(item.result.removal_neighbours for item in items) for items in self.removals]
+
 
 class PreparedNotes(NamedTuple):
     # Replaces the trainer's notes. Both functions run on the trainer's thread.

@@ -7,8 +7,10 @@ from typing import Final, NamedTuple
 
 from peermoe.model.columns.record import UNFITTED_COLUMN
 from peermoe.model.filtering import Removal
+from peermoe.model.protocol import Vector
 from peermoe.text import Readability
 
+AMBIGUOUS_NEGATION: Final = "ambiguous_negation"
 NAME_OR_IDENTIFIER: Final = "name_or_identifier"
 UNKNOWN_WORDS: Final = "unknown_words"
 UNTRAINED_WORDS: Final = "untrained_words"
@@ -19,6 +21,23 @@ class UntrainedWords(NamedTuple):
     rows: Mapping[int, Sequence[str]] = {}
     # The rows whose terms may hide a finding. The others are answered from their remaining words.
     unsafe_rows: Set[int] = frozenset()
+
+
+class ScoredReading(NamedTuple):
+    """The model's output for a note whose author may have meant the opposite polarity of `words`."""
+
+    row: int
+    words: Sequence[str]
+    # Whether this reading negates `words`.
+    is_denial: bool
+    probabilities: Vector
+    untrained_emergencies: Sequence[str]
+
+    def contradicts_label(self, label_index: int, is_acuity: bool) -> bool:
+        index = int(self.probabilities.argmax())
+        # A negated finding can be the emergency, as in `no palpable femoral pulse`.
+        is_different = index < label_index if is_acuity and not self.is_denial else index != label_index
+        return is_different or not set(self.words).isdisjoint(" ".join(self.untrained_emergencies).split())
 
 
 @dataclass

@@ -12,7 +12,7 @@ from numpy.typing import NDArray
 from peermoe.model.columns import Note
 from peermoe.model.columns.record import SEPARATOR, UNREADABLE_VALUE
 from peermoe.model.filtering import TEXT_FIELD, FilteredBatch, Removal
-from peermoe.model.ignored import IgnoredInput, UntrainedWords, collect_ignored_input
+from peermoe.model.ignored import AMBIGUOUS_NEGATION, IgnoredInput, UntrainedWords, collect_ignored_input
 from peermoe.model.protocol import SHARED, RoutedBatch, Tensors, Trainer, Vector
 
 EMPTY_TEXT: Final = "empty_text"
@@ -107,18 +107,32 @@ def compute_predictions(
         probabilities = np.where(is_finite, probabilities, np.float32(1 / probabilities.shape[1]))
         for row in np.flatnonzero(~is_finite).tolist():
             reasons[row] = reasons[row] or INVALID_OUTPUT
+    text_field = getattr(trainer, "text_field", TEXT_FIELD)
     find_untrained = getattr(trainer, "find_untrained_words", None)
     ignored_rows = collect_ignored_input(
         removals,
         getattr(trainer_batch, "ignored_cells", unusable_cells),
         find_untrained(trainer_batch, texts, shared) if find_untrained else UntrainedWords(),
-        getattr(trainer, "text_field", TEXT_FIELD),
+        text_field,
     )
     for row, columns in batch.unread_columns.items() if isinstance(batch, FilteredBatch) else ():
         ignored = ignored_rows.setdefault(row, IgnoredInput())
         ignored.entries += [(column, UNREADABLE_VALUE) for column in dict.fromkeys(columns)]
         ignored.may_hide_finding = True
     urgent_indices = getattr(trainer, "urgent_indices", ())
+    if isinstance(batch, FilteredBatch) and (
+        score_readings := getattr(trainer, "score_other_readings", None)
+    ):
+        for reading in score_readings(trainer_batch, texts, batch.list_removal_neighbours(), shared, experts):
+            row, label_index = reading.row, int(probabilities[reading.row].argmax())
+            if not reasons[row] and reading.contradicts_label(label_index, bool(urgent_indices)):
+                entry = text_field, f"{AMBIGUOUS_NEGATION}: {' '.join(dict.fromkeys(reading.words))}"
+                ignored = ignored_rows.setdefault(row, IgnoredInput())
+                ignored.entries.append(entry)
+                ignored.may_hide_finding = True
+                # An urgent label must not rest only on a finding that the author may have denied.
+                if reading.is_denial and reading.probabilities.argmax() not in urgent_indices:
+                    reasons[row] = UNREADABLE_INPUT
     for row, ignored in ignored_rows.items():
         # An urgent label stands on what was read. Any other could be wrong because of what was not.
         if ignored.is_text_unreadable or (

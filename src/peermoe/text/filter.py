@@ -4,7 +4,7 @@ A removed span leaves no placeholder, so the result does not show how many words
 """
 
 import re
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from typing import Final, NamedTuple
 
 from peermoe.text.attached_words import has_split_after_cue, list_splits
@@ -23,6 +23,7 @@ from peermoe.text.vocabulary import Vocabulary, WordKind, find_word_kind, fold_w
 _NEGATION_PATTERN: Final = re.compile(r"f[wABbi]{0,3}$")
 _MAX_NEGATION_DISTANCE: Final = 4
 _SINGLE_UNKNOWN_PATTERN: Final = re.compile(r"(?<![NABMSip-])(?<![NB],)(?<!i\.)A*+(N)A*+(?![NBMSip-]|,[NB])")
+_MAX_NEIGHBOUR_DISTANCE: Final = 3
 _MIN_TITLE_CASE_WORD_COUNT: Final = 3
 _DETACHED_PUNCTUATION_PATTERN: Final = re.compile(r"  ?(?=[.,;:](?: |$))")
 _REPEATED_PUNCTUATION_PATTERN: Final = re.compile(r"([.,;:])[.,;:]{1,9}(?= |$)")
@@ -34,6 +35,8 @@ class FilteredText(NamedTuple):
     unknown_words: tuple[str, ...] = ()
     has_removed_identifier: bool = False
     readability: Readability = Readability.READABLE
+    # The kept words beside a removed number, date or unknown word, which may have made them a statement.
+    removal_neighbours: str = ""
 
 
 def _is_title_case_phrase(note: TokenisedText, match: re.Match[str]) -> bool:
@@ -82,6 +85,22 @@ def _remove_spans(note: TokenisedText, spans: list[re.Match[str]]) -> str:
     return _REPEATED_PUNCTUATION_PATTERN.sub(r"\1", text).lstrip(" .,;:|").rstrip().replace("  ", " ")
 
 
+def _find_neighbours(
+    note: TokenisedText, spans: Sequence[re.Match[str]], unknown_spans: Sequence[range]
+) -> Iterator[str]:
+    """Yield the nearest kept word on each side of a span, unless that is a name or a labelled identifier."""
+    removed_indices = {index for span in spans for index in range(*span.span())}
+    number_spans = [range(*span.span()) for span in spans if span["identifier"] and span[0][0] != "R"]
+    for span in (*number_spans, *unknown_spans):
+        for start, step in ((span.start - 1, -1), (span.stop, 1)):
+            for index in range(start, start + step * _MAX_NEIGHBOUR_DISTANCE, step):
+                if index in removed_indices or (token := note.get_token(index)) in ".,;|":
+                    break
+                if token[0].isalpha():
+                    yield token
+                    break
+
+
 class TextFilter:
     """Thread-safe."""
 
@@ -114,6 +133,7 @@ class TextFilter:
             tuple(dict.fromkeys(token for token in tokens if token not in ",-.")),
             len(unknown_spans) < len(spans),
             readability,
+            " ".join(_find_neighbours(note, spans, unknown_spans)),
         )
 
     def measure_kept_share(self, texts: Sequence[str]) -> float:

@@ -9,7 +9,6 @@ from peermoe.model.builtin.features import extract_features
 from peermoe.model.builtin.spec import Options
 from peermoe.simulation.network import SimulatedNetwork
 from peermoe.text import TextFilter, Vocabulary
-from tests.support.known_bugs import expect_known_bug, mark_known_bug
 
 
 def get_terms(text):
@@ -227,18 +226,6 @@ def test_last_word_of_one_negated_phrase_is_negated(text):
     assert get_terms(text.replace("/", " ").split()[-1]).isdisjoint(get_terms(text))
 
 
-@mark_known_bug("A negation can reach into a run-on clause")
-def test_finding_after_a_negated_word_that_is_no_symptom_is_affirmed():
-    with expect_known_bug():
-        assert get_terms("chest pain") <= get_terms("no insulin chest pain today")
-
-
-@mark_known_bug("A negation can end too early")
-def test_event_after_an_unlisted_modifier_is_negated():
-    with expect_known_bug():
-        assert get_terms("seizure").isdisjoint(get_terms("no daytime seizure"))
-
-
 @pytest.mark.parametrize(
     "text",
     [
@@ -266,30 +253,3 @@ def test_reported_finding_after_a_negated_item_is_affirmed(text):
 )
 def test_qualified_item_does_not_end_a_negated_list(text):
     assert get_terms("seizure").isdisjoint(get_terms(text))
-
-
-@mark_known_bug("A negation can reach into a run-on clause")
-@pytest.mark.parametrize(
-    "text",
-    [
-        *("denies fever, second seizure", "no seizure until today", "denies fever, seizure last night"),
-        *("Seizure: No \u2610 Yes \u2612", "Fever No Seizure Y"),
-    ],
-)
-def test_finding_with_an_unlisted_affirmation_is_affirmed(text):
-    with expect_known_bug():
-        assert get_terms("seizure") <= get_terms(text)
-
-
-@mark_known_bug("A negation can end too early")
-@pytest.mark.parametrize(
-    "text",
-    [
-        "denies fever, possible pregnancy, syncope or seizure",
-        "no fever, any witnessed seizure or syncope",
-        "no fever, report of seizure or syncope",
-    ],
-)
-def test_items_after_a_report_word_in_a_negated_list_are_negated(text):
-    with expect_known_bug():
-        assert get_terms("syncope").isdisjoint(get_terms(text))

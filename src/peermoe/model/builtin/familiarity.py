@@ -16,7 +16,14 @@ import numpy as np
 from numpy.typing import NDArray
 
 from peermoe.model.builtin.emergency_terms import find_emergency_terms, get_term_hashes
-from peermoe.model.builtin.features import Features, Hashes, combine_hashes, compute_buckets, extract_features
+from peermoe.model.builtin.features import (
+    Features,
+    Hashes,
+    combine_hashes,
+    compute_buckets,
+    extract_features,
+    hash_phrase,
+)
 from peermoe.model.builtin.spec import GENERAL_EXPERT, Options
 from peermoe.model.columns import Cell, Note, join_words
 from peermoe.model.columns.categories import AFFIRMATIONS, DENIALS, is_category, is_prose_column, parse_flag
@@ -40,6 +47,8 @@ _TERMS_PER_SHORT_NOTE_WORD: Final = 9
 _UNTRAINED_SHARE_PER_RARE_TERM: Final = 0.1
 # In fewer notes, an emergency term has too little weight to outweigh a mild complaint beside it.
 _MIN_EMERGENCY_NOTE_COUNT: Final = 4
+_MAX_CACHED_PHRASE_COUNT: Final = 4096
+_MAX_PHRASE_BYTES: Final = 80
 # Shorter clinical words are mostly parts of the body and qualifiers, not complaints or diagnoses.
 _TERM_PATTERN: Final = re.compile(r"[a-z]{6,40}")
 
@@ -59,6 +68,7 @@ class FamiliarityTest:
         self._flag_frequencies: dict[tuple[str, tuple[str, ...]], float] = {}
         self._tables = shared["linear_frequencies"], shared["expert_frequencies"]
         self._term_frequencies: dict[str, np.float32] = {}
+        self._trained_phrases: dict[tuple[bytes, bytes], bool] = {}
         # The estimate is the minimum of four buckets: two tables, for the word and for its stem.
         self._min_frequency = min(
             float(np.quantile(table[1:], 1 - _COLLISION_RATE**0.25)) for table in self._tables
@@ -125,6 +135,17 @@ class FamiliarityTest:
     def is_rare_measurement(self, terms: Sequence[int]) -> bool:
         frequencies = self._estimate_frequencies(np.array(terms, np.uint32))
         return not terms or bool(frequencies.min() <= self._min_emergency_frequency)
+
+    def is_trained_phrase(self, first: bytes, second: bytes) -> bool:
+        """Whether several notes affirm the pair of words and several negate it, as they do a finding."""
+        if not self._options.bigrams or len(first) + len(second) > _MAX_PHRASE_BYTES:
+            return False
+        if (is_trained := self._trained_phrases.get(words := (first, second))) is None:
+            if len(self._trained_phrases) >= _MAX_CACHED_PHRASE_COUNT:
+                self._trained_phrases.clear()
+            frequency = self._estimate_frequencies(hash_phrase(words, self._options)).min()
+            is_trained = self._trained_phrases[words] = bool(frequency > self._min_emergency_frequency)
+        return is_trained
 
     def select_trained_words(self, words: Sequence[str]) -> set[str]:
         features = extract_features(words, self._options)

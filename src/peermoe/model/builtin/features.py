@@ -5,13 +5,14 @@ import re
 import zlib
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
-from itertools import compress
-from typing import Final
+from itertools import compress, count
+from typing import Final, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
 from peermoe.model.builtin.negation import (
+    AFFIRMED,
     AMBIGUOUS,
     CUES,
     NEGATED,
@@ -21,6 +22,9 @@ from peermoe.model.builtin.negation import (
     replace_symbols,
 )
 from peermoe.model.builtin.spec import Options
+from peermoe.model.builtin.uncertain_scopes import NoteScopes, PhraseTest, list_trigger_indices
+from peermoe.model.columns import Note
+from peermoe.model.columns.categories import split_prose
 from peermoe.progress import ProgressCallback, ignore_progress
 
 Indices = NDArray[np.intp]
@@ -96,6 +100,16 @@ class Features:
         words = HashRows(self.words.hashes[positions], offsets)
         word_terms = self.word_terms.take(positions, axis=0)
         return Features(self.terms.select_rows(rows), words, self.is_phrase_start[positions], word_terms)
+
+
+class Reading(NamedTuple):
+    """A note with the opposite polarity of its uncertain `words`."""
+
+    row: int
+    words: list[str]
+    is_denial: bool
+    # The note with each run of `words` as a sentence, for a model that reads more than terms.
+    text: str
 
 
 def compute_buckets(hashes: Hashes, bucket_count: int, shift: int = 0) -> Indices:
@@ -184,12 +198,76 @@ def _create_slash_test(content: bytes) -> Callable[[int], bool]:
     return lambda index: content.endswith(b"/", 0, list_offsets()[index])
 
 
+def _encode_text(text: str) -> bytes:
+    return _SEPARATOR + replace_symbols(text.casefold()).encode(errors="replace")
+
+
+def _hash_tokens(tokens: Sequence[bytes]) -> Hashes:
+    return np.fromiter(map(zlib.crc32, tokens), np.uint32, len(tokens))
+
+
+def hash_phrase(words: Sequence[bytes], options: Options) -> Hashes:
+    """Return the terms of `words`, both affirmed and negated."""
+    tokens = [_SEPARATOR, *words] * 2
+    polarities = np.array([AFFIRMED, NEGATED], np.uint8).repeat(len(words) + 1)
+    terms = _compute_features(tokens, _hash_tokens(tokens), polarities, options).terms.hashes
+    return terms.compress(terms != 0)
+
+
+def _spell_reading(content: bytes, indices: set[int], is_denial: bool) -> str:
+    counter = count()
+
+    def spell_token(match: re.Match[bytes]) -> bytes:
+        if (index := next(counter)) not in indices:
+            return match[0]
+        prefix = b"" if index - 1 in indices else b". no " if is_denial else b". "
+        return prefix + match[0] + (b"" if index + 1 in indices else b".")
+
+    return _TOKEN_PATTERN.sub(spell_token, content).decode(errors="ignore")
+
+
+def extract_other_readings(
+    notes: Sequence[Note], removal_neighbours: Sequence[str], is_trained_phrase: PhraseTest, options: Options
+) -> tuple[list[Reading], Features]:
+    """Return at most two readings of each note, and their features.
+
+    `removal_neighbours` has, for each note, the words beside which the filter removed something.
+    """
+    readings, all_tokens, all_polarities = list[Reading](), list[bytes](), bytearray()
+    for row, (prose, categories) in enumerate(map(split_prose, notes if options.negation else ())):
+        # A category means what the training notes with the same spelling mean.
+        tokens = _TOKEN_PATTERN.findall(content := _encode_text(prose))
+        if not (trigger_indices := list_trigger_indices(tokens, is_trained_phrase)):
+            continue
+        if categories:
+            tokens = _TOKEN_PATTERN.findall(content := _encode_text(prose + categories))
+        is_after_slash = _create_slash_test(content)
+        cue_indices = [index for index, token in enumerate(tokens) if token in CUES]
+        polarities = compute_polarities(tokens, cue_indices, is_after_slash)
+        neighbours = set(_TOKEN_PATTERN.findall(_encode_text(removal_neighbours[row])))
+        scopes = NoteScopes(tokens, polarities, is_after_slash, neighbours, is_trained_phrase)
+        uncertain_indices = sorted(set(scopes.find_uncertain_indices(trigger_indices)))
+        for is_denial in (False, True):
+            if indices := [i for i in uncertain_indices if (polarities[i] != NEGATED) == is_denial]:
+                words = [tokens[index].decode(errors="replace") for index in indices]
+                readings.append(
+                    Reading(row, words, is_denial, _spell_reading(content, set(indices), is_denial))
+                )
+                all_polarities += polarities
+                for index in indices:
+                    # An ambiguous word keeps its term, which holds what the labels say about the form.
+                    all_polarities[len(all_tokens) + index] ^= NEGATED
+                all_tokens += tokens
+    if not readings:
+        return [], _concatenate_features([])
+    polarity_array = np.frombuffer(all_polarities, np.uint8)
+    return readings, _compute_features(all_tokens, _hash_tokens(all_tokens), polarity_array, options)
+
+
 def _extract_chunk(texts: Sequence[str], options: Options) -> Features:
-    encoded = (replace_symbols(text.casefold()).encode(errors="replace") for text in texts)
-    content = _SEPARATOR + _SEPARATOR.join(encoded)
+    content = b"".join(map(_encode_text, texts))
     tokens = _TOKEN_PATTERN.findall(content)
-    hashes = np.fromiter(map(zlib.crc32, tokens), np.uint32, len(tokens))
-    kinds = _KINDS[np.frombuffer(bytes([token[0] for token in tokens]), np.uint8)]
+    hashes = _hash_tokens(tokens)
     polarities = np.zeros(len(tokens), np.uint8)
     if options.negation:
         is_cue = _CUE_HASHES.take(np.searchsorted(_CUE_HASHES, hashes), mode="clip") == hashes
@@ -197,11 +275,18 @@ def _extract_chunk(texts: Sequence[str], options: Options) -> Features:
         polarities = np.frombuffer(
             compute_polarities(tokens, cue_indices, _create_slash_test(content)), np.uint8
         )
+    return _compute_features(tokens, hashes, polarities, options)
+
+
+def _compute_features(
+    tokens: list[bytes], hashes: Hashes, polarities: NDArray[np.uint8], options: Options
+) -> Features:
+    kinds = _KINDS[np.frombuffer(bytes([token[0] for token in tokens]), np.uint8)]
     if not (is_kept := kinds != _SIGN).all():
         tokens = list(compress(tokens, is_kept.tolist()))
         hashes, kinds, polarities = hashes[is_kept], kinds[is_kept], polarities[is_kept]
     positions = np.arange(len(tokens))
-    is_start, is_negated = kinds == _START, polarities == NEGATED
+    is_start, is_negated = kinds == _START, polarities & NEGATED != 0
     is_word = kinds == _WORD if options.numbers else kinds <= _NUMBER
 
     # One row per token, with zero in the columns that do not apply to it.
@@ -218,7 +303,7 @@ def _extract_chunk(texts: Sequence[str], options: Options) -> Features:
     if options.bigrams:
         terms[1:, 1] = combine_hashes(stems[:-1], stems[1:]) * (is_word[:-1] & is_word[1:])
     if options.negation:
-        terms[:, 3] = combine_hashes(hashes, np.uint32(4)) * (is_word & (polarities == AMBIGUOUS))
+        terms[:, 3] = combine_hashes(hashes, np.uint32(4)) * (is_word & (polarities & AMBIGUOUS != 0))
     if options.numbers:
         rows = np.flatnonzero(kinds == _NUMBER)
         values = np.array([float(tokens[row]) for row in rows.tolist()])

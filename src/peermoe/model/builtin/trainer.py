@@ -10,7 +10,7 @@ from numpy.typing import NDArray
 from peermoe.errors import InputError
 from peermoe.model.builtin import gate, layers, personal, personal_terms, selection
 from peermoe.model.builtin.familiarity import FamiliarityTest
-from peermoe.model.builtin.features import FeatureCache, Indices
+from peermoe.model.builtin.features import FeatureCache, Indices, Reading, extract_other_readings
 from peermoe.model.builtin.label_order import (
     compute_scaled_basis,
     is_ordered,
@@ -31,7 +31,7 @@ from peermoe.model.builtin.statistics import (
 from peermoe.model.columns import Note, join_words
 from peermoe.model.columns.record import INCOMPATIBLE_UNIT, UNTRAINED_VALUE
 from peermoe.model.factors import Factors
-from peermoe.model.ignored import UNTRAINED_WORDS, UntrainedWords
+from peermoe.model.ignored import UNTRAINED_WORDS, ScoredReading, UntrainedWords
 from peermoe.model.prediction import EMPTY_TEXT, UNFAMILIAR_TEXT, UNTRAINED_MODEL
 from peermoe.model.protocol import (
     SHARED,
@@ -291,6 +291,40 @@ class BuiltinTrainer(SamplingTrainer):
             return UntrainedWords()
         return self._get_familiarity(shared).find_untrained_words(batch.features, texts)
 
+    def score_other_readings(
+        self,
+        batch: RoutedBatch,
+        texts: Sequence[Note],
+        removal_neighbours: Sequence[str],
+        shared: Tensors,
+        experts: Mapping[int, Tensors],
+    ) -> list[ScoredReading]:
+        assert isinstance(batch, RoutedNotes)
+        if not (batch.terms.row_count and shared["linear_frequencies"].any()):
+            return []
+        familiarity = self._get_familiarity(shared)
+        readings, features = extract_other_readings(
+            texts, removal_neighbours, familiarity.is_trained_phrase, self._options
+        )
+        if not readings:
+            return []
+        notes = Texts([texts[reading.row] for reading in readings], self._columns, self._options, features)
+        routed = notes.route_notes(shared, self._update_local_columns(shared))
+        probabilities = self.predict_batch(
+            self._route_readings(routed, readings, batch, shared), shared, experts
+        )
+        emergencies = familiarity.find_rare_emergencies(features).rows
+        return [
+            ScoredReading(
+                reading.row,
+                reading.words,
+                reading.is_denial,
+                probabilities[index],
+                emergencies.get(index, ()),
+            )
+            for index, reading in enumerate(readings)
+        ]
+
     def select_trained_words(self, words: Sequence[str], shared: Tensors) -> set[str]:
         if not (words and shared["linear_frequencies"].any()):
             return set()
@@ -325,7 +359,13 @@ class BuiltinTrainer(SamplingTrainer):
         self._offsets = np.array(tensors.get("offsets", np.zeros_like(self._offsets)), np.float32)
         self._term_weights = np.array(tensors["terms"], np.float32) if "terms" in tensors else None
 
-    # A model with further expert tensors overrides the next four methods.
+    # A model with further expert tensors overrides the next five methods.
+
+    def _route_readings(
+        self, routed: RoutedNotes, readings: Sequence[Reading], batch: RoutedNotes, shared: Tensors
+    ) -> RoutedNotes:
+        """Complete `routed`, which has the terms of other `readings` of `batch`, without a further expert."""
+        return routed
 
     def _compute_batch_logits(self, batch: RoutedNotes, shared: Tensors, load_expert: ExpertLoader) -> Vector:
         """Return each layer's logits, of shape (3, labels, notes)."""

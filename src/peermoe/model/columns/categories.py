@@ -4,7 +4,7 @@ import functools
 import re
 from typing import Final
 
-from peermoe.model.columns.record import Cell
+from peermoe.model.columns.record import Cell, Note, Record, join_words
 from peermoe.text.vocabulary import FUNCTION_WORDS
 
 AFFIRMATIONS: Final = ("true", "yes", "t", "y", "x", "checked", "present", "positive", "pos", "on")
@@ -49,6 +49,17 @@ def is_prose_column(column: str) -> bool:
 def is_category(cell: Cell) -> bool:
     is_short = cell.words.count(" ") < _MAX_CATEGORY_WORD_COUNT
     return cell.value is None and not cell.problem and is_short and not is_identifying_column(cell.column)
+
+
+def split_prose(note: Note) -> tuple[str, str]:
+    """Return the words of the free text and of the cells of prose, and then those of the other cells."""
+    if isinstance(note, str):
+        return note, ""
+    prose, categories = list[Cell](), list[Cell]()
+    for cell in note.cells:
+        is_prose = " " in cell.words and (is_prose_column(cell.column) or not is_category(cell))
+        (prose if is_prose else categories).append(cell)
+    return join_words(Record(note.text, tuple(prose))), join_words(Record("", tuple(categories)))
 
 
 def parse_flag(cell: Cell) -> bool | None:

@@ -1,12 +1,13 @@
 """One clinic's side of the neural model: the built-in trainer, plus each expert's dense network."""
 
 from collections.abc import Iterator, Mapping, Sequence
+from dataclasses import replace
 from typing import Final
 
 import numpy as np
 
 from peermoe.errors import InputError
-from peermoe.model.builtin.features import FeatureCache, Indices
+from peermoe.model.builtin.features import FeatureCache, Indices, Reading
 from peermoe.model.builtin.label_order import compute_scaled_basis
 from peermoe.model.builtin.layers import GENERAL_LAYER, ROUTED_LAYER, compute_layer_logits
 from peermoe.model.builtin.local_update import TrainingBatch, compute_prior_scale
@@ -185,6 +186,13 @@ class NeuralTrainer(BuiltinTrainer):
             logits = compute_layer_logits(terms, batch.routes[positions], load_linear(SHARED), load_linear)
             self._add_dense_logits(logits, rows, shared, load_expert)
             batch.logits[:, positions] = logits.sum(axis=0)
+
+    def _route_readings(
+        self, routed: RoutedNotes, readings: Sequence[Reading], batch: RoutedNotes, shared: Tensors
+    ) -> RoutedNotes:
+        embeddings = self._embedder.embed_requests([reading.text for reading in readings])
+        routes = batch.routes[[reading.row for reading in readings]]
+        return replace(route_embedded_notes(routed, embeddings, shared), routes=routes)
 
     def _compute_batch_logits(self, batch: RoutedNotes, shared: Tensors, load_expert: ExpertLoader) -> Vector:
         assert isinstance(batch, EmbeddedNotes)
