@@ -15,6 +15,8 @@ from peermoe.model.columns.record import UNREADABLE_VALUE
         ("o2sat", "98%/78%"),
         ("o2sat", "98, 78 low"),
         ("o2sat", "98, 78 L"),
+        ("o2sat", "97% on 70 L/min, 78 L"),
+        ("o2sat", "97% on 70 L/min, 78% off O2"),
         ("o2sat", "98%, 48% on air"),
         ("o2sat", "98%, 58.5% on RA"),
         ("o2sat", "0.98, 78% on RA"),
@@ -43,6 +45,10 @@ def test_cell_with_a_more_abnormal_second_reading_is_unreadable(column, value):
         ("o2sat", "96% RA, 99% on 2L", "96%"),
         ("o2sat", "96% on 80% O2", "96%"),
         *(("o2sat", f"94% {flow}", "94%") for flow in ("2L", "2LNC", "2LO2", "2 lpm", "on 2 litres")),
+        *(
+            ("o2sat", f"97% {flow}", "97%")
+            for flow in ("on 70 L/min", "on 70L", "65 lpm", "HFNC 70 L", "70L via Airvo", "(80 litres)")
+        ),
     ],
 )
 def test_repeated_reading_or_oxygen_flow_keeps_the_value(column, value, first_reading):

@@ -84,10 +84,17 @@ _QUALIFIERS_PATTERN: Final = re.compile(rf"(?:[ ()\[\]*!+,;.\"\u2191\u2193-]|{DE
 _PROSE_PATTERN: Final = re.compile(r"[^\W\d]\D*")
 # A remark may start with an oxygen flow, but not with a second value.
 _SECOND_VALUE_PATTERN: Final = re.compile(r"(?<![a-z])\d(?![\d.]* ?(?:l|% ?(?:fio|o|vent)))", re.I)
-# `78% off O2` is no share of oxygen, and `78 L` is above any flow.
+# `78% off O2` is no share of oxygen, and `78 L` is no flow.
 _LOW_SATURATION_PATTERN: Final = re.compile(
     r"(?<![\w.])(?:(?:[5-8]\d(?:\.\d+)? ?%|6[1-9]|[78]\d)(?!\d| ?%? ?(?:fio|o2|ox|vent))"
     r"|[34]\d ?% ?(?:off|on (?:ra|(?:room )?air))\b)",
+    re.I,
+)
+# High-flow oxygen reaches 80 L/min. A bare `L` may be the flag for "low", so it needs `on` or a device.
+_HIGH_FLOW_DEVICE: Final = r"(?:hf(?:n[co]|o2?)?|high[ -]?flow|airvo|optiflow|flow)\b"
+_HIGH_FLOW_PATTERN: Final = re.compile(
+    rf"\d+ ?l(?: ?/ ?m(?:in)?\b|pm\b|it(?:re|er)s?\b| (?:via )?{_HIGH_FLOW_DEVICE})"
+    rf"|\b(?:on|{_HIGH_FLOW_DEVICE}(?: at)?) \d+ ?l\b",
     re.I,
 )
 # The `l` of `160 later` or `70 left` is no litre.
@@ -251,7 +258,7 @@ def _parse_quantity(cell: Cell, number: float, suffix: str, quantity: Quantity, 
 
 def _has_later_reading(remark: str, quantity: Quantity) -> bool:
     """Whether a number in `remark` only resembles an oxygen flow or share."""
-    is_saturation = quantity is quantities.SATURATION
+    is_saturation, remark = quantity is quantities.SATURATION, _HIGH_FLOW_PATTERN.sub("", remark)
     return bool(
         _NON_FLOW_PATTERN.search(remark) or (is_saturation and _LOW_SATURATION_PATTERN.search(remark))
     )
