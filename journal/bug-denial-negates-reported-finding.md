@@ -13,6 +13,6 @@ closes it. `new` and `active` do so for their own item. No word is newly negated
 
 **Failed attempt.** Ending the list at every `witnessed`, and after every verb, affirmed `no LOC, witnessed seizure or vomiting` and `not vomiting, diarrhea or fever`.
 
-**Still open.** Unlisted words (`denies fever, second seizure`), `no seizure until today`, and forms such as `Fever No Seizure Y`. No fix was tried for the last two.
+**Left open,** until [both readings were scored](bug-uncertain-negation-decides-label.md). Unlisted words (`denies fever, second seizure`), `no seizure until today`, and forms such as `Fever No Seizure Y`. No fix was tried for the last two.
 
 **Test.** `tests/model/builtin/test_negation.py`

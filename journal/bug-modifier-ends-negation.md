@@ -10,6 +10,6 @@
 
 **Cost.** A run-on clause after one of these words is negated again.
 
-**Still open.** `no daytime seizure` has the form of `no insulin seizure`. Removing the rule would under-triage the second, which is worse.
+**Left open,** until [both readings were scored](bug-uncertain-negation-decides-label.md). `no daytime seizure` has the form of `no insulin seizure`. Removing the rule would under-triage the second, which is worse.
 
 **Test.** `tests/model/builtin/test_negation.py`

@@ -11,6 +11,6 @@ word but a modifier. The rest of the item is ambiguous, and so affirmed. `no pal
 
 **Cost.** `no phlegm palpitations` now affirms the second word. No generated, MIMIC-IV-ED demo or Banking77 text changed, nor did 1,093 short phrases of the first two after `no`.
 
-**Still open.** In `no insulin chest pain`, neither word at the boundary is listed. Ending the scope at every word would affirm `no left chest pain`.
+**Left open,** until [both readings were scored](bug-uncertain-negation-decides-label.md). In `no insulin chest pain`, neither word at the boundary is listed. Ending the scope at every word would affirm `no left chest pain`.
 
 **Test.** `tests/model/builtin/test_negation.py`

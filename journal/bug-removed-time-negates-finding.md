@@ -12,8 +12,8 @@ finding as negated. On a cluster, all four notes of the case now get `unreadable
 
 **Cost.** A harmless note of that form, such as `no fever, cough-1400`, gets no mild label either.
 
-**Still open.** `denies fever, seizure 1400` and `denies fever, seizure on 14/03/2024` lose their number without a split, as on 495db2e.
+**Left open,** until [both readings were scored](bug-uncertain-negation-decides-label.md). `denies fever, seizure 1400` and `denies fever, seizure on 14/03/2024` lose their number without a split, as on 495db2e.
 In `denies fever, seizure last night`, no listed word marks a statement. No fix was tried: to abstain on every removed number after a
 cue, or to affirm more items, changes the answers to ordinary denials, and that cost has not been measured.
 
-**Test.** `tests/model/test_ignored.py`. The open forms are strict expected failures there and in `tests/model/builtin/test_negation.py`.
+**Test.** `tests/model/test_ignored.py`.
