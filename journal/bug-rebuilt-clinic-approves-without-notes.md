@@ -1,16 +1,13 @@
-# A clinic that has lost its state and exports approves an unfitted model
-
-Open. No fix has been attempted.
+# A clinic that had lost its state and exports approved an unfitted model
 
 **Found by.** A tester (a model).
 
-**Symptom.** A clinic started on an empty disk before its next export, and the operator ran the `promote --clinic` of its `approval_lost` message. `approved` stayed without personal parts after the notes returned: 20 of 119 labels correct against 53. The ledger's digest, which those notes would have reproduced, was replaced. During the pause, `status` also went on listing `approval_lost`.
+**Symptom.** A clinic started on an empty disk before its next export, and the operator ran the `promote --clinic` of its `approval_lost` message. `approved` stayed without personal parts after the notes returned: 20 of 119 labels correct against 53. The ledger's digest, which those notes would have reproduced, was replaced.
 
-**Cause.** `Training.expects_notes` knows only the disk and the running process, so the clinic counts as one that has never had notes.
+**Cause.** `Training.expects_notes` knows only the disk and the running process, so the clinic counted as one that has never had notes.
 
-**Options.**
+**Fix.** A fit without notes has the initial personal parts, whatever the weights. The clinic hashes them with the adopted release's weights, and refuses the fit unless that gives the ledger's digest. This also works for the adoptions of 0.2.0. Before a first adoption, the digest cannot tell, so the ledger also keeps the trainers whose notes have gone missing, and `Approval.has_had_notes` reports them. `approval_lost` now names the missing notes instead of advising a promotion.
 
-- Refuse a fit without notes whose digest differs from the ledger's adoption. This misses the promotion of another release. It also blocks for good a clinic whose notes will not return, or whose digest differs for another reason.
-- Record `has_notes` in the ledger's adoption. This addresses the cause, but changes a control message and a ledger record, and an operator needs a way to clear it.
+**Cost.** An optional field in `trainers_changed`, the snapshot and `Approval`. A clinic whose notes will not return needs `train = false`. So does a wiped one that never had notes, if its adopted release has been deleted.
 
-**Test.** `tests/known_issues/test_lost_notes_approval.py`, a strict expected failure.
+**Test.** `tests/clinic/test_lost_notes_approval.py`. On the tester's cluster the clinic waits for its notes, and then has 53 of 119 right.

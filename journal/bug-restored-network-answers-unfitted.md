@@ -1,9 +1,13 @@
-# A network from an export answers unfitted before its first round
+# A network from an export answered unfitted before its first round
 
-Found by a tester (a model). After `init --from-export` and `pause`, a clinic was ready and had 62 of 119 notes right, against 64 with the same weights and notes before.
+**Found by.** A tester (a model).
 
-`Training._needs_fit` takes version 0 for untrained weights, but a restored network's trained weights have that number too.
+**Symptom.** After `init --from-export` and `pause`, a clinic was ready and had 62 of 119 notes right, against 64 with the same weights and notes before.
 
-**Open, and no fix was tried.** The genesis does not say whether its weights are trained. Fitting at version 0 always would change the first round of every new network.
+**Cause.** `Training._needs_fit` took version 0 for untrained weights, but a restored network's trained weights have that number too.
 
-Expected failure: `tests/known_issues/test_restored_network_fit.py`, with a stand-in for the model.
+**Fix.** It also reads the genesis's `is_restored`, which an earlier analysis had overlooked.
+
+**Cost.** In a restored network, a clinic is ready one fit later, and PyTorch trains its first round with fitted personal parts.
+
+**Test.** `tests/clinic/test_restored_network_fit.py`. The tester's cluster now has 64 of 119 right, before and after a restart.

@@ -9,7 +9,7 @@ from tests.support.approval import ApprovalHarness
 async def test_promotion_serves_the_fit_scored_for_its_release(tmp_path, is_restarted):
     clinic = ApprovalHarness(tmp_path, b"first")
     assert await clinic.evaluate_release("r1") == b"first"
-    clinic.ingestion.train_notes = b"second"
+    clinic.train_notes = b"second"
     assert await clinic.evaluate_release("r1.0") == b"second"
     if is_restarted:
         clinic = ApprovalHarness(tmp_path, b"third")
@@ -21,15 +21,25 @@ async def test_promotion_serves_the_fit_scored_for_its_release(tmp_path, is_rest
 async def test_promotion_without_an_evaluation_fits_the_current_notes(tmp_path):
     clinic = ApprovalHarness(tmp_path, b"rejected")
     await clinic.evaluate_release("r1")
-    clinic.ingestion.train_notes = b"corrected"
+    clinic.train_notes = b"corrected"
     assert await clinic.promote_release("r2") == b"corrected"
 
 
 async def test_evaluations_keep_the_adopted_fit(tmp_path):
     clinic = ApprovalHarness(tmp_path, b"first")
     await clinic.promote_release("r1")
-    clinic.ingestion.train_notes = b"second"
+    clinic.train_notes = b"second"
     assert await clinic.evaluate_release("r1") == b"first"
     assert await clinic.evaluate_release("r2") == b"second"
     clinic = ApprovalHarness(tmp_path, b"third", clinic.adoption)
+    assert await clinic.promote_release("r1") == b"first"
+
+
+async def test_evaluation_refits_an_unpromoted_release_whose_fit_equals_the_served_one(tmp_path):
+    clinic = ApprovalHarness(tmp_path, b"first")
+    await clinic.promote_release("r1")
+    assert await clinic.evaluate_release("r2") == b"first"
+    clinic.train_notes = b"second"
+    assert await clinic.evaluate_release("r2") == b"second"
+    assert await clinic.promote_release("r2") == b"second"
     assert await clinic.promote_release("r1") == b"first"

@@ -1,6 +1,6 @@
 """An `ApprovedChannel` with a real store and no background tasks, whose releases all have equal weights."""
 
-from unittest.mock import AsyncMock, Mock
+from unittest.mock import AsyncMock, Mock, patch
 
 from peermoe.blobs.store import compute_digest
 from peermoe.clinic.approval import ApprovedChannel
@@ -13,29 +13,49 @@ BLOBS = {0: ReleaseBlob(0, compute_digest(b""), None, 0)}
 
 
 class ApprovalHarness:
-    """A fit's personal parts are the bytes in `ingestion.train_notes`. `adoption` is the ledger's record."""
+    """A fit's personal parts are the bytes in `train_notes`. `adoption` is the ledger's record.
 
-    def __init__(self, directory, train_notes, adoption=None):
+    `creation_times` has the coordinator's releases. It is empty if that runs 0.2.0.
+    """
+
+    def __init__(self, directory, train_notes, adoption=None, creation_times=()):
         self.adoption = adoption
-        self.ingestion = Mock(read_exports=AsyncMock(), train_notes=train_notes)
+        self.has_had_notes = False
+        self.train_notes = train_notes
+        self.creation_times = dict(creation_times)
+        self.ingestion = Mock(read_exports=AsyncMock(), train_notes=Mock(texts=train_notes))
         self.ingestion.test_notes.texts = ["note"] * 5
         self._context = Mock(environment=Mock(file_check_period_s=0))
         self._context.tasks.start_service = lambda coroutine: coroutine.close()
+        self._context.tasks.start_task = lambda coroutine: coroutine.close()
         loader = AsyncMock(store=ReleaseStore(directory, CacheDirectory(directory)))
+        loader.creation_times = self.creation_times
+        loader.query_creation_times.side_effect = lambda _: self.creation_times or None
+        loader.query_blobs.return_value = BLOBS
         loader.worker.run_function.side_effect = lambda function, *arguments: function(*arguments)
         loader.fetch_release.return_value = loader.fetch_promotion.return_value = BLOBS
         loader.fit_manifest.side_effect = self._fit_manifest
         loader.score_manifest.side_effect = lambda manifest, *_: manifest.personal
-        training = Mock(ingestion=self.ingestion, expects_notes=lambda: bool(self.ingestion.train_notes))
+        self.training = training = Mock(
+            ingestion=self.ingestion, expects_notes=lambda: bool(self.train_notes)
+        )
         bounds = Mock(record_approval=lambda _: AsyncMock())
         self.channel = ApprovedChannel(self._context, loader, training, bounds)
+
+    async def join_network(self):
+        """Handle a `Welcome` without a promotion, and run the tasks that it starts."""
+        coroutines = []
+        with patch.object(self._context.tasks, "start_task", coroutines.append):
+            self.channel.handle_approval(None)
+        for coroutine in coroutines:
+            await coroutine
 
     async def evaluate_release(self, release):
         """Return the personal parts that were scored."""
         return await self.channel.evaluate_release(Mock(release=release))
 
     async def apply_approval(self, promotion):
-        self.channel.handle_approval(Approval(promotion, self.adoption))
+        self.channel.handle_approval(Approval(promotion, self.adoption, self.has_had_notes))
         await self.channel._update_channel()
 
     async def promote_release(self, release):
@@ -47,5 +67,5 @@ class ApprovalHarness:
         return self.channel.served_manifest.personal
 
     def _fit_manifest(self, blobs):
-        notes = self.ingestion.train_notes
+        notes = self.train_notes
         return Manifest(blobs, notes or b"", has_notes=bool(notes))

@@ -47,6 +47,7 @@ class ApprovedChannel:
         self.guard_switch: Callable[[], AbstractContextManager[None]] = nullcontext
         self._clinic = context.name
         self._link = context.link
+        self._tasks = context.tasks
         self._loader = loader
         self._store = loader.store
         self._run_function = loader.worker.run_function
@@ -64,6 +65,9 @@ class ApprovedChannel:
         self._evaluated_blobs: Mapping[int, ReleaseBlob] = {}
         # An adoption, and the notes that have failed to reproduce its personal parts.
         self._failed_refit: tuple[Adoption, Notes | None] | None = None
+        # Of the last adoption whose manifest was missing. None if its release has been deleted.
+        self._adopted_blobs: dict[Adoption, dict[int, ReleaseBlob] | None] = {}
+        self._migration: asyncio.Task[None] | None = None
         self._is_damaged = self._is_update_due = False
         # Serialises the writers of the store.
         self._lock = asyncio.Lock()
@@ -87,6 +91,8 @@ class ApprovedChannel:
         self._approval, self._has_joined = approval, True
         self._report_version()
         self._request_update()
+        if self._store.has_undated_manifests and (self._migration is None or self._migration.done()):
+            self._migration = self._tasks.start_task(self._migrate_manifests())
 
     async def select_model(self, channel: Channel | None) -> ApprovedModel | None:
         """Return None if the latest model is to answer. Raises RefusalError."""
@@ -124,8 +130,9 @@ class ApprovedChannel:
             raise RefusalError("no_test_notes", f"test.csv has fewer than {_MIN_TEST_NOTE_COUNT} notes")
         async with self._lock:
             self._evaluated_blobs = blobs = await self._loader.fetch_release(request.release)
-            stored = await self._find_manifest(request.release, blobs)
-            manifest = stored if stored and self._is_in_use(stored) else await self._fit_manifest(blobs)
+            manifest = await self._find_manifest(request.release, blobs)
+            if not (manifest and self._is_in_use(request.release, manifest)):
+                manifest = await self._fit_manifest(request.release, blobs)
             await self._run_function(self._store.write_manifest, manifest, request.release)
             await self._delete_unused_files()
             return await self._loader.score_manifest(manifest, notes, request.urgent_indices)
@@ -133,7 +140,7 @@ class ApprovedChannel:
     def _create_unavailable_error(self, approval: Approval) -> RefusalError:
         name = approval.promotion.release
         if self._failed_refit and self._failed_refit[0].promotion == approval.promotion:
-            return _create_lost_error(name, self._clinic)
+            return self._create_lost_error(name)
         return RefusalError("catching_up", f"this clinic is still fetching release {name}")
 
     def _report_version(self) -> None:
@@ -147,34 +154,95 @@ class ApprovedChannel:
     def _list_open_manifests(self) -> list[Manifest]:
         return list(filter(None, (self.served_manifest, self._prepared[1] if self._prepared else None)))
 
-    def _is_in_use(self, manifest: Manifest) -> bool:
+    def _list_release_manifests(self, release: str) -> list[Manifest]:
+        """Return the open manifests of the releases that have or had this name."""
+        pairs = [self._prepared] if self._prepared else []
+        if self.served and self.served_manifest:
+            pairs.insert(0, (self.served.promotion, self.served_manifest))
+        return [manifest for promotion, manifest in pairs if promotion.release == release]
+
+    def _is_in_use(self, release: str, manifest: Manifest) -> bool:
+        digests = [item.compute_digest() for item in self._list_release_manifests(release)]
         adoption = self._approval.adoption if self._approval else None
-        is_adopted = adoption is not None and adoption.model_digest == manifest.compute_digest()
-        return is_adopted or manifest in self._list_open_manifests()
+        if adoption and adoption.promotion.release == release:
+            digests.append(adoption.model_digest)
+        return manifest.compute_digest() in digests
 
     async def _find_manifest(self, release: str, blobs: dict[int, ReleaseBlob]) -> Manifest | None:
-        key = compute_manifest_key(release, blobs)
-        candidates = [self._prepared] if self._prepared else []
-        if self.served and self.served_manifest:
-            candidates.insert(0, (self.served.promotion, self.served_manifest))
-        found = next(
-            (m for item, m in candidates if compute_manifest_key(item.release, m.blobs) == key), None
-        )
-        if found is None or (not found.has_notes and self._training.expects_notes()):
-            found = await self._run_function(lambda: self._store.find_manifest(key=key))
-        if found is None or (not found.has_notes and self._training.expects_notes()):
-            return None
-        # Equal weights may be stored as different blobs.
-        return msgspec.structs.replace(found, blobs=blobs)
+        """Call this after the release has been fetched, which updates the loader's `creation_times`."""
+        if creation_times := self._loader.creation_times:
+            await self._assign_creation_times(creation_times)
+        key, created_at = compute_manifest_key(release, blobs), creation_times.get(release)
+        candidates = [
+            manifest
+            for manifest in self._list_release_manifests(release)
+            if compute_manifest_key(release, manifest.blobs) == key
+            and manifest.matches_creation_time(created_at)
+        ]
+        stored = await self._run_function(lambda: self._store.find_manifest(key=key, created_at=created_at))
+        for manifest in filter(None, (*candidates[:1], stored)):
+            if not await self._is_missing_notes(release, manifest):
+                # Equal weights may be stored as different blobs.
+                return msgspec.structs.replace(manifest, blobs=blobs)
+        return None
 
-    async def _fit_manifest(self, blobs: dict[int, ReleaseBlob]) -> Manifest:
+    async def _fit_manifest(self, release: str, blobs: dict[int, ReleaseBlob]) -> Manifest:
         """An approved fit never changes, so it is not made while the notes are missing."""
         manifest = await self._loader.fit_manifest(blobs)
-        if not manifest.has_notes and self._training.expects_notes():
+        if await self._is_missing_notes(release, manifest):
             raise RefusalError(
-                "bad_export", "a release cannot be fitted while the exports have no training notes"
+                "bad_export",
+                "a release cannot be fitted while the exports have no training notes; restore them, or set "
+                "`train = false` to serve it without personal parts",
             )
-        return manifest
+        if (created_at := self._loader.creation_times.get(release)) is None:
+            # With a coordinator of 0.2.0, the fit must replace the one that `_find_manifest` selects.
+            key = compute_manifest_key(release, blobs)
+            stored = await self._run_function(lambda: self._store.find_manifest(key=key))
+            created_at = stored.created_at if stored else None
+        return msgspec.structs.replace(manifest, created_at=created_at)
+
+    async def _is_missing_notes(self, release: str, manifest: Manifest) -> bool:
+        """Return whether `manifest` was fitted without notes, although the clinic has or has had some."""
+        if manifest.has_notes or not self._training.is_personalised:
+            return False
+        if self._training.expects_notes() or (self._approval and self._approval.has_had_notes):
+            return True
+        # The disk may be empty or old, but the ledger's digest shows whether the adopted fit had no notes.
+        if not (adoption := self._approval.adoption if self._approval else None):
+            return False
+        digest = adoption.model_digest
+        if adopted := await self._run_function(lambda: self._store.find_manifest(digest=digest)):
+            return adopted.has_notes
+        if adoption not in self._adopted_blobs:
+            name = adoption.promotion.release
+            self._adopted_blobs = {
+                adoption: manifest.blobs if name == release else await self._loader.query_blobs(name)
+            }
+        blobs = self._adopted_blobs[adoption]
+        return blobs is None or Manifest(blobs, manifest.personal).compute_digest() != digest
+
+    async def _migrate_manifests(self) -> None:
+        """Query the creation times at once, because a name may be reused before the next evaluation."""
+        while self._store.has_undated_manifests:
+            with suppress(RefusalError):
+                async with self._lock:
+                    names = [self._approval.promotion.release] if self._approval else []
+                    names += await self._run_function(self._store.list_pinned_releases)
+                    if (creation_times := await self._loader.query_creation_times(names)) is not None:
+                        await self._assign_creation_times(creation_times)
+                return
+            await asyncio.sleep(HTTP_TIMEOUT_S)
+
+    async def _assign_creation_times(self, creation_times: Mapping[str, float]) -> None:
+        if self._store.has_undated_manifests:
+            await self._run_function(self._store.assign_creation_times, creation_times)
+        if self.served and self.served_manifest:
+            created_at = creation_times.get(self.served.promotion.release)
+            self.served_manifest = self.served_manifest.assign_creation_time(created_at)
+        if self._prepared:
+            promotion, manifest = self._prepared
+            self._prepared = promotion, manifest.assign_creation_time(creation_times.get(promotion.release))
 
     async def _follow_approvals(self) -> None:
         retry_delay_s = POLL_S
@@ -230,7 +298,8 @@ class ApprovedChannel:
         if self._prepared is None or self._prepared[0] != promotion:
             blobs = await self._loader.fetch_promotion(promotion)
             await self._training.ingestion.read_exports()
-            manifest = await self._find_manifest(promotion.release, blobs) or await self._fit_manifest(blobs)
+            manifest = await self._find_manifest(promotion.release, blobs)
+            manifest = manifest or await self._fit_manifest(promotion.release, blobs)
             await self._run_function(self._store.write_manifest, manifest, promotion.release)
             self._prepared = promotion, manifest
         self._link.send_message(AdoptPromotion(promotion.version, self._prepared[1].compute_digest()))
@@ -250,6 +319,13 @@ class ApprovedChannel:
             if not (model := await self._loader.open_model(manifest, handle_damage)):
                 raise RefusalError("corrupt_blob", "the disk has damaged a release that was just fetched")
         if manifest and model:
+            # Another release's manifest can have the same digest, but has another creation time.
+            key = compute_manifest_key(adoption.promotion.release, manifest.blobs)
+            stored = await self._run_function(lambda: self._store.find_manifest(key=key, digest=digest))
+            created_at = self._loader.creation_times.get(adoption.promotion.release) if is_promoted else None
+            manifest = msgspec.structs.replace(
+                manifest, created_at=stored.created_at if stored else created_at
+            )
             await self._run_function(self._store.write_manifest, manifest, adoption.promotion.release)
             await self._run_function(self._store.write_adoption, adoption)
             await self._bounds.record_approval(adoption.promotion.version).wait()
@@ -271,7 +347,7 @@ class ApprovedChannel:
             if manifest.compute_digest() == adoption.model_digest:
                 return manifest
             self._failed_refit = attempt
-        raise _create_lost_error(promotion.release, self._clinic)
+        raise self._create_lost_error(promotion.release)
 
     async def _delete_unused_files(self) -> None:
         # Until the promoted release is served, its blobs are not all known.
@@ -283,11 +359,15 @@ class ApprovedChannel:
                 self._store.delete_old_manifests, set(map(compute_release_key, releases))
             )
 
-
-def _create_lost_error(release: str, clinic: str) -> RefusalError:
-    return RefusalError(
-        "approval_lost",
-        f"the personal parts of release {release} were lost with the disk, and the current notes do not "
-        "reproduce them; restore the directory `releases`, or approve a new fit with "
-        f"`peermoe promote {release} --clinic {clinic}` on the coordinator",
-    )
+    def _create_lost_error(self, release: str) -> RefusalError:
+        notes = self._training.ingestion.train_notes
+        if self._training.is_personalised and not (notes and notes.texts):
+            remedy = "the exports have no training notes; restore the exports or the directory `releases`"
+        else:
+            remedy = (
+                "the current notes do not reproduce them; restore the directory `releases`, or approve a new "
+                f"fit with `peermoe promote {release} --clinic {self._clinic}` on the coordinator"
+            )
+        return RefusalError(
+            "approval_lost", f"the personal parts of release {release} were lost with the disk, and {remedy}"
+        )

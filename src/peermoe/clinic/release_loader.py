@@ -1,6 +1,6 @@
 """Turns a release into this clinic's model of it: fetches the weights, and fits the personal parts."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from contextlib import nullcontext, suppress
 
 import msgspec
@@ -56,6 +56,8 @@ class ReleaseLoader:
         self._retry_count = 0
         # From the newest answer. The list in `_promoted_contents` may lack a release evaluated since.
         self._release_names: list[str] = []
+        # By release, from the same answer. Empty with a coordinator of 0.2.0.
+        self.creation_times: dict[str, float] = {}
 
     async def read_blob(self, digest: str) -> bytes | None:
         """For the clinics that download through this one."""
@@ -82,6 +84,22 @@ class ReleaseLoader:
                     self._promoted_contents[promotion] = await self._query_contents(request)
         return await self._fetch_contents(promotion.release, self._promoted_contents[promotion])
 
+    async def query_blobs(self, name: str) -> dict[int, ReleaseBlob] | None:
+        """Download nothing. Return None if the release does not exist."""
+        try:
+            return (await self._query_contents(DescribeRelease(name))).blobs
+        except RefusalError as error:
+            if error.code != "unknown_release":
+                raise
+        return None
+
+    async def query_creation_times(self, names: Iterable[str]) -> dict[str, float] | None:
+        """Return those of all releases, or none if no release has one of `names`. 0.2.0 yields None."""
+        for name in names:
+            if await self.query_blobs(name):
+                return self.creation_times or None
+        return {}
+
     async def _query_contents(self, request: DescribeRelease, has_timeout: bool = True) -> ReleaseContents:
         byte_count = request.is_prepaid * estimate_release_query_bytes(self._context.genesis)
         try:
@@ -92,6 +110,7 @@ class ReleaseLoader:
             raise RefusalError("coordinator_unreachable", message) from error
         contents = _CONTENTS_DECODER.decode(decompress_frame(answer.frame, _MAX_CONTENTS_BYTES))
         self._release_names = contents.release_names
+        self.creation_times = dict(zip(contents.release_names, contents.creation_times, strict=False))
         return contents
 
     async def _fetch_contents(self, name: str, contents: ReleaseContents) -> dict[int, ReleaseBlob]:

@@ -93,7 +93,7 @@ class Training:
         self._personal = PersonalParts(
             trainer, model, lambda fit: self._loop.call_soon_threadsafe(store.save_fit, fit)
         )
-        self._is_personalised = self._has_had_notes = False
+        self.is_personalised = self._has_had_notes = False
         # The model's count when the personal parts were last discarded.
         self._rollback_count = 0
         self._fit_wait: asyncio.Task[None] | None = None
@@ -122,15 +122,15 @@ class Training:
 
     async def enable_personalisation(self) -> None:
         """Call this before the clinic joins, if it has exports. It restores the last process's fit."""
-        self._is_personalised = self.is_enabled and self._personal.is_present
-        if self._is_personalised and (fit := self._store.read_fit()):
+        self.is_personalised = self.is_enabled and self._personal.is_present
+        if self.is_personalised and (fit := self._store.read_fit()):
             self._has_had_notes = not self._personal.is_initial(fit)
             with self._report_failure():
                 await self.run_trainer(partial(self._personal.restore_fit, fit))
 
     def expects_notes(self) -> bool:
         """Return whether the clinic has personal parts, and has or has had the notes to fit them."""
-        return self._is_personalised and (self._has_had_notes or self.ingestion.has_had_notes)
+        return self.is_personalised and (self._has_had_notes or self.ingestion.has_had_notes)
 
     async def refresh_personal_parts(self) -> None:
         """Follow versions and notes that arrive between rounds, as the fit after a restart would."""
@@ -257,7 +257,7 @@ class Training:
                 self._adopt_notes(self.ingestion.loaded)
             snapshot = Snapshot(model.load_version)
             shared, load_expert, report = snapshot[SHARED].tensors, _create_loader(snapshot), MatchReport()
-            if not self._is_personalised:
+            if not self.is_personalised:
                 self.trainer.personalise_model(closing.round, shared, load_expert)
             elif self.adopted and model.is_caught_up:
                 self._personal.update_fit(self.adopted, snapshot, closing.round)
@@ -308,7 +308,11 @@ class Training:
             self._loop.call_soon_threadsafe(self._context.link.report_problem, error.code, str(error))
 
     def _needs_fit(self) -> bool:
-        return self._is_personalised and any(map(self._model.get_version, self._model.experts))
+        """Version 0 is untrained, unless the network was started from an export."""
+        return self.is_personalised and (
+            any(map(self._model.get_version, self._model.experts))
+            or bool(self._context.genesis.model.is_restored)
+        )
 
     def _start_personalisation(self) -> asyncio.Task[None] | None:
         """After a restart or a rollback, the personal parts do not belong to the served weights yet."""

@@ -114,6 +114,8 @@ class ClinicJoined(_Record, frozen=True, kw_only=True, tag="clinic_joined"):
 class TrainersChanged(_Record, frozen=True, kw_only=True, tag="trainers_changed"):
     # clinic -> whether it has ever announced work, or None if it no longer has training notes
     trainers: dict[str, bool | None]
+    # Those of the removed clinics that are still configured to train.
+    without_notes: tuple[str, ...] = ()
 
 
 class RoundOpened(_Record, frozen=True, kw_only=True, tag="round_opened"):

@@ -91,6 +91,8 @@ class LedgerState(msgspec.Struct, kw_only=True):
     joined_sequences: dict[str, int] = {}
     # clinic with training notes -> whether it has ever announced work
     trainers: dict[str, bool] = {}
+    # Former trainers whose notes have gone missing.
+    trainers_without_notes: set[str] = set()
     lineages: dict[int, Lineage] = {}
     next_lineage: int = 0
     # expert -> number -> version, for every version in an open lineage's ancestry
@@ -301,6 +303,8 @@ class LedgerState(msgspec.Struct, kw_only=True):
                 _check_rule(record.trainers.keys() <= self.joined_sequences.keys(), "not a member", record)
                 trainers = {**self.trainers, **record.trainers}
                 self.trainers = {name: value for name, value in trainers.items() if value is not None}
+                self.trainers_without_notes.difference_update(record.trainers)
+                self.trainers_without_notes.update(record.without_notes)
             case records.NodeEnrolled():
                 _check_rule(record.invitation not in self.used_invitations, "the invitation is used", record)
                 self._add_key(record.role, record.name, record.key)
@@ -365,6 +369,7 @@ class LedgerState(msgspec.Struct, kw_only=True):
         if record.role == "clinic":
             self.joined_sequences.pop(record.name, None)
             self.trainers.pop(record.name, None)
+            self.trainers_without_notes.discard(record.name)
         for chain in self.lineages.values():
             for contribution_id in record.retired_contributions:
                 if pending := chain.pending.pop(contribution_id, None):

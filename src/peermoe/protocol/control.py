@@ -313,6 +313,8 @@ class Approval(_Message, frozen=True):
     promotion: Promotion
     # It is that of an earlier promotion until the clinic has the whole release.
     adoption: Adoption | None
+    # Whether the ledger lists the clinic as a current or former trainer. The clinic's own disk may be empty.
+    has_had_notes: bool = False
 
 
 class ReleaseBlob(msgspec.Struct, BlobDigestMixin, frozen=True, array_like=True, gc=False):
@@ -331,6 +333,8 @@ class ReleaseContents(msgspec.Struct, frozen=True, array_like=True):
     holders: dict[int, tuple[Peer, ...]]
     # Of all releases, so that the caller keeps its personal parts for them.
     release_names: list[str]
+    # Their `created_at`, which distinguishes a release from a deleted one of its name. 0.2.0 sends none.
+    creation_times: list[float] = []
 
 
 class EvaluateRelease(_Message, frozen=True):

@@ -1,14 +1,16 @@
 """A clinic's copies of the releases that it serves or has evaluated.
 
 v1.DIGEST.blob         an expert's weights as their holders store them, which can be fetched again
-v1.KEY.ID.N.manifest   copy N of a `Manifest` and its digest, fsynced; ID is the digest of the release's name
+v1.KEY.ID.T.N.manifest copy N of a `Manifest` and its digest, fsynced; ID is the digest of the release's name,
+                       and T its creation time in microseconds, if that is known
 v1.KEY.NAME.pin        keeps the manifests of KEY while the release NAME exists; only its name is read
 v1.adoption.json       what the clinic last served, for `export --offline`
 """
 
 import contextlib
 import os
-from collections.abc import Collection, Mapping
+import re
+from collections.abc import Collection, Iterator, Mapping
 from pathlib import Path
 
 import msgspec
@@ -27,11 +29,14 @@ from peermoe.storage.json_files import encode_json_file, read_json_file
 
 RELEASE_DIRECTORY_NAME = "releases"
 _ADOPTION_NAME = "v1.adoption.json"
+_UNDATED_NAME_PATTERN = re.compile(r"v1\.\w+\.\w+\.(unfitted-)?\d\.manifest")
 _DIGEST_LENGTH = 64
 # No peer has the personal parts, so one damaged file must not destroy them.
 _MANIFEST_COPY_COUNT = 2
 # The personal parts of this many releases are kept without a pin, in case their weights are released again.
 _MAX_UNUSED_RELEASE_COUNT = 16
+# `Manifest.created_at` of a release that was deleted before its creation time was known.
+_DELETED_RELEASE_TIME = -1.0
 
 
 class Manifest(msgspec.Struct, frozen=True):
@@ -42,6 +47,21 @@ class Manifest(msgspec.Struct, frozen=True):
     personal: bytes
     # False if `personal` was fitted without notes. It does not enter the digest.
     has_notes: bool = True
+    # The release's, which does not enter the digest either. None if a clinic or coordinator ran 0.2.0.
+    created_at: float | None = None
+
+    def matches_creation_time(self, created_at: float | None) -> bool:
+        if created_at is None:
+            return self.created_at != _DELETED_RELEASE_TIME
+        return self.created_at in (None, created_at)
+
+    def assign_creation_time(self, created_at: float | None) -> "Manifest":
+        """Keep a known time. `created_at` is None if no release has this manifest's name."""
+        if self.created_at is not None:
+            return self
+        return msgspec.structs.replace(
+            self, created_at=_DELETED_RELEASE_TIME if created_at is None else created_at
+        )
 
     def compute_digest(self) -> str:
         return compute_digest(compute_release_key(self.blobs).encode() + self.personal)
@@ -78,6 +98,7 @@ class ReleaseStore:
         self.blob_digests = {
             name.removeprefix("v1.").removesuffix(".blob") for name in self._list_names("v1.", ".blob")
         }
+        self.has_undated_manifests = bool(self._list_undated_names())
 
     def has_parent_directory(self) -> bool:
         return self._path.parent.is_dir()
@@ -104,9 +125,27 @@ class ReleaseStore:
         """Keep the personal parts of `name`, and no longer those of releases outside `release_names`."""
         self._replace_file(pin := f"v1.{compute_release_key(blobs)}.{name}.pin", name.encode())
         for other in self._list_names("v1.", ".pin"):
-            other_name = other.removesuffix(".pin").split(".", 2)[-1]
+            other_name = _parse_pin_name(other)
             if other != pin and (other_name == name or other_name not in release_names):
                 self._directory.delete_file(other)
+
+    def list_pinned_releases(self) -> list[str]:
+        return list(map(_parse_pin_name, self._list_names("v1.", ".pin")))
+
+    def assign_creation_times(self, creation_times: Mapping[str, float]) -> None:
+        """Bind each manifest without `created_at` to the release that has its name now, or to none."""
+        times_by_id = {compute_digest(name.encode()): value for name, value in creation_times.items()}
+        undated_names = self._list_undated_names()
+        for name, manifest in self._read_manifests(undated_names):
+            _, release_key, release_id, *_ = name.split(".")
+            dated = manifest.assign_creation_time(times_by_id.get(release_id))
+            dated_names = _list_manifest_names(dated, f"{release_key}.{release_id}")
+            # A file from an old backup must not replace a later fit.
+            if not any(self._read_manifests(dated_names)):
+                self._write_copies(dated, dated_names)
+        for name in undated_names:
+            self._directory.delete_file(name)
+        self.has_undated_manifests = False
 
     def delete_old_manifests(self, kept_keys: Collection[str]) -> None:
         kept_keys = {*kept_keys, *(name.split(".")[1] for name in self._list_names("v1.", ".pin"))}
@@ -118,24 +157,24 @@ class ReleaseStore:
             ]:
                 self._directory.delete_file(path.name)
 
-    def find_manifest(self, *, key: str = "", digest: str | None = None) -> Manifest | None:
-        """Return an intact manifest with `key` from `compute_manifest_key`, or with the model `digest`."""
-        for name in self._list_names(f"v1.{key}", ".manifest"):
-            content = self._read_file(name)
-            if content[:_DIGEST_LENGTH] == compute_digest(content[_DIGEST_LENGTH:]).encode():
-                manifest = msgspec.msgpack.decode(content[_DIGEST_LENGTH:], type=Manifest)
-                if digest in (None, manifest.compute_digest()):
-                    return manifest
-        return None
+    def find_manifest(
+        self, *, key: str = "", digest: str | None = None, created_at: float | None = None
+    ) -> Manifest | None:
+        """Return an intact manifest with the model `digest`, or else of the release created at `created_at`.
+
+        `key` is from `compute_manifest_key`. Of several matches, it is the most recently created release's.
+        """
+        matches = (
+            manifest
+            for _, manifest in self._read_manifests(self._list_names(f"v1.{key}", ".manifest"))
+            if (manifest.compute_digest() == digest if digest else manifest.matches_creation_time(created_at))
+        )
+        return max(matches, key=lambda manifest: manifest.created_at or 0.0, default=None)
 
     def write_manifest(self, manifest: Manifest, release: str) -> None:
-        key, content = compute_manifest_key(release, manifest.blobs), msgspec.msgpack.encode(manifest)
-        # A manifest without notes stays adopted while a fit with notes is evaluated, which sorts first.
-        prefix = "" if manifest.has_notes else "unfitted-"
-        for index in range(_MANIFEST_COPY_COUNT):
-            self._replace_file(
-                f"v1.{key}.{prefix}{index}.manifest", compute_digest(content).encode() + content
-            )
+        self.has_undated_manifests |= manifest.created_at is None
+        key = compute_manifest_key(release, manifest.blobs)
+        self._write_copies(manifest, _list_manifest_names(manifest, key))
 
     def read_adoption(self) -> Adoption | None:
         """Raises InputError if the file is damaged."""
@@ -145,6 +184,21 @@ class ReleaseStore:
 
     def write_adoption(self, adoption: Adoption) -> None:
         self._replace_file(_ADOPTION_NAME, encode_json_file(_AdoptionFile(adoption)))
+
+    def _read_manifests(self, names: list[str]) -> Iterator[tuple[str, Manifest]]:
+        """Skip missing and damaged files."""
+        for name in names:
+            content = self._read_file(name)
+            if content[:_DIGEST_LENGTH] == compute_digest(content[_DIGEST_LENGTH:]).encode():
+                yield name, msgspec.msgpack.decode(content[_DIGEST_LENGTH:], type=Manifest)
+
+    def _write_copies(self, manifest: Manifest, names: list[str]) -> None:
+        content = msgspec.msgpack.encode(manifest)
+        for name in names:
+            self._replace_file(name, compute_digest(content).encode() + content)
+
+    def _list_undated_names(self) -> list[str]:
+        return list(filter(_UNDATED_NAME_PATTERN.fullmatch, self._list_names("v1.", ".manifest")))
 
     def _list_names(self, prefix: str, suffix: str) -> list[str]:
         names = sorted(self._directory.list_names())
@@ -161,3 +215,14 @@ class ReleaseStore:
                 replace_file(self._path / name, content)
         except InputError as error:
             raise RefusalError("disk_full", str(error)) from error
+
+
+def _list_manifest_names(manifest: Manifest, key: str) -> list[str]:
+    prefix = "" if manifest.created_at is None else f"{round(manifest.created_at * 1e6)}."
+    # A manifest without notes stays adopted while a fit with notes is evaluated, which sorts first.
+    prefix += "" if manifest.has_notes else "unfitted-"
+    return [f"v1.{key}.{prefix}{index}.manifest" for index in range(_MANIFEST_COPY_COUNT)]
+
+
+def _parse_pin_name(file_name: str) -> str:
+    return file_name.removesuffix(".pin").split(".", 2)[-1]

@@ -12,7 +12,8 @@ from peermoe.protocol.control import AdoptPromotion, Approval, ReleaseBlob, Rele
 
 def describe_approval(state: LedgerState, clinic: str) -> Approval | None:
     promotion = state.promotions.get_promotion(clinic)
-    return Approval(promotion, state.promotions.adoptions.get(clinic)) if promotion else None
+    has_had_notes = clinic in state.trainers or clinic in state.trainers_without_notes
+    return Approval(promotion, state.promotions.adoptions.get(clinic), has_had_notes) if promotion else None
 
 
 def promote_release(context: Context, name: str, clinics: Sequence[str]) -> None:
@@ -64,7 +65,8 @@ def describe_release(context: Context, name: str, clinic: str) -> ReleaseContent
             context.holdings.find_digest_holders(expert, version.blob_digest).union(version.holders)
         )
         holders[expert] = tuple(context.fleet.list_peers(filter(context.fleet.is_live, names))[:3])
-    return ReleaseContents(blobs, holders, list(context.state.releases.by_name))
+    releases = context.state.releases.by_name
+    return ReleaseContents(blobs, holders, list(releases), [item.created_at for item in releases.values()])
 
 
 def _send_approval(context: Context, clinic: str) -> None:

@@ -23,4 +23,10 @@ def record_trainers(context: Context) -> None:
     """Call before another record, so that the ledger of an idle network does not change."""
     recorded, current = context.state.trainers, list_trainers(context)
     if names := sorted({name for name, _ in recorded.items() ^ current.items()}):
-        context.outbox.append_record(TrainersChanged(trainers={name: current.get(name) for name in names}))
+        without_notes = tuple(
+            name
+            for name in names
+            if name not in current and (health := context.fleet.members[name].health) and health.is_training
+        )
+        trainers = {name: current.get(name) for name in names}
+        context.outbox.append_record(TrainersChanged(trainers=trainers, without_notes=without_notes))

@@ -291,6 +291,10 @@ class CoreView:
             self.state.promotions.adoptions.get(name),
         )
         served = adoption.promotion if adoption else None
+        is_serving = served and member and member.served_promotion == served
+        if is_serving and problem and problem.startswith("approval_lost"):
+            # A problem expires by rounds, and none opens during a pause.
+            problem_round = problem = None
         if member and member.is_connected and member.served_promotion != served:
             served = None
         return ClinicView(
