@@ -17,6 +17,8 @@ A model wrote and labelled 310 phrases before the change, each used with four fi
 | Held out, 384 | 221, 5, 158 | 213, 163, 8 (all too urgent) | 213, 171, 0 |
 
 On five clinics, with the built-in and the neural model, nine of the ten known forms abstain and `Fever No Seizure Y` gets acuity 2. `denies fever, chills or chest pain` keeps 5.
+In one of five runs, the neural model still gave `no insulin chest pain today` acuity 5. Its training notes never have chest pain after `sore throat`, and in three
+of three runs it gave 5 to the plain `sore throat. chest pain today` too.
 
 **Cost.** Some lucky guesses now abstain, also urgent ones such as `no insulin seizure`. Prediction of the first generator's notes took 116 to 138 µs each, against 83 to 112,
 in three alternating runs on a busy machine. Exported models after 20 simulated rounds:
