@@ -16,6 +16,7 @@ from peermoe.model.frozen import format_frozen_name
 from peermoe.model.protocol import FROZEN, SHARED, Shapes, Tensors, Vector
 from peermoe.model.pytorch.declaration import Declaration
 from peermoe.model.pytorch.isolation import create_isolated_module
+from peermoe.model.pytorch.randomness import SeededGenerator
 
 # Groups are numbered like experts.
 PERSONAL: Final = FROZEN - 1
@@ -131,8 +132,7 @@ class BoundModule:
 
     def __init__(self, declaration: Declaration) -> None:
         # The seed gives every clinic the same personal tensors and non-persistent buffers.
-        with torch.random.fork_rng(devices=[]):
-            torch.default_generator.manual_seed(declaration.seed)
+        with SeededGenerator(declaration.seed):
             self.module = create_isolated_module(declaration)
         self.module.train()
         self._is_training = True

@@ -13,7 +13,7 @@ from peermoe.model.mean_aggregator import SAMPLE_SIZE_OPTION
 from peermoe.model.protocol import FROZEN, SHARED, ModelSpec, Tensors, Trainer
 from peermoe.model.pytorch.binding import BoundModule
 from peermoe.model.pytorch.declaration import Declaration
-from peermoe.model.pytorch.probe import compute_fingerprint
+from peermoe.model.pytorch.probe import compute_fingerprint, detect_random_evaluation
 from peermoe.model.pytorch.trainer import TorchTrainer
 
 
@@ -44,6 +44,7 @@ class TorchModel:
             experts_per_round=declaration.experts_per_round,
             options={SAMPLE_SIZE_OPTION: declaration.shared_sample_size},
         )
+        self._has_random_evaluation = detect_random_evaluation(declaration, module)
 
     def create_initial_weights(self, expert: int) -> Tensors | None:
         checkpoint = self._declaration.checkpoint
@@ -53,7 +54,7 @@ class TorchModel:
 
     def create_trainer(self, clinic: str) -> Trainer:
         torch.set_num_threads(self._declaration.thread_count)
-        return TorchTrainer(self._declaration, clinic)
+        return TorchTrainer(self._declaration, clinic, self._has_random_evaluation)
 
     @functools.cached_property
     def _initial_module(self) -> BoundModule:

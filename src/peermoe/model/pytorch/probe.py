@@ -12,6 +12,7 @@ from peermoe.model.fingerprint import PROBE_TEXTS, Fingerprint
 from peermoe.model.protocol import Vector
 from peermoe.model.pytorch.binding import BoundModule, convert_tensor
 from peermoe.model.pytorch.declaration import Declaration
+from peermoe.model.pytorch.randomness import SeededGenerator
 
 # A prime, so that the rows of a tensor differ.
 _BLOCK_LENGTH = 65521
@@ -23,7 +24,7 @@ _ROUNDING_STEP_COUNT = 4
 
 def compute_fingerprint(declaration: Declaration, module: BoundModule) -> Fingerprint | None:
     """Return None if `encode_texts` fails, which training then reports."""
-    with torch.random.fork_rng(devices=[]), torch.no_grad():
+    with SeededGenerator(declaration.seed), torch.no_grad():
         try:
             digest, repeated_digest = (_hash_inputs(declaration) for _ in range(2))
         except Exception:
@@ -41,6 +42,17 @@ def compute_fingerprint(declaration: Declaration, module: BoundModule) -> Finger
                 tolerance = max(_SPREAD_TOLERANCE * outputs.std(axis=0).mean(), rounding)
                 return Fingerprint(digest, tuple(map(tuple, outputs.tolist())), float(tolerance))
     return Fingerprint(digest)
+
+
+def detect_random_evaluation(declaration: Declaration, module: BoundModule) -> bool:
+    """Whether a prediction draws random numbers, as a gate with `randn_like(x) * self.training` does."""
+    with SeededGenerator(declaration.seed), torch.no_grad(), _restore_weights(module):
+        state = torch.get_rng_state()
+        # Training reports a failure of the model's code.
+        with contextlib.suppress(Exception):
+            module.set_mode(is_training=False)
+            _compute_logits(declaration, module)
+        return not torch.equal(state, torch.get_rng_state())
 
 
 @contextlib.contextmanager

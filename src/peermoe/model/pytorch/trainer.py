@@ -1,5 +1,6 @@
 """The trainer protocol for a declared PyTorch module."""
 
+import contextlib
 import random
 import threading
 import zlib
@@ -26,6 +27,7 @@ from peermoe.model.protocol import (
 )
 from peermoe.model.pytorch.binding import PERSONAL
 from peermoe.model.pytorch.declaration import Declaration, Inputs
+from peermoe.model.pytorch.randomness import SeededGenerator
 from peermoe.model.pytorch.runner import ModuleRunner, Routes
 
 _MIN_NOTE_COUNT: Final = 5
@@ -45,7 +47,8 @@ class TorchTrainer:
 
     has_stateless_fit = True
 
-    def __init__(self, declaration: Declaration, clinic: str) -> None:
+    def __init__(self, declaration: Declaration, clinic: str, has_random_evaluation: bool) -> None:
+        self._has_random_evaluation = has_random_evaluation
         self._declaration = declaration
         self._clinic = clinic
         self._training = ModuleRunner(declaration)
@@ -156,10 +159,12 @@ class TorchTrainer:
         personal = self._personal
         if not texts:
             return _Batch(None, [], personal)
-        inputs = self._encode_texts(texts)
+        with self._guard_evaluation():
+            inputs = self._encode_texts(texts)
         with self._serving_lock:
             self._serving.load_common_weights(shared, personal)
-            return _Batch(inputs, self._serving.route_inputs(inputs, len(texts)), personal)
+            with self._guard_evaluation():
+                return _Batch(inputs, self._serving.route_inputs(inputs, len(texts)), personal)
 
     def predict_batch(self, batch: RoutedBatch, shared: Tensors, experts: Mapping[int, Tensors]) -> Vector:
         assert isinstance(batch, _Batch)
@@ -168,7 +173,8 @@ class TorchTrainer:
         with self._serving_lock:
             self._serving.load_common_weights(shared, batch.personal)
             self._serving.load_experts(batch.experts, experts.__getitem__)
-            return np.exp(self._serving.compute_log_probabilities(batch.inputs, len(batch.experts)))
+            with self._guard_evaluation():
+                return np.exp(self._serving.compute_log_probabilities(batch.inputs, len(batch.experts)))
 
     def export_personal(self) -> Tensors:
         return self._personal
@@ -181,6 +187,14 @@ class TorchTrainer:
 
     def _create_generator(self, round_number: int, purpose: str) -> random.Random:
         return random.Random(f"{self._declaration.seed}/{self._clinic}/{round_number}/{purpose}")
+
+    def _guard_evaluation(self) -> contextlib.AbstractContextManager[object]:
+        """An evaluation that draws random numbers must not take those of another thread's sequence."""
+        return (
+            SeededGenerator(self._declaration.seed)
+            if self._has_random_evaluation
+            else contextlib.nullcontext()
+        )
 
     def _encode_texts(self, texts: Sequence[str]) -> Inputs:
         with self._encoding_lock:
@@ -197,11 +211,12 @@ class TorchTrainer:
         if self._routing is None or self._routing[0] is not shared or self._routing[1] is not self._personal:
             self._training.load_common_weights(shared, self._personal)
             batches = self._iterate_batches(range(len(self._texts)))
-            routes = [
-                route
-                for inputs, labels in batches
-                for route in self._training.route_inputs(inputs, len(labels))
-            ]
+            with self._guard_evaluation():
+                routes = [
+                    route
+                    for inputs, labels in batches
+                    for route in self._training.route_inputs(inputs, len(labels))
+                ]
             self._routing = shared, self._personal, routes
         return self._routing[2]
 
@@ -210,10 +225,11 @@ class TorchTrainer:
         return Counter(expert for row in self._training_rows for expert in routes[row])
 
     def _compute_log_probabilities(self, rows: Sequence[int]) -> Vector:
-        parts = [
-            self._training.compute_log_probabilities(inputs, len(labels))
-            for inputs, labels in self._iterate_batches(rows)
-        ]
+        with self._guard_evaluation():
+            parts = [
+                self._training.compute_log_probabilities(inputs, len(labels))
+                for inputs, labels in self._iterate_batches(rows)
+            ]
         return np.concatenate([np.zeros((0, len(self._declaration.labels)), np.float32), *parts])
 
     def _train_groups(
@@ -234,10 +250,19 @@ class TorchTrainer:
                     rows += generator.sample(others, min(missing_count, len(others)))
             return rows
 
-        epochs = (sample_rows() for _ in range(epoch_count))
-        batches = (batch for rows in epochs for batch in self._iterate_batches(rows))
+        def iterate_batches() -> Iterator[tuple[Inputs, torch.Tensor]]:
+            for _ in range(epoch_count):
+                for batch in self._iterate_batches(sample_rows()):
+                    yield batch
+                    # Another thread waits for at most one step.
+                    with torch_generator.release_generator():
+                        pass
+
+        def fetch_expert(expert: int) -> Tensors:
+            with torch_generator.release_generator():
+                return load_expert(expert)
+
         self._training.load_common_weights(shared, self._personal)
         # Seeding dropout makes a retrained contribution identical to the first.
-        with torch.random.fork_rng(devices=[]):
-            torch.default_generator.manual_seed(generator.getrandbits(63))
-            return self._training.train_groups(bases, batches, load_expert)
+        with SeededGenerator(generator.getrandbits(63)) as torch_generator:
+            return self._training.train_groups(bases, iterate_batches(), fetch_expert)

@@ -1,0 +1,69 @@
+"""Threads share PyTorch's generator, but no thread's random numbers depend on another."""
+
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+import pytest
+
+from tests.model.pytorch.test_adapter import TEXTS, Clinic, Network, create_model, torch
+
+
+def create_projection_model(projections, draws_in_evaluation=False):
+    class ProjectionNetwork(Network):
+        def __init__(self):
+            super().__init__()
+            projection = torch.stack([torch.randn(4096) for _ in range(200)])
+            self.register_buffer("projection", projection, persistent=False)
+            projections.append(projection[-1, -1].item())
+
+        def forward(self, numbers):
+            logits = super().forward(numbers)
+            return logits + torch.randn_like(logits) * self.training if draws_in_evaluation else logits
+
+    def encode_texts(texts):
+        return torch.tensor([int(text) if text.isdigit() else 0 for text in texts])
+
+    return create_model(create_module=ProjectionNetwork, encode_texts=encode_texts)
+
+
+def fit_offset(clinic, load_expert=None):
+    clinic.trainer.personalise_model(1, clinic.shared, load_expert or clinic.weights.get)
+    return clinic.trainer.export_personal()["offset"].tobytes()
+
+
+@pytest.mark.parametrize("is_predicting", [False, True])
+def test_modules_and_fits_are_equal_while_another_thread_draws_numbers(is_predicting):
+    projections, is_done = [], threading.Event()
+    clinic = Clinic(model := create_projection_model(projections, is_predicting))
+
+    def compute_result():
+        return clinic.predict_texts(TEXTS).tobytes() if is_predicting else fit_offset(clinic)
+
+    def collect_results():
+        results = {compute_result()}
+        while not is_done.is_set():
+            results.add(compute_result())
+        return results
+
+    expected = compute_result()
+    with ThreadPoolExecutor(1) as executor:
+        future = executor.submit(collect_results)
+        try:
+            for _ in range(10):
+                model.create_trainer("approved")
+        finally:
+            is_done.set()
+    assert (len(set(projections)), future.result()) == (1, {expected})
+
+
+def test_module_is_created_while_training_waits_for_an_expert():
+    clinic = Clinic(model := create_projection_model([]))
+    expected = fit_offset(clinic)
+    with ThreadPoolExecutor(1) as executor:
+
+        def load_expert(expert):
+            executor.submit(model.create_trainer, "approved").result(timeout=60)
+            return clinic.weights[expert]
+
+        np.testing.assert_equal(fit_offset(clinic, load_expert), expected)
