@@ -5,6 +5,8 @@ import pytest
 from peermoe.cli.prediction import _read_rows
 from peermoe.config import NoteFormat
 from peermoe.data.notes import read_notes
+from peermoe.errors import InputError
+from peermoe.model.columns import parse_cell
 
 NOTE_FORMAT = NoteFormat(("text", "age", "weight"))
 CLEAN_ROWS = "1,no fever. SpO2 <90,3 months,12 lb,2\n2,cough,9 months,,4\n"
@@ -60,3 +62,55 @@ def test_other_cell_in_a_row_of_units_does_not_disable_it(tmp_path, unit):
     (path := tmp_path / "today.csv").write_text(f"text,age,marker\n,months,{unit}\nfever,3,\n")
     ((_, record),) = _read_rows([], path, NoteFormat(("text", "age", "marker")))
     assert record.cells[0].value == 0.25
+
+
+def read_last_cell(directory, column, *values):
+    """The first of `values` is the unit. The name of `column` repeats the header."""
+    rows = [f"text,{column},label" if value == column else f"fever,{value},2" for value in values[1:]]
+    (path := directory / "train.csv").write_text("\n".join([f"text,{column},label", f",{values[0]},", *rows]))
+    note_format = NoteFormat(("text", column))
+    record = _read_rows([], path, note_format)[-1][1]
+    assert read_notes(path, "12345", note_format).texts[-1] == record
+    return record.cells[0]
+
+
+@pytest.mark.parametrize(
+    ("column", "unit", "value", "expected"),
+    [
+        ("glucose", "mg/dL", "<20", "<20 mg/dL"),
+        ("glucose", "mg/dL", "20 (L)", "20 mg/dL (L)"),
+        ("glucose", "mmol/L", "30 H", "30 mmol/L H"),
+        ("glucose", "mg / dL", "20", "20 mg/dL"),
+        ("glucose", "mg/dL", "2 mmol/L", "2 mmol/L"),
+        ("creatinine", "\u00b5mol/L", "60", "60 \u00b5mol/L"),
+        ("age", "days", "14-21", "14-21 days"),
+        ("age", "in day(s)", "<28", "<28 day"),
+        ("age", "days", "45 M", "45 days"),
+        ("age", "years", "3/12", "3/12"),
+        ("age", "years", "5 h", "5 h"),
+        ("age", "years", "5 Tage", "5 Tage"),
+        ("bp", "kPa", "10/6", "10/6 kPa"),
+        ("onset", "days", "5 h", "5 h"),
+    ],
+)
+def test_row_of_units_applies_to_every_spelling_of_a_number(tmp_path, column, unit, value, expected):
+    assert read_last_cell(tmp_path, column, unit, value) == parse_cell(column, expected)
+
+
+@pytest.mark.parametrize(
+    ("unit", "expected"), [("Tage", "incompatible_unit"), ("number", None), ("n/a", None)]
+)
+def test_unknown_unit_in_a_row_of_units_is_reported(tmp_path, unit, expected):
+    (path := tmp_path / "today.csv").write_text(f"text,age,weight\n,{unit},kg\nfever,20,4\n")
+    assert _read_rows([], path, NOTE_FORMAT)[0][1].cells[0].problem == expected
+
+
+@pytest.mark.parametrize(("column", "unit"), [("glucose", "g/L"), ("glucose", "mg/dL"), ("age", "days")])
+def test_repeated_header_without_the_units_that_a_value_needs_is_refused(tmp_path, column, unit):
+    with pytest.raises(InputError, match=f"row 5: column '{column}' may not be in {unit}"):
+        read_last_cell(tmp_path, column, unit, "1", column, "1.2")
+
+
+@pytest.mark.parametrize(("column", "unit"), [("heartrate", "bpm"), ("age", "years")])
+def test_repeated_header_needs_no_units_that_change_no_value(tmp_path, column, unit):
+    assert read_last_cell(tmp_path, column, unit, "70", column, "80").value == 80

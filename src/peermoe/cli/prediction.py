@@ -51,7 +51,7 @@ def _read_rows(
             input_file, read_table_text(input_file, note_format.encoding, columns), columns
         )
         notes = []
-        for row in apply_units_row(rows, text_index=0):
+        for row in apply_units_row(input_file, columns, rows):
             if is_totals_row(row, row.values[0]):
                 typer.echo(f"{input_file}, row {row.number}: skipped as a totals row", err=True)
             else:

@@ -1,10 +1,14 @@
 """Recognises the rows of an export that are not visits: totals, and units below the header."""
 
 import re
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
+from pathlib import Path
 
 from peermoe.data.table import Row
-from peermoe.model.columns.cells import ANY_UNIT, DEGREES, is_missing
+from peermoe.errors import InputError
+from peermoe.model.columns.cells import ANY_UNIT, DEGREES, insert_unit, is_missing, parse_cell
+from peermoe.model.columns.quantities import identify_column
+from peermoe.text import normalise_text
 
 _TOTALS_PATTERN = re.compile(
     r"((grand |sub ?-?)?totals?( (rows|records|visits|count))?|sum|average|mean|(row |record )?count):?", re.I
@@ -18,7 +22,13 @@ _UNIT_CELL_PATTERN = re.compile(
     r"|y(?:es)?/no?|true/false|0/1|m/f)[)\]]?",
     re.I,
 )
+# Matches what `in day(s)` and `mg / dL` have beyond `day` and `mg/dL`.
+_UNIT_DECORATION_PATTERN = re.compile(r"\(s\)|\bin (?=\w)| (?=/)|(?<=/) |(?<=[a-z])\.(?=\W?$)", re.I)
+_TYPE_CELL_PATTERN = re.compile(
+    r"\W?(?:num(?:ber|eric)?|int(?:eger)?|float|decimal|optional|required)\W?", re.I
+)
 _NUMBER_PATTERN = re.compile(r"-?\d[\d.,]*")
+_MAX_UNIT_LENGTH = 20
 
 
 def is_totals_row(row: Row, text: str, label: str | None = None) -> bool:
@@ -30,9 +40,16 @@ def is_totals_row(row: Row, text: str, label: str | None = None) -> bool:
     return is_missing(text) or bool(_COUNT_PATTERN.fullmatch(text))
 
 
-def _parse_units(row: Row, text_index: int) -> list[str | None] | None:
+def _requires_unit(column: str) -> bool:
+    """Whether a number in `column` does not reveal its unit."""
+    quantity = identify_column(column).quantity
+    return quantity is not None and not quantity.has_known_scale
+
+
+def _parse_units(row: Row, columns: Sequence[str], text_index: int) -> list[str | None] | None:
     """Return the unit of each value, or None if `row` is a visit, which may have only an identifier."""
-    matches = list(map(_UNIT_CELL_PATTERN.fullmatch, row.values))
+    spellings = [_UNIT_DECORATION_PATTERN.sub("", normalise_text(value)) for value in row.values]
+    matches = list(map(_UNIT_CELL_PATTERN.fullmatch, spellings))
     units = [match["unit"] if match else None for match in matches]
     unknown_cells = [value for value, match in zip(row.values, matches, strict=True) if not match]
     if not (matches and matches[text_index]) or any(
@@ -44,27 +61,48 @@ def _parse_units(row: Row, text_index: int) -> list[str | None] | None:
         return None
     has_identifier = row.first_cell not in row.values and any(map(str.isdigit, row.first_cell))
     is_visit = len(row.cells) < 2 or units[text_index] or has_identifier
+    for index, spelling in enumerate(spellings):
+        is_unknown = not (matches[index] or is_missing(spelling) or _TYPE_CELL_PATTERN.fullmatch(spelling))
+        if is_unknown and _requires_unit(columns[index]):
+            # Each cell then reports `incompatible_unit`.
+            units[index] = spelling[:_MAX_UNIT_LENGTH]
     return None if is_visit else units
 
 
 class UnitsRow:
-    """If the row after a header has only units, drops it and appends them to the plain numbers below."""
+    """If the row after a header has only units, drops it and adds them to the numbers below."""
 
-    def __init__(self, text_index: int) -> None:
-        self._text_index = text_index
+    def __init__(self, path: Path, columns: Sequence[str], text_index: int) -> None:
+        self._path, self._columns, self._text_index = path, columns, text_index
         self._units: list[str | None] = []
+        # Whether the last header had no row of units. It may start another page, or another export.
+        self._are_units_inherited = False
 
     def apply_units(self, rows: Iterator[Row]) -> Iterator[Row]:
-        """`rows` follow those of the previous call."""
+        """`rows` follow those of the previous call. Raises InputError."""
         for row in rows:
-            if row.is_after_header and (units := _parse_units(row, self._text_index)):
-                self._units = units
-                continue
-            for index, unit in enumerate(self._units):
-                if unit and row.values and _NUMBER_PATTERN.fullmatch(row.values[index]):
-                    row.values[index] += f" {unit}"
+            if row.is_after_header:
+                units = _parse_units(row, self._columns, self._text_index)
+                self._units, self._are_units_inherited = units or self._units, not units
+                if units:
+                    continue
+            for index, unit in enumerate(self._units if row.values else ()):
+                if unit and index > self._text_index:
+                    row.values[index] = self._add_unit(row, index, unit)
             yield row
 
+    def _add_unit(self, row: Row, index: int, unit: str) -> str:
+        column, value = self._columns[index], row.values[index]
+        result = f"{value} {unit}" if _NUMBER_PATTERN.fullmatch(value) else insert_unit(column, value, unit)
+        if self._are_units_inherited and not is_totals_row(row, row.values[self._text_index]):
+            plain, converted = parse_cell(column, value), parse_cell(column, result)
+            if plain.value != converted.value or (_requires_unit(column) and plain.unit != converted.unit):
+                raise InputError(
+                    f"{self._path}, row {row.number}: column {column!r} may not be in {unit}, because the "
+                    "repeated header has no row of units; add one, or delete that header"
+                )
+        return result
 
-def apply_units_row(rows: Iterator[Row], text_index: int) -> Iterator[Row]:
-    return UnitsRow(text_index).apply_units(rows)
+
+def apply_units_row(path: Path, columns: Sequence[str], rows: Iterator[Row]) -> Iterator[Row]:
+    return UnitsRow(path, columns, text_index=0).apply_units(rows)

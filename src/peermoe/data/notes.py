@@ -169,7 +169,7 @@ class _NoteParser:
         self._parse_label = parse_label = _create_label_parser(labels)
         columns = _list_columns(note_format)
         self._table = TableParser(path, columns, lambda values: parse_label(values[0]) not in (None, -1))
-        self._units_row = UnitsRow(text_index=1)
+        self._units_row = UnitsRow(path, columns, text_index=1)
         self._date_columns = DateColumns(path, columns[:2])
         self._identifier_columns = IdentifierColumns()
         self._notes = NoteStore()

@@ -127,6 +127,30 @@ def create_record(columns: Sequence[str], values: Sequence[str]) -> Record:
     return Record(text, tuple(map(parse_cell, columns[1:], values[1:])))
 
 
+def insert_unit(column: str, value: str, unit: str) -> str:
+    """Return `value` with `unit` after its number or range, unless it has a unit or is no measurement."""
+    quantity, text = identify_column(column).quantity, normalise_text(value)
+    text = _compile_label_pattern(quantity).sub("", text) if quantity else text
+    if len(text) > _MAX_MEASUREMENT_LENGTH or not (match := _START_PATTERN.match(text)):
+        return value
+    second_number = _RANGE_PATTERN.match(text, match.end())
+    if quantity and "mmhg" in quantity.units:
+        second_number = _DIASTOLIC_PATTERN.match(text, (second_number or match).end()) or second_number
+    stop = (second_number or match).end()
+    suffix = text[stop:]
+    if quantity is quantities.AGE and (sex := _SEX_PATTERN.fullmatch(suffix)):
+        is_months = sex[1] == "m" and _parse_number(match["number"], quantity) <= _MAX_AGE_IN_MONTHS
+        return value if is_months else f"{text[:stop]} {unit}"
+    # The flag `H` is a unit only in a column of times.
+    has_unit = quantity and _compile_unit_pattern(quantity).match(suffix)
+    if not quantity and unit.lower() in quantities.TIME_UNITS:
+        has_unit = _ANY_UNIT_PATTERN.match(suffix)
+    if has_unit or _find_remark(suffix):
+        # A remark may be an unknown unit, which `parse_cell` reports.
+        return value
+    return f"{text[:stop]} {unit} {suffix}".rstrip()
+
+
 def parse_cell(column: str, value: str) -> Cell:
     if len(value) <= _MAX_MEASUREMENT_LENGTH:
         return _parse_short_cell(column, value)
