@@ -14,7 +14,6 @@ from peermoe.model.layout import ModelLayout
 from peermoe.model.mean_aggregator import MeanAggregator
 from peermoe.model.protocol import FROZEN, SHARED
 from peermoe.model.registry import describe_spec_mismatch
-from tests.support.known_bugs import expect_known_bug, mark_known_bug
 
 torch = pytest.importorskip("torch")
 pytorch = pytest.importorskip("peermoe.model.pytorch")
@@ -517,43 +516,42 @@ def test_forward_may_take_the_type_of_a_reused_parameter(method):
     assert model.create_initial_weights(SHARED)["embedding.table"].tolist() == [1, 1]
 
 
-@mark_known_bug("A constant global buffer makes a PyTorch model fail to start")
-def test_forward_may_read_the_original_of_a_constant_buffer():
-    table, refusal = torch.ones(2), None
-    model = create_global_reading_model(table, lambda _, logits: logits * table.sum())
-    try:
-        model.create_trainer("clinic")
-    except InputError as error:
-        if "reuses tensor" not in (refusal := str(error)):
-            raise
-    with expect_known_bug():
-        assert refusal is None
-
-
-@pytest.mark.parametrize("is_original_changed", [False, True])
-def test_buffer_whose_original_is_read_must_not_change_in_training(is_original_changed):
-    table = torch.ones(2)
+def compute_buffer_results(is_global, is_changed=False, is_foreign=False, **changes):
+    """Return the predictions before a round, after training alone, and after a merge."""
+    table = torch.from_numpy(np.ones(2, np.float32)) if is_foreign else torch.ones(2)
 
     def transform_logits(module, logits):
-        (table if is_original_changed else module.embedding.table).add_(float(module.training))
-        return logits + table.sum()
+        buffer = table if is_global else module.embedding.table
+        if is_changed and module.training:
+            buffer[0] += 0.1
+        return logits + torch.cat([buffer])
 
-    model = create_global_reading_model(table, transform_logits)
-    with pytest.raises(InputError, match=r"reuses tensor 'embedding\.table'"):
-        Clinic(model).run_rounds(1)
+    clinic = Clinic(create_global_reading_model(table, transform_logits, **changes))
+    results = [clinic.predict_texts(TEXTS[:9])]
+    for run_step in (clinic.compute_updates, functools.partial(clinic.run_rounds, 1)):
+        run_step()
+        results.append(clinic.predict_texts(TEXTS[:9]))
+    assert table.tolist() == [1, 1]
+    return results
 
 
-def test_buffer_whose_original_is_read_must_equal_that_of_the_checkpoint(tmp_path):
-    network, table, path = Network(), torch.ones(2), tmp_path / "checkpoint.safetensors"
-    network.embedding.register_buffer("table", 2 * table)
+@pytest.mark.parametrize("is_foreign", [False, True])
+@pytest.mark.parametrize("is_changed", [False, True])
+def test_global_buffer_is_that_of_the_running_instance(is_changed, is_foreign):
+    expected = compute_buffer_results(False, is_changed, is_foreign)
+    np.testing.assert_equal(compute_buffer_results(True, is_changed, is_foreign), expected)
+
+
+def test_global_buffer_has_the_values_of_the_checkpoint(tmp_path):
+    network, path = Network(), tmp_path / "checkpoint.safetensors"
+    network.embedding.register_buffer("table", torch.tensor([3.0, -3.0]))
     safetensors_torch.save_model(network, str(path))
-    model = create_global_reading_model(table, lambda _, logits: logits * table.sum(), checkpoint=path)
-    with pytest.raises(InputError, match=r"reuses tensor 'embedding\.table'"):
-        model.create_initial_weights(SHARED)
+    expected = compute_buffer_results(False, checkpoint=path)
+    np.testing.assert_equal(compute_buffer_results(True, checkpoint=path), expected)
 
 
-def test_buffer_whose_original_is_read_is_refused_without_the_checkpoint(tmp_path):
-    table, path = torch.ones(2), tmp_path / "missing.safetensors"
-    model = create_global_reading_model(table, lambda _, logits: logits * table.sum(), checkpoint=path)
+def test_global_slice_of_a_reused_buffer_is_refused():
+    table = torch.ones(2)
+    view = table[:1]
     with pytest.raises(InputError, match=r"reuses tensor 'embedding\.table'"):
-        model.create_trainer("clinic")
+        create_global_reading_model(table, lambda _, logits: logits * view).create_trainer("clinic")

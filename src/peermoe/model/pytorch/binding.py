@@ -133,7 +133,7 @@ class BoundModule:
     def __init__(self, declaration: Declaration) -> None:
         # The seed gives every clinic the same personal tensors and non-persistent buffers.
         with SeededGenerator(declaration.seed):
-            self.module = create_isolated_module(declaration)
+            self.module, self.buffer_copies = create_isolated_module(declaration)
         self.module.train()
         self._is_training = True
         self._has_mode_hooks = any(

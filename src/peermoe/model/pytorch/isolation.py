@@ -12,7 +12,10 @@ import torch
 from peermoe.errors import InputError
 from peermoe.model.fingerprint import PROBE_TEXTS
 from peermoe.model.pytorch.declaration import Declaration
+from peermoe.model.pytorch.reused_buffers import BufferRedirection
 
+# Each original buffer, with the copy that an instance has.
+BufferCopies = list[tuple[torch.Tensor, torch.Tensor]]
 _Member = TypeVar("_Member")
 _CONVERSION_NAMES = ("item", "tolist", "numpy", "__array__", "__float__", "__int__", "__bool__", "__index__")
 # These read only the type, the device or the shape of their arguments after the first.
@@ -21,9 +24,13 @@ _TEMPLATE_METHOD_NAMES = ("to", "type_as", "expand_as", "reshape_as", "view_as")
 _used_members: weakref.WeakValueDictionary[int, object] = weakref.WeakValueDictionary()
 
 
-def create_isolated_module(declaration: Declaration) -> torch.nn.Module:
-    """A write to the result, or a change of its mode, reaches no other instance. Raises InputError."""
+def create_isolated_module(declaration: Declaration) -> tuple[torch.nn.Module, BufferCopies]:
+    """A write to the module, or a change of its mode, reaches no other instance. Raises InputError.
+
+    The list is empty unless the module must run under a `BufferRedirection`.
+    """
     module = declaration.create_module()
+    buffers = {name: buffer.detach() for name, buffer in module.named_buffers() if _has_storage(buffer)}
     # Keeping the storages keeps their addresses from being allocated again.
     originals = {
         name: tensor.untyped_storage()
@@ -36,11 +43,18 @@ def create_isolated_module(declaration: Declaration) -> torch.nn.Module:
     storages = [tensor.untyped_storage() for tensor in tensors]
     _used_members.update({id(member): member for member in (*module.modules(), *tensors, *storages)})
     addresses = {storage.data_ptr() for storage in storages}
-    if copied_names := {
+    copied_names = {
         item.data_ptr(): name for name, item in originals.items() if item.data_ptr() not in addresses
-    }:
-        _check_originals_unread(declaration, module, copied_names)
-    return module
+    }
+    if not (copied_names and _find_read_originals(declaration, module, copied_names, [])):
+        return module, []
+    copies = [(buffer, module.get_buffer(name)) for name, buffer in buffers.items()]
+    if names := _find_read_originals(declaration, module, copied_names, copies):
+        raise InputError(
+            f"create_module reuses tensor {names[0]!r}, and forward reads it through a reference that "
+            "the module has not registered; create or clone it inside create_module"
+        )
+    return module, copies
 
 
 def _has_storage(value: object) -> bool:
@@ -97,17 +111,19 @@ def _list_items(value: object) -> Sequence[Any]:
     return value if isinstance(value, list | tuple) else [value]
 
 
-def _check_originals_unread(
-    declaration: Declaration, module: torch.nn.Module, copied_names: dict[int, str]
-) -> None:
+def redirect_buffers(copies: BufferCopies) -> contextlib.AbstractContextManager[object]:
+    return BufferRedirection(copies) if copies else contextlib.nullcontext()
+
+
+def _find_read_originals(
+    declaration: Declaration, module: torch.nn.Module, copied_names: dict[int, str], copies: BufferCopies
+) -> list[str]:
     """A list, closure or global variable still refers to the original, which no version is loaded into."""
     addresses: set[int] = set()
     module.eval()
     # Training reports a failure of the model's code.
     with torch.no_grad(), contextlib.suppress(Exception), _ReadRecorder(addresses):
-        declaration.compute_logits(module, declaration.encode_texts(list(PROBE_TEXTS)))
-    if names := sorted(copied_names[address] for address in addresses & copied_names.keys()):
-        raise InputError(
-            f"create_module reuses tensor {names[0]!r}, and forward reads it through a reference that "
-            "the module has not registered; create or clone it inside create_module"
-        )
+        inputs = declaration.encode_texts(list(PROBE_TEXTS))
+        with redirect_buffers(copies):
+            declaration.compute_logits(module, inputs)
+    return sorted(copied_names[address] for address in addresses & copied_names.keys())

@@ -12,6 +12,7 @@ from peermoe.model.fingerprint import PROBE_TEXTS, Fingerprint
 from peermoe.model.protocol import Vector
 from peermoe.model.pytorch.binding import BoundModule, convert_tensor
 from peermoe.model.pytorch.declaration import Declaration
+from peermoe.model.pytorch.isolation import redirect_buffers
 from peermoe.model.pytorch.randomness import SeededGenerator
 
 # A prime, so that the rows of a tensor differ.
@@ -71,7 +72,8 @@ def _restore_weights(module: BoundModule) -> Iterator[None]:
 
 def _compute_logits(declaration: Declaration, module: BoundModule) -> Vector:
     inputs = declaration.encode_texts(list(PROBE_TEXTS))
-    return convert_tensor(declaration.compute_logits(module.module, inputs))
+    with redirect_buffers(module.buffer_copies):
+        return convert_tensor(declaration.compute_logits(module.module, inputs))
 
 
 def _hash_inputs(declaration: Declaration) -> str:

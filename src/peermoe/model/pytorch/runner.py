@@ -10,6 +10,7 @@ from peermoe.errors import InputError
 from peermoe.model.protocol import SHARED, ExpertLoader, Tensors, Vector
 from peermoe.model.pytorch.binding import PERSONAL, BoundModule, Slot, convert_tensor
 from peermoe.model.pytorch.declaration import Declaration, Inputs
+from peermoe.model.pytorch.isolation import redirect_buffers
 from peermoe.model.pytorch.on_demand import OnDemandExperts
 
 Routes = list[list[int]]
@@ -37,7 +38,7 @@ class ModuleRunner(BoundModule):
         if self._declaration.route_inputs is None:
             return [list(range(self.expert_count))] * text_count
         self.set_mode(is_training=False)
-        with torch.no_grad():
+        with torch.no_grad(), redirect_buffers(self.buffer_copies):
             indices = self._declaration.route_inputs(self.module, inputs)
         if (
             indices.shape[:1] != (text_count,)
@@ -55,7 +56,7 @@ class ModuleRunner(BoundModule):
 
     def compute_log_probabilities(self, inputs: Inputs, text_count: int) -> Vector:
         self.set_mode(is_training=False)
-        with torch.no_grad():
+        with torch.no_grad(), redirect_buffers(self.buffer_copies):
             logits = self._declaration.compute_logits(self.module, inputs)
         if logits.shape != (expected_shape := (text_count, len(self._declaration.labels))):
             raise InputError(f"the logits have shape {tuple(logits.shape)}, expected {expected_shape}")
@@ -119,7 +120,7 @@ class ModuleRunner(BoundModule):
             self.set_mode(is_training=True)
             # TorchScript code bypasses `on_demand`.
             self.load_experts(routes, load_expert)
-            with on_demand:
+            with on_demand, redirect_buffers(self.buffer_copies):
                 loss = self._compute_loss(inputs, labels)
             if optimizer is None or not loss.requires_grad:
                 continue
