@@ -218,7 +218,7 @@ class Client:
                 return outcome
             # These failures concern one node, and last.
             if isinstance(outcome, ssl.SSLCertVerificationError) or (
-                isinstance(outcome, ApiError) and outcome.code == "not_promoted"
+                isinstance(outcome, ApiError) and outcome.code in ("not_promoted", "approved_only")
             ):
                 skipped_count += 1
             elif isinstance(outcome, ApiError) and outcome.status in (None, *_TEMPORARY_STATUSES):

@@ -1,13 +1,17 @@
 """No export, replacement or new clinic answers from a model that is withdrawn, outdated or unapproved."""
 
 import shutil
+import subprocess
 
 import pytest
 
+from peermoe.cli.node_api import create_api, load_node_config
+from peermoe.client import Client
 from peermoe.model.export import ModelFile
 from peermoe.serving.version_bounds import read_bounds
 from tests.enrolment.test_approval import (
     CLINIC,
+    TEXTS,
     list_probabilities,
     relabel_notes,
     request_predictions,
@@ -15,7 +19,7 @@ from tests.enrolment.test_approval import (
     wait_for_predictions,
 )
 from tests.support.cluster import COORDINATOR
-from tests.support.commands import wait_until
+from tests.support.commands import PEERMOE, wait_until
 from tests.support.deployment import Deployment
 
 pytestmark = pytest.mark.long_fault
@@ -102,3 +106,70 @@ def test_clinic_that_joins_after_a_promotion_never_answers_from_latest_by_defaul
     releases.unlink()
     deployment.start_node(name)
     assert wait_for_predictions(deployment, name)["channel"] == "approved"
+
+
+def start_replacement(deployment, model_file):
+    command = [*PEERMOE, "serve", "--model-file", model_file, "--config", deployment.get_config_file(CLINIC)]
+    deployment.processes[CLINIC] = subprocess.Popen(command)
+
+
+def predict_with_failover(deployment, channel):
+    """Return the predictions that a client gets whose first node is CLINIC."""
+    apis = [create_api(load_node_config(deployment.get_config_file(n))) for n in (CLINIC, "clinic-0003")]
+    client = Client([api.url for api in apis], [api.token for api in apis], channel=channel)
+    return client.predict_texts(TEXTS)
+
+
+def test_second_serve_refuses_a_lower_version_until_the_clinic_has_served_again(deployment, tmp_path):
+    own_file, newer_file = tmp_path / "own.safetensors", tmp_path / "newer.safetensors"
+    old_version = wait_for_shared_head(deployment)
+    deployment.stop_node(CLINIC)
+    deployment.run_command(CLINIC, "export", "--offline", "--output", own_file)
+    train_rounds(deployment, 2)
+    wait_for_predictions(deployment, "clinic-0003", min_versions={"shared": old_version + 1})
+    deployment.run_command("clinic-0003", "export", "--output", newer_file)
+    start_replacement(deployment, newer_file)
+    assert wait_for_predictions(deployment)["shared_version"] > old_version
+    deployment.stop_node(CLINIC)
+    refusal = deployment.run_command(CLINIC, "serve", "--model-file", own_file, expected_code=2)
+    assert "is behind what `peermoe serve` has served" in refusal.stderr
+    deployment.start_node(CLINIC)
+    wait_until(lambda: not (deployment.directory / CLINIC / "state/served/v1.replacement").exists())
+
+
+def test_client_skips_a_serve_that_has_the_other_channel(deployment, tmp_path):
+    deployment.run_command(COORDINATOR, "promote", "v1", "--clinic", "clinic-0003")
+    wait_for_predictions(deployment, "clinic-0003", channel="approved")
+    wait_for_shared_head(deployment)
+    for exporter, channel in ((CLINIC, "approved"), ("clinic-0003", "latest")):
+        deployment.stop_node(CLINIC)
+        deployment.run_command(exporter, "export", "--offline", "--output", tmp_path / "model.safetensors")
+        start_replacement(deployment, tmp_path / "model.safetensors")
+        assert wait_for_predictions(deployment)["channel"] != channel
+        assert len(predict_with_failover(deployment, channel)) == len(TEXTS)
+
+
+def test_rollback_that_cannot_be_recorded_still_withdraws_the_offline_export(
+    deployment, tmp_path, monkeypatch
+):
+    train_rounds(deployment, 2)
+    wait_for_shared_head(deployment)
+    deployment.stop_node(CLINIC)
+    arguments = ("export", "--offline", "--output", tmp_path / "model.safetensors")
+    deployment.run_command(CLINIC, *arguments)
+    # As on a disk with less free space than the reserve.
+    (tmp_path / "sitecustomize.py").write_text(
+        "import peermoe.storage.cache\npeermoe.storage.cache.CACHE_RESERVED_BYTES = 1 << 60\n"
+    )
+    with monkeypatch.context() as full_disk:
+        full_disk.setenv("PYTHONPATH", str(tmp_path))
+        deployment.start_node(CLINIC)
+    wait_for_shared_head(deployment)
+    deployment.run_command(COORDINATOR, "rollback", "--release", "v1")
+    version = wait_for_shared_head(deployment)
+    deployment.stop_node(CLINIC)
+    assert "has no valid index" in deployment.run_command(CLINIC, *arguments, expected_code=1).stderr
+    deployment.start_node(CLINIC)
+    wait_for_shared_head(deployment)
+    wait_until(lambda: list((deployment.directory / CLINIC / "state/checkpoints").glob("*.index")))
+    assert f"shared={version} " in deployment.run_command(CLINIC, *arguments).stdout

@@ -90,7 +90,7 @@ def test_only_an_unchanged_export_follows_a_renumbered_promotion(
     releases.write_manifest(manifest, "v1")
     promotion = Promotion("v2" if changed_part == "release" else "v1", 9)
     releases.write_adoption(Adoption(promotion, manifest.compute_digest()))
-    monkeypatch.setattr(serve, "read_bounds", lambda _: VersionBounds(approved_version=9))
+    monkeypatch.setattr("peermoe.serving.offline.read_bounds", lambda _: VersionBounds(approved_version=9))
     if changed_part:
         with pytest.raises(InputError, match="approved version is 5, below 9"):
             load_served_model(path)

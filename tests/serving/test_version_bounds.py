@@ -9,7 +9,7 @@ from peermoe.storage.cache import CacheDirectory
 def create_recorder(state_directory, tasks):
     """Its clinic serves version 3 of every expert."""
     directory = CacheDirectory(state_directory / BOUNDS_DIRECTORY_NAME)
-    return BoundsRecorder(directory, tasks, Worker("bounds"), lambda _: 3)
+    return BoundsRecorder(directory, tasks, Worker("bounds"), lambda _: 3, lambda _: None)
 
 
 async def test_heads_are_recorded_before_they_are_served_and_unserved_ones_are_dropped_at_exit(

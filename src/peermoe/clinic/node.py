@@ -136,6 +136,7 @@ class ClinicNode:
             tasks,
             environment.create_worker("bounds"),
             lambda expert: self.model.get_version(expert),
+            weights.withdraw_versions,
         )
         self.model: LocalModel = LocalModel(
             weights, exchange, link, tasks, environment, config.link.downlink_mbps * BYTES_PER_MEGABIT, bounds

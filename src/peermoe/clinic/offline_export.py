@@ -98,6 +98,12 @@ def _export_approved_model(storage: ModelStorage, releases: ReleaseStore, adopti
 
 
 def _export_latest_model(config: ClinicConfig, storage: ModelStorage, store: WeightStore) -> FileContent:
+    if not store.get_saved_versions():
+        raise RefusalError(
+            "catching_up",
+            f"{config.state_directory} has no valid index of the served versions; run the clinic with this "
+            "release and with free disk space until it has joined",
+        )
     served = {}
     for expert in store.get_stored_versions():
         store.verify_expert(expert)

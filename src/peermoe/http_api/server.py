@@ -55,6 +55,7 @@ STATUS_BY_CODE = {
     "name_in_use": 409,
     "majority_required": 409,
     "not_promoted": 409,
+    "approved_only": 409,
     "release_promoted": 409,
     "training_stopped": 409,
     "unknown_base": 409,

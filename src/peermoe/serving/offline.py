@@ -25,7 +25,7 @@ from peermoe.serving.api import PredictionApi
 from peermoe.serving.prediction import Predictor
 from peermoe.serving.release_model import ApprovedModel, ReleaseModel
 from peermoe.serving.release_store import RELEASE_DIRECTORY_NAME, ReleaseStore, create_manifest
-from peermoe.serving.version_bounds import VersionBounds
+from peermoe.serving.version_bounds import read_bounds, read_replacement_bounds, record_replacement
 from peermoe.serving.versions import UNCONFIRMED, ServedVersion
 from peermoe.storage.cache import CacheDirectory
 
@@ -81,17 +81,24 @@ class OfflineServer:
         ):
             model.promotion = adoption.promotion.release, adoption.promotion.version
 
-    def check_bounds(self, bounds: VersionBounds) -> None:
+    def record_versions(self, state_directory: Path) -> None:
         """Raises InputError if the clinic's clients would see a version go backwards."""
         model = self._model
-        if regression := bounds.describe_regression(
-            model.versions, model.promotion[1] if model.promotion else None
+        approved_version = model.promotion[1] if model.promotion else None
+        for server, bounds, advice in (
+            (
+                "the clinic",
+                read_bounds(state_directory),
+                "a newer export, as from `peermoe export --offline`",
+            ),
+            ("`peermoe serve`", read_replacement_bounds(state_directory), "that export or a newer one"),
         ):
-            raise InputError(
-                f"{self._path.name} is behind what the clinic has served at this address: {regression}; "
-                "serve a newer export, as from `peermoe export --offline`, "
-                "or omit --config and use another address"
-            )
+            if regression := bounds.describe_regression(model.versions, approved_version):
+                raise InputError(
+                    f"{self._path.name} is behind what {server} has served at this address: {regression}; "
+                    f"serve {advice}, or omit --config and use another address"
+                )
+        record_replacement(state_directory, model.versions, approved_version)
 
     def serve_until_stopped(self, config: ApiConfig) -> None:
         """Run until SIGTERM or SIGINT. Raises InputError."""
@@ -115,9 +122,8 @@ class OfflineServer:
     async def _select_model(self, channel: Channel | None) -> ApprovedModel | None:
         model = self._model
         if channel not in (None, "approved" if model.promotion else "latest"):
-            raise RefusalError(
-                "bad_request", f"{self._path.name} is not an export of the channel `{channel}`"
-            )
+            code = "not_promoted" if channel == "approved" else "approved_only"
+            raise RefusalError(code, f"{self._path.name} is not an export of the channel `{channel}`")
         if model.promotion is None:
             return None
         return ApprovedModel(

@@ -23,8 +23,12 @@ def write_index(directory: CacheDirectory, index: Index) -> None:
     """Raises OSError. That, or a crash, leaves the previous index."""
     content = msgspec.json.encode(index)
     directory.write_file(name := _format_name(content), content)
-    for other in set(_list_names(directory)) - {name}:
-        directory.delete_file(other)
+    delete_indices(directory, except_name=name)
+
+
+def delete_indices(directory: CacheDirectory, except_name: str | None = None) -> None:
+    for name in set(_list_names(directory)) - {except_name}:
+        directory.delete_file(name)
 
 
 def read_index(directory: CacheDirectory) -> Index:

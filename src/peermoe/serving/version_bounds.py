@@ -1,6 +1,7 @@
-"""What a clinic has served, for the commands that act in its place: the file `served/v1.bounds`."""
+"""What a clinic has served, for the commands that act in its place: the files in `served/`."""
 
 import asyncio
+import contextlib
 from collections.abc import Callable, Mapping
 from pathlib import Path
 from typing import Final
@@ -10,10 +11,12 @@ import msgspec
 from peermoe.ledger.records import format_expert
 from peermoe.runtime.tasks import TaskOwner, Worker
 from peermoe.storage.cache import CacheDirectory
-from peermoe.storage.cached_record import RecordWriter, read_record
+from peermoe.storage.cached_record import RecordWriter, encode_record, read_record
 
 BOUNDS_DIRECTORY_NAME: Final = "served"
 _FILE_NAME: Final = "v1.bounds"
+# What `peermoe serve` has served at the clinic's address since the clinic last served a new version.
+_REPLACEMENT_FILE_NAME: Final = "v1.replacement"
 
 
 class VersionBounds(msgspec.Struct, frozen=True):
@@ -42,17 +45,43 @@ def read_bounds(state_directory: Path) -> VersionBounds:
     return read_record(directory, _FILE_NAME, VersionBounds) or VersionBounds()
 
 
+def read_replacement_bounds(state_directory: Path) -> VersionBounds:
+    directory = CacheDirectory(state_directory / BOUNDS_DIRECTORY_NAME)
+    return read_record(directory, _REPLACEMENT_FILE_NAME, VersionBounds) or VersionBounds()
+
+
+def record_replacement(
+    state_directory: Path, versions: Mapping[int, int], approved_version: int | None
+) -> None:
+    path = state_directory / BOUNDS_DIRECTORY_NAME
+    content = encode_record(VersionBounds(dict(versions), approved_version=approved_version))
+    # The clinic could not write to a directory that another user has created.
+    if path.is_dir():
+        with contextlib.suppress(OSError):
+            CacheDirectory(path).write_file(_REPLACEMENT_FILE_NAME, content)
+
+
 class BoundsRecorder:
     """A version is recorded before it is served, unless the disk fails or stalls."""
 
     def __init__(
-        self, directory: CacheDirectory, tasks: TaskOwner, worker: Worker, get_version: Callable[[int], int]
+        self,
+        directory: CacheDirectory,
+        tasks: TaskOwner,
+        worker: Worker,
+        get_version: Callable[[int], int],
+        withdraw_versions: Callable[[Mapping[int, int]], object],
     ) -> None:
-        """`get_version` returns an expert's served version."""
+        """`get_version` returns an expert's served version.
+
+        `withdraw_versions` is called on `worker` with the `min_versions` that could not be recorded.
+        """
+        self._directory = directory
         # The record of the previous process.
         self.previous = read_record(directory, _FILE_NAME, VersionBounds)
         self._bounds = self._written = self.previous or VersionBounds()
         self._writer = RecordWriter(directory, _FILE_NAME, tasks, worker)
+        self._writer.on_failure = lambda: withdraw_versions(self._bounds.min_versions)
         self._get_version = get_version
         tasks.start_service(self._write_at_exit())
 
@@ -72,12 +101,16 @@ class BoundsRecorder:
         return is_recorded
 
     def _write_bounds(self, on_recorded: Callable[[], object], **fields: object) -> None:
+        def prepare_write() -> VersionBounds:
+            self._directory.delete_file(_REPLACEMENT_FILE_NAME)
+            return bounds
+
         def finish_write() -> None:
             self._written = bounds
             on_recorded()
 
         self._bounds = bounds = msgspec.structs.replace(self._bounds, **fields)
-        self._writer.request_write(lambda: bounds, finish_write)
+        self._writer.request_write(prepare_write, finish_write)
 
     async def _write_at_exit(self) -> None:
         """Heads that were never served must not keep `peermoe serve` from replacing a stopped clinic."""

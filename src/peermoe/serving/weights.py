@@ -24,7 +24,7 @@ from peermoe.serving.factored import FactoredReader
 from peermoe.serving.files import ExpertFiles, File, list_files
 from peermoe.serving.loader import Package, PackageLoader
 from peermoe.serving.memory import Entry
-from peermoe.serving.served_index import Index, read_index, write_index
+from peermoe.serving.served_index import Index, delete_indices, read_index, write_index
 from peermoe.serving.updates import Update, get_package_id
 from peermoe.serving.versions import LazyTensors, PackageId, ServedVersion, VersionId
 from peermoe.storage.cache import CacheDirectory
@@ -79,6 +79,7 @@ class WeightStore:
         self._saved_index = read_index(directory)
         # The files of both indices are kept, because a crash leaves either.
         self._next_index = dict(self._saved_index)
+        self._min_index_versions: Mapping[int, int] = {}
         self._index_lock = threading.Lock()
         self._memory_bytes = memory_bytes
         self._max_resident_bytes = _PACKAGE_SHARE * memory_bytes / expert_count
@@ -201,9 +202,20 @@ class WeightStore:
                     replica = self._save_replica(expert)
                     if replica and files.list_chain(replica.package.id):
                         self._next_index[expert] = _describe_replica(replica)
-            if (index := dict(self._next_index)) != self._saved_index:
+            if (index := dict(self._next_index)) != self._saved_index and not self._is_withdrawn(index):
                 write_index(self._directory, index)
                 self._saved_index = index
+
+    def withdraw_versions(self, min_versions: Mapping[int, int]) -> None:
+        """Keep lower versions out of an offline export, which needs no free disk space."""
+        with self._index_lock:
+            self._min_index_versions = min_versions
+            if self._is_withdrawn(self._saved_index):
+                delete_indices(self._directory)
+                self._saved_index = {}
+
+    def _is_withdrawn(self, index: Index) -> bool:
+        return any(entry[1] < self._min_index_versions.get(expert, 0) for expert, entry in index.items())
 
     def restore_versions(self) -> None:
         """Serve the intact versions of the last `save_versions`, which no head has confirmed."""

@@ -30,10 +30,17 @@ def read_record(directory: CacheDirectory, name: str, record_type: type[T]) -> T
     return None
 
 
+def encode_record(record: object) -> bytes:
+    content = msgspec.msgpack.encode(record)
+    return blake3(content).hexdigest().encode() + content
+
+
 class RecordWriter:
     """Writes the newest record in the background, so that a hung disk stops no caller."""
 
     def __init__(self, directory: CacheDirectory, name: str, tasks: TaskOwner, worker: Worker) -> None:
+        # Called on the writing thread, before the outdated file is deleted.
+        self.on_failure: Callable[[], object] = lambda: None
         self._directory = directory
         self._name = name
         self._tasks = tasks
@@ -57,14 +64,14 @@ class RecordWriter:
 
     def write_record(self, record: object) -> None:
         """A failure deletes the file, because its content is outdated."""
-        content = msgspec.msgpack.encode(record)
         try:
-            self._directory.write_file(self._name, blake3(content).hexdigest().encode() + content)
+            self._directory.write_file(self._name, encode_record(record))
             self._has_failed = False
         except OSError as error:
             if not self._has_failed:
                 logger.warning("the file %s cannot be written: %s", self._name, error.strerror)
             self._has_failed = True
+            self.on_failure()
             self._directory.delete_file(self._name)
 
     async def _write_records(self) -> None:
