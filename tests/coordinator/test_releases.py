@@ -7,6 +7,7 @@ from peermoe.blobs.plan import compute_plan_hash
 from peermoe.coordinator.core import promotions, releases
 from peermoe.errors import RefusalError
 from peermoe.ledger.promotions import Adoption, Promotion
+from peermoe.ledger.records import NodeRevoked
 from peermoe.ledger.state import LedgerState
 from peermoe.protocol.control import AdoptPromotion, Held, Merged, MergeResult
 from tests.coordinator.test_machine import Driver
@@ -77,6 +78,28 @@ def test_a_promoted_checkpoint_does_not_expire():
     promotions.promote_release(context, "daily-1970-01-04", [])
     releases.rotate_checkpoints(context, 5 * DAY_S, 0)
     assert list(names) == ["daily-1970-01-04"]
+
+
+@pytest.mark.parametrize("name", ["pilot", "daily-1970-01-01"])
+def test_promotion_of_a_revoked_clinic_can_be_replaced_but_not_withdrawn(name):
+    driver = Driver()
+    context, state = driver.machine._context, driver.view.state
+    clinic = min(context.fleet.members)
+    releases.rotate_checkpoints(context, 0, 1)
+    for created_name in ("v1", "pilot"):
+        releases.create_release(context, created_name, 0.0)
+    promotions.promote_release(context, "v1", [])
+    promotions.promote_release(context, name, [clinic])
+    previous = state.promotions.get_promotion(clinic)
+    keys = tuple(state.keys["clinic"][clinic])
+    context.outbox.append_record(NodeRevoked(name=clinic, role="clinic", keys=keys, reason="test"))
+    with pytest.raises(RefusalError, match="promoted for the revoked clinic"):
+        releases.delete_release(context, name)
+    releases.rotate_checkpoints(context, 5 * DAY_S, 0)
+    assert state.promotions.get_promotion(clinic) == previous
+    promotions.promote_release(context, "v1", [clinic])
+    releases.delete_release(context, name)
+    assert state.promotions.get_promotion(clinic).version > previous.version
 
 
 def test_a_clinic_adopts_only_its_current_promotion_and_only_with_one_model():

@@ -59,7 +59,7 @@ def _describe_release(state: LedgerState, name: str, lost_names: Container[str] 
         round=release.round,
         created_at=release.created_at,
         is_daily=release.is_daily,
-        is_promoted=state.is_promoted(name),
+        is_promoted=name in state.promotions.list_releases(),
         is_lost=name in lost_names,
     )
 

@@ -46,8 +46,15 @@ class PromotionIndex(msgspec.Struct):
         promotions = (self.default, *map(self.by_clinic.get, clinics))
         return any(promotion and promotion.release == release for promotion in promotions)
 
+    def list_releases(self) -> set[str]:
+        """Return the promoted releases. A revoked clinic keeps its promotion for its replacement."""
+        return {promotion.release for promotion in (self.default, *self.by_clinic.values()) if promotion}
+
+    def find_named_clinic(self, release: str) -> str | None:
+        return next((name for name, item in self.by_clinic.items() if item.release == release), None)
+
     def forget_release(self, release: str) -> None:
-        """A revoked clinic keeps its promotion for its replacement, until the release is deleted."""
+        """Only a ledger of release 0.2.0 deletes the release of a revoked clinic."""
         for clinic in [name for name, item in self.by_clinic.items() if item.release == release]:
             del self.by_clinic[clinic]
             self.adoptions.pop(clinic, None)

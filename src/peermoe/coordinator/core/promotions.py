@@ -24,7 +24,7 @@ def promote_release(context: Context, name: str, clinics: Sequence[str]) -> None
     """
     get_release(context.state, name)
     index, enrolled = context.state.promotions, set(context.state.keys.get("clinic", ()))
-    if unknown := sorted(set(clinics) - enrolled):
+    if unknown := sorted(set(clinics) - enrolled - index.by_clinic.keys()):
         raise RefusalError("unknown_node", f"no clinic is named {unknown[0][:64]!r}")
     renumbered = {
         clinic: promotion

@@ -70,6 +70,13 @@ def delete_release(context: Context, name: str) -> None:
     release = get_release(context.state, name)
     if context.state.is_promoted(name):
         raise RefusalError("release_promoted", f"release {name!r} is promoted; promote another one first")
+    # The ledger's rule permits this deletion, because release 0.2.0 did.
+    if clinic := context.state.promotions.find_named_clinic(name):
+        raise RefusalError(
+            "release_promoted",
+            f"release {name!r} is promoted for the revoked clinic {clinic!r}, whose name may join again; "
+            "promote another one for it, or for all clinics, first",
+        )
     context.outbox.append_record(ReleaseDeleted(name=name))
     context.rollback_times.pop(name, None)
     for expert in {item.expert for item in release.lineages}:
@@ -78,8 +85,8 @@ def delete_release(context: Context, name: str) -> None:
 
 def list_expiring_checkpoints(state: LedgerState) -> list[str]:
     """Oldest first."""
-    releases = state.releases.by_name.items()
-    return [name for name, release in releases if release.is_daily and not state.is_promoted(name)]
+    releases, promoted = state.releases.by_name.items(), state.promotions.list_releases()
+    return [name for name, release in releases if release.is_daily and name not in promoted]
 
 
 def count_kept_checkpoints(retention_days: int) -> int:
