@@ -9,6 +9,7 @@ import os
 import sys
 import threading
 from collections.abc import Awaitable, Callable
+from contextlib import ExitStack
 
 import uvloop
 
@@ -21,6 +22,7 @@ from peermoe.runtime.tasks import TaskOwner
 logger = logging.getLogger(__name__)
 
 _M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD, _M_ARENA_MAX = -1, -3, -8
+_SHUTDOWN_TIMEOUT_S = 20.0
 
 
 class _JsonFormatter(logging.Formatter):
@@ -55,10 +57,22 @@ def run_process(start_node: Callable[[TaskOwner], Awaitable[None]]) -> None:
     # The event loop reacquires the GIL after every system call, and waits this long behind a training thread.
     sys.setswitchinterval(0.0005)
     configure_allocator()
-    try:
-        uvloop.run(_serve_until_stopped(start_node))
-    finally:
-        handler.flush()
+    with ExitStack() as cleanup:
+        cleanup.callback(handler.flush)
+
+        def limit_shutdown(error: BaseException | None) -> None:
+            timer = threading.Timer(_SHUTDOWN_TIMEOUT_S, _abort_shutdown, (error, handler))
+            cleanup.callback(timer.cancel)
+            timer.start()
+
+        uvloop.run(_serve_until_stopped(start_node, limit_shutdown))
+
+
+def _abort_shutdown(error: BaseException | None, handler: logging.Handler) -> None:
+    """The last writes may hang on the disk. A node's files are consistent without them."""
+    logger.warning("the shutdown has not finished within %g s", _SHUTDOWN_TIMEOUT_S, exc_info=error)
+    handler.flush()
+    os._exit(1 if error else 0)
 
 
 def _log_interpreter_messages() -> None:
@@ -93,7 +107,9 @@ def _lock_state_directory(config: NodeConfig) -> int:
     return lock
 
 
-async def _serve_until_stopped(start_node: Callable[[TaskOwner], Awaitable[None]]) -> None:
+async def _serve_until_stopped(
+    start_node: Callable[[TaskOwner], Awaitable[None]], on_stop: Callable[[BaseException | None], None]
+) -> None:
     tasks = TaskOwner()
     set_stop_handler(tasks.stop_node)
     try:
@@ -102,4 +118,5 @@ async def _serve_until_stopped(start_node: Callable[[TaskOwner], Awaitable[None]
         gc.freeze()
         await tasks.stopped
     finally:
+        on_stop(sys.exception())
         await tasks.cancel_tasks()
