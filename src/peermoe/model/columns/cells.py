@@ -57,6 +57,15 @@ _START_PATTERN: Final = re.compile(
 )
 # In a column of no known quantity, these are no numbers: `007`, `+44 20`, `09E01`, `6C1`.
 _CODE_PATTERN: Final = re.compile(r"0\d\d|\+\d+[ -]|\d+[a-z]+\d", re.I)
+# A spreadsheet saves `3/15` as `15-Mar`, with the month in the language of its settings.
+_DATE_PATTERN: Final = re.compile(
+    r"""\d\d?(?:[-/ ]|\.[ ]?)(?:
+        jan(?:v|uary)?|feb(?:ruary)?|mar(?:s|ch)?|apr(?:il)?|ma[yij]|ju[nl][eiy]?|aug(?:ust)?|sep(?:t|tember)?
+        |o[ck]t(?:ober)?|nov(?:ember)?|d[e\u00e9i][cz](?:ember)?
+        |ene|gen|f[e\u00e9]vr?|m\u00e4r|mr[tz]|a[bv]r|mag|mei|jui[nl]|giu|lug|ago|ao\u00fbt|set|o[tu]t
+    )\.?(?:[-/ ]\d{2,4})?""",
+    re.I | re.VERBOSE,
+)
 _RANGE_PATTERN: Final = re.compile(rf" ?(?:-|to) ?({_NUMBER})(?![\d-])", re.I)
 _DIASTOLIC_PATTERN: Final = re.compile(
     rf" ?(?:[/\\]|over) ?(?:({_NUMBER})(?![\d/])(?: ?\(\d+\))?|p(?:alp\w*)?\b|dop\w*|-+|$)", re.I
@@ -164,6 +173,8 @@ def _parse_short_cell(column: str, value: str) -> Cell:
         return Cell(column, DESTROYED_TEXT, problem=UNREADABLE_VALUE)
     if is_missing(text) or (quantity and is_unrecorded(text)):
         return Cell(column, "")
+    if _DATE_PATTERN.fullmatch(text):
+        return Cell(column, text, problem=UNREADABLE_VALUE) if quantity else _create_text_cell(column, text)
     match = _START_PATTERN.match(_compile_label_pattern(quantity).sub("", text) if quantity else text)
     if not match:
         return _create_text_cell(column, text)
