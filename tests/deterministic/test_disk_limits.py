@@ -2,6 +2,7 @@
 
 from msgspec.structs import replace
 
+from peermoe.coordinator.core.merges import MergeTracker
 from tests.deterministic.hourly_network import open_network
 
 
@@ -12,9 +13,17 @@ def restart_with_limit(network, name, limit_bytes):
     network.advance_time(5)
 
 
-def test_every_round_merges_its_saved_contributions_at_the_disk_limit():
+def test_every_round_merges_its_saved_contributions_at_the_disk_limit(monkeypatch):
+    """A contribution that is saved after its lineage's last plan is late work, and enters the next round."""
+    planned_sequences, start_merge = {}, MergeTracker.start_merge
+
+    def record_plan(tracker, lineage, *arguments):
+        planned_sequences[lineage] = context.state.sequence
+        start_merge(tracker, lineage, *arguments)
+
     with open_network(0, 8, 8) as network:
         context, limit_bytes = network.get_context(), 25_000
+        monkeypatch.setattr(MergeTracker, "start_merge", record_plan)
         names = sorted(context.fleet.inbound_names)
         for restarted_names in (names, names[:1]):
             for name in restarted_names:
@@ -22,7 +31,9 @@ def test_every_round_merges_its_saved_contributions_at_the_disk_limit():
             assert context.state.retention_limit is None
             for _ in range(10):
                 assert network.run_round().inclusion > 0
-                assert not any(chain.pending for chain in context.state.lineages.values())
+                for lineage, chain in context.state.lineages.items():
+                    planned_sequence = planned_sequences.pop(lineage, context.state.sequence)
+                    assert all(pending.sequence > planned_sequence for pending in chain.pending.values())
                 network.advance_time(2)
             assert context.state.retention_limit < context.state.genesis.retained_versions
 
