@@ -12,8 +12,26 @@ Cost: contributions are refused earlier, and a network that is full fails some p
 
 **Failed attempts.** The reserve alone, and with the retry in each round, still ended without merges on the cluster.
 
-**Open.** The tester's case still stops: 24, 4 and 0 merges in three periods of 40 s. The copies are not moved between clinics to make room on two of them,
-and third copies of contributions stay.
+## The remaining causes
 
-**Test.** `test_unmerged_contributions_leave_space_for_their_merges` in `tests/deterministic/test_disk_limits.py`; the expected failure is
-`tests/known_issues/test_disk_limit_stalls.py`.
+The tester's case still stopped. Listing each holder's blobs by role showed why.
+
+| Cause | Fix |
+|---|---|
+| An author that could not fsync its copy had already uploaded it. Holders kept that until its base was stale, which takes merges. | Under a retention limit, undeclared uploads of earlier rounds are discarded, and so are unsaved ones on full holders, and third copies of saved ones. |
+| A clinic that refused a contribution to keep its reserve was not chosen as a root, so the reserve was never used. | With an empty window it is a root until it refuses a result. Plans then start on two roots. |
+| Puts that shared a commit were admitted or refused together, without the reserve if one was a version. | Each is admitted by itself. |
+| The reserve was cut to a quarter of the limit, which can be less than a result. | It is a whole result. Where that would admit no contribution, contributions get half of the space that versions leave. |
+| Every clinic filled its space with its own unsaved backlog, so none could hold another's. | A trainer's second unsaved contribution to an expert needs room for twice the backlog. |
+| With two clinics below their limits and no other author, nothing was saved, and no retention step followed. | A round without a save then counts as a lack of space. |
+
+The tester's case then had 16 to 29 merges in each of 8 periods of 15 s. Two runs of the checker at such limits, with kills, pauses, partitions and a wipe, found no violation.
+Cost: at the limit, a discarded upload is repeated, a paused root delays its merge, and a trainer's contribution can be dropped before it is saved.
+
+**Failed attempts.** A reserve without the exception stopped a `lowrank` simulation at 43% of its limits, because three of five clinics then refused every contribution. A quarter in place of
+the half stopped another at 76%. Without the rule for backlogs, the cluster stopped after 60 s.
+
+**Open.** In simulations, merges still stop once heads, remainders and releases take 64% (`lowrank`) to 83% of limits that hold only 4 to 8 results each. A merge's inputs must stay on two clinics until its
+result is on two, so some limit always stops merges. Moving heads between clinics could lower that threshold, and was not tried.
+
+**Tests.** `tests/deterministic/test_disk_limits.py`, `tests/coordinator/test_retention_limiter.py` and `tests/blobs/test_store.py`. The expected failure is `tests/known_issues/test_disk_limit_stalls.py`.

@@ -12,8 +12,10 @@ remainder pins its merge's inputs, which no retention step frees.
 Every period of 15 s then had merges, in one run with 7 MB and three with 5 MB.
 Cost: at the limit, back-to-back rounds no longer overlap with remainders. With 7 MB on shared cores, 240 s had 248 rounds instead of 305, and 929 merges instead of 811.
 
-**Open.** With limits of 4 MB, one of two runs had no merge in its last 60 s and 9 unsaved remainders; the other had none in its last 15 s.
-No space is reserved for a remainder, and the backlog before the first retention step is bounded only in rounds. Merges also continue while a failed remainder
-is in its back-off. Neither a reserve nor deferring those merges has been tried. The expected failure is `tests/known_issues/test_remainder_space.py`.
+**Second fix.** With limits of 4 MB, one of two runs still had no merge in its last 60 s, and 9 unsaved remainders. Now contributions and a merge's result leave room for one
+remainder, a clinic that has refused only those still computes remainders, and an expert whose remainder was refused does not merge. That case then had 36 to 60 merges in each of 8
+periods of 15 s. A merge that adds two or more saved remainders is exempt: each saved remainder of a backlog takes more space than its inputs, and only such a merge frees it.
+Cost: about half a float32 expert of each limit stays free.
 
-**Test.** `test_retention_limit_allows_no_backlog_of_first_attempts_or_successful_retries` in `tests/coordinator/test_deferred_remainders.py`.
+**Tests.** `test_retention_limit_allows_no_backlog_of_first_attempts_or_successful_retries` in `tests/coordinator/test_deferred_remainders.py`, `tests/coordinator/test_remainder_space.py`, and
+`test_merge_result_leaves_space_for_its_remainder` in `tests/clinic/test_holder.py`.

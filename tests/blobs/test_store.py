@@ -140,6 +140,23 @@ def test_database_of_a_later_release_is_refused_and_left_unchanged(tmp_path):
     assert path.read_bytes() == content
 
 
+async def test_each_put_of_a_batch_keeps_its_own_reserve(tmp_path):
+    contribution, version = create_entry(700), create_entry(400, 1, clinic="")
+    async with open_store(tmp_path, 1000) as store:
+        puts = store.put_blobs([contribution], 400), store.put_blobs([version])
+        refusal, result = await asyncio.gather(*puts, return_exceptions=True)
+        assert (refusal.code, result, list(store.pins)) == ("disk_full", None, [version.pin])
+
+
+async def test_contributions_get_half_of_the_space_once_versions_have_used_the_reserve(tmp_path):
+    async with open_store(tmp_path, 1000) as store:
+        await store.put_blobs([create_entry(700, clinic="")])
+        await store.put_blobs([create_entry(150, 1)], 400)
+        for clinic in ("a", ""):
+            with pytest.raises(RefusalError, match="do not fit"):
+                await store.put_blobs([create_entry(1, 2, clinic)], 400)
+
+
 async def test_descriptor_exhaustion_drops_no_blob(tmp_path):
     entry, lost = create_entry(100_000), []
     async with open_store(tmp_path) as store:

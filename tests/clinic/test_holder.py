@@ -7,8 +7,9 @@ import pytest
 from peermoe.blobs.store import Pin
 from peermoe.clinic import holder as holder_module
 from peermoe.clinic.holder import Holder
-from peermoe.errors import InputError
+from peermoe.errors import InputError, RefusalError
 from peermoe.protocol.control import Declaration, Replicate
+from tests.blobs.test_store import create_entry, open_store
 
 DECLARATION = Declaration(0, 0, "a" * 64, "b" * 64, 10)
 
@@ -24,7 +25,7 @@ def test_state_of_another_clinic_is_refused(author, metadata):
 
 async def test_a_repair_backlog_is_read_gradually_and_once_and_delays_no_head(monkeypatch):
     context, is_stored, placed = mock.Mock(), asyncio.Event(), []
-    context.store.pins, context.codec.typical_sum_size = {}, 0
+    context.store.pins, context.codec.typical_size, context.codec.typical_sum_size = {}, 0, 0
     context.layout.max_file_size = context.layout.expert.file_size = 20_000_000
     context.exchange.read_local = mock.AsyncMock(return_value=b"blob")
 
@@ -43,3 +44,15 @@ async def test_a_repair_backlog_is_read_gradually_and_once_and_delays_no_head(mo
     await tasks
     assert (read_count, first_pins) == (4, [*backlog[:3], head])
     assert placed[4:] == backlog[53:]
+
+
+async def test_merge_result_leaves_space_for_its_remainder(tmp_path):
+    context = mock.Mock()
+    context.layout.max_file_size = context.layout.expert.file_size = 800
+    context.codec.typical_size, context.codec.typical_sum_size = 20, 400
+    async with open_store(tmp_path, 1000) as context.store:
+        holder = Holder(context)
+        await holder.hold_blobs([create_entry(600, clinic="")], defers_remainder=True)
+        with pytest.raises(RefusalError, match="do not fit"):
+            await holder.hold_blobs([create_entry(100, 1, clinic="")], defers_remainder=True)
+        await holder.hold_blobs([create_entry(400, 2, clinic="")])

@@ -3,7 +3,7 @@ from tests.support.known_bugs import expect_known_bug, mark_known_bug
 
 
 @mark_known_bug("Merges stall under a very low disk limit")
-def test_every_round_merges_while_heads_and_releases_take_two_thirds_of_the_limits():
-    merged_counts = count_merged_contributions(8000)
+def test_every_round_merges_while_heads_and_releases_take_five_sixths_of_the_limits():
+    merged_counts = count_merged_contributions(6400)
     with expect_known_bug():
-        assert all(merged_counts)
+        assert all(merged_counts[1:])

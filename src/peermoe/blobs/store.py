@@ -5,7 +5,6 @@ import contextlib
 import errno
 import itertools
 import logging
-import math
 import os
 import shutil
 import sqlite3
@@ -46,7 +45,8 @@ CREATE TABLE blobs (digest TEXT PRIMARY KEY, size INTEGER, content BLOB)
 _MAX_INLINE_BYTES = 48 << 10
 # Left free so that releases and the witness's log can still be written.
 _RESERVED_BYTES = 16 << 20
-_MAX_MERGE_SHARE = 0.25
+# Of the space that versions leave, if that is less than the reserve and one contribution.
+_CONTRIBUTION_SHARE = 0.5
 _MIN_WRITE_BYTES_PER_S = 2 << 20
 # Any other error of a read, such as EMFILE or EACCES, says nothing about the stored bytes.
 _DAMAGE_ERRNOS = (errno.ENOENT, errno.EIO, errno.EBADMSG, errno.EUCLEAN)
@@ -76,12 +76,22 @@ class Entry(NamedTuple):
     metadata: bytes = b""
 
 
+class _Put(NamedTuple):
+    entries: Sequence[Entry]
+    reserved_bytes: int
+    result: asyncio.Future[RefusalError | None]
+
+
 class DiskLimitError(RefusalError):
     """The blobs would exceed the configured limit, so releasing pins makes room for them."""
 
 
 def compute_digest(data: bytes | memoryview) -> str:
     return blake3(data).hexdigest()
+
+
+def _describe_shortage(new_bytes: int, free_bytes: int) -> str:
+    return f"{new_bytes} bytes do not fit in the {free_bytes} bytes available"
 
 
 def _compute_pin_checksum(key: bytes, metadata: bytes) -> bytes:
@@ -127,8 +137,6 @@ class BlobStore:
         self._unverified_digests: set[str] = set()
         # Deletes cached files from the same disk, on the writer's thread. Returns False if there are none.
         self.free_cache_space: Callable[[], bool] = lambda: False
-        # Contributions leave this much of the limit free, because only a merge's result can release them.
-        self.merge_result_bytes = 0
         self._directory = directory / "blobs"
         self._database_file = directory / "blobs.sqlite"
         self._open_database = partial(
@@ -137,7 +145,7 @@ class BlobStore:
         self._limit_bytes = limit_bytes
         self._writer = environment.create_worker("blob-writer")
         self._reader = environment.create_worker("blob-reader", 2)
-        self._puts: list[tuple[Sequence[Entry], asyncio.Future[RefusalError | None]]] = []
+        self._puts: list[_Put] = []
         self._releases: set[Pin] = set()
         self._queued = Signal()
         # Done while a commit is overdue.
@@ -156,11 +164,14 @@ class BlobStore:
         tasks.start_service(self._commit_writes())
         tasks.start_service(self._scrub_blobs())
 
-    async def put_blobs(self, entries: Sequence[Entry]) -> None:
-        """Return once `entries` are fsynced. Raises RefusalError if the disk is full or failing."""
+    async def put_blobs(self, entries: Sequence[Entry], reserved_bytes: int = 0) -> None:
+        """Return once `entries` are fsynced. Raises RefusalError if the disk is full or failing.
+
+        They leave `reserved_bytes` of the limit free, for the later writes that will release them.
+        """
         if not self._stalled.done():
             result = asyncio.get_running_loop().create_future()
-            self._puts.append((entries, result))
+            self._puts.append(_Put(entries, reserved_bytes, result))
             self._queued.notify_waiters()
             await asyncio.wait([result, self._stalled], return_when=asyncio.FIRST_COMPLETED)
             if result.done():
@@ -168,6 +179,13 @@ class BlobStore:
                     raise error
                 return
         raise RefusalError("disk_full", f"a write to {self._directory.parent} does not complete")
+
+    def count_free_bytes(self) -> int | None:
+        """Return the unused part of the limit, if there is one."""
+        if self._limit_bytes is None:
+            return None
+        used_bytes = sum(self.sizes.values()) - sum(map(self.sizes.__getitem__, self.unreadable_digests))
+        return int(self._limit_bytes) - used_bytes
 
     def release_pins(self, pins: Iterable[Pin]) -> None:
         for pin in pins:
@@ -310,20 +328,18 @@ class BlobStore:
             for digest in freed:
                 del self.sizes[digest]
             self.unreadable_digests -= freed
-            entries = [entry for group, _ in puts for entry in group]
+            puts = self._admit_puts(puts)
+            entries = [entry for put in puts for entry in put.entries]
             new_blobs = {
                 entry.pin.digest: entry.data for entry in entries if entry.pin.digest not in self.sizes
             }
-            used_bytes = sum(self.sizes.values()) - sum(map(self.sizes.__getitem__, self.unreadable_digests))
-            if self._limit_bytes and all(entry.pin.clinic for entry in entries):
-                used_bytes += min(self.merge_result_bytes, int(_MAX_MERGE_SHARE * self._limit_bytes))
             # After `timeout_s` the waiting puts are refused, so that their senders use another holder. The
             # commit may still complete.
             timeout_s = OPERATION_TIMEOUT_S + sum(map(len, new_blobs.values())) / _MIN_WRITE_BYTES_PER_S
             timer = Timer(timeout_s, lambda: self._stalled.set_result(None))
             error = await self._writer.run_function(
                 self._write_checked_batch,
-                partial(self._write_batch, releases, freed, entries, new_blobs, used_bytes),
+                partial(self._write_batch, releases, freed, entries, new_blobs),
             )
             timer.cancel()
             if self._stalled.done():
@@ -334,8 +350,31 @@ class BlobStore:
                 self.unreadable_digests.difference_update(entry.pin.digest for entry in entries)
                 # A release during the write would delete the row of a pin that is listed again.
                 self._releases.difference_update(entry.pin for entry in entries)
-            for _, result in puts:
-                result.set_result(error)
+            for put in puts:
+                put.result.set_result(error)
+
+    def _admit_puts(self, puts: list[_Put]) -> list[_Put]:
+        """Return those that fit in the limit, and refuse the others."""
+        if (free_bytes := self.count_free_bytes()) is None:
+            return puts
+        digests, admitted = set(self.sizes), []
+        contributed = {pin.digest for pin in self.pins if pin.clinic} - self.unreadable_digests
+        contribution_bytes = sum(map(self.sizes.__getitem__, contributed))
+        for put in puts:
+            sizes = {pin.digest: len(data) for pin, data, _ in put.entries if pin.digest not in digests}
+            new_bytes, available = sum(sizes.values()), free_bytes - put.reserved_bytes
+            is_contribution = any(entry.pin.clinic for entry in put.entries)
+            if is_contribution and available + contribution_bytes < new_bytes:
+                # The reserve would admit no contribution at all, and a merge needs it on only two clinics.
+                available = int(_CONTRIBUTION_SHARE * (free_bytes + contribution_bytes)) - contribution_bytes
+            if new_bytes > max(available, 0):
+                put.result.set_result(DiskLimitError("disk_full", _describe_shortage(new_bytes, available)))
+            else:
+                admitted.append(put)
+                digests.update(sizes)
+                free_bytes -= new_bytes
+                contribution_bytes += new_bytes * is_contribution
+        return admitted
 
     def _write_checked_batch(self, write_batch: Callable[[], RefusalError | None]) -> RefusalError | None:
         """A commit counts only if it went to the files that the next start will open."""
@@ -356,14 +395,13 @@ class BlobStore:
         freed: set[str],
         entries: list[Entry],
         new_blobs: dict[str, bytes | memoryview],
-        used_bytes: int,
     ) -> RefusalError | None:
         try:
             with self._database:
                 keys = [(msgspec.msgpack.encode(pin),) for pin in releases]
                 self._database.executemany("DELETE FROM pins WHERE pin = ?", keys)
                 self._delete_rows(freed)
-                if refusal := self._check_space(used_bytes, sum(map(len, new_blobs.values()))):
+                if refusal := self._check_space(sum(map(len, new_blobs.values()))):
                     return refusal
                 damaged = {
                     pin.digest: data
@@ -405,16 +443,12 @@ class BlobStore:
             # A write to a closed connection counts as corruption, and so repeats the rebuild.
             self._database.close()
 
-    def _check_space(self, used_bytes: int, new_bytes: int) -> RefusalError | None:
-        allowed_bytes = math.inf if self._limit_bytes is None else int(self._limit_bytes) - used_bytes
+    def _check_space(self, new_bytes: int) -> RefusalError | None:
         while (free_bytes := shutil.disk_usage(self._directory).free - _RESERVED_BYTES) < new_bytes:
-            if new_bytes > allowed_bytes or not self.free_cache_space():
+            if not self.free_cache_space():
                 break
-        available = min(free_bytes, allowed_bytes)
-        if new_bytes > max(available, 0):
-            return (DiskLimitError if new_bytes > allowed_bytes else RefusalError)(
-                "disk_full", f"{new_bytes} bytes do not fit in the {available} bytes available"
-            )
+        if new_bytes > max(free_bytes, 0):
+            return RefusalError("disk_full", _describe_shortage(new_bytes, free_bytes))
         return None
 
     def _write_blobs(self, blobs: dict[str, bytes | memoryview]) -> None:

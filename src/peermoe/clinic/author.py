@@ -1,6 +1,8 @@
 """Carries out the author core's effects: fsyncs, uploads and declarations."""
 
 import asyncio
+import itertools
+import logging
 import math
 from dataclasses import dataclass
 
@@ -20,6 +22,8 @@ from peermoe.errors import RefusalError
 from peermoe.protocol.control import Declaration, Receipt
 from peermoe.runtime.crash_points import reach_crash_point
 from peermoe.runtime.tasks import Signal
+
+logger = logging.getLogger(__name__)
 
 _MAX_SUBMISSION_COUNT = 256
 # A request is answered with 503 once neither its upload nor its commit has progressed for this long.
@@ -152,12 +156,25 @@ class Author:
         entry = Entry(submission.pin, offer.transfer.data, msgspec.msgpack.encode(submission.declaration))
         reach_crash_point("author.before_fsync")
         try:
+            self._check_backlog(submission)
             await self._holder.hold_blobs([entry])
         except RefusalError as error:
             self.handle_event(core.Fsynced(submission, error))
         else:
             reach_crash_point("author.after_fsync")
             self.handle_event(core.Fsynced(submission, None))
+
+    def _check_backlog(self, submission: Submission) -> None:
+        """Clinics that fill their disk limits with their own unsaved work could not hold each other's."""
+        earlier = list(itertools.takewhile(lambda other: other is not submission, self._blobs))
+        expert = submission.pin.expert
+        if submission.declaration.is_external or all(other.pin.expert != expert for other in earlier):
+            return
+        backlog_bytes = sum(self._blobs[other].offer.transfer.size for other in earlier)
+        if not self._holder.has_space(2 * backlog_bytes):
+            message = f"disk_limit_mb has no space for a second unsaved contribution to expert {expert}"
+            logger.warning(message)
+            raise RefusalError("disk_full", message)
 
     async def _upload_blob(
         self, submission: Submission, offer: Offer, previous: asyncio.Task[None] | None

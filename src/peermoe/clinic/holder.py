@@ -46,10 +46,12 @@ class Holder:
         self._replication_slots = asyncio.Semaphore(slot_count), asyncio.Semaphore(slot_count)
         self._access_keys: dict[Pin, bytes] = {}
         context.exchange.is_restricted = self._is_restricted
-        # The weights, a step and a remainder.
-        context.store.merge_result_bytes = (
-            context.layout.expert.file_size + 2 * context.codec.typical_sum_size
-        )
+        codec = context.codec
+        # Only its saved remainder releases a merge's inputs, and only a merge releases a contribution.
+        self._remainder_bytes = codec.typical_sum_size if codec.has_matrices else 0
+        # The weights, a step, its rounding error and that remainder.
+        self._merge_bytes = context.layout.expert.file_size + codec.typical_size + codec.typical_sum_size
+        self._merge_bytes += self._remainder_bytes
         context.store.on_lost = lambda pins: context.link.send_message(Lost(pins))
         context.store.on_readable = lambda digest: self.report_blobs(
             [held for held in self.list_held_blobs() if held.pin.digest == digest]
@@ -86,14 +88,22 @@ class Holder:
         )
         return {pin.digest for pin in pins} | {label for label in labels if isinstance(label, str)}
 
-    async def hold_blobs(self, entries: list[Entry]) -> None:
+    async def hold_blobs(self, entries: list[Entry], defers_remainder: bool = False) -> None:
+        """With `defers_remainder`, `entries` are the result of a merge whose remainder needs space too."""
+        reserved_bytes = self._remainder_bytes if defers_remainder else 0
+        if any(entry.pin.clinic for entry in entries):
+            reserved_bytes = self._merge_bytes
         try:
-            await self._context.store.put_blobs(list(map(_label_package, entries)))
+            await self._context.store.put_blobs(list(map(_label_package, entries)), reserved_bytes)
         except RefusalError as error:
             self._context.link.report_problem(
                 error.code, str(error), is_at_limit=isinstance(error, DiskLimitError)
             )
             raise
+
+    def has_space(self, contribution_bytes: int) -> bool:
+        free_bytes = self._context.store.count_free_bytes()
+        return free_bytes is None or contribution_bytes <= free_bytes - self._merge_bytes
 
     def report_blobs(self, reports: list[Held]) -> None:
         """A pin may have been discarded since its fsync."""

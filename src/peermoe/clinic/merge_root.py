@@ -96,7 +96,7 @@ class MergeRoot:
         computed_at = get_time()
         entries = [Entry(plan.create_pin(blob.digest), blob.data) for blob in blobs]
         reach_crash_point("root.before_fsync")
-        await self._holder.hold_blobs(entries)
+        await self._holder.hold_blobs(entries, isinstance(plan, MergePlan) and plan.defers_remainder)
         reach_crash_point("root.after_fsync")
         for blob in blobs[:2] if isinstance(plan, MergePlan) else ():
             context.exchange.cache_transfer(blob)

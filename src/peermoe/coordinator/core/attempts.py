@@ -140,7 +140,7 @@ class Attempt:
 
     def add_roots(self, count: int) -> bool:
         """Return False if no root is working, and no further one may be added."""
-        replacements = self._context.placement.choose_peers(count, self.roots)
+        replacements = self._context.placement.choose_roots(count, self.roots, type(self.plan))
         if len(self.roots) < _MAX_ROOTS:
             self._add_roots(replacements)
         return bool(self._list_working_roots())

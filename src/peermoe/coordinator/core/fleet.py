@@ -42,6 +42,8 @@ class Member:
     disk_full_until: float = -math.inf
     # Whether its last refusal of a blob was due to `disk_limit_mb`.
     is_at_limit: bool = False
+    # The type of a plan -> until when the clinic counts as too full for such a plan's result.
+    plan_refused_until: dict[type, float] = field(default_factory=dict)
     # Peers with which it has been asked to keep a connection.
     connected_names: set[str] = field(default_factory=set)
     # Whether any Intent in this epoch had `example_counts`.
@@ -142,6 +144,15 @@ class Fleet:
         """Whether it cannot hold, because it has recently refused a blob for its `disk_limit_mb`."""
         member = self.members[name]
         return member.is_at_limit and member.disk_full_until >= self.now
+
+    def has_reserve(self, name: str, plan_type: type) -> bool:
+        """Whether it is at its limit, but may still have the space that it keeps free for such a plan."""
+        member = self.members[name]
+        is_usable = self.is_at_limit(name) and self.is_reachable(name) and not member.is_leaving
+        return is_usable and member.plan_refused_until.get(plan_type, -math.inf) < self.now
+
+    def record_refused_plan(self, name: str, plan_type: type) -> None:
+        self.members[name].plan_refused_until[plan_type] = self.now + _DISK_FULL_BACKOFF_S
 
     def get_absence_s(self, name: str) -> float:
         member = self.members.get(name)

@@ -14,10 +14,10 @@ from peermoe.protocol.control import Discard, Release
 class Reports(dict[str, float]):
     """One pin's reported norm, by clinic. A contribution's access key enters plans, never the ledger."""
 
-    __slots__ = ("access_key", "pin", "size")
+    __slots__ = ("access_key", "first_round", "pin", "size")
 
-    def __init__(self, pin: Pin) -> None:
-        self.pin, self.access_key, self.size = pin, b"", 0
+    def __init__(self, pin: Pin, first_round: int = 0) -> None:
+        self.pin, self.access_key, self.size, self.first_round = pin, b"", 0, first_round
 
 
 class Holdings:
@@ -49,18 +49,15 @@ class Holdings:
         self, clinic: str, pin: Pin, norm: float, access_key: bytes = b"", size: int = 0
     ) -> Reports | None:
         """Return all reports of the pin, or None if this one does not count."""
-        if pin.clinic:
-            table = self._contributions[pin.expert]
-        elif pin in self._discarding[clinic]:
+        if pin in self._discarding[clinic]:
             return None
-        else:
-            table = self._versions[pin.expert]
+        table = self._get_table(pin)
         # If a known pin is obsolete, the next release covers this report with the others.
         if (reports := table.get(pin)) is None:
             if self._is_obsolete(pin):
                 self._outbox.send_message(clinic, Release([pin]))
                 return None
-            reports = table[pin] = Reports(pin)
+            reports = table[pin] = Reports(pin, self._state.round_number)
             if not pin.clinic:
                 self._version_pins.setdefault((pin.expert, pin.digest), []).append(pin)
         reports[clinic] = norm
@@ -82,6 +79,30 @@ class Holdings:
     def discard_copy(self, clinic: str, expert: int, digest: str) -> None:
         """`clinic` must not be a holder of record of the blob."""
         pins = [pin for pin in self._version_pins[expert, digest] if clinic in self._versions[expert][pin]]
+        self._discard_pins(clinic, pins)
+
+    def discard_contribution_copies(self, expert: int) -> None:
+        """Discard abandoned uploads and third copies. No plan of `expert` may be running."""
+        surplus: dict[str, list[Pin]] = defaultdict(list)
+        for pin, reports in self._contributions[expert].items():
+            for clinic in sorted(self._find_surplus_holders(reports)):
+                surplus[clinic].append(pin)
+        for clinic, pins in surplus.items():
+            self._discard_pins(clinic, pins)
+
+    def _find_surplus_holders(self, reports: Reports) -> set[str]:
+        state, pin = self._state, reports.pin
+        if pending := state.find_pending(pin.clinic, pin.expert, pin.base_version):
+            is_held = all(name in reports and self._fleet.is_reachable(name) for name in pending.holders)
+            return reports.keys() - {pin.clinic, *pending.holders} if is_held else set()
+        is_unsaved = state.is_identity_used(pin.clinic, pin.expert, pin.base_version) is False
+        if not is_unsaved or reports.first_round == state.round_number:
+            return set()
+        # An author that cannot fsync its own copy never declares it. Any other author uploads it again.
+        holders = reports.keys() - {pin.clinic}
+        return set(filter(self._fleet.is_at_limit, holders)) if pin.clinic in reports else holders
+
+    def _discard_pins(self, clinic: str, pins: list[Pin]) -> None:
         for pin in pins:
             self._remove_report(clinic, pin)
         self._discarding[clinic].update(pins)

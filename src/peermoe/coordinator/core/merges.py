@@ -83,6 +83,8 @@ class MergeTracker:
         self._retries: dict[int, tuple[float, Callable[[], None]]] = {}
         # lineage -> what follows once the retention limiter has freed space
         self._awaiting_space: dict[int, Callable[[], None]] = {}
+        # expert -> the version whose remainder a full root has last refused, and the round of that refusal
+        self._refused_remainders: dict[int, tuple[int, int]] = {}
 
     def list_awaited_clinics(self) -> set[str]:
         authors = {pin.clinic for lineage in self._retries for pin in self._list_author_only_pins(lineage)}
@@ -145,7 +147,7 @@ class MergeTracker:
         context, chain, head = self._context, self._state.lineages[lineage], self._state.get_head(lineage)
         mergeable = self.list_mergeable_contributions(lineage, excluded)
         parent = self._find_parent(chain.expert, head)
-        roots = context.placement.list_first_holders(lineage)
+        roots = context.placement.complete_roots(context.placement.list_first_holders(lineage), MergePlan)
         if parent is None and (isolated := self._list_isolated_roots(chain.expert, head)):
             roots, peers = isolated, tuple(context.fleet.list_peers(isolated))
             parent = BlobSource(head.blob_digest, self._get_package_size(head), peers)
@@ -156,7 +158,7 @@ class MergeTracker:
             failure = "no holder of a saved contribution is reachable"
         elif parent is None:
             failure = f"no holder of the head is reachable ({', '.join(head.holders)})"
-        elif len(roots) < 2 or self._is_space_in_use():
+        elif len(roots) < 2 or self._is_space_in_use() or self._awaits_remainder(chain.expert, head):
             if self._retention.is_step_due() or self._is_space_in_use():
                 self._awaiting_space[lineage] = partial(
                     self.start_merge, lineage, saved_share, excluded, plan_count
@@ -202,6 +204,18 @@ class MergeTracker:
     def _is_space_in_use(self) -> bool:
         """Roots with space for one result would fill it with those of different merges, and commit none."""
         return bool(self._merges) and self._retention.is_exhausted()
+
+    def _awaits_remainder(self, expert: int, head: Version) -> bool:
+        """Whether a merge would take the space that an earlier one's remainder lacks, and free none."""
+        if self._state.retention_limit is None or expert not in self._refused_remainders:
+            return False
+        version, refused_round = self._refused_remainders[expert]
+        return (
+            refused_round >= self._state.round_number - 1
+            and self._state.get_remainders(expert).find_inputs(version) is not None
+            # Only a merge replaces several saved remainders with one.
+            and len(self._find_leads(expert, head, is_deferring=True)) < 2
+        )
 
     def _get_package_size(self, head: Version) -> int:
         return head.package_size or self._context.codec.layout.file_size
@@ -256,6 +270,10 @@ class MergeTracker:
             return
         attempt.failed_roots[clinic] = message.reason
         fleet, merge = self._context.fleet, self._find_merge(attempt)
+        if message.reason.startswith("disk_full"):
+            fleet.record_refused_plan(clinic, type(plan := attempt.plan))
+            if isinstance(plan, RemainderPlan):
+                self._refused_remainders[plan.expert] = plan.version, self._state.round_number
         if merge or isinstance(attempt.plan, RemainderPlan):
             fleet.record_problem(
                 fleet.members[clinic], self._state.round_number, "merge_failed", message.reason

@@ -144,6 +144,19 @@ class Placement:
             heapq.heappush(self._heap, entry)
         return chosen
 
+    def choose_roots(self, count: int, excluded: Collection[str], plan_type: type) -> list[str]:
+        """Like `choose_peers`. The reserves of full clinics are used once no retention step frees space."""
+        fleet, chosen = self._fleet, self.choose_peers(count, excluded)
+        if len(chosen) < count and self._state.retention_limit == 0:
+            names = sorted(fleet.inbound_names.difference(excluded))
+            chosen += [name for name in names if fleet.has_reserve(name, plan_type)][: count - len(chosen)]
+        return chosen
+
+    def complete_roots(self, preferred: list[str], plan_type: type) -> list[str]:
+        """Return a plan's first roots. With an empty retention window, a third result has no space."""
+        roots = preferred[: 2 if self._state.retention_limit == 0 else ROOT_COUNT]
+        return roots + self.choose_roots(2 - len(roots), roots, plan_type)
+
     def rank_holders(self, clinic: str, lineage: int) -> list[Peer]:
         """Add the clinic to a group of the lineage, and return the holders for its contribution.
 

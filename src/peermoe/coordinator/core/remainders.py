@@ -1,6 +1,6 @@
 """Has roots compute what committed merges have left out, and saves the result. See journal/remainders.md."""
 
-from peermoe.blobs.plan import ROOT_COUNT, RemainderPlan
+from peermoe.blobs.plan import RemainderPlan
 from peermoe.coordinator.core.attempts import (
     Attempt,
     AttemptRegistry,
@@ -105,8 +105,9 @@ class RemainderTracker:
             return False
         parent, package, remainder, *added = sources
         # The merge's roots hold most inputs, and will need the result for the next merge.
-        roots = [peer.name for peer in package.holders if context.fleet.can_hold(peer.name)][:ROOT_COUNT]
-        roots += context.placement.choose_peers(2 - len(roots), roots)
+        fleet, names = context.fleet, [peer.name for peer in package.holders]
+        usable = [name for name in names if fleet.can_hold(name) or fleet.has_reserve(name, RemainderPlan)]
+        roots = context.placement.complete_roots(usable, RemainderPlan)
         if len(roots) < 2:
             return False
         terms = [

@@ -62,11 +62,16 @@ class RetentionLimiter:
         release_surplus()
 
     def _lacks_space(self) -> bool:
-        """Whether fewer than the two clinics that a merge needs are below their limits."""
+        """Whether the clinics below their limits are too few for two holders and an author."""
         fleet = self._context.fleet
         names = list(filter(self._is_potential_root, fleet.inbound_names))
-        full_count = sum(map(fleet.is_at_limit, names))
-        return full_count > 0 and len(names) - full_count < 2
+        free_count = sum(not fleet.is_at_limit(name) for name in names)
+        if free_count == len(names) or free_count > 2:
+            return False
+        min_round = self._state.round_number - 1
+        return free_count < 2 or all(
+            member.name in names and member.saved_round < min_round for member in fleet.list_live_members()
+        )
 
     def _is_potential_root(self, name: str) -> bool:
         """Whether at most its `disk_limit_mb` or a short absence keeps the clinic from holding a result."""
@@ -98,5 +103,6 @@ class RetentionLimiter:
         self._merge_count, self._step_deadline = self._count_merges(), math.inf
         context.holdings.release_obsolete_pins(*self._state.versions)
         for member in context.fleet.members.values():
+            member.plan_refused_until.clear()
             if member.is_at_limit:
                 member.is_at_limit, member.disk_full_until = False, -math.inf

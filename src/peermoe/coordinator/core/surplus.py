@@ -32,6 +32,7 @@ class SurplusCollector:
                 # The shared weights are stored before their commit, outside any plan.
                 if self._context.state.retention_limit is not None and expert >= 0:
                     self._context.holdings.discard_uncommitted(expert)
+                    self._context.holdings.discard_contribution_copies(expert)
                 continue
             # With back-to-back rounds, an expert can stay busy indefinitely.
             for lineage, subject in list(self._repairer.replicas.iterate_public_subjects([expert])):

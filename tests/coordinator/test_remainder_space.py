@@ -4,10 +4,8 @@ from peermoe.ledger.records import RetentionChanged
 from peermoe.protocol import control
 from tests.coordinator.test_deferred_remainders import advance_one_second, create_backlog
 from tests.ledger.builders import build_save
-from tests.support.known_bugs import expect_known_bug, mark_known_bug
 
 
-@mark_known_bug("Merges stall under a very low disk limit")
 def test_no_merge_uses_the_space_that_an_unsaved_remainder_needs():
     cohort, tracker = create_backlog(2)
     cohort.state.apply_record(RetentionChanged(retained_versions=0))
@@ -19,5 +17,4 @@ def test_no_merge_uses_the_space_that_an_unsaved_remainder_needs():
     for holder in saved.holders:
         cohort.context.holdings.add_report(holder, Pin(0, saved.base_version, saved.digest, "a"), 1.0)
     cohort.tracker.start_merge(0)
-    with expect_known_bug():
-        assert not any(isinstance(message, control.Merge) for _, message in cohort.take_messages())
+    assert not any(isinstance(message, control.Merge) for _, message in cohort.take_messages())
