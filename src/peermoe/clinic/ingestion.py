@@ -35,6 +35,8 @@ _ROUND_DUTY_CYCLE = 0.1
 _ROTATION_CPU_SHARE = 0.1
 _MAX_PAUSE_S = 0.5
 _LOG_INTERVAL_S = 5.0
+# An export job may delete its file before it writes the next one.
+_DELETION_TIMEOUT_S = 60.0
 # The accuracy that a round reports is that of a sample of the test notes.
 _MAX_TEST_NOTE_COUNT, _MAX_TEST_CHARACTER_COUNT = 500, 1_000_000
 
@@ -44,6 +46,10 @@ class LoadedNotes(NamedTuple):
     test: Notes | None
     # True for the reduced sample with which a large clinic starts.
     is_provisional: bool = False
+    # True if there are no training notes, and no read error can explain that.
+    is_deleted: bool = False
+    # True once that has lasted for `_DELETION_TIMEOUT_S`.
+    is_deletion_confirmed: bool = False
 
 
 class IngestionProgress:
@@ -84,6 +90,8 @@ class NoteIngestion:
         self.train_notes: Notes | None = None
         self.test_notes: Notes | None = None
         self.has_had_notes = False
+        # The monotonic time since which `LoadedNotes.is_deleted` holds.
+        self._deleted_at = math.inf
         # The latest notes that are ready for the trainer.
         self.loaded: LoadedNotes | None = None
         self.progress = IngestionProgress()
@@ -133,6 +141,7 @@ class NoteIngestion:
                     cpu_s = await self._worker.run_function(time.thread_time) - start_cpu_s
                     next_rotation_at = time.monotonic() + cpu_s / _ROTATION_CPU_SHARE
             else:
+                self._confirm_deletion()
                 await asyncio.sleep(_POLL_INTERVAL_S)
             await self.read_exports()
 
@@ -148,11 +157,16 @@ class NoteIngestion:
         return await self._run_job(prepare_on_thread)
 
     async def _load_notes(self, rotation: int, is_urgent: bool) -> None:
-        train, test = self.train_notes, self.test_notes
+        train, test, is_deleted = self.train_notes, self.test_notes, self._deleted_at < math.inf
         if train:
             prepared = await self.prepare_notes(self._trainer, train, rotation, is_urgent)
             test = test and await self._run_job(partial(self._sample_test_notes, test))
-            self.loaded = LoadedNotes(prepared, test, is_urgent and not prepared.is_complete)
+            self.loaded = LoadedNotes(prepared, test, is_urgent and not prepared.is_complete, is_deleted)
+
+    def _confirm_deletion(self) -> None:
+        is_due = time.monotonic() - self._deleted_at >= _DELETION_TIMEOUT_S
+        if is_due and self.loaded and not self.loaded.is_deletion_confirmed:
+            self.loaded = self.loaded._replace(is_deletion_confirmed=True)
 
     def _sample_test_notes(self, notes: Notes) -> Notes:
         count = len(notes.texts)
@@ -177,6 +191,9 @@ class NoteIngestion:
     def _handle_snapshot(self, snapshot: ExportSnapshot) -> None:
         self.train_notes, self.test_notes = snapshot.train, snapshot.test
         self.has_had_notes |= bool(snapshot.train.texts)
+        # Notes that this process has read stay in use after an error.
+        is_deleted = not snapshot.train.texts and (self.has_had_notes or not snapshot.errors)
+        self._deleted_at = min(self._deleted_at, time.monotonic()) if is_deleted else math.inf
         self._health.handle_exports(snapshot, self._is_training)
         logger.info("the exports have %d training notes", len(snapshot.train.texts))
         for error in snapshot.errors:

@@ -6,6 +6,7 @@ from functools import partial
 
 from peermoe.blobs.codec import Buffer
 from peermoe.clinic.model_storage import ModelStorage
+from peermoe.clinic.personal_store import PERSONAL_DIRECTORY_NAME, read_stored_fit, read_stored_units
 from peermoe.config import ClinicConfig
 from peermoe.data.exports import check_exports
 from peermoe.data.schema import bind_columns
@@ -128,8 +129,16 @@ def _fit_personal_parts(config: ClinicConfig, storage: ModelStorage, tensors: di
     spec = storage.definition.spec
     note_format = bind_columns(config.notes, spec.columns or ())
     notes = check_exports(config.data_directory, spec.labels, note_format).train
+    directory = _ReadOnlyDirectory(config.state_directory / PERSONAL_DIRECTORY_NAME)
+    network = load_genesis(config.genesis_file).network
+    if config.train and not notes.texts and (fit := read_stored_fit(directory, network)):
+        # The clinic last answered with this fit, which cannot be repeated.
+        return fit[1]
+    previous = read_stored_units(directory, network)
     name = HOST_ENVIRONMENT.network.load_identity(config.credentials).name
     inputs = tensors | {SHARED: {**tensors.get(FROZEN, {}), **tensors[SHARED]}}
     trainer = storage.definition.create_trainer(name)
     with redact_trainer_errors():
-        return fit_personal_parts(trainer, notes.texts, notes.label_indices, inputs.__getitem__, config.train)
+        return fit_personal_parts(
+            trainer, notes.texts, notes.label_indices, inputs.__getitem__, config.train, previous=previous
+        )

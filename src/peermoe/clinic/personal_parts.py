@@ -7,7 +7,12 @@ import numpy as np
 
 from peermoe.clinic.ingestion import LoadedNotes
 from peermoe.clinic.personal_store import Fit
-from peermoe.model.personalisation import copy_personal_parts, has_stateless_fit, personalise_until_converged
+from peermoe.model.personalisation import (
+    copy_personal_parts,
+    has_stateless_fit,
+    personalise_until_converged,
+    select_column_units,
+)
 from peermoe.model.protocol import SHARED, Tensors, Trainer
 from peermoe.serving.local_model import LocalModel
 from peermoe.serving.prediction import Snapshot
@@ -40,7 +45,8 @@ class PersonalParts:
 
     def discard_fit(self) -> None:
         self.fit = None
-        self._trainer.import_personal({name: tensor.copy() for name, tensor in self._initial.items()})
+        personal = {**self._initial, **select_column_units(self._trainer)}
+        self._trainer.import_personal({name: tensor.copy() for name, tensor in personal.items()})
 
     def update_fit(self, notes: LoadedNotes, snapshot: Snapshot, round_number: int | None = None) -> None:
         """Fit the parts to `snapshot`. Only a `round_number` advances a fit that depends on its past."""
@@ -51,7 +57,12 @@ class PersonalParts:
         model, trainer = self._model, self._trainer
         versions = {e: VersionId(*snapshot[e][:3]) for e in model.experts if model.get_version(e) >= 0}
         has_same_weights = self.fit is not None and versions.items() <= self.fit[0].items()
-        if has_stateless_fit(trainer):
+        is_newly_confirmed = notes.is_deletion_confirmed and notes is not self._fitted_notes
+        if notes.is_deleted and self.fit and (is_newly_confirmed or not has_same_weights):
+            # Without notes, a trainer keeps its previous parts.
+            self.discard_fit()
+            is_current = False
+        elif has_stateless_fit(trainer):
             is_current = has_same_weights and (notes is self._fitted_notes or notes.is_provisional)
         else:
             is_current = bool(self.fit and self._fitted_notes) and (has_same_weights or round_number is None)

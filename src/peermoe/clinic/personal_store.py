@@ -1,4 +1,7 @@
-"""The last fit of the personal parts, for a restart that cannot repeat it: the file `personal/v1.fit`."""
+"""The last fit of the personal parts, for a restart that cannot repeat it: the file `personal/v1.fit`.
+
+`personal/v1.units` has the units of the clinic's columns, which also a clinic that does not train has.
+"""
 
 from typing import Final
 
@@ -14,6 +17,7 @@ from peermoe.storage.cached_record import RecordWriter, read_record
 
 PERSONAL_DIRECTORY_NAME: Final = "personal"
 _FILE_NAME: Final = "v1.fit"
+_UNITS_FILE_NAME: Final = "v1.units"
 
 # The versions to which the personal parts were fitted, and those parts.
 Fit = tuple[dict[int, VersionId], Tensors]
@@ -31,18 +35,34 @@ class PersonalStore:
         self._directory = directory
         self._network = network
         self._writer = RecordWriter(directory, _FILE_NAME, tasks, worker)
+        self._units_writer = RecordWriter(directory, _UNITS_FILE_NAME, tasks, worker)
 
     def read_fit(self) -> Fit | None:
-        """Return None if the file is missing, damaged or from another network."""
-        stored = read_record(self._directory, _FILE_NAME, _StoredFit)
-        if stored is None or stored.network != self._network:
-            return None
-        return stored.versions, safetensors.numpy.load(stored.personal)
+        return read_stored_fit(self._directory, self._network)
+
+    def read_units(self) -> Tensors:
+        return read_stored_units(self._directory, self._network)
 
     def save_fit(self, fit: Fit) -> None:
-        def create_record() -> _StoredFit:
-            versions, personal = fit
-            layout = Layout({name: tensor.shape for name, tensor in personal.items()})
-            return _StoredFit(self._network, versions, bytes(layout.build_file(personal)))
+        self._writer.request_write(lambda: self._create_record(*fit))
 
-        self._writer.request_write(create_record)
+    def save_units(self, units: Tensors) -> None:
+        self._units_writer.request_write(lambda: self._create_record({}, units))
+
+    def _create_record(self, versions: dict[int, VersionId], personal: Tensors) -> _StoredFit:
+        layout = Layout({name: tensor.shape for name, tensor in personal.items()})
+        return _StoredFit(self._network, versions, bytes(layout.build_file(personal)))
+
+
+def read_stored_fit(directory: CacheDirectory, network: str, file_name: str = _FILE_NAME) -> Fit | None:
+    """Return None if the file is missing, damaged or from another network."""
+    stored = read_record(directory, file_name, _StoredFit)
+    if stored is None or stored.network != network:
+        return None
+    return stored.versions, safetensors.numpy.load(stored.personal)
+
+
+def read_stored_units(directory: CacheDirectory, network: str) -> Tensors:
+    """Return personal parts that include the columns' units. 0.2.0 stored those only with the fit."""
+    fit = read_stored_fit(directory, network, _UNITS_FILE_NAME) or read_stored_fit(directory, network)
+    return fit[1] if fit else {}

@@ -15,7 +15,7 @@ from peermoe.durations import HTTP_TIMEOUT_S, OPERATION_TIMEOUT_S
 from peermoe.errors import RefusalError
 from peermoe.ledger.promotions import Promotion
 from peermoe.model.evaluation import OutcomeCounts, count_outcomes
-from peermoe.model.personalisation import fit_personal_parts
+from peermoe.model.personalisation import fit_personal_parts, select_column_units
 from peermoe.model.prediction import concatenate_predictions
 from peermoe.model.protocol import Model
 from peermoe.protocol.byte_limits import estimate_release_query_bytes
@@ -158,6 +158,7 @@ class ReleaseLoader:
                 weights.load_tensors,
                 self._is_training,
                 prepared.adopt_notes,
+                select_column_units(self._training.trainer),
             )
             weights.evict_experts()
             return create_manifest(blobs, personal, bool(texts))

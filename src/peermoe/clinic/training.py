@@ -23,7 +23,7 @@ from peermoe.durations import POLL_S
 from peermoe.errors import RefusalError
 from peermoe.matching.profiles import create_signature_report
 from peermoe.matching.protocol import MatchReport
-from peermoe.model.personalisation import copy_personal_parts
+from peermoe.model.personalisation import copy_personal_parts, select_column_units
 from peermoe.model.prediction import compute_predictions
 from peermoe.model.protocol import (
     SHARED,
@@ -84,6 +84,8 @@ class Training:
         self.adopted: LoadedNotes | None = None
         self.reporter = health
         self._checked_shared: Tensors | None = None
+        # None if an earlier process has stored some.
+        self._saved_units: dict[str, bytes] | None = {}
         self._used_experts: Collection[int] = model.experts
         self._loop = asyncio.get_running_loop()
         self._worker = context.environment.create_worker("trainer", niceness=_BACKGROUND_NICENESS)
@@ -127,6 +129,12 @@ class Training:
             self._has_had_notes = not self._personal.is_initial(fit)
             with self._report_failure():
                 await self.run_trainer(partial(self._personal.restore_fit, fit))
+        if units := select_column_units(self.trainer, self._store.read_units()):
+            self._saved_units = None
+            with self._report_failure():
+                await self.run_trainer(
+                    lambda: self.trainer.import_personal({**self.trainer.export_personal(), **units})
+                )
 
     def expects_notes(self) -> bool:
         """Return whether the clinic has personal parts, and has or has had the notes to fit them."""
@@ -141,6 +149,8 @@ class Training:
             and not (model.has_stale_experts or model.is_rolling_back)
         ):
             await self.run_trainer(self._fit_personal_parts)
+        if model.is_caught_up and len(self._context.genesis.model.columns or ()) > 1:
+            await self.run_trainer(self._check_served_columns)
 
     def check_fitted(self) -> None:
         if self.is_unfitted:
@@ -148,6 +158,11 @@ class Training:
 
     async def export_personal(self) -> Tensors:
         """While the trainer is busy, return the parts of its last fit. Raises RefusalError."""
+
+        def copy_parts() -> Tensors:
+            self._check_served_columns()
+            return copy_personal_parts(self.trainer)
+
         if self._fit_wait:
             await asyncio.wait([self._fit_wait], timeout=_INITIAL_FIT_TIMEOUT_S)
         await self._model.wait_until_readable({})
@@ -156,7 +171,7 @@ class Training:
             return {}
         if self.watchdog.is_busy and (fit := self._personal.fit):
             return fit[1]
-        return await self.run_trainer(partial(copy_personal_parts, self.trainer))
+        return await self.run_trainer(copy_parts)
 
     async def select_experts(self, round_number: int) -> Selection:
         await self._model.wait_until_current(())
@@ -375,6 +390,13 @@ class Training:
         if list_columns := getattr(self.trainer, "list_incompatible_columns", None):
             self._checked_shared = shared
             self._loop.call_soon_threadsafe(self.reporter.set_incompatible_columns, list_columns(shared))
+            units = select_column_units(self.trainer)
+            if (encoded := {name: tensor.tobytes() for name, tensor in units.items()}) != self._saved_units:
+                self._saved_units = encoded
+                self._loop.call_soon_threadsafe(self._store.save_units, units)
+
+    def _check_served_columns(self) -> None:
+        self._check_columns(self._model.load_version(SHARED).tensors)
 
     def _adopt_notes(self, notes: LoadedNotes | None) -> None:
         if notes and notes is not self.adopted:

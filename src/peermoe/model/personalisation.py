@@ -17,11 +17,15 @@ def fit_personal_parts(
     load_tensors: ExpertLoader,
     is_training: bool = True,
     adopt_notes: Callable[[], None] | None = None,
+    previous: Tensors | None = None,
 ) -> Tensors:
     """`trainer` must be new. `load_tensors(SHARED)` includes the frozen tensors.
 
-    `adopt_notes` replaces `set_notes`, if the caller has prepared the notes.
+    `adopt_notes` replaces `set_notes`, if the caller has prepared the notes. `previous` personal parts supply
+    only the units of the columns that have too few values in the notes.
     """
+    if units := select_column_units(trainer, previous or {}):
+        trainer.import_personal(units)
     if adopt_notes:
         adopt_notes()
     else:
@@ -51,6 +55,12 @@ def personalise_until_converged(trainer: Trainer, shared: Tensors, load_expert: 
 def has_stateless_fit(trainer: Trainer) -> bool:
     """Return whether `personalise_model` ignores the round number and the previous personal parts."""
     return getattr(trainer, "has_stateless_fit", False)
+
+
+def select_column_units(trainer: Trainer, personal: Tensors | None = None) -> Tensors:
+    """Return the parts of `personal`, by default the trainer's, that stay valid for other weights."""
+    select_units = getattr(trainer, "select_column_units", None)
+    return select_units(trainer.export_personal() if personal is None else personal) if select_units else {}
 
 
 def copy_personal_parts(trainer: Trainer) -> Tensors:

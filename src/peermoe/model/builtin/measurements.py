@@ -213,6 +213,10 @@ class Measurements:
         self._checked = scales, local_columns
         return local_columns
 
+    def has_enough_values(self, column: str) -> bool:
+        """Return whether these notes can show how the clinic fills `column`."""
+        return bool(self._cells) and self._value_totals.get(column, 0) >= _MIN_VALUE_COUNT
+
     def build_statistics(self, shared: Tensors) -> dict[str, Vector]:
         """Return this clinic's terms of the sums that `column_statistics` fits."""
         shapes = column_statistics.get_update_shapes(shared)
@@ -246,6 +250,10 @@ class Measurements:
             if cell.value is not None:
                 counts[cell.column][cell] = count
         return counts
+
+    @functools.cached_property
+    def _value_totals(self) -> dict[str, int]:
+        return {name: sum(counts.values()) for name, counts in self._value_counts.items()}
 
     def _get_scales(self, shared: Tensors) -> dict[str, _Scale]:
         if not self._columns:

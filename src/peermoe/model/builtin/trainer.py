@@ -108,7 +108,7 @@ class BuiltinTrainer(SamplingTrainer):
         return _filter_counts(np.maximum(self._notes.estimate_route_counts(shared), sampled_counts), 1)
 
     def list_incompatible_columns(self, shared: Tensors) -> list[str]:
-        columns = self._notes.measurements.check_columns(shared)
+        columns = self._update_local_columns(shared)
         return [name for name, column in columns.items() if not column.is_compatible]
 
     def select_experts(self, round_number: int, shared: Tensors) -> dict[int, int]:
@@ -246,9 +246,13 @@ class BuiltinTrainer(SamplingTrainer):
         return replace(routed, ignored_cells=ignored)
 
     def _update_local_columns(self, shared: Tensors) -> Mapping[str, LocalColumn]:
-        if self._notes.count:
-            self._local_columns = self._notes.measurements.check_columns(shared)
-        return self._local_columns
+        """A column keeps its earlier check while the notes have too few values, as after a rotation."""
+        measurements = self._notes.measurements
+        kept = {
+            name: c for name, c in self._local_columns.items() if not measurements.has_enough_values(name)
+        }
+        self._local_columns = columns = kept | measurements.check_columns(shared)
+        return columns
 
     def predict_batch(self, batch: RoutedBatch, shared: Tensors, experts: Mapping[int, Tensors]) -> Vector:
         assert isinstance(batch, RoutedNotes)
@@ -343,6 +347,9 @@ class BuiltinTrainer(SamplingTrainer):
         }
         terms = {} if self._term_weights is None else {"terms": self._term_weights}
         return {"offsets": self._offsets, **terms, **columns}
+
+    def select_column_units(self, personal: Tensors) -> Tensors:
+        return {name: tensor for name, tensor in personal.items() if name.startswith(_COLUMN_PREFIX)}
 
     def import_personal(self, tensors: Tensors) -> None:
         shapes, columns = {}, {}

@@ -1,0 +1,147 @@
+"""Without notes a clinic keeps its columns' units, but no fit for other weights."""
+
+import asyncio
+import contextlib
+from types import SimpleNamespace
+from unittest.mock import AsyncMock, Mock
+
+import pytest
+
+from peermoe.clinic import offline_export
+from peermoe.clinic.ingestion import NoteIngestion
+from peermoe.clinic.personal_store import PERSONAL_DIRECTORY_NAME, PersonalStore
+from peermoe.clinic.release_loader import ReleaseLoader
+from peermoe.clinic.training import Training
+from peermoe.config import NoteFormat
+from peermoe.data.exports import ExportSnapshot
+from peermoe.data.notes import Notes
+from peermoe.environment import HOST_ENVIRONMENT
+from peermoe.model.protocol import SHARED
+from peermoe.runtime.tasks import TaskOwner
+from peermoe.serving.versions import ServedVersion
+from peermoe.storage.cache import CacheDirectory
+from tests.model.builtin.test_measurements import create_notes, train_network
+
+# The network's values are 18 times as high, and none has these labels.
+NOTES = Notes(create_notes("marker", [36, 37, 39, 40] * 25), [4] * 100)
+NO_NOTES = Notes([], [])
+UNIT_NAME = "column.\nmarker"
+
+
+@pytest.fixture(scope="module")
+def network():
+    return train_network("marker", [lambda value: round(value * 18)] * 4, 5)
+
+
+class Clinic:
+    """A `Training` with the built-in trainer, its notes and its store."""
+
+    def __init__(self, network, directory, tasks, is_training):
+        self.version, self.rollback_count = 1, 0
+        self.weights = {**network.export_experts(), SHARED: network.shared}
+        self.config = SimpleNamespace(state_directory=directory, expert_memory_mb=1, train=is_training)
+        self.context = Mock(tasks=tasks, environment=HOST_ENVIRONMENT, genesis=Mock(model=network.model.spec))
+        self.model = Mock(
+            experts=list(self.weights),
+            get_version=lambda _: self.version,
+            load_version=lambda e: ServedVersion(e, self.version, str(self.version), bytes, self.weights[e]),
+            get_rollback_count=lambda: self.rollback_count,
+            is_rolled_back=lambda _: False,
+            wait_until_readable=AsyncMock(),
+            has_stale_experts=False,
+            is_rolling_back=False,
+        )
+        trainer, cache = (
+            network.model.create_trainer("c"),
+            CacheDirectory(directory / PERSONAL_DIRECTORY_NAME),
+        )
+        self.store = PersonalStore(cache, "network", tasks, HOST_ENVIRONMENT.create_worker("store"))
+        ingestion = NoteIngestion(self.context, trainer, None, is_training, Mock())
+        self.training = Training(
+            self.context, self.model, trainer, ingestion, is_training, Mock(), self.store
+        )
+
+    async def load_notes(self, notes, errors=()):
+        ingestion = self.training.ingestion
+        ingestion._handle_snapshot(ExportSnapshot(notes, None, list(errors)))
+        await ingestion.load_initial_notes()
+        await self.training.adopt_notes(ingestion.loaded)
+
+    async def refresh_parts(self):
+        await self.training.adopt_notes(self.training.ingestion.loaded)
+        await self.training.refresh_personal_parts()
+        return await self.training.export_personal()
+
+
+@contextlib.asynccontextmanager
+async def start_clinic(network, directory, notes, is_training=True, errors=()):
+    tasks = TaskOwner()
+    clinic = Clinic(network, directory, tasks, is_training)
+    await clinic.training.enable_personalisation()
+    await clinic.load_notes(notes, errors)
+    if fit := clinic.model.start_personalisation():
+        await fit
+    yield clinic
+    # The store writes in the background.
+    await asyncio.gather(*tasks._tasks)
+
+
+async def test_deleted_notes_do_not_personalise_new_weights(network, tmp_path):
+    async with start_clinic(network, tmp_path, NOTES) as clinic:
+        await clinic.load_notes(NO_NOTES)
+        assert (await clinic.refresh_parts())["offsets"].any()
+        clinic.version += 1
+        personal = await clinic.refresh_parts()
+        assert not personal["offsets"].any()
+        assert personal[UNIT_NAME] == 0
+
+
+@pytest.mark.parametrize("errors", [(), ("cannot read the export directory",)])
+async def test_stored_fit_expires_after_a_deletion_but_not_after_an_error(
+    network, tmp_path, monkeypatch, errors
+):
+    monkeypatch.setattr("peermoe.clinic.ingestion._DELETION_TIMEOUT_S", 0)
+    async with start_clinic(network, tmp_path, NOTES):
+        pass
+    async with start_clinic(network, tmp_path, NO_NOTES, errors=errors) as clinic:
+        assert (await clinic.refresh_parts())["offsets"].any()
+        clinic.training.ingestion._confirm_deletion()
+        assert (await clinic.refresh_parts())["offsets"].any() == bool(errors)
+
+
+async def test_units_outlast_a_rotation_in_both_channels_until_new_values_replace_them(network, tmp_path):
+    async with start_clinic(network, tmp_path, NOTES) as clinic:
+        await clinic.load_notes(Notes(NOTES.texts[:3], [4] * 3))
+        assert (await clinic.refresh_parts())[UNIT_NAME] == 0
+        loader = ReleaseLoader(clinic.context, clinic.config, network.model, clinic.training)
+        loader._open_weights = lambda _: Mock(load_tensors=clinic.weights.get)
+        assert (await loader.fit_manifest({})).load_personal()[UNIT_NAME] == 0
+        await clinic.load_notes(Notes(create_notes("marker", [650, 660, 700, 720] * 25), [4] * 100))
+        assert (await clinic.refresh_parts())[UNIT_NAME] == 1
+
+
+async def test_units_outlast_a_rollback_without_notes(network, tmp_path):
+    async with start_clinic(network, tmp_path, NOTES) as clinic:
+        await clinic.load_notes(NO_NOTES)
+        clinic.rollback_count += 1
+        await clinic.model.start_personalisation()
+        assert (await clinic.training.export_personal())[UNIT_NAME] == 0
+
+
+async def test_clinic_that_does_not_train_exports_and_stores_its_units(network, tmp_path):
+    for notes in (NOTES, NO_NOTES):
+        async with start_clinic(network, tmp_path, notes, is_training=False) as clinic:
+            assert (await clinic.training.export_personal())[UNIT_NAME] == 0
+
+
+@pytest.mark.parametrize("is_training", [True, False])
+async def test_offline_export_without_notes_has_the_stored_parts(network, tmp_path, monkeypatch, is_training):
+    async with start_clinic(network, tmp_path, NOTES, is_training) as clinic:
+        expected = await clinic.refresh_parts()
+    (tmp_path / "train.csv").write_text("text,marker,label\n")
+    monkeypatch.setattr(offline_export, "load_genesis", lambda _: Mock(network="network"))
+    monkeypatch.setattr(offline_export, "HOST_ENVIRONMENT", Mock())
+    config = Mock(state_directory=tmp_path, data_directory=tmp_path, notes=NoteFormat(), train=is_training)
+    personal = offline_export._fit_personal_parts(config, Mock(definition=network.model), clinic.weights)
+    assert personal[UNIT_NAME] == 0
+    assert (personal["offsets"] == expected["offsets"]).all()
