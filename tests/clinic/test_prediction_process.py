@@ -93,6 +93,14 @@ def test_predictions_use_the_versions_that_the_clinic_reports(cluster):
         before = after
 
 
+def test_equal_versions_give_equal_answers(cluster):
+    answers, first = {}, list_versions(cluster)
+    while (versions := list_versions(cluster))[0] < first[0] + 5 or not answers:
+        probabilities = find_probabilities(cluster)
+        if probabilities and versions == list_versions(cluster):
+            assert probabilities == pytest.approx(answers.setdefault(str(versions), probabilities), abs=1e-4)
+
+
 @pytest.mark.parametrize("restart_node", [LocalCluster.restart_node, LocalCluster.wipe_node])
 def test_first_answer_after_a_restart_has_the_same_personal_parts(cluster, release, restart_node):
     cluster.wait_for_json(COORDINATOR, "/v1/status", lambda status: status["phase"] == "paused")

@@ -1,4 +1,4 @@
-"""New versions are served at once, and their personal parts are fitted afterwards."""
+"""A custom model's new versions are served at once, and their personal parts are fitted afterwards."""
 
 from unittest.mock import Mock
 
@@ -20,7 +20,7 @@ def set_served_version(model, version):
     model.load_version = lambda expert: ServedVersion(expert, version, str(version), bytes, tensors)
 
 
-@mark_known_bug("New weights briefly meet the previous personal fit")
+@mark_known_bug("A custom model's new weights briefly meet the previous personal fit")
 async def test_personal_parts_belong_to_the_served_version():
     async with open_training(CopyingTrainer()) as (training, model, _):
         set_served_version(model, 1)

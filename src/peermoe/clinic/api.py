@@ -88,6 +88,7 @@ class ClinicApi:
         )
         self._predictor.get_rollback_count = model.get_rollback_count
         self._predictor.is_unfitted = lambda: node.training.is_unfitted
+        self._predictor.select_fitted_model = node.training.serving_fit.select_model
         revocations = TokenRevocations(node.context, node.config.api.token_file)
         self.server = ApiServer(node.config, node.endpoint, self._get_metrics, revocations.store)
         self._process = child and PredictionProcess(node, self.server, child)

@@ -50,6 +50,8 @@ async def _assemble_export(node: ClinicNode, is_personal: bool) -> Export:
     for expert in sorted(set(model.experts) - served.keys()):
         served[expert] = await model.read_version(expert)
     personal = await node.training.export_personal() if is_personal else None
+    if is_personal and (fitted := await node.training.serving_fit.select_model()):
+        served, personal = served | fitted.snapshot, fitted.trainer.export_personal()
     weights = {expert: (item.version, item.load_weights) for expert, item in served.items()}
     digests = {expert: item.digest for expert, item in served.items()}
     initial_experts = find_initial_experts(digests, node.context.genesis.initial_digests)

@@ -16,15 +16,16 @@ from typing import TypeVar
 from peermoe.blobs.codec import Buffer
 from peermoe.clinic.model_storage import ModelStorage
 from peermoe.clinic.node import ClinicNode
+from peermoe.clinic.serving_fit import FittedTrainer
 from peermoe.config import ClinicConfig
 from peermoe.errors import RefusalError
 from peermoe.ledger.promotions import Promotion
-from peermoe.model.personalisation import copy_personal_parts
+from peermoe.model.personalisation import copy_personal_parts, copy_trainer
 from peermoe.model.protocol import FROZEN, SHARED, Tensors
 from peermoe.protocol.answers import Channel
 from peermoe.runtime.shared_slots import PackedValue, SharedSlots, SlotReader, create_slots, pack_value
 from peermoe.serving.factored import create_factored_reader
-from peermoe.serving.prediction import redact_trainer_errors
+from peermoe.serving.prediction import FittedModel, Snapshot, redact_trainer_errors
 from peermoe.serving.release_model import ApprovedModel, ReleaseModel, ReleaseWeights
 from peermoe.serving.release_store import RELEASE_DIRECTORY_NAME, Manifest, ReleaseStore
 from peermoe.serving.versions import ServedVersion, VersionId
@@ -52,6 +53,9 @@ class Slot(IntEnum):
     ROLLBACKS = 4
     # The ledger's revocations of the clinic's API tokens.
     TOKEN_CUTOFFS = 5
+    # The digests of the served weights and their personal parts, or None until those are fitted. False if the
+    # trainer cannot be copied, in which case PERSONAL applies.
+    SERVING_FIT = 6
 
 
 def _get_expert_slot(expert: int) -> int:
@@ -64,9 +68,12 @@ class ModelPublisher:
         self._slots: SharedSlots | None = None
         self._lock = threading.Lock()
         self._last_switches: dict[int, object] = {}
+        # Those in SERVING_FIT.
+        self._fitted_digests: Mapping[int, str] = {}
         node.weights.guard_switch = self._guard_version_switch
         node.approved.guard_switch = lambda: self._guard_switch(Slot.APPROVED, self._pack_approval)
         node.training.on_job_done = self._publish_personal
+        node.training.serving_fit.on_change = self._publish_serving_fit
         node.model.on_rollback_change = self._publish_rollbacks
         node.context.link.on_token_cutoffs = self._publish_token_cutoffs
 
@@ -79,6 +86,7 @@ class ModelPublisher:
             slots.write_packed(Slot.APPROVED, self._pack_approval())
         self._publish_rollbacks()
         self._publish_token_cutoffs()
+        self._publish_serving_fit()
         context.tasks.start_task(self._run_empty_job())
         await context.worker.run_function(self._publish_experts, slots)
         return slots
@@ -87,14 +95,19 @@ class ModelPublisher:
         with contextlib.suppress(RefusalError):
             await self._node.training.run_trainer(lambda: None)
 
+    @contextlib.contextmanager
     def _guard_version_switch(
         self, expert: int, served: ServedVersion, load_package: Callable[[], Buffer]
-    ) -> contextlib.AbstractContextManager[None]:
+    ) -> Iterator[None]:
         pack_version = functools.cache(partial(_pack_version, served, load_package))
         if self._slots:
             # Hashing releases the GIL, and readers of a pending slot would wait until this thread regains it.
             pack_version()
-        return self._guard_switch(_get_expert_slot(expert), pack_version)
+        with self._guard_switch(_get_expert_slot(expert), pack_version):
+            if self._slots and self._fitted_digests and self._fitted_digests.get(expert) != served.digest:
+                self._fitted_digests = {}
+                self._slots.write_value(Slot.SERVING_FIT, None)
+            yield
 
     @contextlib.contextmanager
     def _guard_switch(self, index: int, pack_slot: Callable[[], PackedValue]) -> Iterator[None]:
@@ -131,9 +144,21 @@ class ModelPublisher:
         channel = self._node.approved
         return pack_value(channel.served is not None and (channel.served.promotion, channel.served_manifest))
 
+    def _publish_serving_fit(self) -> None:
+        with self._lock:
+            if not self._slots:
+                return
+            fit, weights = self._node.training.serving_fit.current, self._node.weights
+            if fit and all(fit.digests.get(e) == served.digest for e, served, _ in weights.list_replicas()):
+                self._fitted_digests = fit.digests
+                self._slots.write_value(Slot.SERVING_FIT, (fit.digests, fit.trainer.export_personal()))
+            else:
+                self._fitted_digests = {}
+                self._slots.write_value(Slot.SERVING_FIT, None if fit else False)
+
     def _publish_personal(self) -> None:
         """On the trainer's thread."""
-        if not self._slots:
+        if not self._slots or self._node.training.serving_fit.current:
             return
         node, value, shared_digest = self._node, None, None
         # After a failure the clinic predicts itself, and reports whatever fails there.
@@ -173,6 +198,9 @@ class MirroredModel:
         cached_count = _MIN_CACHED_COUNT + int(self._memory_bytes // storage.layout.expert.file_size)
         self._get_reader = functools.lru_cache(cached_count)(self._create_reader)
         self._personal = SlotReader(slots, Slot.PERSONAL, self._import_personal)
+        self._serving_fit: SlotReader[FittedTrainer | bool] = SlotReader(
+            slots, Slot.SERVING_FIT, lambda value: value and self._import_fit(*value)
+        )
         self._rollbacks = SlotReader(slots, Slot.ROLLBACKS, int)
         self._personal_lock = threading.Lock()
         # Versions never decrease, so these satisfy `min_versions` without a read of their experts.
@@ -194,17 +222,38 @@ class MirroredModel:
     async def check_versions(self, min_versions: Mapping[int, int]) -> None:
         _require_value(self._rollbacks.read_value())
         for expert, min_version in min_versions.items():
-            if self._seen_versions.get(expert, -1) < min_version > self.load_version(expert).version:
+            if self._seen_versions.get(expert, -1) < min_version > self._read_version(expert).version:
                 raise RefusalError("catching_up", f"expert {expert} is below version {min_version}")
 
+    async def select_fitted_model(self) -> FittedModel | None:
+        if isinstance(fit := self._serving_fit.read_value(), bool):
+            return None
+        trainer, digests = _require_value(fit)
+
+        def load_fitted_version(expert: int) -> ServedVersion:
+            served = self._read_version(expert)
+            return _require_value(served if served.digest == digests.get(expert) else None)
+
+        return FittedModel(trainer, Snapshot(load_fitted_version))
+
     def load_version(self, expert: int) -> ServedVersion:
-        served = _require_value(self._get_reader(expert).read_value())
-        self._seen_versions[expert] = served.version
+        served = self._read_version(expert)
         if expert == SHARED:
             with self._personal_lock:
                 if _require_value(self._personal.read_value()) not in ("", served.digest):
                     raise RefusalError("catching_up", "the personal parts belong to other shared parts")
         return served
+
+    def _read_version(self, expert: int) -> ServedVersion:
+        served = _require_value(self._get_reader(expert).read_value())
+        self._seen_versions[expert] = served.version
+        return served
+
+    def _import_fit(self, digests: dict[int, str], personal: Tensors) -> FittedTrainer:
+        trainer = _require_value(copy_trainer(self.trainer))
+        with redact_trainer_errors():
+            trainer.import_personal(personal)
+        return FittedTrainer(trainer, digests)
 
     def _import_personal(self, value: tuple[str | None, Tensors]) -> str:
         shared_digest, personal = value

@@ -72,6 +72,7 @@ def _create_server(
     prediction = PredictionApi(spec, predictor, model.check_versions, model.select_model, config.notes)
     prediction.delegate_request = proxy.fetch_content
     predictor.get_rollback_count = model.get_rollback_count
+    predictor.select_fitted_model = model.select_fitted_model
 
     async def get_no_metrics() -> dict[str, float]:
         return {}

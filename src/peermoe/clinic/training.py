@@ -18,6 +18,7 @@ from peermoe.clinic.health import HealthReporter
 from peermoe.clinic.ingestion import LoadedNotes, NoteIngestion
 from peermoe.clinic.personal_parts import PersonalParts
 from peermoe.clinic.personal_store import PersonalStore
+from peermoe.clinic.serving_fit import ServingFit
 from peermoe.clinic.watchdog import TrainerWatchdog
 from peermoe.durations import POLL_S
 from peermoe.errors import RefusalError
@@ -79,6 +80,7 @@ class Training:
         # Runs on the trainer's thread.
         self.on_job_done: Callable[[], None] = lambda: None
         self.watchdog = TrainerWatchdog(context.tasks, context.link.report_problem)
+        self.serving_fit = ServingFit(context, model)
         self._context = context
         self._model = model
         self.adopted: LoadedNotes | None = None
@@ -275,7 +277,7 @@ class Training:
             if not self.is_personalised:
                 self.trainer.personalise_model(closing.round, shared, load_expert)
             elif self.adopted and model.is_caught_up:
-                self._personal.update_fit(self.adopted, snapshot, closing.round)
+                self._update_fit(self.adopted, snapshot, closing.round)
             self._check_columns(shared)
             if self.reporter.health.used_experts is None:
                 experts = list(map(int, self.trainer.count_usage(shared)))
@@ -384,7 +386,14 @@ class Training:
             self._adopt_notes(self.ingestion.loaded)
         if self.adopted is None:
             raise RefusalError("catching_up", "the personal parts cannot be fitted: the notes are not loaded")
-        self._personal.update_fit(self.adopted, Snapshot(self._model.load_version))
+        self._update_fit(self.adopted, Snapshot(self._model.load_version))
+
+    def _update_fit(self, notes: LoadedNotes, snapshot: Snapshot, round_number: int | None = None) -> None:
+        self._personal.update_fit(notes, snapshot, round_number)
+        assert self._personal.fit
+        self.serving_fit.adopt_trainer(
+            self.trainer, {e: item.digest for e, item in self._personal.fit[0].items()}
+        )
 
     def _check_columns(self, shared: Tensors) -> None:
         if list_columns := getattr(self.trainer, "list_incompatible_columns", None):
@@ -402,6 +411,9 @@ class Training:
         if notes and notes is not self.adopted:
             notes.train.adopt_notes()
             self.adopted = notes
+            if self.is_personalised and self._personal.fit is None:
+                # The first merges are served before their round's closing fits the parts.
+                self.serving_fit.adopt_trainer(self.trainer, {})
             if self._checked_shared is not None:
                 self._check_columns(self._checked_shared)
 

@@ -13,6 +13,7 @@ from peermoe.model.columns.categories import is_capitalised_throughout, is_categ
 from peermoe.model.columns.cells import DESTROYED_TEXT
 from peermoe.model.columns.mentions import MentionReader
 from peermoe.model.emergency_list import search_emergency_terms
+from peermoe.model.personalisation import copy_trainer
 from peermoe.model.protocol import ExpertLoader, Model, ModelSpec, RoutedBatch, Tensors, Trainer, Vector
 from peermoe.model.sampling import PART_COUNT, SamplingTrainer, draw_sample
 from peermoe.progress import ProgressCallback, ignore_progress
@@ -195,6 +196,14 @@ class FilteredTrainer:
 
     def predict_batch(self, batch: FilteredBatch, shared: Tensors, experts: Mapping[int, Tensors]) -> Vector:
         return self._trainer.predict_batch(batch.trainer_batch, shared, experts)
+
+    def copy_trainer(self) -> "FilteredTrainer | None":
+        if (trainer := copy_trainer(self._trainer)) is None:
+            return None
+        # `copy.copy` would call `__getattr__` before `_trainer` is set.
+        copy = object.__new__(FilteredTrainer)
+        vars(copy).update(vars(self), _trainer=trainer, _filtered_notes={})
+        return copy
 
     def __getattr__(self, name: str) -> Any:
         """No other method of a trainer takes text."""

@@ -63,5 +63,11 @@ def select_column_units(trainer: Trainer, personal: Tensors | None = None) -> Te
     return select_units(trainer.export_personal() if personal is None else personal) if select_units else {}
 
 
+def copy_trainer(trainer: Trainer) -> Trainer | None:
+    """Return a trainer that shares the notes and can be fitted concurrently, if the model supports that."""
+    create_copy = getattr(trainer, "copy_trainer", None)
+    return create_copy() if create_copy else None
+
+
 def copy_personal_parts(trainer: Trainer) -> Tensors:
     return {name: np.array(tensor) for name, tensor in trainer.export_personal().items()}

@@ -4,9 +4,10 @@ import contextlib
 import logging
 import traceback
 from bisect import bisect_left
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Awaitable, Callable, Iterator, Mapping, Sequence
 from dataclasses import replace
 from functools import partial
+from typing import NamedTuple
 
 import msgspec
 
@@ -59,6 +60,13 @@ class Snapshot(dict[int, ServedVersion]):
         return find_initial_experts({expert: item.digest for expert, item in self.items()}, initial_digests)
 
 
+class FittedModel(NamedTuple):
+    """Weights, and a trainer whose personal parts were fitted to them."""
+
+    trainer: Trainer
+    snapshot: Snapshot
+
+
 class Predictor:
     def __init__(
         self,
@@ -74,6 +82,8 @@ class Predictor:
         self.get_rollback_count: Callable[[], int] = lambda: 0
         # Whether the trainer lacks the personal parts of the channel `latest`.
         self.is_unfitted: Callable[[], bool] = lambda: False
+        # Without a result, `trainer` answers with the versions that `load_version` returns.
+        self.select_fitted_model: Callable[[], Awaitable[FittedModel | None]] | None = None
         self._load_version = load_version
         self._trainer = trainer
         self._labels = labels
@@ -90,12 +100,13 @@ class Predictor:
         self, texts: Sequence[Note], approved: ApprovedModel | None = None
     ) -> list[bytes]:
         """Return the JSON answer in parts."""
-        snapshot, parts = Snapshot(self._load_version), [b'{"predictions":[']
-        rollback_count = self.get_rollback_count()
+        rollback_count, parts = self.get_rollback_count(), [b'{"predictions":[']
+        fitted = await self.select_fitted_model() if self.select_fitted_model and not approved else None
+        trainer, snapshot = fitted or (self._trainer, Snapshot(self._load_version))
         for batch, cost in _split_batches(texts):
             worker = self._workers[bisect_left(_COST_LIMITS, cost) if len(batch) == len(texts) else -1]
             is_interactive = worker is self._workers[0]
-            predict = partial(self._predict_batch, batch, snapshot)
+            predict = partial(self._predict_batch, batch, trainer, snapshot)
             if approved:
                 predict = partial(self._predict_approved_batch, batch, approved)
             rows = predict() if is_interactive and self.is_inline else await worker.run_function(predict)
@@ -115,17 +126,17 @@ class Predictor:
             versions = dict.fromkeys(approved.model.versions, approved.promotion.version)
             return self._encode_rows(*approved.model.predict_notes(texts), versions)
 
-    def _predict_batch(self, texts: Sequence[Note], snapshot: Snapshot) -> bytes:
+    def _predict_batch(self, texts: Sequence[Note], trainer: Trainer, snapshot: Snapshot) -> bytes:
         """Return the elements of a JSON array, without its brackets."""
         shared, is_unfitted = snapshot[SHARED].tensors, self.is_unfitted()
         if not texts:
             return b""
         with redact_trainer_errors():
-            batch = self._trainer.route_texts(texts, shared)
+            batch = trainer.route_texts(texts, shared)
             experts = {int(expert): snapshot[expert].tensors for expert in set[int]().union(*batch.experts)}
             versions = {expert: snapshot[expert].version for expert in (SHARED, *experts)}
             initial_experts = snapshot.find_initial_experts(self._initial_digests)
-            predictions = compute_predictions(self._trainer, texts, batch, shared, experts, initial_experts)
+            predictions = compute_predictions(trainer, texts, batch, shared, experts, initial_experts)
             if is_unfitted:
                 predictions = replace(predictions, abstain_reasons=[UNFITTED_MODEL] * len(texts))
             return self._encode_rows(batch, predictions, versions)

@@ -1,10 +1,11 @@
 """Featurised notes: a batch to predict, and a clinic's training notes with their split."""
 
+import copy
 import zlib
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
 from functools import cached_property
-from typing import Final
+from typing import Final, Self
 
 import numpy as np
 from numpy.typing import NDArray
@@ -100,6 +101,10 @@ class Notes(Texts):
         self.is_held_out = self._draws < options.held_out_fraction
         self.is_chronological = not _detect_sorted_labels(sample.labels, sample.next_labels)
         self._cached: tuple[Tensors, int, RoutedNotes] | None = None
+
+    def copy_notes(self) -> Self:
+        """Return the same notes with caches of their own, for another thread."""
+        return copy.copy(self)
 
     def get_routed(self, shared: Tensors) -> RoutedNotes:
         if self._cached is None or self._cached[0] is not shared:

@@ -1,5 +1,6 @@
 """One clinic's side of the built-in model."""
 
+import copy
 from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import replace
 from typing import Final, NamedTuple
@@ -102,6 +103,12 @@ class BuiltinTrainer(SamplingTrainer):
         self._solution: _Solution | None = None
         # The held-out notes' routes and each layer's logits at the last personalisation, for `score_expert`.
         self._held_out_state: tuple[Indices, Vector] | None = None
+
+    def copy_trainer(self) -> "BuiltinTrainer":
+        """A fit replaces the attributes of the trainer and its notes, and changes none in place."""
+        trainer = copy.copy(self)
+        trainer.adopt_sample(self._notes.copy_notes())
+        return trainer
 
     def count_usage(self, shared: Tensors) -> dict[int, int]:
         sampled_counts = count_routes(self._notes.get_routed(shared).routes)

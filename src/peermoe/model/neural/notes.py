@@ -5,7 +5,7 @@ import re
 import weakref
 import zlib
 from collections.abc import Iterator, Mapping, Sequence
-from typing import Any, Final, NamedTuple
+from typing import Any, Final, NamedTuple, Self
 
 import numpy as np
 from blake3 import blake3
@@ -67,6 +67,11 @@ class DenseLogitCache:
         self._shared: Tensors | None = None
         # By the identity of the owner.
         self._entries: dict[int, _DenseLogits] = {}
+
+    def copy_cache(self) -> "DenseLogitCache":
+        cache = DenseLogitCache()
+        cache._shared, cache._entries = self._shared, dict(self._entries)
+        return cache
 
     def get_logits(self, notes: "NeuralNotes", rows: Indices, shared: Tensors, weights: Tensors) -> Vector:
         if self._shared is not shared and not (self._shared and gate.is_unchanged(self._shared, shared)):
@@ -131,6 +136,11 @@ class NeuralNotes(Notes):
         has_text = self._shortened.features.terms.lengths > 1
         self.is_single_phrase = ~has_text & ~self.measurements.is_measured
         self._routing: _Routing | None = None
+
+    def copy_notes(self) -> Self:
+        notes = super().copy_notes()
+        notes._logit_cache, notes._activations = self._logit_cache.copy_cache(), {}
+        return notes
 
     def get_routed(self, shared: Tensors) -> EmbeddedNotes:
         return self._get_routing(shared).notes

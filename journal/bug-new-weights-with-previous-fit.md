@@ -1,0 +1,29 @@
+# New weights met the previous personal fit (open for custom models)
+
+**Found by.** A tester (a model).
+
+**Symptom.** After missed rounds, and during ordinary ones, answers with equal versions differed by up to 0.5 in a probability, for up to 0.8 s.
+
+**Cause.** A version is served on arrival, and the trainer refits only at the round's close or on a poll.
+
+**Fix.** A prediction takes all served versions at once, and compares their digests with those of the last fit. If they differ, a copy of the trainer is fitted to exactly those versions, on its own thread.
+Waiting requests share the next fit, so arriving versions cannot starve them. The prediction process gets the fit with its digests, and passes requests to the clinic while they are outdated. `export --personal` uses the same pair.
+
+**Cost.** The first prediction after each new version waits for a fit. One run each, with five clinics on three shared cores, back-to-back rounds and one client that sends single notes for 15 s:
+
+| Built-in model | Largest difference at equal versions | p50, p90, p99 in ms | Rounds |
+|---|---|---|---|
+| 0.2.0 | 0.24, and 0.50 after missed rounds | 6, 13, 23 | 34 |
+| With the fix | 0 | 8, 26, 55 | 29 |
+
+The neural model had no difference either, and 10, 26 and 97 ms. After missed rounds, a request of 30 notes took up to about 1.3 s. No request was refused.
+
+**Open for custom models, including PyTorch.** None of these options was built:
+
+| Option | Why not |
+|---|---|
+| Fit a copy concurrently | A custom trainer's methods run one at a time. PyTorch seeds a process-wide generator, so a concurrent fit would change a training step. |
+| Wait for the trainer, or answer 503 | It breaks the promise that a prediction never waits for training, for as long as a training job lasts. |
+| Answer with the versions of the last fit | They would be below those that `/v1/experts` has reported. If that lagged too, a hung trainer would stop all new versions. |
+
+**Tests.** `tests/clinic/test_serving_fit.py`, `test_equal_versions_give_equal_answers`, and the expected failure `tests/known_issues/test_previous_fit.py`.
