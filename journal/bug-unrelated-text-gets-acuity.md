@@ -11,4 +11,7 @@ three nonsense words.
 complaint of only new words. Collisions remain in networks with more words. Removing them needs a table of exact words, which existing models lack, and which
 would show every member which words the clinics use.
 
+**Failed attempt.** On a network of 60 synthetic clinics, lowering the accepted collision rate from 3.5% to 0.2% cut the familiar nonsense from 308 to 26 of 2,000
+texts. It also cut the familiar complaints of the MIMIC-IV-ED demo from 195 to 115 of 222, so the rate is unchanged.
+
 **Test.** `tests/model/builtin/test_collisions.py`, with an expected failure for the collisions
