@@ -58,7 +58,7 @@ def test_a_withdrawn_witness_does_not_complete_a_recovery(deployment, tmp_path):
     deployment.join_clinic("north", invitation)
     for name in (lagging_host, wiped_host, "north"):
         deployment.start_node(name)
-    wait_until(lambda: is_active(deployment) or "no valid claim" in deployment.read_log("north"))
+    wait_until(lambda: is_active(deployment) or "no valid claim" in deployment.read_log(COORDINATOR))
     deployment.start_node(holder)
     deployment.wait_for_ready(COORDINATOR)
     assert get_token_status(deployment, COORDINATOR, token) == 401
