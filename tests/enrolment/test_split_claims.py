@@ -38,3 +38,19 @@ def test_claims_on_two_coordinators_start_the_ledger(deployment):  # noqa: F811
     wait_for_witnesses(deployment, deployment.wait_for_active_coordinator())
     for name in ("north", "south"):
         deployment.wait_for_ready(name)
+
+
+def replace_other_address(deployment, port, new_port):  # noqa: F811
+    """Make each coordinator dial `new_port` instead of the other's `port`."""
+    for name, other_host in ((COORDINATOR, deployment.standby_host), (STANDBY, deployment.coordinator_host)):
+        config_file, address = deployment.get_config_file(name), f"{other_host}:{port}"
+        settings = config_file.read_text()
+        assert address in settings
+        config_file.write_text(settings.replace(address, f"{other_host}:{new_port}"))
+
+
+def test_split_claims_start_the_ledger_without_the_other_enrolment_port(deployment):  # noqa: F811
+    create_split_claims(deployment)
+    replace_other_address(deployment, deployment.enrolment_port, deployment.allocate_port())
+    start_recovery(deployment)
+    wait_for_witnesses(deployment, deployment.wait_for_active_coordinator())

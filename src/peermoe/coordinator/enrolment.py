@@ -6,7 +6,8 @@ import logging
 import socket
 import ssl
 import time
-from collections.abc import Collection
+from collections import defaultdict
+from collections.abc import Awaitable, Callable, Collection
 from typing import Final
 
 from aiohttp import web
@@ -17,6 +18,7 @@ from cryptography.hazmat.primitives.asymmetric.ec import EllipticCurvePublicKey
 from peermoe.config import format_address
 from peermoe.coordinator.core.events import EnrolmentDecided
 from peermoe.coordinator.service import CoordinatorService
+from peermoe.coordinator.standby_feed import ReadClaims
 from peermoe.durations import HTTP_TIMEOUT_S, MAX_SLEEP_S, OPERATION_TIMEOUT_S, POLL_S
 from peermoe.enrolment import authority, messages
 from peermoe.enrolment.client import EnrolmentClient, create_node_context
@@ -105,13 +107,17 @@ class EnrolmentListener:
         self._round_deadline_s = compute_deadline(service.genesis, config.rounds, slowest_uplink_mbps=10.0)
         self._ledger = service.ledger
         self._meter = service.meter
-        self._reload_credentials = service.endpoint.reload_credentials
+        self._endpoint = service.endpoint
+        self._coordinator_address = config.listen_address
+        # address -> the witness keys for which its claims have been read
+        self._fetched_keys: dict[str, set[str]] = defaultdict(set)
         self._authority = authority.load_authority(config.credentials.ca_file, self._config.ca_key_file)
         self._registrar = Registrar(
             self._config, self._authority, self._genesis.witnesses, _ServiceLedger(service)
         )
         self._ledger.check_claimed_key = self._registrar.check_claimed_key
         self._ledger.fetch_claims = self._fetch_claims
+        service.standby_feed.read_claims = self._registrar.read_local_changes
         self._ledger.on_epoch_start = self._registrar.apply_local_changes
         self._context = self._create_context()
         self._connections = ConnectionLimit(_MAX_CONNECTION_COUNT)
@@ -159,22 +165,42 @@ class EnrolmentListener:
             delay_s = min(4 * delay_s, MAX_SLEEP_S)
             await self._ledger.changed.wait_until(lambda: self._ledger.find_leader() != leader, delay_s)
 
-    async def _fetch_claims(self) -> None:
+    async def _fetch_claims(self, keys: set[str]) -> None:
         """A recovery may need several replacements whose `join` different machines accepted."""
 
-        async def fetch_from_address(address: str) -> None:
-            try:
-                client = EnrolmentClient([address], create_node_context(self._credentials))
-                changes = await asyncio.to_thread(
-                    client.send_request, _CLAIMS_PATH, {}, messages.OfflineChanges
-                )
-                await self._registrar.add_remote_changes(changes)
-            except (InputError, RefusalError) as error:
-                logger.warning("cannot read the claims of the coordinator at %s: %s", address, error)
+        async def fetch_once(address: str, read: Callable[[str], Awaitable[messages.OfflineChanges]]) -> bool:
+            # A claim is stored before its key is certified, so one answer for each key suffices.
+            if not keys <= self._fetched_keys[address]:
+                try:
+                    await self._registrar.add_remote_changes(await read(address))
+                except (InputError, OSError, RefusalError) as error:
+                    logger.warning("cannot read the claims of the coordinator at %s: %s", address, error)
+                    return False
+                self._fetched_keys[address] |= keys
+            return True
 
-        addresses = set(self._config.enrolment_addresses)
-        if len(addresses) > 1:
-            await asyncio.gather(*map(fetch_from_address, addresses - {self._config.listen_address}))
+        if len(addresses := set(self._config.enrolment_addresses)) == 1:
+            return
+        addresses -= {self._config.listen_address}
+        if not all(await asyncio.gather(*(fetch_once(item, self._request_claims) for item in addresses))):
+            addresses = set(self._config.coordinator_addresses) - {self._coordinator_address}
+            await asyncio.gather(*(fetch_once(item, self._call_for_claims) for item in addresses))
+
+    async def _request_claims(self, enrolment_address: str) -> messages.OfflineChanges:
+        client = EnrolmentClient([enrolment_address], create_node_context(self._credentials))
+        return await asyncio.to_thread(client.send_request, _CLAIMS_PATH, {}, messages.OfflineChanges)
+
+    async def _call_for_claims(self, coordinator_address: str) -> messages.OfflineChanges:
+        """Use the port on which a standby follows the ledger, which is the only one that must be open."""
+        async with limit_running_time(OPERATION_TIMEOUT_S / 2):
+            try:
+                with contextlib.ExitStack() as cleanup:
+                    connection = await self._endpoint.dial_node(coordinator_address)
+                    cleanup.callback(connection.abort)
+                    return await connection.call_peer(ReadClaims(), messages.OfflineChanges, is_watched=False)
+            except RefusalError:
+                # Release 0.2.0 lacks this call, and each repeat would cost a handshake.
+                return messages.OfflineChanges({}, [])
 
     @web.middleware
     async def _refuse_as_standby(self, request: web.Request, handler: Handler) -> web.StreamResponse:
@@ -208,7 +234,7 @@ class EnrolmentListener:
             )
             authority.write_certificate(self._credentials.certificate_file, certificate)
             self._context = self._create_context()
-            self._reload_credentials()
+            self._endpoint.reload_credentials()
             logger.info("renewed %s", self._credentials.certificate_file)
         return authority.compute_renewal_time(certificate)
 

@@ -7,7 +7,6 @@ import math
 import random
 import secrets
 import time
-from collections import Counter
 from collections.abc import Callable, Coroutine
 from functools import partial
 from typing import Any
@@ -69,6 +68,14 @@ def _is_other_key(state: LedgerState, name: str, key: str) -> bool:
     return bool(state.epoch and (keys or name in state.claim_cutoffs_ms)) and key not in keys
 
 
+def _describe_missing_claim(name: str) -> str:
+    return (
+        f"the ledger has not enrolled the key of {name}, and this coordinator has no valid claim for it; "
+        "start the coordinator that accepted its `join` and open its port to this one, or `join` with a new "
+        "token from `invite --recover`"
+    )
+
+
 class LedgerDriver:
     """The connection handler for the witness role."""
 
@@ -95,9 +102,8 @@ class LedgerDriver:
         self.check_claimed_key: Callable[[LedgerState, str, str], None] = lambda state, name, key: (
             state.check_key("witness", name, key)
         )
-        # Gives `check_claimed_key` the claims of the other coordinators that answer.
-        self.fetch_claims: Callable[[], Coroutine[Any, Any, None]] = partial(asyncio.sleep, 0)
-        self._refusal_counts: Counter[str] = Counter()
+        # Gives `check_claimed_key` the claims of each coordinator that has not answered for these keys yet.
+        self.fetch_claims: Callable[[set[str]], Coroutine[Any, Any, None]] = lambda _: asyncio.sleep(0)
         # Called after the caller of `start_epoch` has created the core, and before any further socket read.
         self.on_epoch_start: Callable[[], None] = lambda: None
         self._is_snapshot_overdue = False
@@ -136,7 +142,8 @@ class LedgerDriver:
         self._non_voters: set[str] = set()
         # The `name` of each running `check_majority_without`.
         self._excluded_witnesses: list[str] = []
-        # Connections whose name is connected with another key.
+        self._serving_tasks: dict[Connection, asyncio.Task[None]] = {}
+        # Connections that lack a valid claim, or whose name is connected with another key.
         self._waiting_views: dict[Connection, LeaseView] = {}
         self._admitted_times: dict[str, float] = {}
         self._is_starting = True
@@ -235,6 +242,9 @@ class LedgerDriver:
         needed = count_majority(len(self._witnesses)) + (not isinstance(self._machine, Replication))
         connected = ", ".join(sorted(self.connections.keys() - self.list_stalled_witnesses())) or "none"
         wait = f"waiting for {needed} of {len(self._witnesses)} witnesses to answer (connected: {connected})"
+        identities = {connection.identity for connection in self._waiting_views}
+        if unclaimed := sorted({name for name, _, key in identities if self._lacks_valid_claim(name, key)}):
+            wait = f"{wait}; {_describe_missing_claim(', '.join(unclaimed))}"
         if empty := ", ".join(sorted(self._non_voters & self.connections.keys())):
             return f"{wait}; those with an empty disk ({empty}) count only if every witness answers"
         return wait
@@ -253,14 +263,21 @@ class LedgerDriver:
         elif self.connections.get(name) is connection or self._admit_witness(name, connection.identity.key):
             self._set_witness_view(name, connection, view)
         else:
-            for other in [other for other in self._waiting_views if other.identity == connection.identity]:
-                other.abort()
+            self._defer_admission(name, connection, view)
+
+    def _defer_admission(self, name: str, connection: Connection, view: LeaseView) -> None:
+        for other in [other for other in self._waiting_views if other.identity == connection.identity]:
+            other.abort()
+        if self._lacks_valid_claim(name, connection.identity.key):
+            logger.warning("%s", _describe_missing_claim(name))
+        else:
             logger.warning("%s is connected with another key, so its new connection waits", name)
-            self._waiting_views[connection] = view
-            self._tasks.start_task(self._wait_for_admission(name, connection))
+        self._waiting_views[connection] = view
+        self._tasks.start_task(self._wait_for_admission(name, connection))
 
     async def _wait_for_admission(self, name: str, connection: Connection) -> None:
         """A refusal would start a back-off, which keeps a valid key out long after the other has gone."""
+        fetching = self._tasks.start_task(self._repeat_claim_fetches(name, connection.identity.key))
         try:
             while not connection.closed.done():
                 if self._admit_witness(name, connection.identity.key):
@@ -270,7 +287,15 @@ class LedgerDriver:
         except RefusalError:
             connection.abort()
         finally:
+            fetching.cancel()
             del self._waiting_views[connection]
+
+    async def _repeat_claim_fetches(self, name: str, key: str) -> None:
+        started_at = self._get_time()
+        while True:
+            if self._lacks_valid_claim(name, key):
+                await self.fetch_claims({key})
+            await asyncio.sleep(max(_RETRY_SHARE * (self._get_time() - started_at), STALL_S))
 
     def _set_witness_view(self, name: str, connection: Connection, view: LeaseView) -> None:
         self._votes.set_view(name, view)
@@ -285,26 +310,17 @@ class LedgerDriver:
         if self._machine:
             self._machine.handle_failure(name)
             self.changed.notify_waiters()
-        task = self._tasks.start_task(self._serve_witness(name, connection))
-        connection.closed.add_done_callback(lambda _: self._forget_witness(name, connection, task))
+        self._serving_tasks[connection] = self._tasks.start_task(self._serve_witness(name, connection))
+        connection.closed.add_done_callback(lambda _: self._forget_witness(name, connection))
 
     def _admit_witness(self, name: str, key: str) -> bool:
-        """Return False while another key keeps the name's connection. Raises RefusalError."""
+        """Return False while `key` lacks a valid claim, or another keeps the name. Raises RefusalError."""
         previous, now = self.connections.get(name), self._get_time()
         # The first commit may need a witness whose claim is enrolled only after it.
         if isinstance(self._machine, Replication) and not self._is_starting:
             self.get_known_state().check_key("witness", name, key)
         elif self._lacks_valid_claim(name, key):
-            self._refusal_counts[key] += 1
-            # Only at powers of two, because a withdrawn key may be refused throughout a long outage.
-            if self._refusal_counts[key].bit_count() == 1:
-                self._tasks.start_task(self.fetch_claims())
-            raise RefusalError(
-                "forbidden",
-                f"the ledger has not enrolled this key of {name}, and this coordinator has no valid claim "
-                "for it; start the coordinator that accepted its `join` and open its enrolment port to this "
-                "one, or `join` with a new token from `invite --recover`",
-            )
+            return False
         elif previous and previous.identity.key != key:
             # Any recovery that the new key could complete, an answering voter completes too.
             is_voting = previous in self._voting_connections and name not in self.list_stalled_witnesses()
@@ -337,14 +353,16 @@ class LedgerDriver:
             last_batch = recovery.adopted[-1]
             adopted_log = (state, (last_batch.epoch, last_batch.index)) if state.epoch else None
             self._adopted_log = adopted_log
-            if any(self._lacks_valid_claim(*witness) for witness in self._recovery_witnesses):
-                await self.fetch_claims()
+            if keys := {key for name, key in self._recovery_witnesses if self._lacks_valid_claim(name, key)}:
+                await self.fetch_claims(keys)
                 # A late reply may have reset it, which would skip the checks below.
                 self._adopted_log = adopted_log
             for name, connection in list(self.connections.items()):
                 if self._lacks_valid_claim(name, connection.identity.key):
-                    logger.warning("the key of %s is not enrolled, and has no valid claim here", name)
-                    connection.abort()
+                    view = self._votes.views[name]
+                    self._forget_witness(name, connection)
+                    self._send_lease_request(connection, ReleaseLease())
+                    self._defer_admission(name, connection, view)
             # Only the adopted log can tell that a witness which took part had been replaced or withdrawn.
             if any(key in state.revoked_keys for _, key in self._recovery_witnesses):
                 continue
@@ -531,8 +549,9 @@ class LedgerDriver:
         self._machine = machine
         self.changed.notify_waiters()
 
-    def _forget_witness(self, name: str, connection: Connection, task: asyncio.Task[None]) -> None:
-        task.cancel()
+    def _forget_witness(self, name: str, connection: Connection) -> None:
+        if task := self._serving_tasks.pop(connection, None):
+            task.cancel()
         self._voting_connections.discard(connection)
         if self.connections.get(name) is connection:
             del self.connections[name], self._votes.views[name]

@@ -124,12 +124,13 @@ class CoordinatorService:
         self._copier = HistoryCopier(self.ledger, self.archive, self._get_bucket, self._reserve_bytes)
         confirmation = ReadConfirmation(self.ledger, self._get_bucket)
         self.confirm_reads, self.poll_witnesses = confirmation.confirm_reads, confirmation.poll_witnesses
+        self.standby_feed = StandbyFeed(
+            self.ledger, self._copier, self._outage.compute_probe_interval, self._traffic.limit_backlog
+        )
         self.endpoint.handlers = {
             tls.CLINIC_ROLE: self._clinic_links,
             tls.WITNESS_ROLE: WitnessLinks(self.ledger, self._clinic_links),
-            tls.COORDINATOR_ROLE: StandbyFeed(
-                self.ledger, self._copier, self._outage.compute_probe_interval, self._traffic.limit_backlog
-            ),
+            tls.COORDINATOR_ROLE: self.standby_feed,
         }
         tasks.start_service(self._traffic.apply_limits(self._handle_meter_reading))
         tasks.start_service(self._measure_work_stalls())

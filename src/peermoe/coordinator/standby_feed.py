@@ -1,18 +1,23 @@
-"""The connection handler for the coordinator role: it sends committed batches to standbys."""
+"""The connection handler for the coordinator role: it sends batches to standbys, and claims to candidates."""
 
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 
 import msgspec
 
 from peermoe.coordinator.history_copier import HistoryCopier
 from peermoe.coordinator.ledger_driver import LedgerDriver
 from peermoe.coordinator.replica import Follow, Followed
+from peermoe.enrolment.messages import OfflineChanges
 from peermoe.errors import RefusalError
 from peermoe.ledger.batch import Batch
 from peermoe.transport.connection import Connection
 
 # Keeps the connection open through a NAT or firewall between rounds.
 _KEEPALIVE_S = 100.0
+
+
+class ReadClaims(msgspec.Struct, frozen=True, array_like=True, tag=True):
+    """A candidate's call if POST /v1/claims has failed, with the same answer."""
 
 
 class StandbyFeed:
@@ -25,12 +30,15 @@ class StandbyFeed:
         get_min_probe_s: Callable[[], float],
         limit_backlog: Callable[[list[Batch]], list[Batch]],
     ) -> None:
+        self.read_claims: Callable[[], Awaitable[OfflineChanges]] | None = None
         self._get_min_probe_s = get_min_probe_s
         self._limit_backlog = limit_backlog
         self._ledger = ledger
         self._copier = copier
 
-    async def handle_request(self, connection: Connection, body: bytes) -> Followed:
+    async def handle_request(self, connection: Connection, body: bytes) -> Followed | OfflineChanges:
+        if self.read_claims and body == msgspec.msgpack.encode(ReadClaims()):
+            return await self.read_claims()
         request = msgspec.msgpack.decode(body, type=Follow)
         while True:
             connection.watch_liveness(max(_KEEPALIVE_S, self._get_min_probe_s()))
