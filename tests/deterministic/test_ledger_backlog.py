@@ -65,3 +65,18 @@ def test_lagging_witnesses_count_for_the_revocation_of_a_current_witness():
         network.run_until(task.done)
         assert task.exception() is None
         assert len(list_catching_up(network)) < 2
+
+
+def test_a_takeover_with_lagging_nodes_stays_within_the_allowance():
+    with open_lagging_network() as (network, counter, _):
+        (previous := find_active(network)).stop_process()
+        network.advance_time(60)
+        assert find_active(network) not in (None, previous)
+        assert counter.max_byte_count < ALLOWANCE_BYTES
+
+
+def test_a_takeover_completes_if_its_first_commit_needs_a_lagging_witness():
+    with open_lagging_network() as (network, _, hosts):
+        hosts[0].stop_process()
+        (previous := find_active(network)).stop_process()
+        network.run_until(lambda: find_active(network) not in (None, previous), timeout_s=10)

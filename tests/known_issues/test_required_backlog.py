@@ -1,4 +1,3 @@
-from tests.deterministic.failover import find_active
 from tests.deterministic.test_ledger_backlog import ALLOWANCE_BYTES, open_lagging_network
 from tests.support.known_bugs import expect_known_bug, mark_known_bug
 
@@ -9,16 +8,5 @@ def test_the_backlog_of_witnesses_that_the_majority_needs_stays_within_the_allow
         for node in hosts[:2]:
             node.stop_process()
         network.advance_time(30)
-    with expect_known_bug():
-        assert counter.max_byte_count < ALLOWANCE_BYTES
-
-
-@mark_known_bug("A takeover sends a postponed ledger backlog at once")
-def test_a_takeover_with_lagging_nodes_stays_within_the_allowance():
-    with open_lagging_network() as (network, counter, _):
-        assert counter.max_byte_count < ALLOWANCE_BYTES
-        (previous := find_active(network)).stop_process()
-        network.advance_time(60)
-        assert find_active(network) not in (None, previous)
     with expect_known_bug():
         assert counter.max_byte_count < ALLOWANCE_BYTES

@@ -147,6 +147,7 @@ class LedgerDriver:
         self._waiting_views: dict[Connection, LeaseView] = {}
         self._admitted_times: dict[str, float] = {}
         self._is_starting = True
+        self._adopted_at = -math.inf
 
     @property
     def is_superseded_by_minority(self) -> bool:
@@ -375,7 +376,7 @@ class LedgerDriver:
                 continue
             self._unenrolled_voters.clear()
             self._set_machine(Replication(self._witnesses, recovery.epoch, recovery.nonce, recovery.adopted))
-            self.recovery_bytes = recovery.read_bytes
+            self.recovery_bytes, self._adopted_at = recovery.read_bytes, self._get_time()
             self.used_allowance_bytes = recovery.adopted[-1].used_allowance_bytes + recovery.read_bytes
             self._unarchived, self._snapshot_bytes = unarchived, len(recovery.adopted[0].payload)
             self._tail_bytes = count_batch_bytes(recovery.adopted[1:])
@@ -584,7 +585,10 @@ class LedgerDriver:
         """Whether the witness is a voter, and commits and revocations have a majority without it."""
         others = self.get_replication().list_current_voters() - self.list_stalled_witnesses() - {name}
         others.difference_update(self._excluded_witnesses)
-        return name not in self._non_voters and len(others) >= count_majority(len(self._witnesses))
+        # The first witness to report its position in an epoch may be one that lags.
+        awaits_positions = self._is_starting and self._get_time() - self._adopted_at < STALL_S
+        has_majority = len(others) >= count_majority(len(self._witnesses))
+        return name not in self._non_voters and (has_majority or awaits_positions)
 
     async def _serve_witness(self, name: str, connection: Connection) -> None:
         failing_since: float | None = None

@@ -23,6 +23,7 @@ from peermoe.protocol.reconnects import HANDSHAKE_BYTES, ReconnectRateLimiter, c
 from peermoe.transport.endpoint import Endpoint
 from peermoe.transport.liveness import TICK_S
 from peermoe.transport.meter import ByteMeter
+from peermoe.transport.tls import CLINIC_ROLE
 
 logger = logging.getLogger(__name__)
 
@@ -82,8 +83,9 @@ class TrafficControl:
         self.start_delay = StartDelay(config.state_directory, environment)
         if not self.start_delay.delay_s:
             self._start_listening()
+        self._clinic_allowance = compute_clinic_allowance(genesis)
         limiter = ReconnectRateLimiter(
-            compute_clinic_allowance(genesis), config.rounds.interval_s, environment.get_precise_time
+            self._clinic_allowance, config.rounds.interval_s, environment.get_precise_time
         )
         self.admission = HostAdmission(limiter, self._block_hosts, config.state_directory, environment)
 
@@ -129,13 +131,14 @@ class TrafficControl:
 
     def limit_backlog(self, batches: list[Batch]) -> list[Batch]:
         """Return the prefix that a lagging node gets now. The reserves of earlier rounds have expired."""
-        if (bucket := self.bucket) is None:
-            return batches
-        max_free_bytes = max(MIN_TAIL_BYTES, _FREE_BACKLOG_SHARE * bucket.get_limits().allowance_bytes)
+        bucket = self.bucket
+        allowance_bytes = bucket.get_limits().allowance_bytes if bucket else self._estimate_allowance()
+        max_free_bytes = max(MIN_TAIL_BYTES, _FREE_BACKLOG_SHARE * allowance_bytes)
         if count_batch_bytes([batch for batch in batches if not batch.is_snapshot]) <= max_free_bytes:
             return batches
         for index, batch in enumerate(batches):
-            if not bucket.allows_repair():
+            # An epoch has no bucket until its first commit.
+            if not (bucket and bucket.allows_repair()):
                 return batches[:index]
             bucket.spend_bytes(count_batch_bytes([batch]), "ledger backlogs")
         return batches
@@ -160,6 +163,10 @@ class TrafficControl:
             return None
         self._sent_indices[witness] = max(sent_index, batches[-1].index)
         return msgspec.structs.replace(request, batches=batches)
+
+    def _estimate_allowance(self) -> float:
+        roles = [connection.identity.role for connection in self._endpoint.connections]
+        return roles.count(CLINIC_ROLE) * self._clinic_allowance
 
     def _start_listening(self) -> None:
         self._open_listener()

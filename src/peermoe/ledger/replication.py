@@ -89,13 +89,13 @@ class Replication:
         }
 
     def list_current_voters(self) -> set[str]:
-        """Return this epoch's voters that have every committed batch."""
+        """Return this epoch's voters that have the adopted log and every committed batch."""
         return {
             name
             for name, progress in self._progress.items()
             if progress.promised_epoch == self.epoch
             and not progress.admission
-            and progress.acknowledged_index >= self.committed_index
+            and progress.acknowledged_index >= max(self.committed_index, self._first_own_index - 1)
         }
 
     def is_caught_up(self, witness: str) -> bool:
