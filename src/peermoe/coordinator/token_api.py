@@ -59,7 +59,7 @@ class LedgerTokenStore(TokenStore):
         self._service = service
         # By epoch, for the current one only.
         self._leases: dict[int, TokenLease] = {}
-        self._standby_checks = StandbyTokenChecks(service)
+        self._standby_checks = StandbyTokenChecks(service, self._get_lease)
         service.endpoint.handlers = {**service.endpoint.handlers, COORDINATOR_ROLE: self._standby_checks}
 
     def list_routes(self) -> list[web.RouteDef]:
@@ -134,5 +134,5 @@ class LedgerTokenStore(TokenStore):
         token_set.revoke_name(name)
         self._append_records(token_set)
         await self._service.wait_for_commit()
-        await self._get_lease().wait_for_earlier_leases()
+        await self._get_lease().wait_for_earlier_leases(name)
         return create_json_response({})

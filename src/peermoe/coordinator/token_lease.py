@@ -23,6 +23,8 @@ class TokenLease:
         self._get_time = asyncio.get_running_loop().time
         self._earlier_lease_expires_at = self._get_time() + TOKEN_LEASE_S * (self._replication.epoch > 1)
         self._expires_at = -math.inf
+        # token name -> the expiry of the standbys' leases for it
+        self._standby_expiries: dict[str, float] = {}
         # Any later commit or confirmed read confirms this poll, which renews the lease at no cost.
         self._poll, self._polled_at = self._replication.start_poll(), self._get_time()
 
@@ -41,5 +43,12 @@ class TokenLease:
             pass
         self._expires_at = max(self._expires_at, now + TOKEN_LEASE_S)
 
-    async def wait_for_earlier_leases(self) -> None:
-        await asyncio.sleep(self._earlier_lease_expires_at - self._get_time())
+    async def grant_standby_lease(self, name: str) -> float:
+        """Return its duration. It ends with this coordinator's own, so a successor's wait covers it too."""
+        await self.renew_lease()
+        self._standby_expiries[name] = self._expires_at
+        return self._expires_at - self._get_time()
+
+    async def wait_for_earlier_leases(self, name: str) -> None:
+        expires_at = max(self._earlier_lease_expires_at, self._standby_expiries.get(name, -math.inf))
+        await asyncio.sleep(expires_at - self._get_time())

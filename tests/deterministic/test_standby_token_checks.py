@@ -1,0 +1,68 @@
+"""A standby checks scoped tokens under a lease from the active coordinator."""
+
+import asyncio
+import contextlib
+import functools
+
+import pytest
+
+from peermoe.coordinator.standby_tokens import StandbyTokenChecks
+from peermoe.coordinator.token_lease import TokenLease
+from peermoe.errors import RefusalError
+from peermoe.transport.tls import COORDINATOR_ROLE
+from tests.deterministic.failover import find_active
+from tests.deterministic.restart_loops import CLINIC_ALLOWANCE_BYTES, ServerByteCounter
+from tests.deterministic.test_allowance_liveness import open_hourly_network
+
+REQUEST_COUNT = 1500
+
+
+def install_checks(service):
+    get_lease = functools.cache(lambda: TokenLease(service))
+    checks = StandbyTokenChecks(service, get_lease)
+    service.endpoint.handlers = {**service.endpoint.handlers, COORDINATOR_ROLE: checks}
+    return checks, get_lease
+
+
+def run_coroutine(network, node, coroutine):
+    task = node.process.run_function(asyncio.ensure_future, coroutine)
+    network.run_until(task.done, timeout_s=3600)
+    return task.result()
+
+
+@contextlib.contextmanager
+def open_checked_network():
+    """Yield the network, its standby, the standby's checks, and the getter of the active one's lease."""
+    with open_hourly_network(3) as network:
+        active = find_active(network)
+        standby = next(node for node in network.coordinators if node is not active)
+        _, get_lease = install_checks(active.service)
+        # An open connection keeps its handler.
+        standby.start_process(standby.stop_process())
+        network.advance_time(60)
+        yield network, standby, install_checks(standby.service)[0], get_lease
+
+
+@pytest.mark.parametrize("interval_s", [0, 2])
+def test_standby_confirms_a_token_for_each_of_many_requests(interval_s):
+    with open_checked_network() as (network, standby, checks, _):
+
+        async def fetch_cutoffs():
+            return [
+                await asyncio.sleep(interval_s, await checks.fetch_cutoff("monitor"))
+                for _ in range(REQUEST_COUNT)
+            ]
+
+        counter = ServerByteCounter(network)
+        assert run_coroutine(network, standby, fetch_cutoffs()) == [0] * REQUEST_COUNT
+        assert counter.max_byte_count < 3 * CLINIC_ALLOWANCE_BYTES
+
+
+def test_standby_lease_has_expired_when_a_revocation_is_confirmed():
+    with open_checked_network() as (network, standby, checks, get_lease):
+        active = find_active(network)
+        assert run_coroutine(network, standby, checks.fetch_cutoff("monitor")) == 0
+        run_coroutine(network, active, get_lease().wait_for_earlier_leases("monitor"))
+        active.process.pause(100)
+        with pytest.raises(RefusalError, match="unconfirmed"):
+            run_coroutine(network, standby, checks.fetch_cutoff("monitor"))
