@@ -95,9 +95,12 @@ class _Worker(Worker):
 
 
 class _EarlyStream(Stream):
+    def is_postponed(self):
+        return self.peer.process.postpones_early()
+
     def deliver_event(self, callback, *arguments, **options):
         server = self.peer.process
-        if callback is server.accept_stream and server.postpones_early():
+        if callback is server.accept_stream and self.is_postponed():
             self.peer = None
             self.process.world.count_bytes((self.process.node, server.node), _POSTPONEMENT_BYTES)
         else:
@@ -109,6 +112,11 @@ class _EarlyStream(Stream):
         return await super().complete_handshake()
 
 
+class _SearchStream(_EarlyStream):
+    def is_postponed(self):
+        return self.peer.process.is_standby()
+
+
 class _Network:
     def __init__(self, process):
         self._process = process
@@ -117,16 +125,17 @@ class _Network:
         role, name = credentials.certificate_file.parts
         return Identity(name, role, f"key-{name}")
 
-    async def connect_stream(self, address, credentials, source_host, is_early):
-        stream = (_EarlyStream if is_early else Stream)(self._process, self.load_identity(credentials))
+    async def connect_stream(self, address, credentials, source_host, is_early, skips_standby):
+        stream_type = _SearchStream if skips_standby else _EarlyStream if is_early else Stream
+        stream = stream_type(self._process, self.load_identity(credentials))
         await self._process.connect_stream(stream, split_address(address))
         return stream
 
-    async def accept_streams(self, address, credentials, meter, postpones_early):
+    async def accept_streams(self, address, credentials, meter, postpones_early, is_standby):
         """A restarted process exists at once, so that its disk can be read, but listens only once it runs."""
         process, accepted = self._process, asyncio.Queue()
         process.accept_stream, process.identity = accepted.put_nowait, self.load_identity(credentials)
-        process.postpones_early = postpones_early
+        process.postpones_early, process.is_standby = postpones_early, is_standby
         process.world.listeners[split_address(address)] = process
         while True:
             yield (stream := await accepted.get()), stream.peer.process.node

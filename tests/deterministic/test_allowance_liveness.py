@@ -296,3 +296,23 @@ def test_clinics_reconnect_after_a_restart_loop_with_uneven_uptimes():
         network.advance_time(60)
         assert count_live_clinics(network) == 3
         assert counter.max_byte_count < 3 * CLINIC_ALLOWANCE_BYTES
+
+
+@pytest.mark.parametrize("has_witness", [False, True])
+@pytest.mark.parametrize("is_first_running", [False, True])
+def test_wiped_clinic_connects_to_an_active_standby_within_the_documented_wait(has_witness, is_first_running):
+    with open_hourly_network(7) as network:
+        first, second = network.coordinators
+        images = first.stop_process()
+        network.advance_time(30)
+        if is_first_running:
+            first.start_process(images)
+            network.advance_time(30)
+        assert find_active(network) is second
+        assert count_live_clinics(network) == 7
+        for node in network.clinics.values():
+            node.config = replace(node.config, round_deadline_s=30.5)
+        wipe_old_clinic(network, has_witness)
+        network.world.run_until(network.world.now + 3.7 * 60)
+        assert count_live_clinics(network) == 7
+        assert len(second.service.ledger.connections) == 5

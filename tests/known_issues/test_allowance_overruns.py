@@ -1,7 +1,5 @@
 """The cases in which a round's server bytes still exceed the allowance."""
 
-from msgspec.structs import replace
-
 from peermoe.config import RoundConfig
 from peermoe.protocol.byte_limits import (
     check_model_size,
@@ -16,8 +14,6 @@ from tests.deterministic.test_allowance_liveness import (
     count_live_clinics,
     create_refusals,
     measure_old_disk_loop,
-    open_hourly_network,
-    wipe_old_clinic,
 )
 from tests.ledger.builders import create_genesis
 from tests.support.known_bugs import expect_known_bug, mark_known_bug
@@ -103,17 +99,3 @@ def test_clinics_of_a_small_network_reconnect_after_a_restart_loop():
         network.advance_time(60)
         with expect_known_bug():
             assert count_live_clinics(network) == CLINIC_COUNT
-
-
-@mark_known_bug("A wiped clinic waits longer while a standby is active")
-def test_wiped_clinic_connects_to_an_active_standby_within_the_documented_wait():
-    with open_hourly_network(7) as network:
-        network.coordinators[0].stop_process()
-        network.advance_time(30)
-        assert count_live_clinics(network) == 7
-        for node in network.clinics.values():
-            node.config = replace(node.config, round_deadline_s=30.5)
-        wipe_old_clinic(network, has_witness=False)
-        network.world.run_until(network.world.now + 3.7 * 60)
-        with expect_known_bug():
-            assert count_live_clinics(network) == 7

@@ -37,3 +37,25 @@ async def test_listener_postpones_only_early_handshakes(tmp_path, host):
 
         postpones_early.return_value = False
         assert (await client.dial_node(address, is_early=True)).identity.name == "server"
+
+
+@pytest.mark.parametrize("host", ["127.0.0.1", "localhost"])
+async def test_standby_ends_only_handshakes_that_skip_it(tmp_path, host):
+    async with open_network(tmp_path) as network:
+        server = Endpoint("test", network.issue_credentials("server"), LinkConfig(), network.tasks)
+        server.handlers = {"clinic": HANDLER}
+        network.endpoints.append(server)
+        is_standby = mock.Mock(return_value=True)
+        server.start_listening(
+            address := find_free_address(), postpones_early=lambda: not is_standby(), is_standby=is_standby
+        )
+        address = address.replace("127.0.0.1", host)
+        client, _ = network.start_endpoint("client", {"clinic": HANDLER})
+
+        with pytest.raises(ssl.SSLError) as raised:
+            await client.dial_node(address, skips_standby=True)
+        assert tls.is_postponement(raised.value)
+        for is_early in (False, True):
+            assert (await client.dial_node(address, is_early=is_early)).identity.name == "server"
+        is_standby.return_value = False
+        assert (await client.dial_node(address, skips_standby=True)).identity.name == "server"

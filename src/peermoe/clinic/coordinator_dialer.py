@@ -120,6 +120,10 @@ class CoordinatorDialer:
         # The witness's come first, because a recovery needs only those.
         self._link_keys: list[str] = []
         self._address_indices: dict[str, int] = {}
+        # Of `search_active_coordinator`. `maintain_connection` takes a result in place of its first attempt.
+        self._is_searching = False
+        self._search_results: dict[str, Connection | Exception] = {}
+        self._found_address: str | None = None
         self._environment = environment
         self._record = record = record or ReconnectRecord()
         self._downtime_s = abs(environment.get_wall_time() - record.connected_at)
@@ -239,20 +243,11 @@ class CoordinatorDialer:
             await asyncio.sleep(0)
         await self._yield_to_earlier_links(address, bool(credentials))
         while True:
-            is_paced = await self._pace_attempt(syn_count, has_handshake, bool(credentials))
-            if (delay_s := self.limiter.compute_delay(keys)) > self.probe_interval_s:
-                self.last_error = (
-                    f"{address}: repeated reconnections have used up the coordinator's byte allowance; "
-                    f"the next attempt follows in {delay_s:.0f} s"
-                )
-                logger.warning("no coordinator at %s", self.last_error)
-            while (delay_s := self.limiter.compute_delay(keys)) > 0:
-                await self.changed.wait_for_change(max(delay_s, _MIN_REDIAL_S))
-            while (delay_s := self._compute_postponement_delay(*keys)) > 0:
-                await self.changed.wait_for_change(max(delay_s, TICK_S))
+            found = self._search_results.pop(keys[0], None)
+            is_paced = not found and await self._wait_to_dial(address, credentials, syn_count, has_handshake)
             connect_timeout_s = syn_count * _SYN_TIMEOUT_S if is_paced else OPERATION_TIMEOUT_S
             dialled_at = self._loop.time()
-            result = await self.dial_coordinator(address, credentials, connect_timeout_s)
+            result = found or await self.dial_coordinator(address, credentials, connect_timeout_s)
             if isinstance(result, TimeoutError):
                 syn_count = min(2 * syn_count, round(OPERATION_TIMEOUT_S))
             # A slow failure may mean that the coordinator is overloaded.
@@ -292,8 +287,50 @@ class CoordinatorDialer:
             # A refusal or a timeout leaves the last wait for a handshake unused.
             has_handshake = not isinstance(result, ConnectionRefusedError | TimeoutError)
 
+    async def _wait_to_dial(
+        self, address: str, credentials: Credentials | None, syn_count: int, has_handshake: bool
+    ) -> bool:
+        """Return the result of `_pace_attempt`."""
+        keys = [format_limiter_key(address, credentials)]
+        is_paced = await self._pace_attempt(syn_count, has_handshake * HANDSHAKE_BYTES, bool(credentials))
+        if (delay_s := self.limiter.compute_delay(keys)) > self.probe_interval_s:
+            self.last_error = (
+                f"{address}: repeated reconnections have used up the coordinator's byte allowance; "
+                f"the next attempt follows in {delay_s:.0f} s"
+            )
+            logger.warning("no coordinator at %s", self.last_error)
+        while (delay_s := self.limiter.compute_delay(keys)) > 0:
+            await self.changed.wait_for_change(max(delay_s, _MIN_REDIAL_S))
+        while (delay_s := self._compute_postponement_delay(*keys)) > 0:
+            await self.changed.wait_for_change(max(delay_s, TICK_S))
+        return is_paced
+
+    async def search_active_coordinator(self, addresses: list[str]) -> None:
+        """With lost counts, spend the first long wait on a coordinator that is neither down nor a standby."""
+        if not self._record.has_lost_counts or self._compute_lost_counts_wait() < OPERATION_TIMEOUT_S:
+            return
+        self._is_searching, byte_count = True, HANDSHAKE_BYTES
+        for address in addresses:
+            if self.limiter.compute_delay([address]):
+                continue
+            await self._pace_attempt(1, byte_count, is_witness=False)
+            is_last = address == addresses[-1]
+            result = await self.dial_coordinator(address, None, _SYN_TIMEOUT_S, skips_standby=not is_last)
+            is_standby = isinstance(result, RefusalError) and result.code == "allowance_used"
+            if is_last or not (is_standby or isinstance(result, ConnectionRefusedError | TimeoutError)):
+                self._search_results[address] = result
+                self._found_address = address if isinstance(result, Connection) else None
+                break
+            byte_count = is_standby * POSTPONED_BYTES
+        self._is_searching, self._found_address = False, self._found_address or addresses[0]
+        self.changed.notify_waiters()
+
     async def dial_coordinator(
-        self, address: str, credentials: Credentials | None, connect_timeout_s: float = OPERATION_TIMEOUT_S
+        self,
+        address: str,
+        credentials: Credentials | None,
+        connect_timeout_s: float = OPERATION_TIMEOUT_S,
+        skips_standby: bool = False,
     ) -> Connection | Exception:
         """Return the reason if `address` is not an accepting coordinator."""
         key, connected = format_limiter_key(address, credentials), asyncio.Event()
@@ -305,6 +342,7 @@ class CoordinatorDialer:
             handshake_timeout_s=max(OPERATION_TIMEOUT_S, self.min_timeout_s),
             on_connect=connected.set,
             connect_timeout_s=connect_timeout_s,
+            skips_standby=skips_standby,
         )
         try:
             connection = await (dial_node(is_early=True) if is_early else dial_node())
@@ -391,15 +429,21 @@ class CoordinatorDialer:
     async def _yield_to_earlier_links(self, address: str, is_witness: bool) -> None:
         """Order the long waits with lost counts. A covered session ends all, so it precedes the witness."""
         address_index = self._address_indices.setdefault(address, len(self._address_indices))
-        if self._record.has_lost_counts:
-            handshake_s = HANDSHAKE_BYTES / SYN_BYTES * self.limiter.syn_interval_s
-            # The waits of the earlier links take longer than this, so it adds no delay.
-            step_s = min(handshake_s, _OUTAGE_SHARE * self.certificate_age_s) / 2
-            await self.changed.wait_until(
-                lambda: self._was_covered, (2 * address_index + is_witness) * step_s
-            )
+        if not self._record.has_lost_counts:
+            return
+        # The waits of the earlier links take longer than this, so it adds no delay.
+        link_index, step_s = 2 * address_index + is_witness, self._compute_lost_counts_wait() / 2
+        await self.changed.wait_until(lambda: self._was_covered or self._found_address, link_index * step_s)
+        await self.changed.wait_until(lambda: not self._is_searching)
+        if self._found_address:
+            link_index -= 2 * self._address_indices[self._found_address]
+            await asyncio.sleep(link_index % (2 * len(self._address_indices)) * TICK_S)
 
-    async def _pace_attempt(self, syn_count: int, has_handshake: bool, is_witness: bool) -> bool:
+    def _compute_lost_counts_wait(self) -> float:
+        handshake_s = HANDSHAKE_BYTES / SYN_BYTES * self.limiter.syn_interval_s
+        return min(handshake_s, _OUTAGE_SHARE * self.certificate_age_s)
+
+    async def _pace_attempt(self, syn_count: int, handshake_bytes: int, is_witness: bool) -> bool:
         """Wait for an attempt's bytes in advance, because a restart of both ends may lose their counts.
 
         Return False if the attempt is exempt.
@@ -408,12 +452,12 @@ class CoordinatorDialer:
 
         def is_exempt() -> bool:
             return self._was_covered or (
-                self._has_connected and not (has_handshake or record.has_lost_counts)
+                self._has_connected and not (handshake_bytes or record.has_lost_counts)
             )
 
         if is_exempt():
             return False
-        handshake_s = has_handshake * HANDSHAKE_BYTES / SYN_BYTES * self.limiter.syn_interval_s
+        handshake_s = handshake_bytes / SYN_BYTES * self.limiter.syn_interval_s
         if not record.has_lost_counts:
             handshake_s = min(handshake_s, MAX_ORDINARY_WAIT_S)
         outage_s = abs(self._environment.get_wall_time() - record.connected_at)

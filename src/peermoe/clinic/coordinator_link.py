@@ -84,6 +84,7 @@ class CoordinatorLink:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._charge_keepalives())
             tasks.create_task(self.dialer.report_reconnections(lambda: self.connection))
+            tasks.create_task(self.dialer.search_active_coordinator(list(dict.fromkeys(self._addresses))))
             for address in dict.fromkeys(self._addresses):
                 tasks.create_task(
                     self.dialer.maintain_connection(address, partial(self._serve_connection, address))

@@ -108,7 +108,14 @@ class CoordinatorService:
         self._loop = asyncio.get_running_loop()
         self._worker = environment.create_worker("coordinator", 2)
         self._epoch: tuple[CoreDriver, Sessions] | None = None
-        self._traffic = TrafficControl(config, genesis, self.endpoint, environment, self._lacks_ledger)
+        self._traffic = TrafficControl(
+            config,
+            genesis,
+            self.endpoint,
+            environment,
+            self._lacks_ledger,
+            lambda: bool(self.ledger.find_leader()),
+        )
         self.meter, self.ledger.limit_append = self._traffic.meter, self._traffic.limit_append
         self.ledger.count_spare_bytes = self._traffic.count_spare_bytes
         self._traffic.admission.lacks_witnesses = self.ledger.lacks_witnesses

@@ -65,6 +65,7 @@ class TrafficControl:
         endpoint: Endpoint,
         environment: Environment,
         lacks_ledger: Callable[[], bool],
+        is_standby: Callable[[], bool] = lambda: False,
     ) -> None:
         """Starts the listener of `endpoint`, which postpones early handshakes while `lacks_ledger()`."""
         self.meter = ByteMeter()
@@ -75,7 +76,12 @@ class TrafficControl:
         self._sent_indices: dict[str, int] = {}
         # Its own disk may be empty or old, so only the ledger tells how often a node has connected before.
         self._open_listener = partial(
-            endpoint.start_listening, config.listen_address, self.meter, self._record_handshake, lacks_ledger
+            endpoint.start_listening,
+            config.listen_address,
+            self.meter,
+            self._record_handshake,
+            lacks_ledger,
+            is_standby,
         )
         self._set_filter = partial(environment.network.block_hosts, config.listen_address)
         self._is_listening = False

@@ -97,9 +97,13 @@ class Endpoint:
         meter: ByteMeter | None = None,
         on_handshake: _HandshakeCallback = lambda *_: None,
         postpones_early: Callable[[], bool] = lambda: False,
+        is_standby: Callable[[], bool] = lambda: False,
     ) -> None:
-        """While `postpones_early()` is true, a handshake with `is_early` ends after its first message."""
-        streams = self._streams.accept_streams(address, self._credentials, meter, postpones_early)
+        """While `postpones_early()` is true, a handshake with `is_early` ends after its first message.
+
+        So does one with `skips_standby` while `is_standby()` is true.
+        """
+        streams = self._streams.accept_streams(address, self._credentials, meter, postpones_early, is_standby)
         self._tasks.start_service(self._accept_connections(streams, on_handshake))
 
     def reload_credentials(self) -> None:
@@ -114,13 +118,14 @@ class Endpoint:
         on_connect: Callable[[], None] = lambda: None,
         connect_timeout_s: float = OPERATION_TIMEOUT_S,
         is_early: bool = False,
+        skips_standby: bool = False,
     ) -> Connection:
         """Open a connection outside the pool. Raises OSError, or RefusalError if either side refuses."""
         if self._partition == "all":
             raise ConnectionRefusedError("this node is partitioned")
         async with limit_running_time(connect_timeout_s):
             stream = await self._streams.connect_stream(
-                address, credentials or self._credentials, self._source_host, is_early
+                address, credentials or self._credentials, self._source_host, is_early, skips_standby
             )
         on_connect()
         with contextlib.ExitStack() as cleanup:

@@ -36,7 +36,12 @@ class Network(Protocol):
         """Use the current certificate files for new streams."""
 
     async def connect_stream(
-        self, address: str, credentials: Credentials, source_host: str | None, is_early: bool
+        self,
+        address: str,
+        credentials: Credentials,
+        source_host: str | None,
+        is_early: bool,
+        skips_standby: bool,
     ) -> TlsStream:
         """Raises OSError."""
 
@@ -46,6 +51,7 @@ class Network(Protocol):
         credentials: Credentials,
         meter: ByteMeter | None,
         postpones_early: Callable[[], bool],
+        is_standby: Callable[[], bool],
     ) -> AsyncIterator[tuple[TlsStream, str]]:
         """Listen at once, and yield each stream with its remote host. Raises InputError if that fails."""
 
@@ -64,10 +70,17 @@ class TlsNetwork:
         _get_context.cache_clear()
 
     async def connect_stream(
-        self, address: str, credentials: Credentials, source_host: str | None, is_early: bool
+        self,
+        address: str,
+        credentials: Credentials,
+        source_host: str | None,
+        is_early: bool,
+        skips_standby: bool,
     ) -> TlsStream:
         context = _get_context(credentials, is_server=False)
         server_name = tls.format_early_server_name(split_address(address)[0]) if is_early else None
+        if skips_standby:
+            server_name = tls.format_search_server_name(split_address(address)[0])
         return TlsStream(await connect_socket(address, source_host), context, server_name=server_name)
 
     def accept_streams(
@@ -76,6 +89,7 @@ class TlsNetwork:
         credentials: Credentials,
         meter: ByteMeter | None,
         postpones_early: Callable[[], bool],
+        is_standby: Callable[[], bool],
     ) -> AsyncIterator[tuple[TlsStream, str]]:
         _get_context(credentials, is_server=True)
         try:
@@ -86,7 +100,7 @@ class TlsNetwork:
         self._listeners[address] = listener
         if meter:
             meter.track_listener(listener)
-        return _accept_streams(listener, credentials, meter, postpones_early)
+        return _accept_streams(listener, credentials, meter, postpones_early, is_standby)
 
     def block_hosts(self, address: str, hosts: Set[str]) -> None:
         syn_filter.block_hosts(self._listeners[address], hosts)
@@ -97,7 +111,7 @@ TLS_NETWORK = TlsNetwork()
 
 @functools.cache
 def _get_context(
-    credentials: Credentials, *, is_server: bool, postpones_early: bool = False
+    credentials: Credentials, *, is_server: bool, postpones_early: bool = False, is_standby: bool = False
 ) -> ssl.SSLContext:
     return tls.create_context(
         credentials.ca_file,
@@ -105,6 +119,7 @@ def _get_context(
         credentials.key_file,
         is_server=is_server,
         postpones_early=postpones_early,
+        is_standby=is_standby,
     )
 
 
@@ -129,6 +144,7 @@ async def _accept_streams(
     credentials: Credentials,
     meter: ByteMeter | None,
     postpones_early: Callable[[], bool],
+    is_standby: Callable[[], bool],
 ) -> AsyncIterator[tuple[TlsStream, str]]:
     with listener:
         async for accepted, (host, *_) in _accept_sockets(listener):
@@ -136,7 +152,12 @@ async def _accept_streams(
                 # In a reconnection storm, handshakes with peers that have timed out would delay the others.
                 if is_established(accepted):
                     accepted.setblocking(False)
-                    context = _get_context(credentials, is_server=True, postpones_early=postpones_early())
+                    context = _get_context(
+                        credentials,
+                        is_server=True,
+                        postpones_early=postpones_early(),
+                        is_standby=is_standby(),
+                    )
                     yield TlsStream(accepted, context, meter), host
                 elif meter:
                     meter.release_socket(accepted)

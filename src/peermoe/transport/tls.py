@@ -1,6 +1,7 @@
 """Mutual TLS 1.3. The certificate's subject is the node's identity; host names play no part."""
 
 import ssl
+from functools import partial
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -26,7 +27,13 @@ class Identity(NamedTuple):
 
 
 def create_context(
-    ca_file: Path, certificate_file: Path, key_file: Path, *, is_server: bool, postpones_early: bool = False
+    ca_file: Path,
+    certificate_file: Path,
+    key_file: Path,
+    *,
+    is_server: bool,
+    postpones_early: bool = False,
+    is_standby: bool = False,
 ) -> ssl.SSLContext:
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER if is_server else ssl.PROTOCOL_TLS_CLIENT)
     context.minimum_version = ssl.TLSVersion.TLSv1_3
@@ -39,7 +46,8 @@ def create_context(
     if is_server:
         # Sessions are never resumed, so tickets would only cost bytes.
         context.num_tickets = 0
-        context.sni_callback = _postpone_early_handshake if postpones_early else None
+        if postpones_early or is_standby:
+            context.sni_callback = partial(_postpone_handshake, postpones_early, is_standby)
     try:
         context.load_verify_locations(ca_file)
         context.load_cert_chain(certificate_file, key_file)
@@ -53,8 +61,16 @@ def format_early_server_name(host: str) -> str:
     return host.upper() if host.upper().isupper() and ":" not in host else COORDINATOR_ROLE.upper()
 
 
-def _postpone_early_handshake(_: object, server_name: str | None, __: object) -> int | None:
-    return ssl.ALERT_DESCRIPTION_ACCESS_DENIED if server_name and server_name.isupper() else None
+def format_search_server_name(host: str) -> str:
+    """A lower-case server name asks a standby to end the handshake. Other dials send no name."""
+    return format_early_server_name(host).lower()
+
+
+def _postpone_handshake(
+    postpones_early: bool, is_standby: bool, _: object, server_name: str | None, __: object
+) -> int | None:
+    is_postponed = server_name and (postpones_early if server_name.isupper() else is_standby)
+    return ssl.ALERT_DESCRIPTION_ACCESS_DENIED if is_postponed else None
 
 
 def is_postponement(error: BaseException | None) -> bool:
