@@ -147,7 +147,7 @@ class ByteBucket:
         reserved_bytes = max(min(own_bytes, self.get_limits().round_bytes), 0)
         return self.count_optional_bytes() + reserved_bytes + self._count_released_reconnect_bytes()
 
-    def count_source_bytes(self, source: str, leaves_restarts: bool = False) -> int:
+    def count_source_bytes(self, source: str, leaves_restarts: bool = False, is_paced: bool = False) -> int:
         """Return what remains for the requests of `source`, after the bytes of a shared aggregation.
 
         Clinics' requests and history copies also leave `restart_bytes`, or else most of what
@@ -155,11 +155,15 @@ class ByteBucket:
 
         As much as it has used is withheld for the other sources, so at first it gets at most half of the
         optional bytes. That amount and `reconnect_bytes` fall to 0 over `refill_interval_s`, because a refill
-        discards unused bytes.
+        discards unused bytes. A source that `is_paced` has a low, fixed rate, so it leaves only half of
+        `reconnect_bytes`.
         """
         limits, own_bytes = self.get_limits(), self._source_bytes[source]
         elapsed_share = self._get_elapsed_share(limits.refill_interval_s)
-        withheld_bytes = int(own_bytes * (1 - elapsed_share)) - self._count_released_reconnect_bytes()
+        released_bytes = self._count_released_reconnect_bytes()
+        withheld_bytes = int(own_bytes * (1 - elapsed_share)) - released_bytes
+        if is_paced:
+            withheld_bytes = -max(released_bytes, limits.reconnect_bytes // 2)
         expected_bytes = self._count_withheld_aggregation_bytes()
         # Reconnections take precedence over that aggregation, so one amount is withheld for both.
         left_bytes = self.count_optional_bytes() + self._granted_bytes

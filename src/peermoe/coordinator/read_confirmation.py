@@ -12,6 +12,7 @@ from peermoe.errors import RefusalError
 
 # The token bucket's sources. Pollers have their own, so that they cannot block an operator's requests.
 STATUS_SOURCE, LEDGER_SOURCE, _OTHER_SOURCE = "status reads", "ledger reads", "other reads"
+TOKEN_LEASE_SOURCE = "token lease"
 # One request to a witness and its reply, with TLS and TCP/IP headers.
 _CONFIRMATION_BYTES = 400
 # The share of the optional bytes that open dashboards may use in all.
@@ -66,7 +67,7 @@ class ReadConfirmation:
         )
         if not is_covered():
             byte_count = _CONFIRMATION_BYTES * len(ledger.connections)
-            if bucket.count_source_bytes(source) <= 0:
+            if bucket.count_source_bytes(source, is_paced=source == TOKEN_LEASE_SOURCE) <= 0:
                 raise NoTokensError(
                     "ledger_unavailable", "the byte allowance has no room to confirm this read"
                 )
