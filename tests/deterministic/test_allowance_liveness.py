@@ -316,3 +316,18 @@ def test_wiped_clinic_connects_to_an_active_standby_within_the_documented_wait(h
         network.world.run_until(network.world.now + 3.7 * 60)
         assert count_live_clinics(network) == 7
         assert len(second.service.ledger.connections) == 5
+
+
+@pytest.mark.parametrize("uptime_s", [60, 120])
+def test_reconnections_in_an_outage_of_many_round_intervals_stay_within_one_allowance(uptime_s):
+    with open_network(0, 3, 8, interval_s=30, clinic_allowance_bytes=200e3) as network:
+        counter = ServerByteCounter(network)
+        survivor, *others = network.clinics.values()
+        images = {node: node.stop_process() for node in others}
+        for _ in range(40):
+            survivor.start_process(survivor.stop_process())
+            network.world.run_until(network.world.now + uptime_s)
+        assert counter.max_byte_count < 3 * 200e3
+        for node, image in images.items():
+            node.start_process(image)
+        network.run_until(lambda: count_live_clinics(network) == 3 and network.find_result(4))

@@ -29,14 +29,15 @@ def open_small_network(interval_s=300):
 
 
 @mark_known_bug("Reconnections in a long outage exceed the byte allowance")
-def test_reconnections_in_an_outage_of_many_round_intervals_stay_within_one_allowance():
+def test_disk_losses_in_an_outage_of_many_round_intervals_stay_within_one_allowance():
     with open_small_network(interval_s=30) as network:
         counter = ServerByteCounter(network)
         survivor, *others = network.clinics.values()
         for node in others:
             node.stop_process()
         for _ in range(40):
-            survivor.start_process(survivor.stop_process())
+            survivor.stop_process()
+            survivor.start_process({})
             network.world.run_until(network.world.now + 60)
     with expect_known_bug():
         assert counter.max_byte_count < ALLOWANCE_BYTES

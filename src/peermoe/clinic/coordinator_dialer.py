@@ -11,6 +11,7 @@ from functools import partial
 from operator import countOf
 
 from peermoe.clinic.reconnect_record import ReconnectRecord, ReconnectRecordFile
+from peermoe.clinic.restart_loop import RECORD_INTERVAL_S, RestartLoop
 from peermoe.config import Credentials
 from peermoe.durations import OPERATION_TIMEOUT_S
 from peermoe.environment import HOST_ENVIRONMENT, Environment
@@ -50,9 +51,8 @@ _KEEPALIVE_COUNT = 3
 _REJECTED_CERTIFICATE_PATTERN = re.compile("CERTIFICATE_VERIFY_FAILED|_ALERT_")
 # Linux repeats a SYN after 1 s at the earliest, so a timeout of n times this value sends at most n.
 _SYN_TIMEOUT_S = 0.95
-_RECORD_INTERVAL_S = 5.0
 # A network with certificates this new restarts without a wait after a downtime this short.
-_NEW_CERTIFICATE_S, _SHORT_DOWNTIME_S = 600.0, 2 * _RECORD_INTERVAL_S
+_NEW_CERTIFICATE_S, _SHORT_DOWNTIME_S = 600.0, 2 * RECORD_INTERVAL_S
 
 
 def format_limiter_key(address: str, witness: Credentials | None) -> str:
@@ -127,6 +127,7 @@ class CoordinatorDialer:
         self._environment = environment
         self._record = record = record or ReconnectRecord()
         self._downtime_s = abs(environment.get_wall_time() - record.connected_at)
+        self._restart_loop = RestartLoop(record, environment.get_wall_time())
         if record.period_s:
             limiter.set_period(record.period_s, record.scale)
         if record.has_lost_counts:
@@ -140,7 +141,7 @@ class CoordinatorDialer:
         stored_times: dict[str, float] = {}
         while True:
             has_changed = await self.changed.wait_until(
-                lambda: self.limiter.refill_times != stored_times, _RECORD_INTERVAL_S
+                lambda: self.limiter.refill_times != stored_times, RECORD_INTERVAL_S
             )
             if has_changed or self._addresses:
                 stored_times.clear()
@@ -148,6 +149,7 @@ class CoordinatorDialer:
                 record.stored_at = self._environment.get_wall_time()
                 record.connected_at = record.stored_at if self._addresses else record.connected_at
                 record.used_bursts = self.limiter.get_used_bursts()
+                self._restart_loop.record_uptime(self._loop.time() - self._started_at, self._was_covered)
                 await worker.run_function(file.write_record, record)
 
     @property
@@ -292,6 +294,7 @@ class CoordinatorDialer:
     ) -> bool:
         """Return the result of `_pace_attempt`."""
         keys = [format_limiter_key(address, credentials)]
+        await self._wait_in_restart_loop()
         is_paced = await self._pace_attempt(syn_count, has_handshake * HANDSHAKE_BYTES, bool(credentials))
         if (delay_s := self.limiter.compute_delay(keys)) > self.probe_interval_s:
             self.last_error = (
@@ -303,7 +306,16 @@ class CoordinatorDialer:
             await self.changed.wait_for_change(max(delay_s, _MIN_REDIAL_S))
         while (delay_s := self._compute_postponement_delay(*keys)) > 0:
             await self.changed.wait_for_change(max(delay_s, TICK_S))
+        if not self._was_covered:
+            self._restart_loop.record_attempt()
         return is_paced
+
+    async def _wait_in_restart_loop(self) -> None:
+        uptime_s = self._restart_loop.compute_delay(self.limiter, len(self._link_keys) * HANDSHAKE_BYTES)
+        if (delay_s := self._started_at + uptime_s - self._loop.time()) > 0 and not self._was_covered:
+            self.last_error = f"a restart loop in a long outage delays a connection by {delay_s:.0f} s"
+            logger.warning("%s", self.last_error)
+            await self.changed.wait_until(lambda: self._was_covered, delay_s)
 
     async def search_active_coordinator(self, addresses: list[str]) -> None:
         """With lost counts, spend the first long wait on a coordinator that is neither down nor a standby."""

@@ -26,6 +26,11 @@ class ReconnectRecord(msgspec.Struct):
     used_bursts: dict[str, float] = {}
     # Of the last session's coordinator, which a new process dials first.
     active_address: str | None = None
+    # A restart loop consists of short-lived processes that dialled and were never covered. The Unix times
+    # at which its first and its last one started, and the latest uptimes.
+    loop_started_at: float = 0.0
+    process_started_at: float = 0.0
+    loop_uptimes_s: tuple[float, ...] = ()
 
 
 class ReconnectRecordFile:
@@ -46,7 +51,7 @@ class ReconnectRecordFile:
             record = None
         if record and enrolled_at > record.stored_at:
             # The refused handshakes of a key must not delay the key that an operator has replaced it with.
-            record.used_bursts = {}
+            record.used_bursts, record.loop_uptimes_s = {}, ()
         if record is None or not self.write_record(record):
             self.write_record(record := ReconnectRecord(enrolled_at, has_lost_counts=True))
         return record
