@@ -331,3 +331,15 @@ def test_reconnections_in_an_outage_of_many_round_intervals_stay_within_one_allo
         for node, image in images.items():
             node.start_process(image)
         network.run_until(lambda: count_live_clinics(network) == 3 and network.find_result(4))
+
+
+@pytest.mark.parametrize("uptimes_s", [[30], [60], [5, 45, 25]])
+def test_clinics_reconnect_after_a_slow_restart_loop(uptimes_s):
+    with open_hourly_network(3) as network:
+        world, counter = network.world, ServerByteCounter(network)
+        for uptime_s in uptimes_s * (24 // len(uptimes_s)):
+            for node in network.coordinators:
+                node.start_process(node.stop_process())
+            world.run_until(world.now + uptime_s)
+        network.run_until(lambda: count_live_clinics(network) == 3, timeout_s=1.5 * max(uptimes_s) + 60)
+        assert counter.max_byte_count < 3 * CLINIC_ALLOWANCE_BYTES

@@ -1,6 +1,7 @@
 """Keeps a coordinator that is killed in a loop from spending the last reconnections of a period."""
 
 import contextlib
+from itertools import takewhile
 from pathlib import Path
 
 import msgspec
@@ -14,6 +15,8 @@ _LOOP_LENGTH, _MAX_UPTIME_S = 2, 20.0
 _UPTIME_RATIO, _MAX_UPTIME_COUNT = 1.5, 16
 # Of a period. With a short period, the back-off that the delay prevents is short too.
 _MAX_DELAY_SHARE = 0.01
+# A slow loop has this many longer uptimes, each under this share of a period. An operator may cause a few.
+_SLOW_LOOP_LENGTH, _MAX_SLOW_UPTIME_SHARE = 4, 0.1
 
 
 class _StartRecord(msgspec.Struct, frozen=True):
@@ -23,6 +26,19 @@ class _StartRecord(msgspec.Struct, frozen=True):
     max_delay_s: float = 0.0
     # Of the last processes that listened.
     uptimes_s: tuple[float, ...] = ()
+
+
+def _compute_delay(uptimes_s: tuple[float, ...], max_delay_s: float) -> float:
+    def list_last_uptimes(limit_s: float) -> list[float]:
+        return list(takewhile(lambda uptime_s: uptime_s < limit_s, reversed(uptimes_s)))
+
+    max_slow_s = _MAX_SLOW_UPTIME_SHARE * max_delay_s / _MAX_DELAY_SHARE
+    slow_uptimes_s = [uptime_s for uptime_s in list_last_uptimes(max_slow_s) if uptime_s >= _MAX_UPTIME_S]
+    if len(slow_uptimes_s) >= _SLOW_LOOP_LENGTH:
+        return _UPTIME_RATIO * max(slow_uptimes_s[:_SLOW_LOOP_LENGTH])
+    if len(fast_uptimes_s := list_last_uptimes(_MAX_UPTIME_S)) >= _LOOP_LENGTH:
+        return min(_UPTIME_RATIO * max(fast_uptimes_s), max_delay_s)
+    return 0.0
 
 
 class StartDelay:
@@ -37,13 +53,9 @@ class StartDelay:
             record = msgspec.json.decode(self._cache.read_file(_FILE_NAME), type=_StartRecord)
         self._stored_record, uptimes_s = record, record.uptimes_s
         if record.listened_at is not None:
-            if uptimes_s and uptimes_s[-1] >= _MAX_UPTIME_S:
-                uptimes_s = ()
             uptimes_s = (*uptimes_s, abs(now - record.listened_at))[-_MAX_UPTIME_COUNT:]
         self._record = msgspec.structs.replace(record, listened_at=None, uptimes_s=uptimes_s)
-        self.delay_s = 0.0
-        if now < record.low_until and len(uptimes_s) >= _LOOP_LENGTH and max(uptimes_s) < _MAX_UPTIME_S:
-            self.delay_s = min(_UPTIME_RATIO * max(uptimes_s), record.max_delay_s)
+        self.delay_s = _compute_delay(uptimes_s, record.max_delay_s) if now < record.low_until else 0.0
 
     def record_listening(self) -> None:
         self._record = msgspec.structs.replace(self._record, listened_at=self._get_time())
