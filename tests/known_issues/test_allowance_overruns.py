@@ -1,5 +1,7 @@
 """The cases in which a round's server bytes still exceed the allowance."""
 
+from msgspec.structs import replace
+
 from peermoe.config import RoundConfig
 from peermoe.protocol.byte_limits import (
     check_model_size,
@@ -35,10 +37,11 @@ def test_disk_losses_in_an_outage_of_many_round_intervals_stay_within_one_allowa
         survivor, *others = network.clinics.values()
         for node in others:
             node.stop_process()
+        survivor.config = replace(survivor.config, round_interval_s=30)
         for _ in range(40):
             survivor.stop_process()
             survivor.start_process({})
-            network.world.run_until(network.world.now + 60)
+            network.world.run_until(network.world.now + 300)
     with expect_known_bug():
         assert counter.max_byte_count < ALLOWANCE_BYTES
 
