@@ -25,8 +25,19 @@ or 20% if it led to a standby. With 20 MB experts these are 300 times smaller. A
 
 **Failed attempt.** Intervals that grew after one minute slowed the recovery from outages that the allowance covers.
 
+## A clinic's restart loop in a long outage
+
+**Fix.** A clinic stores the uptimes of its processes that dialled and were never covered. After eight in a row of under 15 minutes, the next dials once the outage's 2% admit its handshakes,
+or after 1.5 times the longest uptime. The simulated loop of 40 restarts, 120 s apart, used 256% of a small allowance, and now stays within it.
+
+**Cost.** The process that survives such a loop waits up to 23 minutes.
+
+**Wrong guess.** A cluster with uptimes of 30 s showed no difference (847 against 845 kB in 30 minutes), because the wait before a handshake already outgrows those.
+
+**Considered.** Blocking the host at the coordinator: by calculation, its SYN packets cost more than the handshakes that it prevents.
+
 **Still open.** A logarithm is unbounded, and no protocol that resumes after every outage can do better than a sum that diverges. At these rates that takes decades.
-Handshakes during the outage are not slowed: a node that restarts in a loop, is refused, or is behind a NAT that drops its idle connection gets a new burst in each period.
+Other handshakes during the outage are not slowed: a node that loses its disk in a loop, has longer uptimes, is refused, or is behind a NAT that drops its idle connection gets a new burst in each period.
 Slowing them likewise would delay a repaired witness by 30% of the outage for each of its host's connections, which was judged worse than the excess.
 
 **Tests.** `test_open_round_admits_at_most_one_allowance` and `test_ledger_outage_of_many_round_intervals_stays_within_one_allowance`. The expected failure is in

@@ -36,6 +36,7 @@ On a new cluster of 3 clinics, four minutes of that loop had 7 starts and cost 3
 **Cost.** A new network whose nodes were all down for a minute waits another minute, at most as long as an older one.
 
 **Failed attempt.** Without a limit of one period, a tiny network with short rounds did not resume within two minutes of a loop's end.
+Raising the multiple's largest exponent from 1.6 to 2.2 or 3.25 left the last row at 104% or 101%.
 
 **Still open.** A smaller allowance does not cover the restarts of the first 10 s and those of the logarithm. No node can tell the first from ordinary restarts,
 which must not wait. Postponed handshakes from ever newer snapshots have no reserve either; one such simulated loop used 81%.

@@ -10,6 +10,9 @@
 
 **Cost.** The process that survives may listen later, by at most 30 s.
 
-**Still open.** Longer uptimes, and networks with a smaller allowance, remain under the known issue about many restarts in one round interval.
+**Second fix.** Four uptimes between 20 s and a tenth of a period are a loop too. On 5 clinics, both coordinators were killed every 30 s for 12 minutes, and every clinic was live 74 s after the last start.
+With a low bucket, such a start listens after 1.5 times the longest of those uptimes: up to 9 minutes with hourly rounds. Two uptimes would have delayed an operator's ordinary restarts.
 
-**Test.** `test_clinics_reconnect_after_a_restart_loop_with_uneven_uptimes`.
+**Still open.** Restarts that each complete, and networks whose allowance does not cover the loop's first restarts, remain under the known issue about many restarts in one round interval.
+
+**Test.** `test_clinics_reconnect_after_a_restart_loop_with_uneven_uptimes` and `test_clinics_reconnect_after_a_slow_restart_loop`.

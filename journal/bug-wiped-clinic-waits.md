@@ -15,11 +15,12 @@ The documented 46 minutes for daily rounds assumed a period and a scale that suc
 **Third fix.** The order at first applied only to certificates over ten minutes old. A newer one waited three tenths of its age, so the waits of
 `wipe_every_disk_after_promotion.hourly` grew geometrically, and under load it passed its limit of 170 s. With one order for all it took 97 s, beside a run of 1,000 clinics.
 
-**Still open.** With an active standby, the wait exceeds the documented 3.7 minutes. Each handshake needs its own wait, and the clinic cannot know the active address. The expected failure is in `tests/known_issues/test_allowance_overruns.py`.
+**Fourth fix.** With an active standby, the first wait went to the wrong address. It is now offered to each address in turn. A refusal or a timeout leaves it unused, and a standby ends the
+attempt after the ClientHello, which costs 1,100 bytes instead of 5,000. On the tester's cluster the clinic predicted after 181 s with the first coordinator down, and a witness's host after 217 s with it as a standby.
 
-**Cost.** A ledger that needs this witness gets it one wait later. If a standby is active, its session follows after two waits, or three on a witness's host.
+**Cost.** A ledger that needs this witness gets it one wait later. A standby of 0.2.0 completes the handshake, so the wait is as before until it is upgraded.
 
 **Failed attempt.** One wait is 345 s because a clinic without a record assumes a period of twice the interval. Assuming the default deadline would halve it,
 but a loop from an empty disk then exceeded its 20% in a network with long deadlines.
 
-**Test.** `test_wiped_clinic_with_an_old_certificate_waits_for_one_handshake` and `test_wiped_clinic_connects_within_the_documented_wait`.
+**Test.** `test_wiped_clinic_with_an_old_certificate_waits_for_one_handshake` and the two `test_wiped_clinic_connects_` cases.
