@@ -1,9 +1,7 @@
 """The whole network stops and starts."""
 
 import signal
-import time
 
-from peermoe.durations import STALL_S
 from tests.faults.promises import check_promises
 from tests.support.cluster import COORDINATOR
 
@@ -92,20 +90,39 @@ def test_concurrent_cold_starts_form_one_network(start_cluster):
 
 
 def test_author_restart_between_save_and_merge_does_not_delay_the_round(start_tracer_cluster):
-    """No request tells the new process about the expert, but the round waits for it to serve the merge."""
+    """No request tells the new process about the expert, but the round waits for it to serve the merge.
+
+    The round opens after the restart, however long that takes. A restart within `STALL_S` in an open round
+    needs the virtual clock of tests/deterministic/test_author_restart.py.
+    """
+    cluster = start_tracer_cluster()
+    cluster.post_json(COORDINATOR, "/v1/pause", {})
+    cluster.allow_round()
+    cluster.wait_for_json(COORDINATOR, "/v1/status", lambda status: status["phase"] == "paused")
+    tracer = cluster.save_contribution(cluster.outbound_names[0], cluster.allocate_expert())
+    cluster.restart_nodes(tracer.clinic)
+    cluster.post_json(COORDINATOR, "/v1/resume", {})
+    cluster.wait_for_round(2)
+    assert cluster.list_unmerged() == [tracer.contribution_id]
+    cluster.run_round()
+    assert cluster.list_unmerged() == []
+    check_author_serves_merges(cluster, tracer)
+
+
+def test_author_restart_in_an_open_round_does_not_delay_the_merge(start_tracer_cluster):
     cluster = start_tracer_cluster()
     tracer = cluster.save_contribution(cluster.outbound_names[0], cluster.allocate_expert())
-    killed_at = time.monotonic()
     cluster.restart_nodes(tracer.clinic)
-    # The open round does not await a clinic that was absent for longer than `STALL_S`.
-    is_awaited = time.monotonic() - killed_at <= STALL_S
     cluster.run_round()
-    if not is_awaited:
-        cluster.run_round()
-        cluster.wait_for_json(
-            tracer.clinic, "/v1/experts", lambda page: page["experts"][tracer.expert]["version"]
-        )
     assert cluster.list_unmerged() == []
+    # This request starts no download, and the next round stays blocked.
+    cluster.wait_for_json(
+        tracer.clinic, "/v1/experts", lambda page: page["experts"][tracer.expert]["version"]
+    )
+    check_author_serves_merges(cluster, tracer)
+
+
+def check_author_serves_merges(cluster, tracer):
     assert cluster.read_weights(tracer.clinic, tracer.expert)[0] == 1
     cluster.commit_version(cluster.outbound_names[1], tracer.expert)
     cluster.wait_for_json(tracer.clinic, f"/v1/experts/{tracer.expert}", lambda head: head["version"] == 2)
