@@ -7,10 +7,11 @@ import pytest
 from peermoe.coordinator.archive import Archive
 from peermoe.errors import RefusalError
 from peermoe.ledger.batch import create_genesis_batch, encode_payload
+from peermoe.ledger.delta_history import format_digest_key
 from peermoe.ledger.log import BatchLog
 from peermoe.ledger.replication import Replication
 from peermoe.runtime.tasks import TaskOwner
-from tests.ledger.builders import build_save, create_genesis, create_joined_state
+from tests.ledger.builders import build_commit, build_save, create_genesis, create_joined_state
 
 GENESIS = create_genesis_batch(create_genesis())
 SAVE = build_save(create_joined_state())
@@ -86,3 +87,17 @@ async def test_shutdown_writes_the_last_batches(archive, tasks, tmp_path):
     restarted = Archive(tmp_path, GENESIS, tasks)
     assert await restarted.read_tail() == [GENESIS, SAVE_BATCH]
     assert restarted.lookup_identity("a:0:0", 2) == (2, SAVE)
+
+
+async def test_index_of_release_0_2_0_gains_the_version_digests(archive, tmp_path, tasks):
+    state = create_joined_state()
+    state.apply_record(SAVE)
+    commit = build_commit(state)
+    batch = Replication(["w1"], 1, "nonce", [GENESIS]).append_batch(encode_payload([SAVE, commit]), 3)
+    key = format_digest_key(0, commit.digest)
+    with mock.patch("peermoe.coordinator.save_index.list_lookup_keys", return_value=[]):
+        archive.add_batch(batch, batch.decode_records())
+        await archive.read_tail()
+    assert archive.list_records(key, 3) == []
+    archive._database.execute("DROP TABLE indexed_digests")
+    assert Archive(tmp_path, GENESIS, tasks).list_records(key, 3) == [(3, commit)]

@@ -72,3 +72,14 @@ def test_stored_versions_are_foreign_only_if_the_ledger_contradicts_two_experts(
 def test_one_equal_version_does_not_confirm_foreign_unnumbered_versions(history):
     stored = [(0, 0, history.records[-1][1].digest), (1, 0, FOREIGN), (2, 0, FOREIGN)]
     assert match_stored_versions(history.state, history.list_records, stored) is None
+
+
+def test_foreign_unnumbered_versions_are_refused(history):
+    stored = [(0, 0, FOREIGN), (2, 0, FOREIGN)]
+    assert match_stored_versions(history.state, history.list_records, stored) is False
+    assert match_stored_versions(history.state, refuse_lookup, stored) is None
+
+
+def test_pruned_unnumbered_version_identifies_its_network(history):
+    stored = [(0, 0, history.records[0][1].digest)]
+    assert match_stored_versions(history.state, history.list_records, stored) is True

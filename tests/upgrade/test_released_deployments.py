@@ -15,11 +15,11 @@ ARGUMENTS = (*SMALL_MODEL, "--witnesses", 3, "--minimum-clinics", 4, "--round-in
 CLINIC = "clinic-0003"
 
 
-def start_network(deployment):
+def start_network(deployment, round_number=6):
     deployment.start_founders(3)
     deployment.join_clinic(CLINIC, deployment.invite_clinics(CLINIC)[CLINIC])
     deployment.start_node(CLINIC)
-    deployment.wait_for_round(6)
+    deployment.wait_for_round(round_number)
 
 
 def restart_nodes(deployment):

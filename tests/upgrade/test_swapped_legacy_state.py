@@ -14,9 +14,18 @@ from tests.upgrade.test_released_deployments import ARGUMENTS, CLINIC, pause_tra
 pytestmark = pytest.mark.long_fault
 
 
-def stop_with_waiting_delta(deployment):
-    start_network(deployment)
-    pause_training(deployment)
+def wait_for_checkpoints(deployment):
+    directory = deployment.directory / CLINIC / "state" / "checkpoints"
+    wait_until(lambda: len(list(directory.glob("*.safetensors"))) > 3, 300)
+
+
+def stop_with_waiting_delta(deployment, commit):
+    if commit == "a601946":
+        start_network(deployment, round_number=1)
+        wait_for_checkpoints(deployment)
+    else:
+        start_network(deployment)
+        pause_training(deployment)
     deployment.stop_node(CLINIC)
     config_file = deployment.get_config_file(CLINIC)
     config_file.write_text(
@@ -29,7 +38,7 @@ def stop_with_waiting_delta(deployment):
     base = deployment.wait_for_json(CLINIC, f"/v1/experts/{expert}")
     weights = deployment.send_request(CLINIC, "GET", f"/v1/experts/{expert}/weights").body
     delta = {name: np.full_like(tensor, 1e-3) for name, tensor in safetensors.numpy.load(weights).items()}
-    wait_until(lambda: len(list(state_directory.glob("checkpoints/*.safetensors"))) > 3, 300)
+    wait_for_checkpoints(deployment)
     deployment.post_json(CLINIC, "/v1/faults/partition", {"scope": "peers"})
     path = f"/v1/experts/{expert}/contributions?base_version=0&base_digest={base['digest']}&example_count=9"
     assert deployment.send_request(CLINIC, "POST", path, safetensors.numpy.save(delta)).status == 503
@@ -38,16 +47,20 @@ def stop_with_waiting_delta(deployment):
     return state_directory
 
 
-def upgrade_with_waiting_delta(extract_commit, directory, pilot_arguments=None, has_checkpoints=True):
+def upgrade_with_waiting_delta(
+    extract_commit, directory, pilot_arguments=None, has_checkpoints=True, commit="5fe5481"
+):
     """Return "refused", "discarded" or "saved". With `pilot_arguments`, the state is another network's."""
+    # The first release stores its weights only before an idle time.
+    arguments = (*ARGUMENTS, "--round-interval", 3600) if commit == "a601946" else ARGUMENTS
     with pytest.MonkeyPatch.context() as monkeypatch:
-        monkeypatch.setenv("PYTHONPATH", str(extract_commit("5fe5481") / "src"))
-        with Deployment(directory / "own", *ARGUMENTS, clinic_count=4) as deployment:
-            state_directory = stop_with_waiting_delta(deployment)
+        monkeypatch.setenv("PYTHONPATH", str(extract_commit(commit) / "src"))
+        with Deployment(directory / "own", *arguments, clinic_count=4) as deployment:
+            state_directory = stop_with_waiting_delta(deployment, commit)
             if pilot_arguments is not None:
                 shutil.rmtree(state_directory)
-                with Deployment(directory / "pilot", *ARGUMENTS, *pilot_arguments, clinic_count=4) as pilot:
-                    shutil.copytree(stop_with_waiting_delta(pilot), state_directory)
+                with Deployment(directory / "pilot", *arguments, *pilot_arguments, clinic_count=4) as pilot:
+                    shutil.copytree(stop_with_waiting_delta(pilot, commit), state_directory)
             if not has_checkpoints:
                 shutil.rmtree(state_directory / "checkpoints")
             monkeypatch.undo()
@@ -65,12 +78,15 @@ def upgrade_with_waiting_delta(extract_commit, directory, pilot_arguments=None, 
             return "saved" if is_saved else "discarded"
 
 
-def test_own_waiting_delta_is_saved(extract_commit, tmp_path):
-    assert upgrade_with_waiting_delta(extract_commit, tmp_path) == "saved"
+@pytest.mark.parametrize("commit", ["a601946", "5fe5481"])
+def test_own_waiting_delta_is_saved(extract_commit, tmp_path, commit):
+    assert upgrade_with_waiting_delta(extract_commit, tmp_path, commit=commit) == "saved"
 
 
-def test_directory_with_other_versions_is_refused(extract_commit, tmp_path):
-    assert upgrade_with_waiting_delta(extract_commit, tmp_path, ("--encoding", "float32")) == "refused"
+@pytest.mark.parametrize("commit", ["a601946", "5fe5481"])
+def test_directory_with_other_versions_is_refused(extract_commit, tmp_path, commit):
+    arguments = "--encoding", "float32"
+    assert upgrade_with_waiting_delta(extract_commit, tmp_path, arguments, commit=commit) == "refused"
 
 
 def test_delta_in_a_directory_without_versions_is_discarded(extract_commit, tmp_path):

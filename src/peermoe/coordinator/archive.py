@@ -18,7 +18,7 @@ from peermoe.ledger.batch import Batch, replay_batches
 from peermoe.ledger.delta_history import NumberedRecords as NumberedRecords
 from peermoe.ledger.delta_history import list_lookup_keys
 from peermoe.ledger.log import LOG_SCHEMA, SCRUB_PERIOD_S, BatchLog, check_log_tail
-from peermoe.ledger.records import ContributionSaved, Record
+from peermoe.ledger.records import ContributionSaved, EpochStarted, Record, VersionCommitted
 from peermoe.ledger.recovery import PAGE_BYTES
 from peermoe.runtime.tasks import TaskOwner
 from peermoe.storage.database import DATABASE_ERRORS, is_corruption, rename_corrupt_database
@@ -321,6 +321,20 @@ def _check_content(database: sqlite3.Connection) -> None:
 
     if database.execute("PRAGMA table_info(unindexed_history)").fetchall():
         log.run_transaction(index_history)
+    if not database.execute("PRAGMA table_info(indexed_digests)").fetchall():
+        log.run_transaction(lambda: _index_legacy_digests(database, log))
+
+
+def _index_legacy_digests(database: sqlite3.Connection, log: BatchLog) -> None:
+    """Release 0.2.0 indexed the versions of 0.1.0 only by number. A repeated entry changes no lookup."""
+    index = 1
+    while batches := log.read_batches(index, PAGE_BYTES):
+        records = list(chain.from_iterable(map(Batch.decode_records, batches)))
+        save_index.index_saves(database, (pair for pair in records if isinstance(pair[1], VersionCommitted)))
+        if any(isinstance(record, EpochStarted) and record.protocol_version for _, record in records):
+            break
+        index = batches[-1].index + 1
+    database.execute("CREATE TABLE indexed_digests (unused INTEGER)")
 
 
 def _map_records(records: NumberedRecords) -> dict[str, list[tuple[int, Record]]]:

@@ -39,6 +39,9 @@ def list_lookup_keys(record: Record) -> list[str]:
             keys = [_format_version_key(record.expert, record.version)]
             if isinstance(record, VersionRolledBack) and record.lineage == record.expert:
                 keys.append(_format_rollback_key(record.expert))
+            # This includes every merge of release 0.1.0, which had no packages.
+            if isinstance(record, VersionCommitted) and record.package_digest is None:
+                keys.append(format_digest_key(record.expert, record.digest))
             return keys
         case NodeRevoked():
             return list(map(_format_revocation_key, record.retired_contributions))
@@ -150,6 +153,10 @@ def _has_base(
         isinstance(record, VersionRolledBack) and low < record.version <= high
         for _, record in list_records(_format_rollback_key(expert), max_sequence)
     )
+
+
+def format_digest_key(expert: int, digest: str) -> str:
+    return format_contribution_id(f"/digest/{digest}", expert, -2)
 
 
 def _format_version_key(expert: int, number: int) -> str:

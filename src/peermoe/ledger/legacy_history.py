@@ -4,7 +4,7 @@ from collections.abc import Iterable
 
 from peermoe.blobs.merge_rule import NO_HISTORY, NormHistory
 from peermoe.errors import RefusalError
-from peermoe.ledger.delta_history import RecordLookup, find_version_record
+from peermoe.ledger.delta_history import RecordLookup, find_version_record, format_digest_key
 from peermoe.ledger.records import VersionCommitted, VersionRolledBack
 from peermoe.ledger.releases import ReleasedVersion
 from peermoe.ledger.state import LedgerState, Version
@@ -60,7 +60,13 @@ def match_stored_versions(
             has_match = True
         elif not number:
             # The first release stored no numbers, so this version is either pruned or foreign.
-            has_unknown_digest = True
+            try:
+                if list_records(format_digest_key(expert, digest), state.pruned_sequences.get(expert, 0)):
+                    has_match = True
+                else:
+                    mismatched_experts.add(expert)
+            except RefusalError:
+                has_unknown_digest = True
         elif number in versions or number > state.last_numbers.get(expert, 0):
             mismatched_experts.add(expert)
         elif record := _find_copied_record(list_records, expert, number):
