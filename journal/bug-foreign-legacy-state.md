@@ -20,7 +20,10 @@ That left a clinic that was a member of both networks. Its `Hello` now lists up 
 Cost: in the last case a clinic on its own directory also discards such a delta, which was never confirmed. Its client has had a 503, and must repeat it.
 Dropping the waiting contributions of every upgraded clinic was rejected, because that cost would arise in every upgrade.
 
-Still open: two networks with equal settings and notes can train bit-identical versions, so their directories are equal too. Only that rejected option would cover them
-(`tests/known_issues/test_identical_legacy_networks.py`).
+Still open, with no possible fix: two networks with equal settings and notes can train bit-identical versions (`tests/known_issues/test_identical_legacy_networks.py`).
+The directories of two such deployments had only weights and blobs named by their content, pins, and a reconnection debt with its time, of which the ledger has no record.
+None has a key, a network's name or a ledger hash. So one directory can arise in either network, and the clinic and the ledger have equal inputs in both cases.
+Its own waiting delta must be saved ("the clinic keeps trying"), and the other's must not, which no function of those inputs can do.
+Discarding every waiting delta would break the first promise in each upgrade, and still accept the directory.
 
 Tests: `test_released_state_of_another_network_stops_the_clinic`, `tests/upgrade/test_swapped_legacy_state.py` and `tests/ledger/test_legacy_history.py`.
