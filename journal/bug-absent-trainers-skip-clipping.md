@@ -1,4 +1,4 @@
-# An API delta is merged unclipped if the trainers miss their first round (open in part)
+# An API delta is merged unclipped if the trainers miss their first round
 
 **Found by** a tester (a model) of [the earlier fix](bug-api-delta-skips-clipping.md).
 
@@ -20,7 +20,14 @@ On a cluster, one run each: 0.006 with paused and with killed trainers, 0.0002 w
 Writing it once a second failed `test_paused_coordinator_wakes_after_a_takeover`, because an idle ledger then changed.
 With the coordinator restarted during the fault, one cluster run each gave 0.006 with paused trainers and 0.0001 with cut-off ones. A restart no longer ends the wait.
 
-**Open.** A trainer that has never reported to any coordinator cannot be told from a clinic that does not train, and one that has never had the initial model not from one with too few notes.
-A round after the run's limit does not wait either, because no training follows.
+**Third fix.** Three cases remained.
 
-**Tests.** `tests/coordinator/test_first_norm_history.py`, and `tests/known_issues/test_absent_trainers.py` for the open part.
+| Case | Fix | Cost |
+|---|---|---|
+| A trainer fails before its `Welcome`, so it sends no `Health`. | `Hello.has_training_notes` is recorded with the join. | One small record for each trainer. A clinic of 0.2.0 omits the field. |
+| A trainer has never had the initial model. | Only [a successful selection](bug-isolated-trainer-loses-share.md) shows that it has too few notes. | |
+| The run has no training round left. | No round opens for the delta, unless the limit is 0. | It stays saved but unmerged until another run. |
+
+A clinic that has never joined with notes is no trainer.
+
+**Test.** `tests/coordinator/test_first_norm_history.py`.

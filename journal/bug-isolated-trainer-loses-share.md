@@ -1,4 +1,4 @@
-# A trainer that is cut off from its peers loses its share a round early (open)
+# A trainer that is cut off from its peers loses its share a round early
 
 **Found by** a model, as a variant of [an earlier bug](bug-withdrawn-contributor.md).
 
@@ -10,6 +10,9 @@
 example counts with the empty ones. `_compute_saved_share` uses earlier counts only for clinics without an `Intent` in this round,
 and `_estimate_unreported_counts` skips every clinic that has sent one.
 
-**Fix.** None was tried: the bug was found after the source freeze.
+**Fix.** The coordinator keeps each clinic's last successful selection. A clinic repeats its `usage` in the first `Intent` of a selection without experts,
+so an empty `Intent` without it replaces nothing. One cluster run gave 1.22 in both rounds.
 
-**Test.** `tests/known_issues/test_isolated_trainer_share.py`.
+**Cost.** That `usage`. A clinic of 0.2.0 that selects nothing with unchanged usage is expected for two more rounds, which makes those steps smaller.
+
+**Tests.** `tests/coordinator/test_isolated_trainer_share.py` and `test_usage_distinguishes_an_empty_selection_from_a_failure`.

@@ -1,4 +1,4 @@
-# An API delta is merged unclipped while the trainers' exports are missing (open)
+# An API delta is merged unclipped while the trainers' exports are missing
 
 **Found by** a model, as a gap in the fix of [an earlier bug](bug-absent-trainers-skip-clipping.md).
 
@@ -8,6 +8,9 @@ the coefficient 1.0 (2 of 2 cluster runs), and 0.006 if they restart with their 
 **Cause.** `list_trainers` in `coordinator/core/trainers.py` removes a recorded trainer that reports `note_count == 0`,
 without reading `export_problem`. With no trainer left, the delta does not wait for a norm history.
 
-**Fix.** None was tried: the bug was found after the source freeze.
+**Fix.** The delta also waits for the ledger's `trainers_without_notes`. A clinic leaves that set once it reports that it does not train.
+A clinic whose exports hang now reports `is_training` before it has read them, so it stays in the set.
 
-**Test.** `test_api_delta_waits_for_a_recorded_trainer_after_its_restart` in `tests/known_issues/test_absent_trainers.py`.
+**Cost.** Before the first merge, API deltas stay unmerged until the exports return, or the clinic is revoked or sets `train = false`.
+
+**Test.** `test_api_delta_waits_for_a_trainer_without_its_exports_until_it_stops_training`. One case of an earlier test asserted the bug, and now has `train = false`.

@@ -93,3 +93,13 @@ def test_candidates_delay_neither_a_report_nor_training():
         (report,) = core.step(RoundClosing(number, True))
         (sent,) = core.step(JobFinished(report, Report()))
         assert sent.report.match_report.scores == expected
+
+
+def test_usage_distinguishes_an_empty_selection_from_a_failure():
+    core, empty = rounds.RoundCore(), rounds.Selection(SELECTION.usage, shared="shared")
+    usages = []
+    for number, result in enumerate([SELECTION, empty, empty, SELECTION, None], 1):
+        *_, job = core.step(create_opening(number))
+        intent, _ = core.step(JobFinished(job, result))
+        usages.append(intent.usage)
+    assert usages == [SELECTION.usage, SELECTION.usage, None, None, None]

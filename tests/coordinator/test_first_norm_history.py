@@ -2,6 +2,8 @@
 
 import pytest
 
+from peermoe.config import RoundConfig
+from peermoe.coordinator.core import events
 from peermoe.ledger.records import NodeRevoked, TrainersChanged
 from peermoe.protocol import control
 from tests.coordinator.test_machine import Driver
@@ -94,7 +96,7 @@ def test_api_delta_waits_for_a_trainer_that_is_absent_or_cut_off_since_a_takeove
     assert len(driver.list_records(TrainersChanged)) == 1
 
 
-@pytest.mark.parametrize(("note_count", "is_training"), [(10, False), (None, False), (0, True)])
+@pytest.mark.parametrize(("note_count", "is_training"), [(10, False), (None, False), (0, False)])
 def test_api_delta_does_not_wait_for_a_recorded_trainer_that_has_stopped_training(note_count, is_training):
     driver = restart_after_trainer_report([{0: 10}], CLINICS)
     driver.send_messages("a", control.Health("0.2.0", note_count=note_count, is_training=is_training))
@@ -107,3 +109,66 @@ def test_api_delta_does_not_wait_for_a_revoked_trainer():
     driver.view.state.apply_record(NodeRevoked(name="a", role="clinic", keys=("key-a",), reason="test"))
     send_empty_intents(driver, "bcd")
     assert list_merging_experts(driver) == {1}
+
+
+@pytest.mark.parametrize("other_note_count", [0, 3])
+def test_api_delta_waits_for_an_absent_trainer_if_another_has_too_few_notes(other_note_count):
+    driver = Driver()
+    for clinic, note_count in (("a", 1000), ("b", other_note_count)):
+        driver.send_messages(clinic, control.Health("0.2.0", note_count=note_count, is_training=True))
+    save_api_delta(driver, 1)
+    driver.set_liveness("a", False)
+    driver.send_messages("b", control.Intent(1, {}, [], {0: other_note_count}))
+    send_empty_intents(driver, "cd")
+    assert not list_merging_experts(driver)
+
+
+def test_api_delta_waits_for_a_trainer_that_has_never_had_the_shared_parts():
+    driver = start_round_with_notes([])
+    send_empty_intents(driver, "a")
+    assert not list_merging_experts(driver)
+
+
+@pytest.mark.parametrize("example_counts", [{0: 10}, {}])
+def test_api_delta_after_a_run_without_a_merge_waits_only_for_a_trainer_with_work(example_counts):
+    driver = Driver(RoundConfig(interval_s=0, limit=1))
+    health = control.Health("0.2.0", note_count=10, is_training=True)
+    driver.send_messages("a", health, control.Intent(1, example_counts, [], {0: 10}), control.Withdraw(1, 0))
+    send_empty_intents(driver, "bcd")
+    while driver.view.state.is_round_open:
+        assert driver.now < 3600
+        driver.set_clock(driver.now + 1)
+        if driver.machine._scheduler.match_reports is not None:
+            driver.send_event(events.CohortsDecided([]))
+        driver.send_messages("a")
+    save_api_delta(driver, 1)
+    driver.set_clock(driver.now + 2)
+    driver.send_messages("a")
+    assert driver.view.state.round_number == (1 if example_counts else 2)
+
+
+@pytest.mark.parametrize("has_takeover", [False, True])
+def test_api_delta_waits_for_a_trainer_that_fails_before_its_welcome(has_takeover):
+    driver = Driver()
+    hello = control.Hello(None, None, 100.0, 100.0, driver.genesis.model, True, [], has_training_notes=True)
+    driver.send_event(events.SessionOpened("a", "key-a", hello))
+    driver.set_liveness("a", False)
+    save_api_delta(driver, 1)
+    if has_takeover:
+        driver.restart_coordinator(driver.replay_records(), "bcd")
+    send_empty_intents(driver, "bcd")
+    assert not list_merging_experts(driver)
+
+
+@pytest.mark.parametrize("is_training", [True, False])
+def test_api_delta_waits_for_a_trainer_without_its_exports_until_it_stops_training(is_training):
+    driver = start_round_with_notes([{0: 10}], api_experts=())
+    save_api_delta(driver, 1)
+    driver.send_messages(
+        "a", control.Health("0.2.0", note_count=0, export_problem="missing", is_training=True)
+    )
+    save_api_delta(driver, 0)
+    driver.restart_coordinator(driver.replay_records(), CLINICS)
+    driver.send_messages("a", control.Health("0.2.0", note_count=0, is_training=is_training))
+    send_empty_intents(driver, CLINICS)
+    assert list_merging_experts(driver) == (set() if is_training else {0, 1})

@@ -2,7 +2,7 @@
 
 import pytest
 
-from peermoe.ledger.records import EpochStarted, RoundClosed, RoundOpened
+from peermoe.ledger.records import ClinicsMoved, EpochStarted, LineageSplit, RoundClosed, RoundOpened
 from peermoe.protocol import control
 from tests.coordinator.test_machine import Driver
 from tests.ledger.builders import build_commit, build_save, create_digest
@@ -12,8 +12,9 @@ from tests.ledger.builders import build_commit, build_save, create_digest
     ("absent_count", "round_number", "expected_coefficient"),
     [(90, 2, 0.1), (90, 3, 0.1), (90, 4, 1.0), (2, 2, 10 / 12), (2, 4, 1.0)],
 )
+@pytest.mark.parametrize("has_split", [False, True])
 def test_contributor_does_not_take_the_step_of_one_absent_since_a_takeover(
-    absent_count, round_number, expected_coefficient
+    absent_count, round_number, expected_coefficient, has_split
 ):
     driver = Driver()
     state = driver.replay_records()
@@ -21,11 +22,16 @@ def test_contributor_does_not_take_the_step_of_one_absent_since_a_takeover(
     for clinic, example_count in (("a", 10), ("d", absent_count)):
         state.apply_record(build_save(state, clinic, holders=("b", "c"), example_count=example_count))
     state.apply_record(build_commit(state))
+    if has_split:
+        lineage = state.next_lineage
+        state.apply_record(LineageSplit(expert=0, lineage=lineage, source=0, round=1))
+        state.apply_record(build_commit(state, lineage, digest=state.get_head(0).digest))
+        state.apply_record(ClinicsMoved(expert=0, lineage=lineage, clinics=("a", "d")))
     for number in range(1, round_number):
         state.apply_record(RoundClosed(round=number))
         state.apply_record(RoundOpened(round=number + 1, opened_at=0.0, run=state.round.run, training=True))
     driver.restart_coordinator(state, "abc")
-    head = state.get_head(0)
+    head = state.get_head(state.get_lineage("a", 0))
     declaration = control.Declaration(0, head.number, head.digest, create_digest("minor"), 10, False)
     intent = control.Intent(round_number, {0: 10}, [], None)
     driver.send_messages("a", intent, control.Declare(declaration, True, False))

@@ -1,9 +1,7 @@
 """A clinic's files that contradict the ledger at its first join."""
 
 from peermoe.http_api.tokens import Scope
-from peermoe.ledger.legacy_history import match_stored_versions
 from tests.enrolment.test_token_cutoffs import create_store, merge_future_cutoff
-from tests.ledger.test_legacy_history import FOREIGN, history  # noqa: F401
 from tests.support.known_bugs import expect_known_bug, mark_known_bug
 
 
@@ -14,11 +12,3 @@ def test_a_token_created_after_a_restore_survives_a_future_cutoff(tmp_path):
     merge_future_cutoff(store, "ehr")
     with expect_known_bug():
         assert store.find_token(secret.encode())
-
-
-@mark_known_bug("Unnumbered 0.1.0 versions hide another network's state")
-def test_foreign_unnumbered_versions_are_refused(history):  # noqa: F811
-    stored = [(1, 0, FOREIGN), (2, 0, FOREIGN)]
-    result = match_stored_versions(history.state, history.list_records, stored)
-    with expect_known_bug():
-        assert result is False

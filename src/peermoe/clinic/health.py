@@ -37,9 +37,13 @@ def compute_input_digests(network: ModelSpec, local: ModelSpec, note_format: Not
 
 
 class HealthReporter:
-    def __init__(self, link: CoordinatorLink, witness: str | None, input_digests: tuple[str, str]) -> None:
+    def __init__(
+        self, link: CoordinatorLink, witness: str | None, input_digests: tuple[str, str], is_training: bool
+    ) -> None:
         self._link = link
-        self._health = Health(_SOFTWARE_VERSION, witness, input_digests=input_digests)
+        self._health = Health(
+            _SOFTWARE_VERSION, witness, is_training=is_training, input_digests=input_digests
+        )
 
     def send_health(self) -> None:
         self._link.send_message(self._health)

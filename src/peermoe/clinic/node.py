@@ -159,7 +159,8 @@ class ClinicNode:
         )
         self._reachability = ReachabilityReporter(self.endpoint, link, tasks)
         input_digests = compute_input_digests(genesis.model, self.spec, config.notes)
-        self._health = HealthReporter(context.link, witness_name, input_digests)
+        is_training = config.train and exports is not None
+        self._health = HealthReporter(context.link, witness_name, input_digests, is_training)
         trainer = storage.definition.create_trainer(name)
         self.ingestion = NoteIngestion(context, trainer, exports, config.train, self._health)
         personal_store = PersonalStore(
@@ -322,6 +323,7 @@ class ClinicNode:
                 unmasking_key=self.rounds.shared_updates.unmasking_key,
                 redial_s=context.link.estimate_redial_s(),
                 legacy_versions=legacy_versions if self.adopt_state else [],
+                has_training_notes=config.train and bool(self._health.health.note_count),
             )
         )
 

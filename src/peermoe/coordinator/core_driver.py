@@ -1,6 +1,7 @@
 """Feeds one epoch's core with events, and performs the effects that any event may cause."""
 
 import asyncio
+import contextlib
 from collections.abc import Callable
 from typing import TypeVar
 
@@ -12,6 +13,8 @@ from peermoe.coordinator.core import events
 from peermoe.coordinator.core.machine import CoordinatorMachine
 from peermoe.errors import RefusalError
 from peermoe.ledger.legacy_history import find_norm_history, list_legacy_targets, match_stored_versions
+from peermoe.ledger.recovery import PAGE_BYTES
+from peermoe.ledger.saved_counts import SavedCountReader
 
 EffectT = TypeVar("EffectT", bound=events.Effect)
 
@@ -24,6 +27,7 @@ class CoreDriver:
         self.on_shared_update: Callable[[events.CollectSharedUpdate], None] = lambda _: None
         self._step = machine.step
         self._archive = archive
+        self._first_sequence = self.view.state.sequence
         self._get_time = asyncio.get_running_loop().time
 
     def send_event(self, event: events.Event) -> list[events.Effect]:
@@ -54,6 +58,17 @@ class CoreDriver:
         """Return `RollbackRequested.norm_histories`."""
         versions = list_legacy_targets(self.view.state, target)
         return {version: find_norm_history(self._archive.list_records, *version) for version in versions}
+
+    async def read_saved_counts(self) -> None:
+        """No round waits for this. Without the history, the core estimates the counts from the state."""
+        reader = SavedCountReader(self.view.state)
+        with contextlib.suppress(RefusalError):
+            while reader.sequence < self._first_sequence and (
+                records := await self._archive.read_records(reader.sequence, PAGE_BYTES)
+            ):
+                reader.add_records(records)
+        if reader.counts:
+            self.send_event(events.SavedCountsRead(reader.counts))
 
     def _read_history(self, request: events.ReadHistory) -> events.HistoryRead:
         try:

@@ -89,6 +89,7 @@ class Sessions:
             shared_cache,
         )
         self.confirmation = HolderConfirmation(core.view, bucket, self.connections, endpoint.detector)
+        tasks.start_task(core.read_saved_counts())
         tasks.start_service(self.shared.run_rounds())
         tasks.start_service(self._adjust_probe_intervals())
 

@@ -28,8 +28,6 @@ class ExampleCountIndex(msgspec.Struct, array_like=True):
         minor_counts = [count for count in counts.values() if count < threshold]
         self.mean_minor_count = sum(minor_counts) // max(len(minor_counts), 1)
 
-    def estimate_counts(self, round_number: int, merged_round: int, authors: Iterable[str]) -> dict[str, int]:
-        """Return the counts expected in `round_number`. `authors` trained for the merge of `merged_round`."""
-        entries = dict.fromkeys(authors, (merged_round, self.mean_minor_count)) | self.main_counts
-        min_round = round_number - EXPECTED_ROUND_COUNT
-        return {clinic: count for clinic, (last_round, count) in entries.items() if last_round >= min_round}
+    def list_entries(self, merged_round: int, authors: Iterable[str]) -> dict[str, tuple[int, int]]:
+        """Return each clinic's last round and count. `authors` trained for the merge of `merged_round`."""
+        return dict.fromkeys(authors, (merged_round, self.mean_minor_count)) | self.main_counts

@@ -74,6 +74,8 @@ class Hello(_Message, frozen=True):
     legacy_versions: Annotated[
         list[tuple[int, Count, Digest]], Meta(max_length=MAX_LEGACY_VERSION_COUNT)
     ] = []
+    # `Health` states it too, but follows the Welcome, which the clinic may never receive.
+    has_training_notes: bool = False
 
 
 class Lost(_Message, frozen=True):
@@ -120,7 +122,8 @@ class Intent(_Message, frozen=True):
     example_counts: dict[int, ExampleCount]
     # Experts whose merges the clinic wants at once, besides those in `example_counts`.
     followed: list[int]
-    # None if unchanged since the last Intent on this connection.
+    # None if unchanged since the last Intent on this connection, except in the first of a series of
+    # selections without experts. Always None if the selection has failed.
     usage: dict[int, Count] | None
 
 
@@ -363,7 +366,16 @@ class Welcome(_Message, frozen=True):
 
 
 class ConfirmSession(_Message, frozen=True):
-    """A call with an empty answer, which proves that the process that reported its blobs still runs."""
+    """A call whose answer proves that the process that reported its blobs still runs."""
+
+    # If any, the answer is `PeersReached`. Otherwise, and always in release 0.2.0, it is empty.
+    peers: tuple[Peer, ...] = ()
+
+
+class PeersReached(_Message, frozen=True):
+    """Those of `ConfirmSession.peers` that have answered a request."""
+
+    names: tuple[str, ...]
 
 
 class SumMasks(_Message, frozen=True):

@@ -116,6 +116,7 @@ class RoundCore:
         self._training: TrainExperts | None = None
         self._is_training = False
         self._reported_usage: dict[int, int] | None = None
+        self._has_reported_idle = False
         # A clinic that is always overdue still personalises and reports, one round behind.
         self._skipped_closing: RoundClosing | None = None
         self._late_report = Report()
@@ -134,7 +135,7 @@ class RoundCore:
             case RoundOpen() | RoundClosing() if event.round >= self.round_number:
                 effects += self._replace_message(event)
             case Welcome():
-                self._reported_usage = None
+                self._reported_usage, self._has_reported_idle = None, False
             case TrainerState():
                 self._trainer = event
             case JobFinished(job, result):
@@ -203,6 +204,11 @@ class RoundCore:
     def _create_intent(self, selection: Selection) -> Intent:
         usage = selection.usage if selection.usage and selection.usage != self._reported_usage else None
         self._reported_usage = selection.usage
+        # `usage` distinguishes a selection without experts from a failure, whose examples stay expected.
+        is_idle = selection.shared is not None and not selection.example_counts
+        if is_idle and not self._has_reported_idle:
+            usage = selection.usage
+        self._has_reported_idle = is_idle
         return Intent(self.round_number, selection.example_counts, sorted(self.followed), usage)
 
     def _advance_closing(self, closing: RoundClosing) -> Iterator[Effect]:

@@ -6,6 +6,7 @@ from peermoe.coordinator.core.heads import HeadPublisher
 from peermoe.coordinator.core.holdings import Holdings
 from peermoe.coordinator.core.outbox import Outbox
 from peermoe.coordinator.core.placement import Placement
+from peermoe.coordinator.core.selections import Selections
 from peermoe.ledger.state import LedgerState
 
 
@@ -15,6 +16,7 @@ class Context:
         self.codec = UpdateCodec(state.genesis.model, state.genesis.encoding)
         self.outbox = Outbox(state)
         self.fleet = Fleet(now)
+        self.selections = Selections(state)
         self.holdings = Holdings(self.outbox, self.fleet)
         self.placement = Placement(self.fleet, state, self.codec)
         self.heads = HeadPublisher(self.outbox, self.fleet, self.holdings, self.codec.typical_size)

@@ -7,6 +7,7 @@ import msgspec
 from peermoe.blobs.merge_rule import NormHistory
 from peermoe.coordinator.core.outbox import Output
 from peermoe.ledger.records import ContributionSaved, Record
+from peermoe.ledger.saved_counts import SavedCounts
 from peermoe.matching.protocol import Cohorts, MatchReport, Move, Split
 from peermoe.protocol.control import ClinicMessage, Hello, SharedOffer
 from peermoe.protocol.reports import RoundResult
@@ -61,6 +62,12 @@ class Flush(_Item, frozen=True):
 
 
 # Events that answer an effect, or report the shared reducer's progress.
+
+
+class SavedCountsRead(_Item, frozen=True):
+    """The trainers' saves in the rounds before this epoch."""
+
+    counts: SavedCounts
 
 
 class HistoryRead(_Item, frozen=True):
@@ -181,6 +188,7 @@ Event = (
     | ClockStepped
     | Flush
     | HistoryRead
+    | SavedCountsRead
     | CohortsDecided
     | ByteLimitsChanged
     | SharedSampleSized
@@ -237,6 +245,8 @@ class ConfirmHolders(_Item, frozen=True):
     """A rollback waits only for these clinics to answer, because an idle lease outlasts a failure."""
 
     names: frozenset[str]
+    # The holders of each version that one of `names` holds. Other clinics must reach one of each group.
+    groups: frozenset[tuple[str, ...]] = frozenset()
 
 
 class Recorded(_Item, frozen=True):

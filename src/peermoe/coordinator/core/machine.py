@@ -14,7 +14,7 @@ from peermoe.coordinator.core.surplus import SurplusCollector
 from peermoe.coordinator.core.views import CoreView
 from peermoe.durations import OPERATION_TIMEOUT_S, POLL_S, STALL_S
 from peermoe.errors import RefusalError
-from peermoe.ledger.records import ClinicJoined, NodeRevoked, VersionCommitted
+from peermoe.ledger.records import ClinicJoined, NodeRevoked, TrainersChanged, VersionCommitted
 from peermoe.ledger.state import LedgerState
 from peermoe.matching.protocol import Matcher
 from peermoe.model import protocol
@@ -80,6 +80,8 @@ class CoordinatorMachine:
                 self._set_liveness(clinic, is_live)
             case events.HistoryRead():
                 self._saves.handle_history(event)
+            case events.SavedCountsRead(counts):
+                self._context.selections.saved_counts = counts
             case events.CohortsDecided(changes):
                 renumber_heads(self._context, self._repairer, may_commit=True)
                 self._closed_round, self._is_deciding_cohorts = self._scheduler.close_round(changes), False
@@ -217,6 +219,8 @@ class CoordinatorMachine:
         )
         if is_new_process:
             context.outbox.append_record(ClinicJoined(clinic=name, key=key))
+        if hello.has_training_notes and name not in self._state.trainers:
+            context.outbox.append_record(TrainersChanged(trainers={name: False}))
         context.outbox.require_commit()
         member = self._fleet.connect_member(name, hello)
         member.current_round = self._state.round_number
@@ -396,6 +400,7 @@ class CoordinatorMachine:
             self._disconnect_clinic(name)
             self._context.holdings.forget_clinic(name)
             self._context.heads.follow_experts(member, set())
+            self._context.selections.latest.pop(name, None)
             member.is_leaving, member.usage, member.example_counts = False, {}, {}
 
     def _check_experts(self, experts: Iterable[int], *, allows_shared: bool = True) -> None:
@@ -415,6 +420,8 @@ class CoordinatorMachine:
         )
         if intent.usage is not None:
             member.usage = intent.usage
+        member.has_announced_work |= bool(intent.example_counts)
+        self._context.selections.add_intent(member, intent)
         current = self._scheduler.round
         if current is None or current.number != intent.round:
             return

@@ -9,12 +9,11 @@ from peermoe.blobs.merge_rule import compute_present_share
 from peermoe.blobs.plan import ROOT_COUNT
 from peermoe.config import BYTES_PER_MEGABIT
 from peermoe.coordinator.core.context import Context
+from peermoe.coordinator.core.first_merge import expects_trainer_work
 from peermoe.coordinator.core.fleet import Member
 from peermoe.coordinator.core.merges import MergeOutcome, MergeTracker
 from peermoe.coordinator.core.stragglers import StragglerTimer, list_overdue_members, update_speeds
-from peermoe.coordinator.core.trainers import list_trainers
 from peermoe.durations import STALL_S
-from peermoe.ledger.example_counts import EXPECTED_ROUND_COUNT
 from peermoe.ledger.records import RoundOpened, format_contribution_id, format_expert
 from peermoe.protocol.control import Assignment, Declare, Intent, Withdraw
 from peermoe.protocol.reports import ClinicResult, LineageResult, RoundResult
@@ -86,6 +85,8 @@ class Round:
         self._fleet = context.fleet
         self._merges = merges
         self._awaiting_intent = set(self._fleet.members)
+        # Clinics that have sent no Intent, or only one after a failure to select experts.
+        self._unselected = set(self._state.joined_sequences)
         self._late = {
             member.name
             for member in self._fleet.members.values()
@@ -234,7 +235,8 @@ class Round:
     def handle_intent(self, member: Member, intent: Intent) -> None:
         clinic = member.name
         self._awaiting_intent.discard(clinic)
-        member.has_announced_work |= bool(intent.example_counts)
+        if (selection := self._context.selections.latest.get(clinic)) and selection.round == self.number:
+            self._unselected.discard(clinic)
         participant = self.participants.setdefault(clinic, _Participant())
         # A clinic that restarted in this round may have chosen other experts, and will not serve the old.
         for expert in participant.experts - member.followed:
@@ -419,23 +421,7 @@ class Round:
             for name in entry.weights
         ):
             return False
-        trainers = list_trainers(self._context)
-        # Before its first Intent, a trainer's notes are the only evidence that it will contribute.
-        if self.participants.keys().isdisjoint(trainers) and not all(map(self._has_sent_intent, trainers)):
-            return True
-        return any(has_announced and self._can_contribute(name) for name, has_announced in trainers.items())
-
-    def _has_sent_intent(self, clinic: str) -> bool:
-        """Whether this coordinator has received an Intent from `clinic` in any round."""
-        return clinic in self._fleet.members and self._fleet.members[clinic].intent_round > 0
-
-    def _can_contribute(self, name: str) -> bool:
-        """False for a trainer whose own API deltas have used all its identities."""
-        state, member = self._state, self._fleet.members.get(name)
-        experts = member.example_counts if member else ()
-        heads = [state.get_head(state.get_lineage(name, expert)) for expert in experts]
-        # A trainer that cannot download the shared parts announces no expert.
-        return not heads or any(name not in head.authors for head in heads)
+        return expects_trainer_work(self._context, is_training=True)
 
     def _stop_awaiting_stragglers(self) -> None:
         awaited = self.list_awaited_clinics(self._saving | self._awaiting_intent)
@@ -534,31 +520,9 @@ class Round:
         The work of absent and withdrawn clinics enters a later merge, so this one must not take its weight.
         """
         absent = dict(entry.weights)
-        for clinic in self._awaiting_intent if self.record.training else ():
-            member = self._fleet.members[clinic]
-            if (
-                entry.expert in member.example_counts
-                and member.intent_round >= self.number - EXPECTED_ROUND_COUNT
-                and self._state.get_lineage(clinic, entry.expert) == lineage
-            ):
-                absent[clinic] = member.example_counts[entry.expert]
         if self.record.training:
-            absent |= self._estimate_unreported_counts(lineage)
+            absent |= self._context.selections.estimate_counts(lineage, self._unselected)
         records = [pending.record for pending in self._state.lineages[lineage].pending.values()]
         for record in records:
             absent.pop(record.clinic, None)
         return compute_present_share([record.example_count for record in records], absent.values())
-
-    def _estimate_unreported_counts(self, lineage: int) -> dict[str, int]:
-        """Return the ledger's example counts for clinics that have been absent since the takeover."""
-        state, chain = self._state, self._state.lineages[lineage]
-        authors = sorted(chain.merged_authors.difference(self.participants))
-        trainers = [name for name in authors if chain.expert not in state.followed.get(name, ())]
-        counts = chain.example_counts.estimate_counts(self.number, chain.merged_round, trainers)
-        return {
-            clinic: count
-            for clinic, count in counts.items()
-            if clinic in state.joined_sequences
-            and not self._has_sent_intent(clinic)
-            and state.get_lineage(clinic, chain.expert) == lineage
-        }

@@ -11,6 +11,7 @@ from peermoe.coordinator.core.attempts import AttemptRegistry
 from peermoe.coordinator.core.cohorts import apply_changes, describe_cohorts
 from peermoe.coordinator.core.connections import request_connections
 from peermoe.coordinator.core.context import Context
+from peermoe.coordinator.core.first_merge import expects_trainer_work
 from peermoe.coordinator.core.fleet import Member
 from peermoe.coordinator.core.merges import MergeOutcome, MergeTracker
 from peermoe.coordinator.core.moves import MoveTracker
@@ -320,6 +321,8 @@ class Scheduler:
             is_due = self._fleet.now >= self._next_open_at
             if not (is_due and any(map(self.merges.list_mergeable_contributions, self._state.lineages))):
                 return f"the limit of {self._config.limit} rounds is reached"
+            if self._awaits_later_run():
+                return "API deltas wait for the trainers' first merge, which needs another run"
         elif self._fleet.now < self._next_open_at and self._requested_round <= self._state.round_number:
             return f"the next round opens in {self._next_open_at - self._fleet.now:.0f} s"
         elif self._awaits_reconnections():
@@ -329,6 +332,15 @@ class Scheduler:
         elif self._remainders.is_backlog_full():
             return "roots are computing the remainders of earlier merges"
         return ""
+
+    def _awaits_later_run(self) -> bool:
+        """Whether a round without training would merge API deltas unclipped. A limit of 0 never trains."""
+        unmerged = (lineage for lineage, chain in self._state.lineages.items() if chain.pending)
+        return (
+            bool(self._config.limit)
+            and all(map(self.merges.lacks_norm_history, unmerged))
+            and expects_trainer_work(self._context, is_training=False)
+        )
 
     def _describe_start_wait(self) -> str:
         fleet = self._fleet

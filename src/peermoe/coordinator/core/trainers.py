@@ -19,14 +19,22 @@ def list_trainers(context: Context) -> dict[str, bool]:
     return trainers
 
 
+def list_trainers_without_notes(context: Context, trainers: dict[str, bool]) -> set[str]:
+    """Return the former trainers that are still configured to train. `trainers` are the current ones."""
+    state, members = context.state, context.fleet.members
+    return {
+        name
+        for name in state.trainers_without_notes.union(state.trainers).difference(trainers)
+        if name not in members or not (health := members[name].health) or health.is_training
+    }
+
+
 def record_trainers(context: Context) -> None:
     """Call before another record, so that the ledger of an idle network does not change."""
     recorded, current = context.state.trainers, list_trainers(context)
-    if names := sorted({name for name, _ in recorded.items() ^ current.items()}):
-        without_notes = tuple(
-            name
-            for name in names
-            if name not in current and (health := context.fleet.members[name].health) and health.is_training
-        )
+    former = list_trainers_without_notes(context, current)
+    changed = {name for name, _ in recorded.items() ^ current.items()}
+    if names := sorted(changed | (context.state.trainers_without_notes - former)):
+        without_notes = tuple(name for name in names if name in former)
         trainers = {name: current.get(name) for name in names}
         context.outbox.append_record(TrainersChanged(trainers=trainers, without_notes=without_notes))

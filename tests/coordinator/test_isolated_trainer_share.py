@@ -4,9 +4,6 @@ from peermoe.coordinator.core import events
 from peermoe.protocol import control
 from tests.coordinator.test_machine import Driver
 from tests.ledger.builders import create_digest
-from tests.support.known_bugs import expect_known_bug, mark_known_bug
-
-LOST_SHARE_MARK = mark_known_bug("A trainer that is cut off from its peers loses its share a round early")
 
 
 def plan_merge(driver, round_number):
@@ -23,8 +20,8 @@ def plan_merge(driver, round_number):
     return term.coefficient
 
 
-@pytest.mark.parametrize("fault", ["killed", pytest.param("isolated", marks=LOST_SHARE_MARK)])
-def test_examples_are_expected_in_the_round_after_a_trainer_fails_to_save(fault):
+@pytest.mark.parametrize(("fault", "expected"), [("killed", 0.1), ("isolated", 0.1), ("none", 1.0)])
+def test_examples_are_expected_in_the_round_after_a_trainer_fails_to_save(fault, expected):
     driver = Driver()
     health = control.Health("0.2.0", note_count=90, is_training=True)
     driver.send_messages("d", health, control.Intent(1, {0: 90}, [], {0: 90}), control.Withdraw(1, 0))
@@ -40,8 +37,7 @@ def test_examples_are_expected_in_the_round_after_a_trainer_fails_to_save(fault)
     if fault == "killed":
         driver.set_liveness("d", False)
     else:
-        # A trainer that cannot download the shared parts announces no expert.
-        driver.send_messages("d", control.Intent(2, {}, [], None))
+        # A trainer that cannot download the shared parts announces no expert, and sends no usage.
+        driver.send_messages("d", control.Intent(2, {}, [], None if fault == "isolated" else {0: 90}))
     coefficient = plan_merge(driver, 2)
-    with expect_known_bug():
-        assert coefficient == pytest.approx(0.1)
+    assert coefficient == pytest.approx(expected)
