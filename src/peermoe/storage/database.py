@@ -1,6 +1,7 @@
 """Opens a node's SQLite databases."""
 
 import logging
+import os
 import sqlite3
 import time
 from collections.abc import Callable, Sequence
@@ -22,6 +23,14 @@ ContentCheck = Callable[[sqlite3.Connection], None]
 DATABASE_ERRORS = (sqlite3.DatabaseError, UnicodeDecodeError, MemoryError)
 # A valid statement fails with the first if the schema is damaged.
 _CORRUPTION_CODES = (sqlite3.SQLITE_ERROR, sqlite3.SQLITE_IOERR_READ, sqlite3.SQLITE_IOERR_SHORT_READ)
+_WRITE_FAILURE_CODES = (
+    sqlite3.SQLITE_FULL,
+    sqlite3.SQLITE_IOERR_WRITE,
+    sqlite3.SQLITE_IOERR_SHMOPEN,
+    sqlite3.SQLITE_IOERR_SHMSIZE,
+)
+# The databases that this process has opened on a full disk. An ordinary connection would release their lock.
+_exclusive_paths: set[Path] = set()
 
 
 class DatabaseFiles:
@@ -127,21 +136,36 @@ def prepare_database(
         database.executescript(f"BEGIN; {remaining}; PRAGMA user_version = {len(scripts)}; COMMIT")
     if version and is_durable:
         # A process that was killed before its fsync leaves a commit that is readable but not durable.
-        database.execute("PRAGMA wal_checkpoint(TRUNCATE)")
+        try:
+            database.execute("PRAGMA wal_checkpoint(TRUNCATE)")
+        except sqlite3.OperationalError as error:
+            if not _is_write_failure(error):
+                raise
+            with path.with_name(f"{path.name}-wal").open("rb") as log_file:
+                os.fsync(log_file.fileno())
     if check:
         check(database)
     return bool(version == 0)
 
 
+def _is_write_failure(error: BaseException) -> bool:
+    return getattr(error, "sqlite_errorcode", None) in _WRITE_FAILURE_CODES
+
+
 def _connect_database(
     path: Path, schema: Schema, is_durable: bool, check: ContentCheck | None
 ) -> sqlite3.Connection:
-    database = sqlite3.connect(path, check_same_thread=False)
+    # With this VFS, SQLite keeps its log's index in memory instead of a file, and locks other processes out.
+    query = "?vfs=unix-excl" if path in _exclusive_paths else ""
+    database = sqlite3.connect(path.absolute().as_uri() + query, check_same_thread=False, uri=True)
     try:
         if prepare_database(database, path, schema, is_durable, check):
             sync_directory(path.parent)
             sync_directory(path.parent.parent)
-    except BaseException:
+    except BaseException as error:
         database.close()
-        raise
+        if query or not _is_write_failure(error):
+            raise
+        _exclusive_paths.add(path)
+        return _connect_database(path, schema, is_durable, check)
     return database
