@@ -411,3 +411,15 @@ async def test_blobs_survive_a_directory_that_is_absent_for_a_while(tmp_path, si
         assert await store.read_blob(entry.pin.digest) == entry.data
     async with open_store(directory) as store:
         assert await store.read_blob(entry.pin.digest) == entry.data
+
+
+async def test_database_and_its_log_shrink_after_a_peak(tmp_path):
+    entries = [create_entry(40_000, seed) for seed in range(200)]
+    async with open_store(tmp_path) as store:
+        await store.put_blobs(entries)
+        store.release_pins(entry.pin for entry in entries[:-1])
+        for entry in entries[:40]:
+            await store.put_blobs([entry])
+            store.release_pins([entry.pin])
+        assert sum(path.stat().st_size for path in tmp_path.glob("blobs.sqlite*")) < 2_000_000
+        assert await store.read_blob(entries[-1].pin.digest) == entries[-1].data

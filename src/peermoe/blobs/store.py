@@ -43,6 +43,8 @@ CREATE TABLE blobs (digest TEXT PRIMARY KEY, size INTEGER, content BLOB)
 )
 # Smaller blobs live in the database, so that a group of them costs one fsync.
 _MAX_INLINE_BYTES = 48 << 10
+# SQLite reuses its log once that has this many pages.
+_LOG_PAGE_COUNT = 256
 # Left free so that releases and the witness's log can still be written.
 _RESERVED_BYTES = 16 << 20
 # Of the space that versions leave, if that is less than the reserve and one contribution.
@@ -139,9 +141,7 @@ class BlobStore:
         self.free_cache_space: Callable[[], bool] = lambda: False
         self._directory = directory / "blobs"
         self._database_file = directory / "blobs.sqlite"
-        self._open_database = partial(
-            environment.open_database, self._database_file, _SCHEMA, is_durable=True, check=_check_database
-        )
+        self._environment = environment
         self._limit_bytes = limit_bytes
         self._writer = environment.create_worker("blob-writer")
         self._reader = environment.create_worker("blob-reader", 2)
@@ -317,6 +317,20 @@ class BlobStore:
                 self._write_pins(self.pins.items())
             self._delete_rows(stored.keys() - self.sizes.keys())
         self._delete_files(os.listdir(self._directory) - self.sizes.keys())
+
+    def _open_database(self) -> sqlite3.Connection:
+        """By default the database and its log would keep the size of their highest peak."""
+        database = self._environment.open_database(
+            self._database_file, _SCHEMA, is_durable=True, check=_check_database
+        )
+        database.execute(f"PRAGMA wal_autocheckpoint = {_LOG_PAGE_COUNT}")
+        database.execute(f"PRAGMA journal_size_limit = {4096 * _LOG_PAGE_COUNT}")
+        # VACUUM copies the whole database, and fails on a full disk.
+        with contextlib.suppress(sqlite3.OperationalError):
+            is_shrinking = database.execute("PRAGMA auto_vacuum").fetchone() != (0,)
+            if not (is_shrinking or database.execute("SELECT 1 FROM blobs LIMIT 1").fetchall()):
+                database.executescript("PRAGMA auto_vacuum = FULL; VACUUM")
+        return database
 
     async def _commit_writes(self) -> None:
         while await self._queued.wait_until(lambda: self._puts or self._releases):

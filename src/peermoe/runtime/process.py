@@ -1,5 +1,6 @@
 """Runs one node as a process: state lock, pid file, JSON logs, signals and the event loop."""
 
+import asyncio
 import ctypes
 import fcntl
 import gc
@@ -23,6 +24,7 @@ logger = logging.getLogger(__name__)
 
 _M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD, _M_ARENA_MAX = -1, -3, -8
 _SHUTDOWN_TIMEOUT_S = 20.0
+_HEAP_TRIM_PERIOD_S = 2.0
 
 
 class _JsonFormatter(logging.Formatter):
@@ -91,6 +93,14 @@ def configure_allocator() -> None:
         set_option(_M_TRIM_THRESHOLD, 8 << 20)
 
 
+async def _trim_heap_periodically() -> None:
+    """glibc returns only the top of its heap, so a node would keep the pages of its highest peak."""
+    trim_heap = getattr(ctypes.CDLL(None), "malloc_trim", None)
+    while trim_heap:
+        await asyncio.sleep(_HEAP_TRIM_PERIOD_S)
+        trim_heap(0)
+
+
 def _lock_state_directory(config: NodeConfig) -> int:
     try:
         config.state_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
@@ -116,6 +126,7 @@ async def _serve_until_stopped(
         await start_node(tasks)
         # A full collection holds the GIL, and would spend most of its time on modules.
         gc.freeze()
+        tasks.start_task(_trim_heap_periodically())
         await tasks.stopped
     finally:
         on_stop(sys.exception())
