@@ -342,7 +342,8 @@ class BlobStore:
             for digest in freed:
                 del self.sizes[digest]
             self.unreadable_digests -= freed
-            puts = self._admit_puts(puts)
+            if not ((puts := self._admit_puts(puts)) or releases):
+                continue
             entries = [entry for put in puts for entry in put.entries]
             new_blobs = {
                 entry.pin.digest: entry.data for entry in entries if entry.pin.digest not in self.sizes
