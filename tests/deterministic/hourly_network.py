@@ -49,6 +49,7 @@ class HourlyNetwork:
         matcher,
         shared_length,
         links=None,
+        settings=None,
     ):
         self.world = world = World(seed)
         random.seed(seed)
@@ -58,7 +59,9 @@ class HourlyNetwork:
         }
         witness_count = 5 if clinic_count >= 5 else 3
         witnesses = {name: f"witness-{name}" for name in world.random.sample(list(links), witness_count)}
-        settings = ModelSettings(model="synthetic", expert_bytes=280, options={"expert_count": expert_count})
+        settings = settings or ModelSettings(
+            model="synthetic", expert_bytes=280, options={"expert_count": expert_count}
+        )
         genesis = create_genesis("simulation", settings, {name: f"key-{name}" for name in witnesses.values()})
         if shared_length:
             shapes = dict.fromkeys(genesis.model.shared_shapes, (shared_length,))
@@ -185,6 +188,7 @@ def open_network(
     matcher=None,
     shared_length=None,
     links=None,
+    settings=None,
 ):
     """Yield the network 10 s after its second round."""
     with tempfile.TemporaryDirectory() as directory:
@@ -198,6 +202,7 @@ def open_network(
             matcher,
             shared_length,
             links,
+            settings,
         )
         try:
             network.run_until(lambda: network.find_result(1))

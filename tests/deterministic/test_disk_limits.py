@@ -1,12 +1,10 @@
 """Merges continue while the retention window shrinks to fit `disk_limit_mb`."""
 
-from unittest import mock
-
 from msgspec.structs import replace
 
-from peermoe.coordinator.core.merges import MergeTracker
 from peermoe.data.links import assign_links
 from peermoe.enrolment.genesis import ModelSettings
+from tests.deterministic.failover import find_active
 from tests.deterministic.hourly_network import open_network
 
 
@@ -17,34 +15,47 @@ def restart_with_limit(network, name, limit_bytes):
     network.advance_time(5)
 
 
-def test_every_round_merges_its_saved_contributions_at_the_disk_limit(monkeypatch):
-    """A contribution that is saved after its lineage's last plan is late work, and enters the next round."""
-    planned_sequences, start_merge = {}, MergeTracker.start_merge
+def run_checked_round(network):
+    """Only late work, which is saved after its lineage's merge has started, may stay unmerged."""
+    state, merges = (
+        network.get_context().state,
+        find_active(network).service.get_core().view._scheduler.merges,
+    )
+    start_sequences, previous_sequence = {}, state.sequence
 
-    def record_plan(tracker, lineage, *arguments):
-        planned_sequences[lineage] = context.state.sequence
-        start_merge(tracker, lineage, *arguments)
+    def record_merge_starts():
+        nonlocal previous_sequence
+        for lineage in merges.list_merging_lineages():
+            start_sequences.setdefault(lineage, previous_sequence)
+        previous_sequence = state.sequence
 
+    network.inject_faults = record_merge_starts
+    assert network.run_round().inclusion > 0
+    for result in network.find_result(state.round_number).lineages:
+        assert not (result.deferral and state.lineages[result.lineage].pending)
+    for lineage, chain in state.lineages.items():
+        assert all(
+            item.sequence > start_sequences.get(lineage, state.sequence) for item in chain.pending.values()
+        )
+
+
+def test_every_round_merges_its_saved_contributions_at_the_disk_limit():
     with open_network(0, 8, 8) as network:
         context, limit_bytes = network.get_context(), 25_000
-        monkeypatch.setattr(MergeTracker, "start_merge", record_plan)
         names = sorted(context.fleet.inbound_names)
         for restarted_names in (names, names[:1]):
             for name in restarted_names:
                 restart_with_limit(network, name, limit_bytes)
             assert context.state.retention_limit is None
             for _ in range(10):
-                assert network.run_round().inclusion > 0
-                for lineage, chain in context.state.lineages.items():
-                    planned_sequence = planned_sequences.pop(lineage, context.state.sequence)
-                    assert all(pending.sequence > planned_sequence for pending in chain.pending.values())
+                run_checked_round(network)
                 network.advance_time(2)
             assert context.state.retention_limit < context.state.genesis.retained_versions
 
 
-def count_merged_contributions(limit_bytes, clinic_count=8, links=None):
+def count_merged_contributions(limit_bytes, clinic_count=8, **options):
     """Return one count for each round. By default, the heads and the release take 5,300 bytes a holder."""
-    with open_network(0, clinic_count, 8, links=links) as network:
+    with open_network(0, clinic_count, 8, **options) as network:
         context, merged_counts = network.get_context(), []
         for name in sorted(context.fleet.inbound_names):
             restart_with_limit(network, name, limit_bytes)
@@ -70,6 +81,5 @@ def test_merges_of_large_experts_continue_at_a_low_limit():
     options = {"expert_count": 4, "used_expert_count": 4, "experts_per_round": 4, "row_count": 128}
     settings = ModelSettings(model="synthetic", expert_bytes=1 << 18, encoding="int4", options=options)
     link = next(link for link in assign_links("reference", 8, 0) if link.inbound)
-    with mock.patch("tests.deterministic.hourly_network.ModelSettings", return_value=settings):
-        merged_counts = count_merged_contributions(2_250_000, 5, 5 * [link])
+    merged_counts = count_merged_contributions(2_250_000, 5, links=5 * [link], settings=settings)
     assert sum(merged_counts[5:]) >= 20
