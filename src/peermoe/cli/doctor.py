@@ -8,7 +8,7 @@ import ssl
 import tempfile
 import time
 from collections.abc import Callable, Iterator
-from contextlib import ExitStack, closing
+from contextlib import ExitStack
 from functools import partial
 from pathlib import Path
 from typing import Annotated, Final
@@ -195,20 +195,30 @@ def _check_node(config: ClinicConfig | CoordinatorConfig) -> str:
     return "not running; its ports are free"
 
 
+def _find_dial_error(config: ClinicConfig, address: str) -> str | None:
+    context = client.create_node_context(config.credentials)
+    try:
+        client.connect_coordinator(address, context, config.source_host).close()
+    except OSError as error:
+        return f"{address}: {error}"
+    return None
+
+
 def _check_coordinator_port(config: ClinicConfig) -> str:
-    failures = []
-    context = client.create_node_context(config.credentials)
-    for address in config.coordinator_addresses:
-        try:
-            with closing(client.connect_coordinator(address, context, config.source_host)):
-                return f"reached {address}"
-        except OSError as error:
-            failures.append(f"{address}: {error}")
-    raise InputError(". ".join(failures))
+    addresses = config.coordinator_addresses
+    errors = {address: error for address in addresses if (error := _find_dial_error(config, address))}
+    if not (reached := [address for address in addresses if address not in errors]):
+        raise InputError(". ".join(errors.values()))
+    # A standby may be stopped, but a machine that answers on its enrolment port is running.
+    silent_hosts = {split_address(item)[0] for item in errors} - {split_address(item)[0] for item in reached}
+    for address in config.enrolment_addresses:
+        if split_address(address)[0] in silent_hosts and not _find_dial_error(config, address):
+            raise InputError(". ".join(errors.values()))
+    return f"reached {', '.join(reached)}" + (f"; no answer from {', '.join(errors)}" if errors else "")
 
 
-def _create_client(config: ClinicConfig) -> client.EnrolmentClient:
-    context = client.create_node_context(config.credentials)
+def _create_client(config: ClinicConfig, credentials: Credentials | None = None) -> client.EnrolmentClient:
+    context = client.create_node_context(credentials or config.credentials)
     return client.EnrolmentClient(config.enrolment_addresses, context, config.source_host)
 
 
@@ -219,6 +229,9 @@ def _check_membership(config: ClinicConfig) -> str:
         raise InputError(
             f"{config.genesis_file} differs from the coordinator's ({difference}); copy that one"
         )
+    if config.witness:
+        # It is refused if the witness's key is revoked.
+        _create_client(config, config.witness).fetch_network()
     return f"member of {expected.network}"
 
 
