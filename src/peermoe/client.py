@@ -29,8 +29,8 @@ from peermoe.protocol.answers import (
 )
 
 _FIRST_RETRY_S, _MAX_RETRY_EXPONENT = 0.05, 5
-# A reverse proxy answers with the first and the last of these.
-_TEMPORARY_STATUSES = (502, 503, 504)
+# A reverse proxy answers with 408 to a stalled upload, and with 502 or 504 for a failed node.
+_TEMPORARY_STATUSES = (408, 502, 503, 504)
 # The key of the channel `approved` in `Client.min_versions`. All of its experts have one version.
 _APPROVED_KEY = "approved"
 

@@ -101,3 +101,15 @@ def test_refusal_of_an_attempt_from_before_a_redirect_does_not_end_the_call():
     client, is_redirected, refused_threads = Client(URLS * 50, "token"), threading.Event(), queue.Queue()
     client._call_node = call_node
     assert client.get_expert(0).version == 3
+
+
+@pytest.mark.parametrize(("status", "code"), [(408, "http_error"), (503, "body_timeout")])
+def test_stalled_upload_fails_over(status, code):
+    def call_node(index, *_):
+        if not index:
+            raise ApiError(status, code, "")
+        return ANSWER
+
+    client = Client(URLS, "token")
+    client._call_node = call_node
+    assert client.get_expert(0).version == 3

@@ -67,5 +67,5 @@ async def test_compressed_body_is_refused_by_name(post_body, caplog, body):
 async def test_body_that_never_completes_is_refused(post_body, caplog, monkeypatch, header):
     monkeypatch.setattr(api_content, "HTTP_TIMEOUT_S", 0.2)
     status, error = await post_body(BODY + b"\r\n", header)
-    assert (status, error["error"]) == (400, "bad_request")
+    assert (status, error["error"]) == (503, "body_timeout")
     assert "quarrington" not in error["message"] + caplog.text

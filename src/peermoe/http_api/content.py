@@ -84,14 +84,17 @@ async def extend_body(
                 if not (chunk := await request.content.readany()):
                     return True
                 body += chunk
+    except TimeoutError:
+        # The link may have stalled, so this is a 503, which clients repeat.
+        message = f"the body is incomplete after {HTTP_TIMEOUT_S:g} s, or has a malformed chunk"
+        raise RefusalError("body_timeout", message) from None
     except (OSError, *PARSER_ERRORS) as error:
         raise create_body_error(error) from None
     raise RefusalError("request_too_large", f"the body exceeds the limit of {max_bytes} bytes")
 
 
 def create_body_error(cause: BaseException) -> RefusalError:
-    message = f"the body is malformed, or incomplete after {HTTP_TIMEOUT_S:g} s ({type(cause).__name__})"
-    return RefusalError("bad_request", message)
+    return RefusalError("bad_request", f"the body is malformed or incomplete ({type(cause).__name__})")
 
 
 async def decode_body(request: web.Request, body_type: type[T], max_bytes: int = 1 << 16) -> T:
