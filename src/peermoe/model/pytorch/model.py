@@ -13,7 +13,11 @@ from peermoe.model.mean_aggregator import SAMPLE_SIZE_OPTION
 from peermoe.model.protocol import FROZEN, SHARED, ModelSpec, Tensors, Trainer
 from peermoe.model.pytorch.binding import BoundModule
 from peermoe.model.pytorch.declaration import Declaration
-from peermoe.model.pytorch.probe import compute_fingerprint, detect_random_evaluation
+from peermoe.model.pytorch.probe import (
+    compute_fingerprint,
+    detect_random_evaluation,
+    detect_weight_normalisation,
+)
 from peermoe.model.pytorch.trainer import TorchTrainer
 
 
@@ -45,6 +49,7 @@ class TorchModel:
             options={SAMPLE_SIZE_OPTION: declaration.shared_sample_size},
         )
         self._has_random_evaluation = detect_random_evaluation(declaration, module)
+        self._normalises_weights = detect_weight_normalisation(declaration, module)
 
     def create_initial_weights(self, expert: int) -> Tensors | None:
         checkpoint = self._declaration.checkpoint
@@ -54,7 +59,7 @@ class TorchModel:
 
     def create_trainer(self, clinic: str) -> Trainer:
         torch.set_num_threads(self._declaration.thread_count)
-        return TorchTrainer(self._declaration, clinic, self._has_random_evaluation)
+        return TorchTrainer(self._declaration, clinic, self._has_random_evaluation, self._normalises_weights)
 
     @functools.cached_property
     def _initial_module(self) -> BoundModule:

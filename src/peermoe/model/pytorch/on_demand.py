@@ -1,12 +1,15 @@
-"""Loads an expert at the moment when an operation first reads one of its tensors."""
+"""Intercepts operations on an unloaded expert's tensors: training loads it, and evaluation masks it."""
 
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Container, Iterable, Iterator
 from typing import Any
+from weakref import WeakValueDictionary
 
 import torch
 from torch.overrides import TorchFunctionMode
 
 from peermoe.model.pytorch.binding import BoundModule
+
+_DIVISIONS = (torch.div, torch.Tensor.div, torch.Tensor.div_, torch.Tensor.__truediv__)
 
 
 class OnDemandExperts(TorchFunctionMode):
@@ -42,6 +45,45 @@ class OnDemandExperts(TorchFunctionMode):
                     self._load_expert(expert)
                 unloaded -= experts
         return function(*args, **kwargs)
+
+
+class UnloadedExpertMask(TorchFunctionMode):
+    """An unloaded expert is all zeros. This keeps it so in a layer that divides by its weight's norm.
+
+    A non-finite value that arises from a loaded expert or from the input still reaches the logits.
+    """
+
+    def __init__(self, bound: BoundModule, loaded_groups: Container[int]) -> None:
+        super().__init__()
+        tensors = [
+            (expert in loaded_groups, slot.tensor)
+            for expert in range(bound.expert_count)
+            for slot in bound.groups[expert].values()
+        ]
+        loaded_ids = {id(tensor) for is_loaded, tensor in tensors if is_loaded}
+        # By id: the tensors of unloaded experts, and those computed from them alone.
+        self._masked = WeakValueDictionary(
+            {id(tensor): tensor for _, tensor in tensors if id(tensor) not in loaded_ids}
+        )
+
+    def __torch_function__(
+        self, function: Callable[..., Any], types: Any, args: tuple[Any, ...] = (), kwargs: Any = None
+    ) -> Any:
+        kwargs = kwargs or {}
+        result = function(*args, **kwargs)
+        if not (isinstance(result, torch.Tensor) and result.is_floating_point()):
+            return result
+        are_masked = [id(tensor) in self._masked for tensor in _iterate_tensors((*args, *kwargs.values()))]
+        is_derived = bool(are_masked) and all(are_masked)
+        has_masked_divisor = function in _DIVISIONS and are_masked == [False, True]
+        if (is_derived or has_masked_divisor) and not result.isfinite().all():
+            result = result.nan_to_num(0, 0, 0)
+        if is_derived:
+            self._masked[id(result)] = result
+        else:
+            # An in-place operation may have added other values.
+            self._masked.pop(id(result), None)
+        return result
 
 
 def _iterate_tensors(values: Iterable[Any]) -> Iterator[torch.Tensor]:

@@ -56,6 +56,19 @@ def detect_random_evaluation(declaration: Declaration, module: BoundModule) -> b
         return not torch.equal(state, torch.get_rng_state())
 
 
+def detect_weight_normalisation(declaration: Declaration, module: BoundModule) -> bool:
+    """Whether experts of zeros give logits that are not finite, as they do under `weight_norm`."""
+    with SeededGenerator(declaration.seed), torch.no_grad(), _restore_weights(module):
+        for expert in range(module.expert_count):
+            for slot in module.groups[expert].values():
+                slot.get_view().zero_()
+        with contextlib.suppress(Exception):
+            module.set_mode(is_training=False)
+            return not np.isfinite(_compute_logits(declaration, module)).all()
+    # The module rejects the probe's texts. An unnecessary mask costs only time.
+    return True
+
+
 @contextlib.contextmanager
 def _restore_weights(module: BoundModule) -> Iterator[None]:
     """Later instances copy from this one the layers that the factory reuses."""

@@ -1,6 +1,7 @@
 """Routes, evaluates and optimises one instance of the module on given weights."""
 
 from collections.abc import Iterable, Mapping
+from contextlib import nullcontext
 from typing import Final
 
 import numpy as np
@@ -11,7 +12,7 @@ from peermoe.model.protocol import SHARED, ExpertLoader, Tensors, Vector
 from peermoe.model.pytorch.binding import PERSONAL, BoundModule, Slot, convert_tensor
 from peermoe.model.pytorch.declaration import Declaration, Inputs
 from peermoe.model.pytorch.isolation import redirect_buffers
-from peermoe.model.pytorch.on_demand import OnDemandExperts
+from peermoe.model.pytorch.on_demand import OnDemandExperts, UnloadedExpertMask
 
 Routes = list[list[int]]
 
@@ -20,8 +21,9 @@ _BUFFER_DELTA_SCALE: Final = np.float32(0.5)
 
 
 class ModuleRunner(BoundModule):
-    def __init__(self, declaration: Declaration) -> None:
+    def __init__(self, declaration: Declaration, normalises_weights: bool = False) -> None:
         super().__init__(declaration)
+        self._normalises_weights = normalises_weights
         self._declaration = declaration
         self.module.requires_grad_(False)
         self.clear_experts()
@@ -56,7 +58,8 @@ class ModuleRunner(BoundModule):
 
     def compute_log_probabilities(self, inputs: Inputs, text_count: int) -> Vector:
         self.set_mode(is_training=False)
-        with torch.no_grad(), redirect_buffers(self.buffer_copies):
+        mask = UnloadedExpertMask(self, self._loaded_weights) if self._normalises_weights else nullcontext()
+        with torch.no_grad(), redirect_buffers(self.buffer_copies), mask:
             logits = self._declaration.compute_logits(self.module, inputs)
         if logits.shape != (expected_shape := (text_count, len(self._declaration.labels))):
             raise InputError(f"the logits have shape {tuple(logits.shape)}, expected {expected_shape}")

@@ -1,6 +1,7 @@
 """The trainer protocol for a declared PyTorch module."""
 
 import contextlib
+import logging
 import random
 import threading
 import zlib
@@ -30,6 +31,8 @@ from peermoe.model.pytorch.declaration import Declaration, Inputs
 from peermoe.model.pytorch.randomness import SeededGenerator
 from peermoe.model.pytorch.runner import ModuleRunner, Routes
 
+logger = logging.getLogger(__name__)
+
 _MIN_NOTE_COUNT: Final = 5
 _HELD_OUT_FRACTION: Final = 0.15
 
@@ -47,12 +50,14 @@ class TorchTrainer:
 
     has_stateless_fit = True
 
-    def __init__(self, declaration: Declaration, clinic: str, has_random_evaluation: bool) -> None:
+    def __init__(
+        self, declaration: Declaration, clinic: str, has_random_evaluation: bool, normalises_weights: bool
+    ) -> None:
         self._has_random_evaluation = has_random_evaluation
         self._declaration = declaration
         self._clinic = clinic
-        self._training = ModuleRunner(declaration)
-        self._serving = ModuleRunner(declaration)
+        self._training = ModuleRunner(declaration, normalises_weights)
+        self._serving = ModuleRunner(declaration, normalises_weights)
         self._serving_lock = threading.Lock()
         # Tokenisers are often not thread-safe.
         self._encoding_lock = threading.Lock()
@@ -131,6 +136,8 @@ class TorchTrainer:
         self._training.load_common_weights(shared, self._initial_personal)
         residuals = np.exp(self._compute_log_probabilities(range(len(routes))))
         residuals[np.arange(len(routes)), self._labels] -= 1
+        if not np.isfinite(residuals).all():
+            logger.warning("experts of zeros give non-finite logits, so matching ignores their signatures")
         sums = np.zeros((self._training.expert_count, residuals.shape[1]))
         for route, residual in zip(routes, residuals, strict=True):
             sums[route] += residual
