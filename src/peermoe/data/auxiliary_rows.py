@@ -1,10 +1,11 @@
-"""Recognises the rows of an export that are not visits: totals, and units below the header."""
+"""Recognises the rows of an export that are not visits: totals, and units beside the header."""
 
 import re
 from collections.abc import Iterator, Sequence
+from itertools import zip_longest
 from pathlib import Path
 
-from peermoe.data.table import Row
+from peermoe.data.row import Row
 from peermoe.errors import InputError
 from peermoe.model.columns.cells import ANY_UNIT, DEGREES, insert_unit, is_missing, parse_cell
 from peermoe.model.columns.quantities import identify_column
@@ -69,8 +70,24 @@ def _parse_units(row: Row, columns: Sequence[str], text_index: int) -> list[str 
     return None if is_visit else units
 
 
+def _parse_title_units(row: Row, columns: Sequence[str], text_index: int) -> list[str | None]:
+    """Return the units above the header. One must be its column's, because a title may have any word."""
+    # A title or a caption may share the row.
+    values = [value if index > text_index else "" for index, value in enumerate(row.title_values)]
+    units = _parse_units(Row(0, values, cells=values), columns, text_index) or []
+    for column, unit in zip(columns, units, strict=False):
+        if (
+            unit
+            and identify_column(column).quantity
+            and _UNIT_CELL_PATTERN.fullmatch(unit)
+            and parse_cell(column, f"1 {unit}").problem != "incompatible_unit"
+        ):
+            return units
+    return []
+
+
 class UnitsRow:
-    """If the row after a header has only units, drops it and adds them to the numbers below."""
+    """Adds the units in the row before or after a header to the numbers below, and drops the latter row."""
 
     def __init__(self, path: Path, columns: Sequence[str], text_index: int) -> None:
         self._path, self._columns, self._text_index = path, columns, text_index
@@ -83,7 +100,9 @@ class UnitsRow:
         for row in rows:
             if row.is_after_header:
                 units = _parse_units(row, self._columns, self._text_index)
-                self._units, self._are_units_inherited = units or self._units, not units
+                title_units = _parse_title_units(row, self._columns, self._text_index)
+                declared = [below or above for below, above in zip_longest(units or [], title_units)]
+                self._units, self._are_units_inherited = declared or self._units, not declared
                 if units:
                     continue
             for index, unit in enumerate(self._units if row.values else ()):

@@ -23,7 +23,8 @@ from peermoe.data.auxiliary_rows import UnitsRow, is_totals_row
 from peermoe.data.chronology import AmbiguousOrderError, DateColumns, Timestamps
 from peermoe.data.duplicates import Keys
 from peermoe.data.note_store import LazySequence, NoteStore
-from peermoe.data.table import Row, TableParser
+from peermoe.data.row import Row
+from peermoe.data.table import TableParser
 from peermoe.data.visits import IdentifierColumns
 from peermoe.data.workbook import WORKBOOK_SUFFIXES, read_table_text
 from peermoe.errors import InputError
@@ -168,7 +169,9 @@ class _NoteParser:
         self._note_format = note_format
         self._parse_label = parse_label = _create_label_parser(labels)
         columns = _list_columns(note_format)
-        self._table = TableParser(path, columns, lambda values: parse_label(values[0]) not in (None, -1))
+        self._table = TableParser(
+            path, columns, lambda values: parse_label(values[0]) not in (None, -1), text_index=1
+        )
         self._units_row = UnitsRow(path, columns, text_index=1)
         self._date_columns = DateColumns(path, columns[:2])
         self._identifier_columns = IdentifierColumns()

@@ -14,6 +14,7 @@ _TOKEN_PATTERN = re.compile(
     r"|(?P<plain>.)",
     re.IGNORECASE,
 )
+_HIDDEN_ZERO_PATTERN = re.compile(r'(?:[^;]*;[^;]*;|\[=0\])[" ]*(?:;|$)')
 _COMPARISONS = {
     "<": operator.lt,
     "<=": operator.le,
@@ -101,7 +102,17 @@ def _format_digits(magnitude: Decimal, placeholders: str) -> str:
 
 def format_number(value: float, number_format: str) -> str:
     """Thousands separators are omitted, because `1,200` is ambiguous and `value` is not."""
-    section, sign = _select_section(value, _parse_sections(number_format or "General"))
+    sections = _parse_sections(number_format or "General")
+    section, sign = _select_section(value, sections)
+    # `0;-0;` hides the zero of a formula that refers to an empty cell.
+    is_hidden_zero = (
+        not value
+        and any(part.placeholders for part in sections[:2])
+        and _HIDDEN_ZERO_PATTERN.match(number_format or "")
+    )
+    # A colour, a symbol or the dash of an accounting format does not replace the value.
+    if not (section.placeholders or any(map(str.isalnum, section.literals[0])) or is_hidden_zero):
+        return format_number(value, "General")
     magnitude = Decimal(f"{abs(value):.15g}").scaleb(2 * section.percent_count)
     digits = _format_digits(magnitude, "".join(section.placeholders))
     # In a format such as `000"/"00`, the groups are filled from the right and the first takes the rest.

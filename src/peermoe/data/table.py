@@ -4,12 +4,15 @@ import csv
 import io
 import re
 from collections.abc import Callable, Generator, Iterator, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from itertools import islice
 from pathlib import Path
-from typing import NamedTuple
 
+from peermoe.data.psql import has_continuation_marker, join_aligned_lines
+from peermoe.data.row import Row
+from peermoe.data.split_values import SplitValueDetector, describe_extra_fields, have_equal_format
 from peermoe.errors import InputError
+from peermoe.model.columns.categories import is_prose_column
 from peermoe.model.columns.quantities import QUANTITIES, identify_column
 
 MAXIMUM_TITLE_LINE_COUNT = 100
@@ -20,24 +23,11 @@ _DELIMITERS = ",;\t|"
 _UNIT_SEPARATOR = "\x1f"
 # What SQL clients and chat programs put around a table: a rule, a code fence or a row count.
 _DECORATION_PATTERN = re.compile(r"(?=.*[-=]{3})[-=+:, ]+|```,*|\(\d+ rows?( affected)?\),*")
+_PSQL_RULE_PATTERN = re.compile(r"\+?---[-+]*\s*")
 
 
 class MissingHeaderError(InputError):
     """No row near the start names all the columns."""
-
-
-class Row(NamedTuple):
-    # The row's first line, counted as an editor does.
-    number: int
-    values: list[str]
-    # The first non-empty cell of any column, where a totals row has its caption.
-    first_cell: str = ""
-    # Why the row cannot be read, in which case `values` is empty.
-    problem: str | None = None
-    # All of the table's columns, and the row's cell in each.
-    header: Sequence[str] = ()
-    cells: Sequence[str] = ()
-    is_after_header: bool = False
 
 
 def normalise_name(name: str) -> str:
@@ -93,12 +83,14 @@ def find_header(
     )
 
 
-def _have_equal_format(first: str, second: str) -> bool:
-    """Whether both cells have digits, and could be identifiers, dates or numbers of one column."""
-    if not (re.search(r"\d", first) and re.search(r"\d", second)):
-        return False
-    first_format, second_format = (re.sub(r"\w*\d\w*", "0", cell[:80]) for cell in (first, second))
-    return re.sub(" ?[AP]M", "", first_format) == re.sub(" ?[AP]M", "", second_format)
+def _read_title_lines(content: io.StringIO, header_number: int, header: list[str]) -> tuple[list[str], str]:
+    """Return the non-empty lines above the header, and the header's last line."""
+    end = content.tell()
+    content.seek(0)
+    lines = [content.readline()[: csv.field_size_limit()] for _ in range(header_number)]
+    content.seek(end)
+    header_line_count = len(re.split(r"\r\n?|\n", ",".join(header)))
+    return [line for line in lines[:-header_line_count] if line.strip(f"{_DELIMITERS} \r\n")], lines[-1]
 
 
 @dataclass(frozen=True)
@@ -114,18 +106,18 @@ class _RowParser:
     # Matches the spellings of the first, much faster than `normalise_name` does.
     first_name_pattern: re.Pattern[str]
     is_valid: Callable[[list[str]], bool] | None
+    # Of the segments of the last rule in psql's layout.
+    rule_widths: list[int] = field(default_factory=list)
 
     def create_reader(self, lines: Iterator[str]) -> Iterator[list[str]]:
         # Strict, because a lenient parser reads the rows after an unbalanced quote as one value.
         return csv.reader(lines, delimiter=self.delimiter, skipinitialspace=True, strict=True)
 
-    def build_row(self, number: int, cells: list[str]) -> Row:
+    def build_row(self, number: int, cells: list[str], line: str = "") -> Row:
+        line, field_count = line.rstrip("\r\n"), len(cells)
         if len(cells) > self.column_count and "".join(cells[self.column_count :]).strip():
-            problem = (
-                f"{len(cells)} fields, but the header has {self.column_count}; "
-                f"put double quotes around a value that contains {self.delimiter!r}"
-            )
-            return Row(number, [], problem=problem, cells=cells)
+            problem = describe_extra_fields(field_count, self.column_count, self.delimiter)
+            return Row(number, [], problem=problem, cells=cells, line=line, field_count=field_count)
         cells += [""] * (self.column_count - len(cells))
         first_cell = cells[0].strip() or next(filter(None, map(str.strip, cells)), "")
         return Row(
@@ -135,6 +127,8 @@ class _RowParser:
             None,
             self.header,
             cells,
+            line=line,
+            field_count=field_count,
         )
 
     def split_line(self, line: str) -> list[str]:
@@ -168,14 +162,14 @@ class _RowParser:
             if re.search(r"\d", cell) and not re.search(r"[\r\n]", cell)
         ]
         if indices:
-            return any(_have_equal_format(first[index].strip(), last[index].strip()) for index in indices)
+            return any(have_equal_format(first[index].strip(), last[index].strip()) for index in indices)
         # In prose, a space follows the delimiter.
         return all(re.search(rf"{re.escape(self.delimiter)}(?! )", line) for line in lines)
 
     def parse_separately(self, first_number: int, lines: list[str], problem: str) -> Iterator[Row]:
         for number, line in enumerate(lines, first_number):
             if self.is_complete_row(line) or ('"' not in line and len(line) <= csv.field_size_limit()):
-                yield self.build_row(number, self.split_line(line))
+                yield self.build_row(number, self.split_line(line), line)
             else:
                 yield Row(number, [], problem=problem)
 
@@ -212,6 +206,18 @@ class _RowParser:
     def has_same_columns(self, row: Row) -> bool:
         return list(map(normalise_name, row.values)) == self.column_names
 
+    def read_aligned_lines(self, lines: io.StringIO) -> list[str]:
+        """Consume the next row only if psql has spread it over several lines."""
+        if not self.rule_widths:
+            return []
+        start, row_lines = lines.tell(), [lines.readline()]
+        while has_continuation_marker(row_lines[-1], self.delimiter, self.rule_widths):
+            row_lines.append(lines.readline())
+        if len(row_lines) > 1:
+            return row_lines
+        lines.seek(start)
+        return []
+
     def parse_lines(
         self, lines: io.StringIO, number: int, is_final: bool
     ) -> Generator[Row, None, tuple[int, str]]:
@@ -224,6 +230,14 @@ class _RowParser:
 
         reader = self.create_reader(iter(read_line, ""))
         while True:
+            if aligned_lines := self.read_aligned_lines(lines):
+                if not (is_final or aligned_lines[-1]):
+                    return number, "".join(aligned_lines)
+                yield self.build_row(
+                    number, join_aligned_lines(aligned_lines, self.delimiter, self.rule_widths)
+                )
+                number += len(aligned_lines)
+                continue
             try:
                 cells = next(reader)
             except StopIteration:
@@ -241,7 +255,11 @@ class _RowParser:
                 yield from self.parse_separately(number, record_lines, problem)
                 reader = self.create_reader(iter(read_line, ""))
             else:
-                if len(record_lines) == 1 or not self.has_merged_rows(record_lines, cells):
+                if len(record_lines) == 1:
+                    if _PSQL_RULE_PATTERN.fullmatch(line := record_lines[0]):
+                        self.rule_widths[:] = map(len, line.rstrip().split("+"))
+                    yield self.build_row(number, cells, line)
+                elif not self.has_merged_rows(record_lines, cells):
                     yield self.build_row(number, cells)
                 elif self.delimiter == "\t":
                     yield from self.parse_separately(number, record_lines, "an unbalanced double quote")
@@ -261,36 +279,55 @@ class TableParser:
     """Parses consecutive parts of a table. The rows do not depend on where it was split."""
 
     def __init__(
-        self, path: Path, columns: Sequence[str], is_valid: Callable[[list[str]], bool] | None = None
+        self,
+        path: Path,
+        columns: Sequence[str],
+        is_valid: Callable[[list[str]], bool] | None = None,
+        text_index: int = 0,
     ) -> None:
         """`is_valid` tells a row's values from a fragment of a multi-line value."""
         self._path = path
         self._columns = columns
         self._is_valid = is_valid
         self._row_parser: _RowParser | None = None
+        self._text_index = text_index
+        self._detector: SplitValueDetector | None = None
+        self._title_values: Sequence[str] = ()
+        self._last_values: Sequence[str] = ()
         self._line_number = 1
         self._is_after_header = True
         self._pending_parts: list[str] = []
 
     @property
     def has_pending_text(self) -> bool:
-        return any(self._pending_parts)
+        return any(self._pending_parts) or bool(self._detector and self._detector.pending_rows)
 
     def parse_text(self, text: str, is_final: bool = False) -> Iterator[Row]:
         """Yield each non-empty row that `text` completes."""
         for row in self._parse_complete_lines(text, is_final):
             assert self._row_parser
+            assert self._detector
             if not self._row_parser.is_header(row):
                 if self._row_parser.is_content(row):
-                    yield row._replace(is_after_header=True) if self._is_after_header else row
+                    self._last_values = tuple(row.values)
+                    yield from self._detector.add_row(
+                        row._replace(is_after_header=True, title_values=self._title_values)
+                        if self._is_after_header
+                        else row
+                    )
                     self._is_after_header = False
+                elif row.first_cell:
+                    self._detector.add_decoration()
             elif self._row_parser.has_same_columns(row):
-                self._is_after_header = True
+                yield from self._detector.flush_rows(is_before_header=True)
+                self._is_after_header, self._title_values = True, self._last_values
             else:
                 raise InputError(
                     f"{self._path}, row {row.number}: a second header has other columns or another order; "
                     "save the rows from there on as a file of their own"
                 )
+        if is_final and self._detector:
+            yield from self._detector.flush_rows(is_before_header=False)
 
     def _parse_complete_lines(self, text: str, is_final: bool) -> Iterator[Row]:
         # A final carriage return may be the first half of a line break.
@@ -325,6 +362,19 @@ class TableParser:
         # A delimiter at the end of the header opens no column; a value below it has been shifted there.
         column_count = max(index for index, name in enumerate(names) if name) + 1
         self._line_number = header_number + 1
+        titles, header_line = _read_title_lines(lines, header_number, header)
+        title_cells = _split_header(titles[-1:] or [""], delimiter, is_final=True)[0] + [""] * len(header)
+        self._title_values = [title_cells[index].strip() for index in indices]
+        text_index, *other_indices = indices[self._text_index :]
+        text_indices = [text_index, *(index for index in other_indices if is_prose_column(header[index]))]
+        self._detector = SplitValueDetector(
+            delimiter,
+            column_count,
+            text_indices=text_indices,
+            label_indices=indices[: self._text_index],
+            title_count=len(titles),
+            header_line=header_line,
+        )
         return _RowParser(
             delimiter, header[:column_count], column_count, indices, column_names, pattern, self._is_valid
         )

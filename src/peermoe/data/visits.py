@@ -15,6 +15,14 @@ _IDENTIFIER_NAME_PATTERN = re.compile(
 )
 
 
+def is_visit_identifier(column: str) -> bool:
+    """A patient's identifier is none, because several visits may have it."""
+    name = normalise_name(column)
+    return bool(_IDENTIFIER_NAME_PATTERN.fullmatch(name)) and not name.startswith(
+        ("patient", "subject", "mrn")
+    )
+
+
 class IdentifierColumns:
     def __init__(self) -> None:
         # column index -> its name, and the hash of each note's cell

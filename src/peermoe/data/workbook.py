@@ -9,8 +9,9 @@ from contextlib import closing
 from pathlib import Path
 from typing import Any
 
+from peermoe.data.merged_cells import MergedRange, fill_sheet, read_merged_ranges
 from peermoe.data.number_format import format_number
-from peermoe.data.table import MissingHeaderError, find_header, parse_table
+from peermoe.data.table import MissingHeaderError, parse_table
 from peermoe.errors import InputError
 from peermoe.text_files import check_file_size, read_text
 
@@ -79,13 +80,14 @@ def _check_formulas(path: Path, content: str, columns: Sequence[str]) -> None:
             )
 
 
-def _convert_sheets(path: Path) -> dict[str, str]:
+def _convert_sheets(path: Path) -> dict[str, tuple[str, list[MergedRange]]]:
     try:
         with zipfile.ZipFile(path) as archive:
             check_file_size(path, sum(member.file_size for member in archive.infolist()))
         with warnings.catch_warnings(action="ignore"):
             return {
-                sheet.title: _convert_sheet(path, sheet) for sheet in _iterate_sheets(path, data_only=True)
+                sheet.title: (_convert_sheet(path, sheet), read_merged_ranges(sheet))
+                for sheet in _iterate_sheets(path, data_only=True)
             }
     except InputError:
         raise
@@ -100,17 +102,16 @@ def read_table_text(path: Path, encoding: str, columns: Sequence[str]) -> str:
     if path.suffix.lower() not in WORKBOOK_SUFFIXES:
         return read_text(path, encoding)
     sheets, tables = _convert_sheets(path), {}
-    for title, content in sheets.items():
+    for title, (content, ranges) in sheets.items():
         try:
-            find_header(path, io.StringIO(content, newline=""), columns)
+            tables[title] = fill_sheet(path, content, ranges, columns)
         except MissingHeaderError:
             continue
-        _check_formulas(path, content, columns)
-        tables[title] = content
+        _check_formulas(path, tables[title], columns)
     if len(tables) > 1:
         raise InputError(
             f"{path} has {len(tables)} sheets with the columns {', '.join(map(repr, columns))}; "
             "save each sheet as its own file"
         )
     # Without a match, parsing the first sheet reports the missing columns.
-    return next(iter((tables or sheets).values()), "")
+    return next(iter(tables.values() or [content for content, _ in sheets.values()]), "")
