@@ -1,0 +1,12 @@
+# A row of units above the header was ignored
+
+**Found by.** A tester, which is a model.
+
+**Symptom.** An age of 20 under `days` was 20 years, and gave acuity 5.
+
+**Cause.** Every row above the header was a title.
+
+**Fix.** The last non-empty row above a header declares units if one of them suits its column. Units below the header take precedence. On a cluster the visit
+gets acuity 1.
+
+**Test.** `tests/data/test_split_values.py`
