@@ -145,3 +145,16 @@ async def test_offline_export_without_notes_has_the_stored_parts(network, tmp_pa
     personal = offline_export._fit_personal_parts(config, Mock(definition=network.model), clinic.weights)
     assert personal[UNIT_NAME] == 0
     assert (personal["offsets"] == expected["offsets"]).all()
+
+
+@pytest.mark.parametrize("notes", [NOTES, NO_NOTES], ids=["notes", "none"])
+async def test_clinic_still_expects_its_notes_after_a_rollback_and_restarts(network, tmp_path, notes):
+    async with start_clinic(network, tmp_path, notes) as clinic:
+        pass
+    for _ in range(2):
+        async with start_clinic(network, tmp_path, NO_NOTES, errors=["unmounted"]) as clinic:
+            assert clinic.training.expects_notes() == bool(notes.texts)
+            # A network without columns has no units that would show the earlier notes.
+            clinic.training.trainer.import_personal({})
+            clinic.rollback_count += 1
+            await clinic.model.start_personalisation()

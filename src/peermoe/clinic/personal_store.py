@@ -28,6 +28,8 @@ class _StoredFit(msgspec.Struct):
     versions: dict[int, VersionId]
     # A safetensors file.
     personal: bytes
+    # It outlasts the fit of those notes. 0.2.0 did not store it.
+    has_had_notes: bool = False
 
 
 class PersonalStore:
@@ -43,8 +45,14 @@ class PersonalStore:
     def read_units(self) -> Tensors:
         return read_stored_units(self._directory, self._network)
 
-    def save_fit(self, fit: Fit) -> None:
-        self._writer.request_write(lambda: self._create_record(*fit))
+    def has_had_notes(self) -> bool:
+        stored = read_record(self._directory, _FILE_NAME, _StoredFit)
+        return stored is not None and stored.network == self._network and stored.has_had_notes
+
+    def save_fit(self, fit: Fit, has_had_notes: bool) -> None:
+        self._writer.request_write(
+            lambda: msgspec.structs.replace(self._create_record(*fit), has_had_notes=has_had_notes)
+        )
 
     def save_units(self, units: Tensors) -> None:
         self._units_writer.request_write(lambda: self._create_record({}, units))

@@ -95,7 +95,9 @@ class Training:
         self._trainer_lock = asyncio.Lock()
         self._store = store
         self._personal = PersonalParts(
-            trainer, model, lambda fit: self._loop.call_soon_threadsafe(store.save_fit, fit)
+            trainer,
+            model,
+            lambda fit: self._loop.call_soon_threadsafe(store.save_fit, fit, self.expects_notes()),
         )
         self.is_personalised = self._has_had_notes = False
         # The model's count when the personal parts were last discarded.
@@ -128,7 +130,7 @@ class Training:
         """Call this before the clinic joins, if it has exports. It restores the last process's fit."""
         self.is_personalised = self.is_enabled and self._personal.is_present
         if self.is_personalised and (fit := self._store.read_fit()):
-            self._has_had_notes = not self._personal.is_initial(fit)
+            self._has_had_notes = self._store.has_had_notes() or not self._personal.is_initial(fit)
             with self._report_failure():
                 await self.run_trainer(partial(self._personal.restore_fit, fit))
         if units := select_column_units(self.trainer, self._store.read_units()):
