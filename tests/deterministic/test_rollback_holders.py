@@ -66,6 +66,23 @@ def test_a_rollback_is_refused_while_both_holders_are_unreachable(is_paused):
         assert list_restoring_clinics(network, holders) == []
 
 
+@pytest.mark.parametrize("are_linked", [False, True])
+def test_a_rollback_is_refused_if_both_holders_were_cut_off_since_the_last_round(are_linked):
+    with open_released_network() as (network, holders):
+        block_peer_links(network, holders)
+        for link in (holders, holders[::-1]) if are_linked else ():
+            del network.world.blocked_until[tuple(link)]
+        assert request_rollback(network) == "peers_unreachable"
+        assert list_restoring_clinics(network, holders) == []
+
+
+def test_a_rollback_commits_if_one_holder_was_cut_off_since_the_last_round():
+    with open_released_network() as (network, holders):
+        block_peer_links(network, holders[:1])
+        assert request_rollback(network) is None
+        assert list_restoring_clinics(network, holders[:1]) == []
+
+
 def test_a_rollback_replaces_one_isolated_holder():
     with open_released_network() as (network, holders):
         isolate_clinics(network, holders[:1])

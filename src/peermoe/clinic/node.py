@@ -24,7 +24,7 @@ from peermoe.clinic.merge_root import MergeRoot
 from peermoe.clinic.model_storage import ModelStorage
 from peermoe.clinic.personal_store import PERSONAL_DIRECTORY_NAME, PersonalStore
 from peermoe.clinic.precomputation import RoundPrecomputation
-from peermoe.clinic.reachability import ReachabilityReporter
+from peermoe.clinic.reachability import ReachabilityReporter, probe_peers
 from peermoe.clinic.reconnect_record import ReconnectRecordFile
 from peermoe.clinic.release_loader import ReleaseLoader
 from peermoe.clinic.renewal import renew_certificates
@@ -373,7 +373,7 @@ class _CoordinatorHandler:
         if isinstance(request, control.EvaluateRelease):
             return node.approved.evaluate_release(request)
         if isinstance(request, control.ConfirmSession):
-            return None
+            return probe_peers(node.endpoint, request.peers) if request.peers else None
         if isinstance(request, Fetch):
             if node.is_shared_blob(request.digest):
                 return node.context.exchange.serve_fetch(connection, request)

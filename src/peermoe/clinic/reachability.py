@@ -3,16 +3,37 @@
 import asyncio
 import contextlib
 import itertools
+from collections.abc import Iterable
 
+from peermoe.blobs.messages import Fetch, Priority
+from peermoe.blobs.store import compute_digest
 from peermoe.clinic.coordinator_link import CoordinatorLink
 from peermoe.durations import DEFERRAL_S, STALL_S
-from peermoe.protocol.control import MAX_UNREACHABLE_COUNT, Unreachable
+from peermoe.errors import RefusalError
+from peermoe.protocol.control import MAX_UNREACHABLE_COUNT, PeersReached, Unreachable
 from peermoe.runtime.tasks import TaskOwner
 from peermoe.transport.endpoint import Endpoint, Peer
 
 # A restart or a short pause of the peer ends before this many further attempts have failed.
 _CONFIRMATION_COUNT = 2
 _MAX_REDIAL_DELAY_S = 30.0
+
+
+async def probe_peers(endpoint: Endpoint, peers: Iterable[Peer]) -> PeersReached:
+    """An idle connection outlasts a cut, so each peer must answer a request for a blob that nobody offers."""
+    names, request = [], Fetch(compute_digest(b""), 0, 0, Priority.UPLOAD, None)
+
+    async def probe_peer(peer: Peer) -> None:
+        with contextlib.suppress(ConnectionError):
+            connection = await endpoint.connect_peer(peer)
+            with contextlib.suppress(RefusalError):
+                await connection.start_call(request)
+            names.append(peer.name)
+
+    with contextlib.suppress(TimeoutError):
+        async with asyncio.timeout(STALL_S):
+            await asyncio.gather(*(probe_peer(peer) for peer in peers if peer.name != endpoint.identity.name))
+    return PeersReached(tuple(names))
 
 
 class ReachabilityReporter:

@@ -4,8 +4,9 @@ A round's own messages always pass. Every other message spends tokens, which the
 bytes that the coordinator refuses have already crossed the wire.
 """
 
-from collections.abc import Hashable
+from collections.abc import Hashable, Iterable
 
+from peermoe.ledger.records import MAX_STALENESS
 from peermoe.protocol import control
 
 # Upper estimates of IP-level bytes, with the answer. The coordinator's meter corrects their error.
@@ -14,6 +15,8 @@ HEAD_BYTES = 400
 _DECLARATION_BYTES = 2000
 # In a backlog, which shares its frames and its commit, on a base that has already been refused.
 _REFUSED_DECLARATION_BYTES = 1000
+# At or below this balance, declarations that will probably be refused wait for more tokens.
+_RESERVE_BYTES = 3 * _DECLARATION_BYTES
 _MAX_TRACKED_COUNT = 4096
 
 
@@ -31,6 +34,7 @@ class RequestLimit:
         self._query_rounds: dict[int, int] = {}
         # The names of the session's last admitted `Unreachable`.
         self._unreachable_names: set[str] = set()
+        self._heads: dict[int, control.Head] = {}
 
     @property
     def has_tokens(self) -> bool:
@@ -50,6 +54,9 @@ class RequestLimit:
 
     def spend_bytes(self, byte_count: int) -> None:
         self._balance -= byte_count
+
+    def record_heads(self, heads: Iterable[control.Head]) -> None:
+        self._heads.update((head.expert, head) for head in heads)
 
     def record_refusal(self, refusal: control.Refusal) -> None:
         # A refusal with a `sequence` concerns one delta, not its base.
@@ -79,7 +86,9 @@ class RequestLimit:
         # A retraction may overdraw the balance, at most once for each name of a report that had tokens.
         if is_retraction := self._is_retraction(message):
             self._waiting.pop(key, None)
-        if key not in self._waiting and (byte_count == 0 or self._balance > 0 or is_retraction):
+        if key not in self._waiting and (
+            byte_count == 0 or self._balance > self._compute_reserve(message) or is_retraction
+        ):
             self._balance -= self._backlog_costs.pop(key, byte_count)
             if isinstance(message, control.Unreachable):
                 self._unreachable_names = set(message.names)
@@ -117,6 +126,16 @@ class RequestLimit:
         if not waiting or len(self._refused_bases) > _MAX_TRACKED_COUNT:
             self._refused_bases.clear()
         return list(waiting.values())
+
+    def _compute_reserve(self, message: control.ClinicMessage) -> int:
+        """Return the balance that `message` leaves for deltas on valid bases."""
+        if not (isinstance(message, control.Declare) and message.round is None):
+            return 0
+        expert, number, digest = _get_base(message.declaration)
+        if (head := self._heads.get(expert)) is None or (number, digest) == (head.version, head.digest):
+            return 0
+        is_recent = max(head.version - MAX_STALENESS, head.rollback_version) <= number < head.version
+        return 0 if is_recent else min(_RESERVE_BYTES, self._grant_bytes // 2)
 
     def _is_retraction(self, message: control.ClinicMessage) -> bool:
         return isinstance(message, control.Unreachable) and set(message.names) < self._unreachable_names

@@ -9,6 +9,7 @@ from aiohttp import web
 
 from peermoe.coordinator.core import events
 from peermoe.coordinator.fleet_evaluation import evaluate_fleet
+from peermoe.coordinator.holder_probes import find_unreachable_holders
 from peermoe.coordinator.service import CoordinatorService
 from peermoe.durations import MAX_SLEEP_S, POLL_S
 from peermoe.errors import RefusalError
@@ -156,6 +157,10 @@ class ReleaseApi:
             raise RefusalError("bad_request", "expected exactly one of `round` and `release`")
         return await self._commit_rollback(body.release if body.release is not None else body.round or 0)
 
+    async def _probe_holders(self, groups: frozenset[tuple[str, ...]]) -> frozenset[str]:
+        view, sessions = self._service.get_core().view, self._service.get_connections()
+        return await find_unreachable_holders(view, sessions, self._service.endpoint.detector, groups)
+
     async def _commit_rollback(self, target: int | str) -> web.Response:
         attempt_count = 0
         norm_histories = self._service.get_core().read_norm_histories(target)
@@ -167,8 +172,9 @@ class ReleaseApi:
 
         for _ in range(_MAX_ATTEMPTS):
             match effects := send_request():
-                case [events.ConfirmHolders(names)]:
-                    confirmed.update(names - await self._service.confirm_holders(names))
+                case [events.ConfirmHolders(names, groups)]:
+                    if names := names - await self._service.confirm_holders(names):
+                        confirmed.update(names - await self._probe_holders(groups))
                     effects = send_request()
             match effects:
                 case [events.Recorded(records)]:

@@ -133,7 +133,10 @@ def _request_confirmation(
     holders: Mapping[int, tuple[str, ...]], confirmed: frozenset[str] | None
 ) -> ConfirmHolders | None:
     names = frozenset[str]().union(*holders.values())
-    return None if confirmed is None or names <= confirmed else ConfirmHolders(names - confirmed)
+    if confirmed is None or names <= confirmed:
+        return None
+    groups = frozenset(group for group in holders.values() if not confirmed.issuperset(group))
+    return ConfirmHolders(names - confirmed, groups)
 
 
 def _list_members(state: LedgerState, items: Sequence[ReleasedLineage]) -> Mapping[int, list[str]]:

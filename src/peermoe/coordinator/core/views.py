@@ -1,7 +1,7 @@
 """Everything that code outside the core may read of it."""
 
 import functools
-from collections.abc import Set
+from collections.abc import Iterable, Set
 from typing import NamedTuple
 
 from peermoe.config import RoundConfig
@@ -20,6 +20,7 @@ from peermoe.model.protocol import SHARED
 from peermoe.protocol.byte_limits import ByteLimits, compute_byte_limits
 from peermoe.protocol.control import Health, ReleaseContents, SharedHeads
 from peermoe.protocol.reports import ClinicView, CohortView, FleetView, LineageView
+from peermoe.transport.endpoint import Peer
 
 
 class Progress(NamedTuple):
@@ -196,6 +197,12 @@ class CoreView:
 
     def list_holders(self) -> set[str]:
         return self._replicas.list_holders()
+
+    def list_peers(self, names: Iterable[str]) -> list[Peer]:
+        return self._context.fleet.list_peers(names)
+
+    def list_reachable_clinics(self) -> list[str]:
+        return list(filter(self._context.fleet.is_reachable, self._context.fleet.members))
 
     def list_shared_heads(self, clinic: str) -> SharedHeads:
         largest, are_sizes_known = find_largest_lineages(self._context)
