@@ -109,6 +109,9 @@ class Downloader:
         for _ in range(min(len(self._downloaded), _INSTALLS_PER_ITERATION)):
             update, transfers = self._downloaded.popleft()
             if error := next(filter(None, (transfer.error for transfer in transfers)), None):
+                if update.steps and any(peer.name == self._name for peer in update.head.holders):
+                    # No other holder may answer that the steps are gone, and the package is on this disk.
+                    error = RefusalError("not_found", str(error))
                 self._on_finished(update, error)
             else:
                 self._install_update(update, [transfer.data for transfer in transfers])
