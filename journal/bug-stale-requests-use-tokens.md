@@ -35,5 +35,14 @@ Copies to witnesses and standbys are unchanged, because they restore redundancy.
 | 350 kB | -59 kB, 503 | 27 kB, 503 |
 | 200 kB | -144 kB, 503 | -123 kB, 503 |
 
-**Open.** In the last two rows nothing is downloaded: the recovery and the reconnections alone leave less than the stale declarations cost.
-A clinic could keep some tokens for deltas on current bases, which was not tried. `tests/known_issues/test_stale_declarations.py` shows it.
+In the last two rows nothing is downloaded: the recovery and the reconnections alone leave less than the stale declarations cost.
+
+## A reserve for valid deltas
+
+**Fix.** A declaration waits once the balance is down to 6 kB, or half of a smaller grant, if its base is over 8 numbers behind the served version, or at or below one that got `stale_base`.
+With 200 kB, the valid delta is now saved (`test_stale_deltas_leave_some_of_the_first_tokens_for_a_valid_delta`).
+
+**Cost.** While no tokens are granted, a late retry of a saved delta gets 503 up to three requests earlier.
+
+**Open.** Concurrent deltas on a base that a rollback has just withdrawn, or on an unknown one, are sent before any refusal. `RequestLimit` would need the heads, with their
+`rollback_version`, which was not tested. `tests/known_issues/test_stale_declarations.py` shows it.

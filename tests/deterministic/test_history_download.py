@@ -71,3 +71,8 @@ def test_history_download_leaves_tokens_for_a_valid_delta_after_stale_ones():
         assert find_active(network).service.archive.has_history
         network.run_until(lambda: not clinic.service.author.core.submissions, timeout_s=400)
         assert counter.max_byte_count < CLINIC_COUNT * CLINIC_ALLOWANCE_BYTES
+
+
+def test_stale_deltas_leave_some_of_the_first_tokens_for_a_valid_delta():
+    with open_network_with_stale_deltas(optional_bytes=200_000) as (network, _, clinic):
+        assert save_valid_delta(network, clinic) == "saved"

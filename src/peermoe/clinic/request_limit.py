@@ -4,7 +4,8 @@ A round's own messages always pass. Every other message spends tokens, which the
 bytes that the coordinator refuses have already crossed the wire.
 """
 
-from collections.abc import Hashable, Iterable
+from collections import Counter
+from collections.abc import Hashable
 
 from peermoe.ledger.records import MAX_STALENESS
 from peermoe.protocol import control
@@ -34,7 +35,8 @@ class RequestLimit:
         self._query_rounds: dict[int, int] = {}
         # The names of the session's last admitted `Unreachable`.
         self._unreachable_names: set[str] = set()
-        self._heads: dict[int, control.Head] = {}
+        # expert -> the number below which a base is probably stale
+        self._min_bases = Counter[int]()
 
     @property
     def has_tokens(self) -> bool:
@@ -55,13 +57,12 @@ class RequestLimit:
     def spend_bytes(self, byte_count: int) -> None:
         self._balance -= byte_count
 
-    def record_heads(self, heads: Iterable[control.Head]) -> None:
-        self._heads.update((head.expert, head) for head in heads)
-
     def record_refusal(self, refusal: control.Refusal) -> None:
         # A refusal with a `sequence` concerns one delta, not its base.
         if self._waiting and refusal.code != "catching_up" and not refusal.sequence:
             self._refused_bases.add(_get_base(refusal.declaration))
+        if refusal.code == "stale_base" and refusal.declaration.is_external and not refusal.sequence:
+            self._min_bases |= Counter({refusal.declaration.expert: refusal.declaration.base_version + 1})
 
     def split_message(self, message: control.ClinicMessage) -> list[control.ClinicMessage]:
         """Without tokens, the new names of an `Unreachable` must not delay the retraction of old ones."""
@@ -73,6 +74,10 @@ class RequestLimit:
 
     def admit_message(self, message: control.ClinicMessage) -> bool:
         """Return whether to send `message` now. Otherwise `add_tokens` may return it later."""
+        if isinstance(message, control.Served):
+            self._min_bases |= Counter(
+                {expert: number - MAX_STALENESS for expert, number in message.versions.items()}
+            )
         key, byte_count = _get_key(message), self._estimate_bytes(message)
         if isinstance(message, control.Declare) and message.round is not None:
             expert = message.declaration.expert
@@ -131,10 +136,7 @@ class RequestLimit:
         """Return the balance that `message` leaves for deltas on valid bases."""
         if not (isinstance(message, control.Declare) and message.round is None):
             return 0
-        expert, number, digest = _get_base(message.declaration)
-        if (head := self._heads.get(expert)) is None or (number, digest) == (head.version, head.digest):
-            return 0
-        is_recent = max(head.version - MAX_STALENESS, head.rollback_version) <= number < head.version
+        is_recent = message.declaration.base_version >= self._min_bases[message.declaration.expert]
         return 0 if is_recent else min(_RESERVE_BYTES, self._grant_bytes // 2)
 
     def _is_retraction(self, message: control.ClinicMessage) -> bool:
