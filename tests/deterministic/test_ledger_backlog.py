@@ -80,3 +80,19 @@ def test_a_takeover_completes_if_its_first_commit_needs_a_lagging_witness():
         hosts[0].stop_process()
         (previous := find_active(network)).stop_process()
         network.run_until(lambda: find_active(network) not in (None, previous), timeout_s=10)
+
+
+def test_a_required_witness_gets_its_interrupted_batch_with_an_empty_bucket():
+    with open_network(0, 3, 4, clinic_allowance_bytes=ALLOWANCE_BYTES / CLINIC_COUNT) as network:
+        active, context = find_active(network), network.get_context()
+        returning, stopped, _ = network.clinics.values()
+        active.service._get_bucket().spend_bytes(ALLOWANCE_BYTES, is_metered=False)
+        stopped.stop_process()
+        returning.process.pause(10)
+        active.process.run_function(context.outbox.append_record, *create_refusals(context.state, 1))
+        active.process.run_function(active.service.get_core().has_input.set)
+        network.advance_time(2)
+        sequence = context.state.sequence
+        assert active.service.progress.sequence < sequence
+        returning.start_process(returning.stop_process())
+        network.run_until(lambda: active.service.progress.sequence >= sequence, timeout_s=20)

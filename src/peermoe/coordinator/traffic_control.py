@@ -74,6 +74,8 @@ class TrafficControl:
         self._endpoint = endpoint
         # witness -> the highest batch index sent to it
         self._sent_indices: dict[str, int] = {}
+        # witness -> the first index of its last transmission that has not been sent twice
+        self._unrepeated_indices: dict[str, int] = {}
         # Its own disk may be empty or old, so only the ledger tells how often a node has connected before.
         self._open_listener = partial(
             endpoint.start_listening,
@@ -152,21 +154,27 @@ class TrafficControl:
     def limit_append(self, witness: str, request: Append, may_lag: bool) -> Append | None:
         """Return the part of `request` that may be sent now.
 
-        A first transmission is free, unless it is the backlog of a witness that `may_lag`.
+        A first transmission is free, unless it is the backlog of a witness that `may_lag`. One that was
+        interrupted is repeated once without a wait, which the new connection's handshake alone could cause.
         """
         batches, sent_index = request.batches, self._sent_indices.get(witness, 0)
         if batches[0].index <= sent_index:
             # Each byte lowers `count_reconnect_bytes` by two.
             max_bytes, byte_count, batches = self.count_reconnect_bytes(witness) // 2, 0, []
             if max_bytes <= 0 and self.admission.limiter.compute_delay([witness]):
-                return None
+                is_first_repeat = request.batches[0].index >= self._unrepeated_indices[witness]
+                if not is_first_repeat or (may_lag and not (self.bucket and self.bucket.allows_repair())):
+                    return None
             for batch in request.batches:
                 batches.append(batch)
                 if (byte_count := byte_count + len(batch.payload) + BATCH_OVERHEAD_BYTES) > max_bytes:
                     break
             self.add_reconnect_bytes(witness, byte_count)
+            self._unrepeated_indices[witness] = max(self._unrepeated_indices[witness], batches[-1].index + 1)
         elif may_lag and not (batches := self.limit_backlog(batches)):
             return None
+        else:
+            self._unrepeated_indices[witness] = batches[0].index
         self._sent_indices[witness] = max(sent_index, batches[-1].index)
         return msgspec.structs.replace(request, batches=batches)
 
