@@ -6,7 +6,7 @@ The simulated case uses 2.3 MB of a 1.4 MB allowance, and some clinics' reconnec
 **Cause.** The standby reads its own backlog in the recovery. It has no token bucket until its epoch's first commit, so `limit_backlog` also admits the witnesses' backlogs.
 
 **Fix.** Without a bucket, a large backlog waits. A witness is current only if it has the adopted log, so the first commit still gets the witnesses that it needs.
-The lagging ones also wait for the epoch's first 2 s, because the others may not have reported yet. The simulated case uses 1.17 MB.
+The lagging ones also wait for the epoch's first 2 s, because the others may not have reported yet. The simulated case uses 1.17 MB, and the cluster's 7.3% (one run).
 
 **Cost.** A takeover that needs a witness with a large backlog takes 2 s longer.
 

@@ -1,9 +1,11 @@
-"""A holder whose disk hangs keeps answering probes, but cannot read its small blobs."""
+"""A node whose disk hangs keeps answering probes, but cannot read its small blobs or its ledger."""
 
 import asyncio
 
 import pytest
 
+from peermoe.errors import RefusalError
+from tests.deterministic.failover import find_active
 from tests.deterministic.hourly_network import open_network
 
 
@@ -39,3 +41,53 @@ def test_contributions_are_merged_although_one_holder_never_finishes_a_read(root
         context.exchange._cache_bytes, context.exchange.find_cached = 0, lambda _: None
         assert network.run_round(lambda _: [name]).inclusion == 1
         assert requested_digests
+
+
+def test_replaced_coordinator_with_a_hung_disk_takes_over_again():
+    with open_network(0, 5, 8) as network:
+        first, second = network.coordinators
+        network.world.job_times_s[first.name, "archive"] = 1e6
+        network.run_round()
+        first.process.pause(20)
+        network.advance_time(30)
+        assert find_active(network) is second
+        second.stop_process()
+        network.run_until(lambda: find_active(network) is first, timeout_s=5)
+        network.advance_time(5)
+        assert network.run_round().inclusion == 1
+
+
+def test_coordinator_reports_a_hung_disk_and_refuses_reads_until_it_answers():
+    with open_network(0, 5, 8) as network:
+        world, node = network.world, find_active(network)
+
+        def read_ledger():
+            task = node.process.run_function(asyncio.ensure_future, node.service.read_records(0, 1 << 20))
+            network.run_until(task.done, timeout_s=11)
+            return task.result()
+
+        world.job_times_s[node.name, "archive"] = 60
+        network.run_round()
+        with pytest.raises(RefusalError, match="has not answered"):
+            read_ledger()
+        network.advance_time(1)
+        assert "has not answered" in node.service.archive.disk_fault
+        world.job_times_s[node.name, "archive"] = 0
+        network.advance_time(65)
+        assert not node.service.archive.disk_fault
+        assert len(read_ledger()) == node.service.progress.sequence
+
+
+def test_coordinator_with_a_hung_disk_still_meters_its_bytes():
+    with open_network(0, 5, 8) as network:
+        node, clinic = find_active(network), network.clinics["clinic-0"]
+        network.world.job_times_s[node.name, "reconnects"] = 1e6
+        # An empty bucket leaves the reconnection uncovered, so its count is stored.
+        bucket = node.service._get_bucket()
+        bucket.spend_bytes(bucket.get_limits().allowance_bytes, is_metered=False)
+        clinic.start_process(clinic.stop_process())
+        network.advance_time(5)
+        used_bytes = bucket.used_bytes
+        node.service.meter._closed_bytes += 100_000
+        network.advance_time(1)
+        assert bucket.used_bytes == used_bytes + 100_000

@@ -58,7 +58,7 @@ class HostAdmission:
                 content, type=tuple[dict[str, str], float, dict[str, float]]
             )
             limiter.restore_used_bursts(used_bursts, environment.get_wall_time() - stored_at)
-        self._update_filter()
+        self.update_filter()
 
     def add_bytes(self, name: str, byte_count: int) -> None:
         # The scan of all nodes would be quadratic in a fleet's start, and matters only above the limit.
@@ -68,7 +68,7 @@ class HostAdmission:
 
     async def apply_limits(self) -> None:
         self.limiter.remove_refilled_keys()
-        self._update_filter()
+        self.update_filter()
         if self.limiter.refill_times != self._stored_times:
             self._stored_times = dict(self.limiter.refill_times)
             self.hosts = {
@@ -82,7 +82,7 @@ class HostAdmission:
             with contextlib.suppress(OSError):
                 await self._worker.run_function(self._cache.write_file, _FILE_NAME, zlib.compress(content))
 
-    def _update_filter(self) -> None:
+    def update_filter(self) -> None:
         limiter, exempt_prefixes = self.limiter, (_REFUSED_PREFIX,) if self.lacks_witnesses() else ()
         names_by_host: dict[str, list[str]] = {
             self.hosts[name]: []

@@ -6,12 +6,13 @@ import functools
 import logging
 import sqlite3
 from collections import Counter, deque
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Coroutine, Sequence
 from itertools import chain
 from pathlib import Path
-from typing import TypeVar
+from typing import Any, TypeVar
 
 from peermoe.coordinator import save_index
+from peermoe.durations import OPERATION_TIMEOUT_S, STALL_S
 from peermoe.environment import HOST_ENVIRONMENT, Environment
 from peermoe.errors import InputError, RefusalError
 from peermoe.ledger.batch import Batch, replay_batches
@@ -20,7 +21,8 @@ from peermoe.ledger.delta_history import list_lookup_keys
 from peermoe.ledger.log import LOG_SCHEMA, SCRUB_PERIOD_S, BatchLog, check_log_tail
 from peermoe.ledger.records import ContributionSaved, EpochStarted, Record, VersionCommitted
 from peermoe.ledger.recovery import PAGE_BYTES
-from peermoe.runtime.tasks import TaskOwner
+from peermoe.runtime.tasks import Signal, TaskOwner, discard_futures
+from peermoe.runtime.timeouts import Timer
 from peermoe.storage.database import DATABASE_ERRORS, is_corruption, rename_corrupt_database
 
 logger = logging.getLogger(__name__)
@@ -65,6 +67,9 @@ class Archive:
         self.on_records: Callable[[NumberedRecords], None] = lambda _: None
         # Why the last write failed; empty once one succeeds.
         self.disk_fault = ""
+        # Whether the running write has exceeded `OPERATION_TIMEOUT_S`.
+        self._is_hung = False
+        self._changed = Signal()
         self._unwritten: list[tuple[Batch, NumberedRecords, bool]] = []
         # By batch index and lookup key. After an outage, the whole fleet repeats its declarations at once.
         self._unwritten_saves: dict[int, dict[str, list[tuple[int, Record]]]] = {}
@@ -83,7 +88,7 @@ class Archive:
     async def read_tail(self) -> list[Batch]:
         """Return the batches from the last snapshot on, or just the genesis batch."""
         with contextlib.suppress(RefusalError):
-            await self._write_batches()
+            await self._wait_for_disk(self._write_batches, STALL_S)
         return list(self._tail) or [self._genesis]
 
     async def flush_on_shutdown(self) -> None:
@@ -127,8 +132,7 @@ class Archive:
     async def read_batches(self, index: int, max_bytes: int, *, is_backward: bool = False) -> list[Batch]:
         if self._tail and index > self._tail[-1].index and not is_backward:
             return []
-        await self._write_batches()
-        return await self._run_transaction(lambda: self._read_batches(index, max_bytes, is_backward))
+        return await self._read_database(lambda: self._read_batches(index, max_bytes, is_backward))
 
     async def read_records(self, after_sequence: int, max_bytes: int) -> list[tuple[int, Record]]:
         if self._tail and after_sequence >= self._tail[-1].last_sequence:
@@ -137,8 +141,7 @@ class Archive:
             return records
         if not self._tail:
             raise _create_incomplete_error()
-        await self._write_batches()
-        return await self._run_transaction(lambda: self._read_records(after_sequence, max_bytes))
+        return await self._read_database(lambda: self._read_records(after_sequence, max_bytes))
 
     def lookup_identity(self, key: str, max_sequence: int) -> tuple[int, ContributionSaved] | None:
         found, is_complete = self._find_records(key, max_sequence)
@@ -253,12 +256,38 @@ class Archive:
     async def _write_periodically(self) -> None:
         while True:
             await asyncio.sleep(WRITE_PERIOD_S)
+            timer = Timer(OPERATION_TIMEOUT_S, self._record_hang)
             try:
                 await self._write_batches()
                 self.disk_fault = ""
             except RefusalError as error:
                 self.disk_fault = str(error) if error.code == "disk_full" else self.disk_fault
                 logger.error("%s", error)
+            finally:
+                timer.cancel()
+                self._is_hung = False
+
+    def _record_hang(self) -> None:
+        self._is_hung, self.disk_fault = True, str(_create_hang_error())
+        logger.error("%s", self.disk_fault)
+        self._changed.notify_waiters()
+
+    async def _read_database(self, operation: Callable[[], T]) -> T:
+        await self._wait_for_disk(self._write_batches)
+        return await self._wait_for_disk(lambda: self._run_transaction(operation))
+
+    async def _wait_for_disk(
+        self, operation: Callable[[], Coroutine[Any, Any, T]], timeout_s: float = OPERATION_TIMEOUT_S
+    ) -> T:
+        """Raise RefusalError after `timeout_s`. `operation` continues, so that no write is repeated."""
+        if not self._is_hung:
+            task = asyncio.create_task(operation())
+            task.add_done_callback(lambda _: discard_futures([task]))
+            task.add_done_callback(lambda _: self._changed.notify_waiters())
+            await self._changed.wait_until(lambda: task.done() or self._is_hung, timeout_s)
+            if task.done():
+                return task.result()
+        raise _create_hang_error()
 
     async def _scrub_periodically(self) -> None:
         index = 0
@@ -362,6 +391,10 @@ def _read_indexed_records(
 
 def _create_write_error(error: Exception) -> RefusalError:
     return RefusalError("disk_full", f"cannot write the ledger's local copy: {error}")
+
+
+def _create_hang_error() -> RefusalError:
+    return _create_write_error(TimeoutError(f"the disk has not answered for {OPERATION_TIMEOUT_S:g} s"))
 
 
 def _create_incomplete_error() -> RefusalError:

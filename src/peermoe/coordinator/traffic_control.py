@@ -99,21 +99,35 @@ class TrafficControl:
 
     async def apply_limits(self, on_reading: Callable[[], None]) -> None:
         """Run until cancelled. `on_reading` follows each update of the bucket."""
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._store_changes())
+            await self._read_meter(on_reading)
+
+    async def _store_changes(self) -> None:
+        """Separate from the meter's readings, which must continue while the disk hangs."""
+        while True:
+            await self.start_delay.store_changes()
+            await self._wait_for_reading()
+            await self.admission.apply_limits()
+
+    async def _wait_for_reading(self) -> None:
+        connection_count = len(self._endpoint.connections)
+        await asyncio.sleep(max(2 * TICK_S, _METER_PERIOD_S_PER_CONNECTION * connection_count))
+
+    async def _read_meter(self, on_reading: Callable[[], None]) -> None:
         if delay_s := self.start_delay.delay_s:
             logger.warning(
                 "restarts have nearly used up the byte allowance; the listener opens in %.0f s", delay_s
             )
-            await asyncio.gather(self.start_delay.store_changes(), asyncio.sleep(delay_s))
+            await asyncio.sleep(delay_s)
             self._start_listening()
         while True:
-            await self.start_delay.store_changes()
-            connection_count = len(self._endpoint.connections)
-            await asyncio.sleep(max(2 * TICK_S, _METER_PERIOD_S_PER_CONNECTION * connection_count))
+            await self._wait_for_reading()
             if self.bucket:
                 self.bucket.record_reading(self.meter.count_bytes(), asyncio.get_running_loop().time())
                 self.start_delay.record_level(self.bucket.is_low(), self.bucket.get_limits().period_s)
                 on_reading()
-            await self.admission.apply_limits()
+            self.admission.update_filter()
 
     def add_reconnect_bytes(self, name: str, byte_count: int, unmetered_bytes: int = 0) -> None:
         """`unmetered_bytes` went to another coordinator or process, so the meter will not show them."""
