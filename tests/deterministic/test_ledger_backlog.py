@@ -86,7 +86,7 @@ def test_a_required_witness_gets_its_interrupted_batch_with_an_empty_bucket():
     with open_network(0, 3, 4, clinic_allowance_bytes=ALLOWANCE_BYTES / CLINIC_COUNT) as network:
         active, context = find_active(network), network.get_context()
         returning, stopped, _ = network.clinics.values()
-        active.service._get_bucket().spend_bytes(ALLOWANCE_BYTES, is_metered=False)
+        active.service._get_bucket().spend_bytes(int(ALLOWANCE_BYTES), is_metered=False)
         stopped.stop_process()
         returning.process.pause(10)
         active.process.run_function(context.outbox.append_record, *create_refusals(context.state, 1))

@@ -171,26 +171,28 @@ class TrafficControl:
         A first transmission is free, unless it is the backlog of a witness that `may_lag`. One that was
         interrupted is repeated once without a wait, which the new connection's handshake alone could cause.
         """
-        batches, sent_index = request.batches, self._sent_indices.get(witness, 0)
-        if batches[0].index <= sent_index:
-            # Each byte lowers `count_reconnect_bytes` by two.
-            max_bytes, byte_count, batches = self.count_reconnect_bytes(witness) // 2, 0, []
-            if max_bytes <= 0 and self.admission.limiter.compute_delay([witness]):
-                is_first_repeat = request.batches[0].index >= self._unrepeated_indices[witness]
-                if not is_first_repeat or (may_lag and not (self.bucket and self.bucket.allows_repair())):
-                    return None
-            for batch in request.batches:
-                batches.append(batch)
-                if (byte_count := byte_count + len(batch.payload) + BATCH_OVERHEAD_BYTES) > max_bytes:
-                    break
-            self.add_reconnect_bytes(witness, byte_count)
-            self._unrepeated_indices[witness] = max(self._unrepeated_indices[witness], batches[-1].index + 1)
-        elif may_lag and not (batches := self.limit_backlog(batches)):
-            return None
-        else:
-            self._unrepeated_indices[witness] = batches[0].index
-        self._sent_indices[witness] = max(sent_index, batches[-1].index)
-        return msgspec.structs.replace(request, batches=batches)
+        sent_index = self._sent_indices.get(witness, 0)
+        repeated = [batch for batch in request.batches if batch.index <= sent_index]
+        batches = self._limit_repeats(witness, repeated, may_lag) if repeated else []
+        unsent = request.batches[len(repeated) :] if len(batches) == len(repeated) else []
+        if unsent := self.limit_backlog(unsent) if may_lag else unsent:
+            self._unrepeated_indices[witness], self._sent_indices[witness] = unsent[0].index, unsent[-1].index
+        return msgspec.structs.replace(request, batches=batches + unsent) if batches or unsent else None
+
+    def _limit_repeats(self, witness: str, repeated: list[Batch], may_lag: bool) -> list[Batch]:
+        # Each byte lowers `count_reconnect_bytes` by two.
+        max_bytes, byte_count, batches = self.count_reconnect_bytes(witness) // 2, 0, []
+        is_first_repeat = repeated[0].index >= self._unrepeated_indices[witness]
+        is_exempt = is_first_repeat and (not may_lag or (self.bucket and self.bucket.allows_repair()))
+        if max_bytes <= 0 and self.admission.limiter.compute_delay([witness]) and not is_exempt:
+            return []
+        for batch in repeated:
+            batches.append(batch)
+            if (byte_count := byte_count + len(batch.payload) + BATCH_OVERHEAD_BYTES) > max_bytes:
+                break
+        self.add_reconnect_bytes(witness, byte_count)
+        self._unrepeated_indices[witness] = max(self._unrepeated_indices[witness], batches[-1].index + 1)
+        return batches
 
     def _estimate_allowance(self) -> float:
         roles = [connection.identity.role for connection in self._endpoint.connections]
