@@ -32,7 +32,7 @@ or after 1.5 times the longest uptime. The simulated loop of 40 restarts, 120 s 
 
 **Cost.** The process that survives such a loop waits up to 23 minutes.
 
-**Wrong guess.** A cluster with uptimes of 30 s showed no difference (847 against 845 kB in 30 minutes), because the wait before a handshake already outgrows those.
+**Measured** on a cluster of 3 clinics with uptimes of 130 s, one run: each uptime cost 37 kB in the first 17 minutes, and 5 kB after 30. Slower probes are part of that, and 0.2.0 was not measured.
 
 **Considered.** Blocking the host at the coordinator: by calculation, its SYN packets cost more than the handshakes that it prevents.
 
