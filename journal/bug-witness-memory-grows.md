@@ -12,8 +12,8 @@ The schedule `lose_disks_after_compaction` waits for eight such segments, so tha
 
 **Test.** `test_witness_of_a_small_network_compacts_in_little_memory` in `tests/ledger/test_segments.py`
 
-**Open.** Both runs of 500 rounds still exceeded the limit of 3%: one by memory (3.1%, and 2.8% in the other), and one by the blob stores (3.6%, and 2.6%).
-Memory rises by about 2 MB in 100 rounds, for an unknown reason. The blob stores vary by up to 20% with the wipes. The expected failure is `tests/known_issues/test_soak.py`.
+**Not enough.** Both runs of 500 rounds still exceeded the limit of 3%: one by memory (3.1%, and 2.8% in the other), and one by the blob stores (3.6%, and 2.6%).
+Memory rises by about 2 MB in 100 rounds, for an unknown reason. The blob stores vary by up to 20% with the wipes.
 
 ## What grows
 
@@ -27,5 +27,20 @@ One soak of 800 rounds sampled `mallinfo2` in the clinics, and traced two withou
 | Largest clinic, medians of 160 rounds | 141.1, 142.6, 144.4, 145.7, 144.9 MB |
 | Blob stores | 201.9, 212.1, 215.2, 214.1, 211.0 MB. Each holder's database had 1.4 to 6.6 MB of free pages, and a log of 5 to 6 MB. |
 
-Both appear to be high-water marks that are reached after about 500 rounds. Nothing was changed. `malloc_trim` after each round and `auto_vacuum`
-would return that space, at the cost of page faults and writes in every round; neither was tried in the soak.
+Both appear to be high-water marks that are reached after about 500 rounds.
+
+## Returning the peaks
+
+Each node calls `malloc_trim` every 2 s. A blob database that is new or empty at the start gets `auto_vacuum`, and its log is limited to 1 MiB.
+
+| Growth from the middle window to the last | Largest clinic | Blob stores |
+|---|---|---|
+| With a log of 4 MiB, which failed: the logs of restarted clinics refill slowly | 0.6% | 4.1% |
+| With 1 MiB, three runs | 1.0, 1.0, 1.3% | 2.4, 2.0, 1.3% |
+
+The blob stores end where they start, at 151 MB. The middle window was the lowest in every run, probably because of its wipes, so that margin is small.
+
+**Cost.** A commit of 8 blobs of 9 kB took 1.9 to 2.1 ms of CPU instead of 1.5 to 1.7, and 3.5 to 5.1 ms in all instead of 2.3 to 3.3 (three alternating runs on busy cores).
+The page faults after a trim were not measured. An upgraded holder's database keeps its peak size, because converting it would copy it.
+
+**Tests.** `tests/runtime/test_heap_trim.py`, `test_database_and_its_log_shrink_after_a_peak` in `tests/blobs/test_store.py`, and with `PEERMOE_SOAK=1` `tests/benchmarks/test_soak.py`.
