@@ -4,12 +4,12 @@ import msgspec
 import pytest
 
 from peermoe.blobs.plan import compute_plan_hash
-from peermoe.coordinator.core import promotions, releases
+from peermoe.coordinator.core import events, promotions, releases
 from peermoe.errors import RefusalError
 from peermoe.ledger.promotions import Adoption, Promotion
 from peermoe.ledger.records import NodeRevoked
 from peermoe.ledger.state import LedgerState
-from peermoe.protocol.control import AdoptPromotion, Held, Merged, MergeResult
+from peermoe.protocol.control import AdoptPromotion, ApprovedServed, Held, Merged, MergeResult
 from tests.coordinator.test_machine import Driver
 from tests.ledger.builders import create_digest
 
@@ -136,3 +136,16 @@ def test_clinics_of_one_release_share_its_version_and_keep_their_models(is_defau
     assert index.adoptions[adopted] == Adoption(expected, "fit")
     assert index.find_unadopted_promotion(named, expected.version)
     assert index.find_unadopted_promotion(fetching, expected.version)
+
+
+def test_disconnected_clinic_is_not_shown_with_a_renumbered_version():
+    driver = Driver()
+    context, index = driver.machine._context, driver.view.state.promotions
+    absent, named = sorted(context.fleet.members)[:2]
+    releases.create_release(context, "v1", 0.0)
+    promotions.promote_release(context, "v1", [])
+    served = index.default
+    driver.send_messages(absent, AdoptPromotion(served.version, "fit"), ApprovedServed(served))
+    driver.send_event(events.SessionClosed(absent))
+    promotions.promote_release(context, "v1", [named])
+    assert driver.view._describe_clinic(absent).served_version == served.version < index.default.version

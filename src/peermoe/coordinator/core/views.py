@@ -304,6 +304,11 @@ class CoreView:
             problem_round = problem = None
         if member and member.is_connected and member.served_promotion != served:
             served = None
+        elif (
+            member and (reported := member.served_promotion) and served and reported.release == served.release
+        ):
+            # The coordinator itself records the adoption of a renumbered promotion.
+            served = reported
         return ClinicView(
             name=name,
             state=state,
