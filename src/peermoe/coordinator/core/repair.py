@@ -27,6 +27,8 @@ from peermoe.protocol.control import Replicate
 _GRACE_S = 8.0
 # A request is repeated after half the grace period, and the delay doubles up to this many times.
 _MAX_BACKOFF_COUNT = 7
+# Without allowance or progress, one background request in all is repeated per interval, after this many attempts.
+_PROBE_INTERVAL_S, _FREE_ATTEMPT_COUNT = 60.0, 2
 _MAX_SILENT_HOLDERS = 2
 # While a holder is only silent, a source starts one more copy a second for each such period of the absence.
 _PACING_PERIOD_S = 2 * _GRACE_S
@@ -41,6 +43,7 @@ class _Request(NamedTuple):
     attempt_count: int = 0
     backoff_count: int = 0
     is_background: bool = True
+    sent_at: float = -math.inf
 
 
 class Repairer:
@@ -52,6 +55,8 @@ class Repairer:
         # Without it, a silent holder keeps its copies, unless the open round may need them.
         self.has_allowance = True
         self._return_count = 0
+        self._unreachable_peers: dict[str, tuple[str, ...]] = {}
+        self._completed_at = self._probed_at = -math.inf
         # Keyed by the first pin of a repair.
         self._requests: dict[Pin, _Request] = {}
         # By source, in the current pass.
@@ -62,7 +67,7 @@ class Repairer:
     def repair_holdings(self, merging_lineages: Collection[int]) -> None:
         deficits = self.replicas.list_deficits()
         self._request_counts.clear()
-        if self._return_count != self.replicas.return_count:
+        if self._has_link_returned() or self._return_count != self.replicas.return_count:
             # A peer that has returned may be the missing source or target.
             self._return_count, next_at = self.replicas.return_count, self._fleet.now + _GRACE_S / 2
             self._requests = {
@@ -79,6 +84,23 @@ class Repairer:
         oldest = self._fleet.now - _GRACE_S
         self._requests = {pin: request for pin, request in self._requests.items() if request.next_at > oldest}
         self._record_lost_remainders(deficits, merging_lineages)
+
+    def _has_link_returned(self) -> bool:
+        """Whether a clinic has reached an unreachable peer again since the previous call."""
+        previous, current = self._unreachable_peers, dict(self._fleet.unreachable_peers)
+        self._unreachable_peers = current
+        return any(len(current.get(name, peers)) < len(peers) for name, peers in previous.items())
+
+    def _admit_repeat(self, sent_at: float) -> bool:
+        """Requests that all fail must not exceed the allowance. The oldest shows when copies succeed again."""
+        if self.has_allowance or self._completed_at > sent_at:
+            return True
+        if self._fleet.now < self._probed_at + _PROBE_INTERVAL_S or any(
+            request.is_background and request.sent_at < sent_at for request in self._requests.values()
+        ):
+            return False
+        self._probed_at = self._fleet.now
+        return True
 
     def _record_lost_remainders(self, deficits: list[Deficit], merging_lineages: Collection[int]) -> None:
         """A remainder that can never be computed or added would pin its other blobs forever."""
@@ -230,13 +252,19 @@ class Repairer:
         is_background: bool = False,
     ) -> tuple[str, ...] | None:
         if len(holders) >= 2:
-            self._requests.pop(pins[0], None)
+            if self._requests.pop(pins[0], None):
+                self._completed_at = self._fleet.now
             return tuple(holders[:2])
-        next_at, request_count, backoff_count, was_background = self._requests.get(pins[0], _Request())
+        request = self._requests.get(pins[0], _Request())
+        next_at, request_count, backoff_count, was_background, sent_at = request
         if was_background and not is_background:
             # The earlier request may be at the end of its source's queue.
             next_at, backoff_count = -math.inf, 0
         if sources and self._fleet.now >= next_at:
+            if is_background and request_count >= _FREE_ATTEMPT_COUNT and not self._admit_repeat(sent_at):
+                # An overdue request would be forgotten, and then count as a first one.
+                self._requests[pins[0]] = request._replace(next_at=self._fleet.now)
+                return None
             source = sources[request_count % len(sources)]
             if self._request_counts[source] >= max_request_count:
                 return None
@@ -252,5 +280,7 @@ class Repairer:
                 self._context.outbox.send_message(source, message)
                 next_at = self._fleet.now + _GRACE_S / 2 * 2**backoff_count
                 backoff_count = min(backoff_count + 1, _MAX_BACKOFF_COUNT)
-                self._requests[pins[0]] = _Request(next_at, request_count + 1, backoff_count, is_background)
+                self._requests[pins[0]] = _Request(
+                    next_at, request_count + 1, backoff_count, is_background, self._fleet.now
+                )
         return None

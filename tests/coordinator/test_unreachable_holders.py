@@ -1,0 +1,50 @@
+"""Repair and `leave` while clinics cannot be reached."""
+
+import pytest
+
+from peermoe.coordinator.byte_bucket import ByteBucket
+from peermoe.coordinator.core import repair
+from peermoe.protocol.control import Replicate
+from tests.deterministic.test_rollback_holders import block_peer_links, open_released_network
+
+
+def find_release_holders(network):
+    context = network.get_context()
+    releases = context.state.releases
+    (digest,) = (item.digest for item in releases.by_name["reviewed"].lineages if item.expert == 0)
+    return set(context.holdings.find_digest_holders(0, releases.versions[0][digest].blob_digest))
+
+
+@pytest.mark.parametrize("has_allowance", [True, False])
+def test_repair_resumes_when_the_peer_links_return(monkeypatch, has_allowance):
+    with open_released_network() as (network, holders):
+        monkeypatch.setattr(ByteBucket, "allows_repair", lambda _: has_allowance)
+        block_peer_links(network, network.clinics, 280)
+        network.clinics[holders[0]].stop_process()
+        network.clinics[holders[0]].start_process({})
+        network.advance_time(279)
+        assert find_release_holders(network) == {holders[1]}
+        network.advance_time(40 if has_allowance else 100)
+        assert len(find_release_holders(network)) == 2
+
+
+def test_failing_repairs_are_only_probed_once_the_allowance_is_used(monkeypatch):
+    background_pins = []
+
+    def create_request(pins, candidates, holder_count, is_background):
+        background_pins.extend(pins[:is_background])
+        return Replicate(pins, candidates, holder_count, is_background)
+
+    with open_released_network() as (network, holders):
+        monkeypatch.setattr(ByteBucket, "allows_repair", lambda _: False)
+        monkeypatch.setattr(repair, "Replicate", create_request)
+        block_peer_links(network, network.clinics, 2000)
+        network.clinics[holders[0]].stop_process()
+        network.clinics[holders[0]].start_process({})
+        network.advance_time(300)
+        assert len(set(background_pins)) >= 2
+        background_pins.clear()
+        for _ in range(10):
+            network.pause_clinics([max(network.clinics.keys() - set(holders))], 30)
+            network.advance_time(60)
+        assert 0 < len(background_pins) <= 10
