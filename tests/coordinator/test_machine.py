@@ -75,11 +75,14 @@ class Driver:
     def send_messages(self, clinic, *messages):
         if messages:
             self.send_event(events.MessagesReceived(clinic, messages))
-        output = next(
-            item.output for item in self.send_event(events.Flush()) if isinstance(item, events.Commit)
-        )
+        effects = self.send_event(events.Flush())
+        output = next(item.output for item in effects if isinstance(item, events.Commit))
         self.records += output.records
         self.messages += [(name, message) for name, batch in output.messages.items() for message in batch]
+        for effect in effects:
+            if isinstance(effect, events.ConfirmLeave):
+                self.send_event(events.LeaveConfirmed(effect.clinic, frozenset()))
+                self.send_messages(clinic)
 
     def list_messages(self, message_type):
         return [(name, message) for name, message in self.messages if isinstance(message, message_type)]

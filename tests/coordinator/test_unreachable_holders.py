@@ -4,7 +4,7 @@ import pytest
 
 from peermoe.coordinator.byte_bucket import ByteBucket
 from peermoe.coordinator.core import repair
-from peermoe.protocol.control import Replicate
+from peermoe.protocol.control import Leave, Replicate
 from tests.deterministic.test_rollback_holders import block_peer_links, open_released_network
 
 
@@ -48,3 +48,16 @@ def test_failing_repairs_are_only_probed_once_the_allowance_is_used(monkeypatch)
             network.pause_clinics([max(network.clinics.keys() - set(holders))], 30)
             network.advance_time(60)
         assert 0 < len(background_pins) <= 10
+
+
+def test_leave_does_not_rely_on_holders_whose_idle_leases_outlast_their_pause():
+    with open_released_network() as (network, _):
+        context = network.get_context()
+        head = context.state.get_head(0)
+        leaving, holders = head.holders[0], set(context.holdings.find_digest_holders(0, head.blob_digest))
+        assert len(holders) > 2
+        network.pause_clinics(holders - {leaving}, 1000)
+        node = network.clinics[leaving]
+        node.process.run_function(node.service.context.link.send_message, Leave())
+        network.run_until(lambda: leaving not in context.state.keys["clinic"])
+        assert context.holdings.find_digest_holders(0, head.blob_digest) - holders

@@ -326,6 +326,8 @@ class CoordinatorService:
                     output, result = effect.output, effect.closed_round
                 elif isinstance(effect, events.DecideCohorts):
                     epoch_tasks.start_service(self._decide_cohorts(core, effect))
+                elif isinstance(effect, events.ConfirmLeave):
+                    epoch_tasks.start_service(self._confirm_leave(core, sessions, effect))
             self._taken_count += 1
             deliveries, progress = sessions.address_messages(output.messages), view.get_progress()
             self._charge_welcomes(deliveries)
@@ -383,6 +385,13 @@ class CoordinatorService:
         for record in records:
             if isinstance(record, NodeRevoked):
                 self.endpoint.revoke_keys(set(record.keys))
+
+    async def _confirm_leave(
+        self, core: CoreDriver, sessions: Sessions, request: events.ConfirmLeave
+    ) -> None:
+        closed = request.holders.difference(sessions.connections)
+        silent = await sessions.confirmation.confirm_holders(request.holders - closed)
+        core.send_event(events.LeaveConfirmed(request.clinic, closed | silent))
 
     async def _decide_cohorts(self, core: CoreDriver, request: events.DecideCohorts) -> None:
         changes = []

@@ -127,6 +127,13 @@ class RevocationRequested(_Item, frozen=True):
     unconfirmed_holders: frozenset[str] = frozenset()
 
 
+class LeaveConfirmed(_Item, frozen=True):
+    """The answer to `ConfirmLeave`."""
+
+    clinic: str
+    unconfirmed_holders: frozenset[str]
+
+
 class EnrolmentDecided(_Item, frozen=True):
     """The registrar's enrolments, revocations and withdrawals."""
 
@@ -190,6 +197,7 @@ Event = (
     | HistoryRead
     | SavedCountsRead
     | CohortsDecided
+    | LeaveConfirmed
     | ByteLimitsChanged
     | SharedSampleSized
     | SharedWeightsComputed
@@ -249,6 +257,13 @@ class ConfirmHolders(_Item, frozen=True):
     groups: frozenset[tuple[str, ...]] = frozenset()
 
 
+class ConfirmLeave(_Item, frozen=True):
+    """`clinic` may leave if the other `holders` of its blobs still answer."""
+
+    clinic: str
+    holders: frozenset[str]
+
+
 class Recorded(_Item, frozen=True):
     """The records of an operator's event, with their sequences. The next `Commit` includes them."""
 
@@ -262,5 +277,6 @@ Effect = (
     | CollectSharedUpdate
     | PlaceSharedWeights
     | ConfirmHolders
+    | ConfirmLeave
     | Recorded
 )

@@ -56,6 +56,7 @@ class CoordinatorMachine:
         self._has_lost_holder = False
         self._shared_weights: events.SharedWeightsComputed | None = None
         self._is_deciding_cohorts = False
+        self._unconfirmed_leaves: set[str] = set()
         self._closed_round: RoundResult | None = None
         self.view = CoreView(self._context, config, self._scheduler, self._repairer.replicas)
 
@@ -85,6 +86,10 @@ class CoordinatorMachine:
             case events.CohortsDecided(changes):
                 renumber_heads(self._context, self._repairer, may_commit=True)
                 self._closed_round, self._is_deciding_cohorts = self._scheduler.close_round(changes), False
+            case events.LeaveConfirmed(clinic, unconfirmed):
+                self._unconfirmed_leaves.remove(clinic)
+                if self._may_leave(clinic, unconfirmed):
+                    self._revoke_node(clinic, "left")
             case events.ByteLimitsChanged(standby_count, experts_per_round, allows_repair):
                 self._repairer.has_allowance = allows_repair
                 self.view.standby_count, self._scheduler.experts_per_round = standby_count, experts_per_round
@@ -140,10 +145,10 @@ class CoordinatorMachine:
             )
             self._surplus.release_surplus(busy_experts)
             for member in self._fleet.members.values():
-                if member.is_leaving and not operations.has_pending_work(
-                    self._context, self._repairer, member.name
-                ):
-                    self._revoke_node(member.name, "left")
+                if member.name not in self._unconfirmed_leaves and self._may_leave(member.name):
+                    self._unconfirmed_leaves.add(member.name)
+                    holders = self._repairer.replicas.list_other_holders(member.name)
+                    self._effects.append(events.ConfirmLeave(member.name, holders))
         current = self._scheduler.round
         self._context.heads.flush_heads(current.filter_merged if current else set)
         self._effects.append(events.Commit(self._context.outbox.take_output(), self._closed_round))
@@ -387,6 +392,11 @@ class CoordinatorMachine:
                 self._set_liveness(name, False)
             fleet.revocations[name] = PendingRevocation(keeps_contributions, silent_since)
         fleet.revocations[name].keeps_contributions = keeps_contributions
+
+    def _may_leave(self, name: str, unconfirmed: frozenset[str] = frozenset()) -> bool:
+        return self._fleet.members[name].is_leaving and not operations.has_pending_work(
+            self._context, self._repairer, name, unconfirmed
+        )
 
     def _revoke_node(self, name: str, reason: str, *, keeps_contributions: bool = False) -> None:
         self._apply_revocation(operations.create_revocation(self._state, name, reason, keeps_contributions))

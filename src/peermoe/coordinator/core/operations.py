@@ -58,12 +58,12 @@ def awaits_copies(
     )
 
 
-def has_pending_work(context: Context, repairer: Repairer, clinic: str) -> bool:
+def has_pending_work(context: Context, repairer: Repairer, clinic: str, unconfirmed: frozenset[str]) -> bool:
     """Whether the clinic is still needed as a holder, or is the author of an unmerged contribution."""
     replicas = repairer.replicas
     return (
         replicas.is_needed(clinic)
-        or bool(replicas.list_last_copies(clinic))
+        or bool(replicas.list_last_copies(clinic, unconfirmed))
         or any(
             pending.record.clinic == clinic
             for chain in context.state.lineages.values()
