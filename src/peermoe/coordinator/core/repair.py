@@ -27,7 +27,7 @@ from peermoe.protocol.control import Replicate
 _GRACE_S = 8.0
 # A request is repeated after half the grace period, and the delay doubles up to this many times.
 _MAX_BACKOFF_COUNT = 7
-# Without allowance or progress, one background request in all is repeated per interval, after this many attempts.
+# Without allowance or progress, later attempts of all background requests share one probe per interval.
 _PROBE_INTERVAL_S, _FREE_ATTEMPT_COUNT = 60.0, 2
 _MAX_SILENT_HOLDERS = 2
 # While a holder is only silent, a source starts one more copy a second for each such period of the absence.
@@ -92,7 +92,7 @@ class Repairer:
         return any(len(current.get(name, peers)) < len(peers) for name, peers in previous.items())
 
     def _admit_repeat(self, sent_at: float) -> bool:
-        """Requests that all fail must not exceed the allowance. The oldest shows when copies succeed again."""
+        """Failing requests must not exceed the allowance. The oldest shows when copies succeed again."""
         if self.has_allowance or self._completed_at > sent_at:
             return True
         if self._fleet.now < self._probed_at + _PROBE_INTERVAL_S or any(
