@@ -65,6 +65,11 @@ def _format_failure_key(key: str) -> str:
     return f"failures of {key}"
 
 
+def _format_session_key(key: str) -> str:
+    """It counts handshakes, Hellos and Welcomes, and delays only a Hello, which alone can exceed a burst."""
+    return f"sessions of {key}"
+
+
 def _format_postponement_key(key: str) -> str:
     """Beyond this limit, a process waits until its handshakes are no longer early."""
     return f"postponements of {key}"
@@ -115,6 +120,8 @@ class CoordinatorDialer:
         # Since the last report to the active coordinator. The handshakes are counted by address.
         self._unreported_handshakes: Counter[str] = Counter()
         self._unreported_failure_bytes = 0
+        # limiter key -> the time from which its open connection may carry a Hello that is not covered
+        self._hello_due_times: dict[str, float] = {}
         # limiter key -> the cost of its last failed attempt
         self._last_failure_bytes: dict[str, int] = {}
         # The witness's come first, because a recovery needs only those.
@@ -165,15 +172,31 @@ class CoordinatorDialer:
         self.limiter.reset_keys(list(self.limiter.refill_times), period_s, scale)
         self._record.has_lost_counts, self._record.period_s, self._record.scale = False, period_s, scale
         self._record.clinic_count, self._was_covered = clinic_count, True
+        self._record.session_bytes = 0
+        self._hello_due_times.clear()
+
+    def add_session_bytes(self, address: str, epoch: int, byte_count: int) -> None:
+        self.limiter.add_bytes(_format_session_key(address), byte_count)
+        self._record.session_bytes += byte_count
+        self._record.session_epoch = epoch
+
+    def compute_hello_delay(self, address: str) -> float:
+        """Return how long the Hello on the connection to `address` waits, unless `reset_limits` is called."""
+        return max(self._hello_due_times.get(address, -math.inf) - self._loop.time(), 0.0)
 
     def set_active_address(self, address: str) -> None:
         self._record.active_address = address
 
-    def take_unmetered_bytes(self, address: str) -> int:
-        """Return the limiter's bytes for `OpenSession`, without the handshakes that `address` has metered."""
+    def take_unmetered_bytes(self, address: str, epoch: int) -> int:
+        """Return the uncovered bytes, without those that `address` has metered in `epoch`."""
         metered_count = min(self._unreported_handshakes[address], countOf(self._addresses.values(), address))
         self._clear_unreported_bytes()
-        return max(self.limiter.count_bytes() - metered_count * HANDSHAKE_BYTES, 0)
+        byte_count = self.limiter.count_bytes(list(map(_format_session_key, self._link_keys)))
+        session_bytes = (epoch != self._record.session_epoch) * self._record.session_bytes
+        # Once a Hello is due, the limiter's refills have paid for all earlier ones beyond a burst.
+        if not self.compute_hello_delay(address):
+            self._record.session_bytes = min(session_bytes, int(self.limiter.burst_bytes))
+        return max(byte_count - metered_count * HANDSHAKE_BYTES, 0) + session_bytes
 
     async def report_reconnections(self, find_connection: Callable[[], Connection | None]) -> None:
         """Have the active coordinator cover each new connection, such as one to a restarted standby."""
@@ -373,6 +396,10 @@ class CoordinatorDialer:
                 self._count_failure(key, error, connected.is_set())
             return error
         self.limiter.add_bytes(key, HANDSHAKE_BYTES)
+        if not credentials:
+            session_key = _format_session_key(key)
+            self._hello_due_times[key] = self._loop.time() + self.limiter.compute_delay([session_key])
+            self.limiter.add_bytes(session_key, HANDSHAKE_BYTES)
         self._unreported_handshakes[address] += 1
         if connection.identity.role == tls.COORDINATOR_ROLE:
             self._has_connected = True

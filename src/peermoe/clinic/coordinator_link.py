@@ -63,6 +63,8 @@ class CoordinatorLink:
         self._connected_addresses: dict[Connection, str] = {}
         self._active_epochs: dict[Connection, int] = {}
         self._limit = RequestLimit()
+        # The active coordinator's connection while the Hello waits for its token bucket.
+        self._waiting_connection: Connection | None = None
         self._queue: list[ClinicMessage] = []
         self._flush_due_at = math.inf
         self._disconnected_at = math.inf
@@ -116,13 +118,14 @@ class CoordinatorLink:
         elif isinstance(message, link.LedgerOutage):
             self.dialer.record_outage(connection, message.duration_s)
         elif isinstance(message, link.ResetReconnectLimit) and (
-            connection is self.connection or self.is_revoked
+            connection in (self.connection, self._waiting_connection) or self.is_revoked
         ):
             self.dialer.reset_limits(message.period_s, message.scale, message.clinic_count)
             if connection is self.connection:
                 self.dialer.set_active_address(self._connected_addresses[connection])
             forwarded = msgspec.structs.replace(message, names=message.names + self._witness_names)
             self.dialer.forward_reset(connection, forwarded)
+            self._choose_session()
             self.changed.notify_waiters()
         return []
 
@@ -153,6 +156,8 @@ class CoordinatorLink:
         return int(self.dialer.compute_max_redial_s(outage_s))
 
     def describe_wait(self) -> str:
+        if self._waiting_connection:
+            return "connected; the session waits until the byte allowance has covered earlier reconnections"
         if self._connected_addresses:
             return "connected; the coordinator waits for its witnesses"
         return self.dialer.last_error
@@ -203,10 +208,12 @@ class CoordinatorLink:
         self._connected_addresses[connection] = address
         connection.send_notification(link.Connected())
         await self.dialer.wait_for_disconnect(
-            connection, SILENCE_TIMEOUT_S, is_active=lambda: connection is self.connection
+            connection,
+            SILENCE_TIMEOUT_S,
+            is_active=lambda: connection in (self.connection, self._waiting_connection),
         )
         self._active_epochs.pop(connection, None)
-        if connection is self.connection:
+        if connection in (self.connection, self._waiting_connection):
             self._disconnected_at = self._loop.time()
             self.dialer.start_outage()
             self._choose_session()
@@ -214,6 +221,8 @@ class CoordinatorLink:
 
     def _choose_session(self) -> None:
         chosen = max(self._active_epochs, key=self._active_epochs.__getitem__, default=None)
+        if self._postpone_hello(chosen):
+            chosen = None
         if chosen is self.connection:
             return
         if previous := self.connection:
@@ -225,9 +234,22 @@ class CoordinatorLink:
         self.changed.notify_waiters()
         if chosen:
             frame = link.compress_frame([self._create_hello()])
-            unmetered_bytes = self.dialer.take_unmetered_bytes(self._connected_addresses[chosen])
-            chosen.send_notification(link.OpenSession(frame, unmetered_bytes))
+            chosen.send_notification(link.OpenSession(frame, self._take_unmetered_bytes(chosen)))
             self._charge_frame(chosen, frame)
+
+    def _postpone_hello(self, connection: Connection | None) -> bool:
+        """Return whether the Hello must wait. The coordinator is then asked to cover the earlier ones."""
+        delay_s = self.dialer.compute_hello_delay(self._connected_addresses[connection]) if connection else 0
+        if connection and delay_s and connection is not self._waiting_connection:
+            connection.send_notification(link.ReportReconnects(self._take_unmetered_bytes(connection)))
+            self._loop.call_later(delay_s + TICK_S, self._choose_session)
+            self.changed.notify_waiters()
+        self._waiting_connection = connection if delay_s else None
+        return delay_s > 0
+
+    def _take_unmetered_bytes(self, connection: Connection) -> int:
+        address, epoch = self._connected_addresses[connection], self._active_epochs[connection]
+        return self.dialer.take_unmetered_bytes(address, epoch)
 
     async def _charge_keepalives(self) -> None:
         dialer = self.dialer
@@ -241,7 +263,8 @@ class CoordinatorLink:
     def _charge_frame(self, connection: Connection, frame: bytes) -> None:
         """Only the Hello and the Welcome are costs of a reconnection. Later frames have other reserves."""
         if not self.is_welcomed:
-            self.dialer.limiter.add_bytes(self._connected_addresses[connection], len(frame))
+            address, epoch = self._connected_addresses[connection], self._active_epochs[connection]
+            self.dialer.add_session_bytes(address, epoch, len(frame))
             self.changed.notify_waiters()
 
     def _request_tokens(self) -> None:

@@ -24,6 +24,9 @@ class ReconnectRecord(msgspec.Struct):
     scale: float = 1.0
     clinic_count: int = 3
     used_bursts: dict[str, float] = {}
+    # The uncovered Hellos and Welcomes, and the epoch that has metered the last of them.
+    session_bytes: int = 0
+    session_epoch: int = 0
     # Of the last session's coordinator, which a new process dials first.
     active_address: str | None = None
     # A restart loop consists of short-lived processes that dialled and were never covered. The Unix times

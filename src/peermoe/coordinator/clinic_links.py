@@ -33,6 +33,8 @@ class ClinicLinks:
         self._denied: dict[Connection, int] = {}
         # node name -> the connection of its `ReportReconnects`, until that is answered
         self._reporters: dict[str, Connection] = {}
+        # Nodes without a session whose reports the commit in progress does not include.
+        self._late_reporters: set[str] = set()
 
     @property
     def has_backlog(self) -> bool:
@@ -63,7 +65,7 @@ class ClinicLinks:
                 self._get_sessions().handle_notification(
                     connection, link.decompress_frame(frame, self.max_frame_bytes)
                 )
-                self._traffic.add_reconnect_bytes(connection.identity.name, len(frame), unmetered_bytes)
+                self._traffic.add_session_bytes(connection.identity.name, len(frame), unmetered_bytes)
             case link.CompressedFrame(frame):
                 self._get_sessions().handle_notification(
                     connection, link.decompress_frame(frame, self.max_frame_bytes)
@@ -84,6 +86,8 @@ class ClinicLinks:
         name = connection.identity.name
         if isinstance(message, link.ReportReconnects):
             self._reporters[name] = connection
+            if self._sessions and self._sessions.connections.get(name) is not connection:
+                self._late_reporters.add(name)
             self._traffic.add_reconnect_bytes(name, PROBE_BYTES, message.unmetered_bytes)
         elif not self._sessions:
             admission = self._traffic.admission
@@ -95,13 +99,20 @@ class ClinicLinks:
     def retry_denied_tokens(self) -> None:
         self._denied = dict(request for request in self._denied.items() if not self._grant_tokens(*request))
 
+    def list_covered_nodes(self) -> list[str]:
+        """Call this before a commit, and pass the result to `reset_reconnect_limits` after it."""
+        self._late_reporters.clear()
+        return self._traffic.list_covered_nodes(self._reporters)
+
     def reset_reconnect_limits(self, names: list[str], limits: ByteLimits) -> None:
         """Reset them here, and at the nodes that have a session or have sent a report."""
         terms, is_low = (limits.period_s, limits.backoff_scale), self._get_sessions().bucket.is_low()
+        names = [name for name in names if name not in self._late_reporters]
         self._traffic.admission.limiter.reset_keys(names, *terms)
         for name in names:
-            reporter = self._reporters.pop(name, None)
-            if connection := self._get_sessions().connections.get(name, reporter):
+            # The session may still be that of the reporter's previous process.
+            connections = self._get_sessions().connections.get(name), self._reporters.pop(name, None)
+            for connection in filter(None, dict.fromkeys(connections)):
                 connection.send_notification(
                     link.ResetReconnectLimit([name], *terms, limits.clinic_count, is_low)
                 )

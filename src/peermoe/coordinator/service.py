@@ -337,7 +337,7 @@ class CoordinatorService:
             if result:
                 sessions.bucket.record_reading(self.meter.count_bytes(), started_at)
                 sessions.bucket.close_round(started_at)
-            covered_names = self._traffic.list_covered_nodes()
+            covered_names = self._clinic_links.list_covered_nodes()
             used_bytes = self._count_used_bytes(sessions)
             if (
                 output.needs_commit
@@ -442,7 +442,7 @@ class CoordinatorService:
         for connection, messages in deliveries:
             if type(messages[0]) is Welcome:
                 byte_count = len(compress_frame(messages))
-                self._traffic.add_reconnect_bytes(connection.identity.name, byte_count)
+                self._traffic.add_session_bytes(connection.identity.name, byte_count)
 
     def _count_used_bytes(self, sessions: Sessions) -> int:
         """Includes the transfers of the shared parts that may come before the next commit."""

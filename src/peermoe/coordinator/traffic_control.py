@@ -2,7 +2,7 @@
 
 import asyncio
 import logging
-from collections.abc import Callable, Set
+from collections.abc import Callable, Iterable, Set
 from functools import partial
 
 import msgspec
@@ -18,7 +18,7 @@ from peermoe.environment import Environment
 from peermoe.ledger.batch import BATCH_OVERHEAD_BYTES, Batch, count_batch_bytes
 from peermoe.ledger.records import NetworkCreated
 from peermoe.ledger.witness import Append
-from peermoe.protocol.byte_limits import ByteLimits, shrink_round
+from peermoe.protocol.byte_limits import PROBE_BYTES, ByteLimits, shrink_round
 from peermoe.protocol.reconnects import HANDSHAKE_BYTES, ReconnectRateLimiter, compute_clinic_allowance
 from peermoe.transport.endpoint import Endpoint
 from peermoe.transport.liveness import TICK_S
@@ -132,17 +132,28 @@ class TrafficControl:
     def add_reconnect_bytes(self, name: str, byte_count: int, unmetered_bytes: int = 0) -> None:
         """`unmetered_bytes` went to another coordinator or process, so the meter will not show them."""
         self.admission.add_bytes(name, byte_count)
+        self._spend_reconnect_bytes(name, byte_count, unmetered_bytes)
+
+    def add_session_bytes(self, name: str, byte_count: int, unmetered_bytes: int = 0) -> None:
+        """One Hello can exceed a burst. If the bucket has room for it, it must not block the node's host,
+        whose witness the commit that resets the limit may need."""
+        self._spend_reconnect_bytes(name, byte_count, unmetered_bytes)
+        self.admission.add_bytes(name, PROBE_BYTES if self.count_reconnect_bytes(name) > 0 else byte_count)
+
+    def _spend_reconnect_bytes(self, name: str, byte_count: int, unmetered_bytes: int) -> None:
         if self.bucket:
+            limits = self.bucket.get_limits()
             self.bucket.spend_bytes(byte_count, _format_source(name))
-            unmetered_bytes = min(unmetered_bytes, 4 * self.bucket.get_limits().burst_bytes)
+            unmetered_bytes = min(unmetered_bytes, max(4 * limits.burst_bytes, limits.epoch_bytes))
             self.bucket.spend_bytes(unmetered_bytes, _format_source(name), is_metered=False)
 
     def count_reconnect_bytes(self, name: str) -> int:
         return self.bucket.count_reconnect_bytes(_format_source(name)) if self.bucket else 0
 
-    def list_covered_nodes(self) -> list[str]:
+    def list_covered_nodes(self, reporters: Iterable[str] = ()) -> list[str]:
         """Return the nodes whose limit can be reset once the bucket's level is in the ledger."""
-        return [name for name in self.admission.limiter.refill_times if self.count_reconnect_bytes(name) > 0]
+        names = dict.fromkeys([*self.admission.limiter.refill_times, *reporters])
+        return [name for name in names if self.count_reconnect_bytes(name) > 0]
 
     def count_spare_bytes(self, is_overdue: bool) -> int:
         """Return what a snapshot may use besides the ledger's reserve. An overdue one uses the back-off's."""

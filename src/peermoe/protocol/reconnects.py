@@ -110,8 +110,8 @@ class ReconnectRateLimiter:
         # The reserves admit one restart in each period.
         return min(downtime_s * math.expm1(exponent), self.period_s)
 
-    def count_bytes(self) -> int:
-        refill_s = sum(map(self._get_refill_duration, self.refill_times))
+    def count_bytes(self, omitted_keys: Collection[str] = ()) -> int:
+        refill_s = sum(self._get_refill_duration(key) for key in self.refill_times if key not in omitted_keys)
         return int(self.burst_bytes * refill_s / self.period_s)
 
     def reset_keys(self, keys: Collection[str], period_s: float, scale: float = 1.0) -> None:
