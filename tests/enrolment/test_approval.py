@@ -164,6 +164,7 @@ def test_approved_answers_survive_training_rollbacks_restarts_and_disk_faults(de
         return response.parse_json()["error"] == "approval_lost"
 
     wait_until(is_lost)
+    assert "503 approval_lost" in deployment.run_command(CLINIC, "doctor", expected_code=1).stdout
     assert deployment.send_request(CLINIC, "GET", "/readyz").status == 503
     assert f"Not yet serving release v3: {CLINIC}" in deployment.run_command(COORDINATOR, "status").stdout
     wait_for_predictions(deployment, channel="latest")

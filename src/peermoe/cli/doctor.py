@@ -8,7 +8,7 @@ import ssl
 import tempfile
 import time
 from collections.abc import Callable, Iterator
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from functools import partial
 from pathlib import Path
 from typing import Annotated, Final
@@ -30,18 +30,21 @@ from peermoe.data.exports import check_exports
 from peermoe.data.schema import bind_columns
 from peermoe.enrolment import authority, client
 from peermoe.enrolment.invitation import format_time
-from peermoe.enrolment.messages import ProbeReply, ProbeRequest
+from peermoe.enrolment.messages import NetworkDescription, ProbeReply, ProbeRequest
 from peermoe.errors import InputError, RefusalError
 from peermoe.http_api.tls import create_tls_context, load_certificate_chain
 from peermoe.ledger.records import load_genesis
 from peermoe.model.columns import get_text
 from peermoe.model.layout import ModelLayout
 from peermoe.model.registry import describe_spec_mismatch, load_clinic_model
+from peermoe.storage.files import replace_file
 from peermoe.text import TextFilter, Vocabulary
 from peermoe.transport.dial import create_listener, resolve_host
 
 _TIMEOUT_S = 5
 _MAX_CLOCK_OFFSET_S: Final = 60.0
+# Of the round interval: the time without requests after the coordinator has refused one.
+_RETRY_SHARE: Final = 1 / 6
 
 # A check returns what it found, or raises an error that says what to do.
 Check = Callable[[], str]
@@ -166,6 +169,16 @@ def _check_status(config: ClinicConfig | CoordinatorConfig) -> str:
     # On a coordinator, a version mismatch is a fault of the nodes that it names.
     if fault := status.get("version_mismatch" if isinstance(config, ClinicConfig) else "disk_fault"):
         raise InputError(fault)
+    if isinstance(config, ClinicConfig):
+        try:
+            create_api(config).send_request("GET", "/readyz")
+        except RefusalError as error:
+            # The other refusals end without an operator.
+            if error.code == "approval_lost":
+                raise InputError(
+                    "predictions get 503 approval_lost, because the promoted release's personal parts are "
+                    "lost; restore the directory `releases`, or see `peermoe status` on the coordinator"
+                ) from error
     return f"running, round {status['round']}"
 
 
@@ -204,6 +217,51 @@ def _find_dial_error(config: ClinicConfig, address: str) -> str | None:
     return None
 
 
+class _CoordinatorQuery:
+    """One request, whose admission decides whether the checks that cost the coordinator bytes are run."""
+
+    def __init__(self, config: ClinicConfig) -> None:
+        self._config = config
+        self._refusal_file = config.state_directory / "reconnects" / "doctor-refused"
+        self._result: NetworkDescription | RefusalError | None = None
+        self.answered_at = 0.0
+
+    def fetch_network(self) -> NetworkDescription:
+        if self._result is None:
+            try:
+                self._result, self.answered_at = _create_client(self._config).fetch_network(), time.time()
+            except RefusalError as error:
+                self._result = error
+        if isinstance(self._result, RefusalError):
+            raise self._result
+        return self._result
+
+    def run_check(self, check: Check) -> str:
+        retry_s = _RETRY_SHARE * self._config.round_interval_s
+        message = "not tested, because the coordinator's byte allowance limits `doctor`; retry in {:.0f} s"
+        with suppress(OSError):
+            if 0 <= (age_s := time.time() - self._refusal_file.stat().st_mtime) < retry_s:
+                return message.format(retry_s - age_s)
+        try:
+            self._check_admission()
+            return check()
+        except RefusalError as error:
+            if error.code != "allowance_used":
+                raise
+        # A directory that another user creates here would not be writable for the node.
+        with suppress(OSError, InputError):
+            if self._refusal_file.parent.is_dir():
+                replace_file(self._refusal_file, b"", 0o644)
+        return message.format(retry_s)
+
+    def _check_admission(self) -> None:
+        try:
+            self.fetch_network()
+        except RefusalError as error:
+            if error.code == "allowance_used":
+                raise
+
+
 def _check_coordinator_port(config: ClinicConfig) -> str:
     addresses = config.coordinator_addresses
     errors = {address: error for address in addresses if (error := _find_dial_error(config, address))}
@@ -222,8 +280,8 @@ def _create_client(config: ClinicConfig, credentials: Credentials | None = None)
     return client.EnrolmentClient(config.enrolment_addresses, context, config.source_host)
 
 
-def _check_membership(config: ClinicConfig) -> str:
-    expected, actual = _create_client(config).fetch_network().genesis, load_genesis(config.genesis_file)
+def _check_membership(config: ClinicConfig, query: _CoordinatorQuery) -> str:
+    expected, actual = query.fetch_network().genesis, load_genesis(config.genesis_file)
     if actual != expected:
         difference = describe_spec_mismatch(expected.model, actual.model) or "not in the model"
         raise InputError(
@@ -235,8 +293,8 @@ def _check_membership(config: ClinicConfig) -> str:
     return f"member of {expected.network}"
 
 
-def _check_clock(config: ClinicConfig) -> str:
-    offset_s = -_create_client(config).fetch_network().time + time.time()
+def _check_clock(query: _CoordinatorQuery) -> str:
+    offset_s = -query.fetch_network().time + query.answered_at
     if abs(offset_s) > _MAX_CLOCK_OFFSET_S:
         raise InputError(
             f"this clock is {offset_s:+.0f} s from the coordinator's; enable NTP on both machines"
@@ -244,10 +302,10 @@ def _check_clock(config: ClinicConfig) -> str:
     return f"{offset_s:+.1f} s from the coordinator's"
 
 
-def _check_peer_port(config: ClinicConfig, listen_address: str) -> str:
+def _check_peer_port(config: ClinicConfig, query: _CoordinatorQuery, listen_address: str) -> str:
     enrolment_client = _create_client(config)
     host, port = split_address(config.advertised_address or listen_address)
-    observed_host = enrolment_client.fetch_network().observed_host
+    observed_host = query.fetch_network().observed_host
     try:
         resolved_hosts = asyncio.run(asyncio.wait_for(resolve_host(host, port), _TIMEOUT_S))
     except OSError as error:
@@ -279,12 +337,18 @@ def _list_checks(config: ClinicConfig | CoordinatorConfig) -> Iterator[tuple[str
     if config.data_directory:
         yield "exports", partial(_check_exports, config, config.data_directory)
         yield "columns", partial(_check_columns, config)
+    query = _CoordinatorQuery(config)
+    for name, check in _list_remote_checks(config, query):
+        yield name, partial(query.run_check, check)
+
+
+def _list_remote_checks(config: ClinicConfig, query: _CoordinatorQuery) -> Iterator[tuple[str, Check]]:
     yield "coordinator port", partial(_check_coordinator_port, config)
     if config.enrolment_addresses:
-        yield "enrolment", partial(_check_membership, config)
-        yield "clock", partial(_check_clock, config)
+        yield "enrolment", partial(_check_membership, config, query)
+        yield "clock", partial(_check_clock, query)
         if config.listen_address:
-            yield "peer port", partial(_check_peer_port, config, config.listen_address)
+            yield "peer port", partial(_check_peer_port, config, query, config.listen_address)
 
 
 def diagnose_node(config: Annotated[Path, typer.Option(help="The node's configuration.")]) -> None:

@@ -155,6 +155,9 @@ class CoordinatorService:
             )
         return self._epoch[0]
 
+    def find_bucket(self) -> ByteBucket | None:
+        return self._traffic.bucket
+
     def get_connections(self) -> dict[str, Connection]:
         return dict(self._epoch[1].connections) if self._epoch else {}
 

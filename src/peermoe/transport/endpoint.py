@@ -227,6 +227,9 @@ class Endpoint:
                     connection = await self._open_connection(stream)
                 name = connection.identity.name
                 is_refused = isinstance(await asyncio.shield(connection.greeted), RefusalError)
+                if connection.peer_protocol_version is None and not is_refused:
+                    # `doctor` sends no greeting. Its handshake is metered, but is no reconnection.
+                    return
         except OSError as error:
             if tls.is_postponement(error):
                 return
