@@ -256,19 +256,6 @@ def test_a_clinic_cannot_act_as_another_or_as_the_operator(idle_deployment):
         EnrolmentClient([peer_address], create_node_context(config.credentials)).fetch_network(token)
 
 
-def test_the_listener_frees_and_meters_every_connection(idle_deployment):
-    config = load_node_config(idle_deployment.get_config_file(idle_deployment.clinic_names[0]))
-    before = idle_deployment.get_json(COORDINATOR, "/v1/status")["server_bytes"]
-    # More than the listener accepts at once: half are not TLS, and half leave after the handshake.
-    address, context = config.enrolment_addresses[0], create_node_context(config.credentials)
-    for _ in range(150):
-        with socket.create_connection(split_address(address)) as connection:
-            connection.sendall(b"GET / HTTP/1.0\r\n\r\n")
-        connect_coordinator(address, context, None).close()
-    assert EnrolmentClient([address], context).fetch_network().observed_host == "127.0.0.1"
-    assert idle_deployment.get_json(COORDINATOR, "/v1/status")["server_bytes"] > before + 150 * 2000
-
-
 def test_doctor_names_a_blocked_port_and_a_bad_export(idle_deployment):
     for name in (COORDINATOR, idle_deployment.clinic_names[0]):
         assert "ok    node: running" in idle_deployment.run_command(name, "doctor").stdout
@@ -301,3 +288,18 @@ def test_doctor_names_a_wrong_clock_and_an_expiring_certificate(
     with pytest.raises(typer.Exit):
         doctor.diagnose_node(idle_deployment.get_config_file(idle_deployment.clinic_names[0]))
     assert expected in capsys.readouterr().out
+
+
+def test_the_listener_frees_and_meters_every_connection(idle_deployment):
+    """It uses up the bytes that admit `doctor`, so it is the last test of `idle_deployment`."""
+    token = idle_deployment.invite_clinics("late")["late"]
+    config = load_node_config(idle_deployment.get_config_file(idle_deployment.clinic_names[0]))
+    before = idle_deployment.get_json(COORDINATOR, "/v1/status")["server_bytes"]
+    # More than the listener accepts at once: half are not TLS, and half leave after the handshake.
+    address, context = config.enrolment_addresses[0], create_node_context(config.credentials)
+    for _ in range(150):
+        with socket.create_connection(split_address(address)) as connection:
+            connection.sendall(b"GET / HTTP/1.0\r\n\r\n")
+        connect_coordinator(address, context, None).close()
+    assert EnrolmentClient([address], context).fetch_network(token).observed_host == "127.0.0.1"
+    assert idle_deployment.get_json(COORDINATOR, "/v1/status")["server_bytes"] > before + 150 * 2000
