@@ -9,9 +9,9 @@
 **Failed attempt.** Sixteen more names counted as free text. A second tester trained `clinical concern` with `Low` and `High`, and the untrained
 `Critical` got acuity 5. That is worse than an abstention, so the change was undone. Five clinics abstain on it again.
 
-**Fix.** A clinic's own notes show how many values a column has. If at least 20 of its phrases, and a tenth of its cells, occur once, a new phrase of trained
-words gets a label. The personal parts carry that, so a personal export agrees. On five clinics, `ice and splint` gets acuity 4, and `Critical` still abstains.
+**Second failed attempt.** A column counted as free text if 20 of a clinic's phrases, and a tenth of its cells, occurred once. A third tester added typed
+remarks to a pick list of mental states, and the untrained `responsive to pain only` got acuity 4. That change was undone too.
 
-**Still open.** A shared export, a clinic with fewer phrases, a single word and a phrase with an untrained word still abstain. There, nothing tells free text from a new category.
+**Still open.** Neither such a name nor the hashed term frequencies show how many values a column has.
 
 **Test.** `tests/model/test_categories.py`

@@ -141,7 +141,7 @@ def test_no_spelling_of_an_urgent_flag_gets_a_mild_label(
     assert predict_labels(mild_spellings) == dict.fromkeys(mild_spellings, "4")
 
 
-def predict_new_phrase(column, phrase="applied ice", other_phrases=()):
+def predict_new_phrase(column, phrase="applied ice"):
     """Return the label of a mild visit whose cell in `column` is the untrained `phrase`."""
     columns = ("complaint", column)
     spec = registry.create_spec("builtin", LABELS, columns=columns)
@@ -149,21 +149,14 @@ def predict_new_phrase(column, phrase="applied ice", other_phrases=()):
         registry.load_model(spec), registry.create_aggregator(spec), create_matcher(DEFAULT_STRATEGY, spec)
     )
     rows = [("ankle pain", "ice applied"), ("chest pain", "oxygen"), ("ankle pain", phrase)]
-    rows += [("ankle pain", other) for other in other_phrases]
-    mild, urgent, new, *others = join_records(
+    mild, urgent, new = join_records(
         [dict(zip(columns, row, strict=True)) for row in rows], NoteFormat(columns)
     )
     for name in "abcd":
-        network.add_clinic(name, [mild, urgent] * 50 + others, [3, 1] * 50 + [3] * len(others))
+        network.add_clinic(name, [mild, urgent] * 50, [3, 1] * 50)
     for _ in range(8):
         network.run_round()
-    trainer, shared = network.model.create_trainer("offline"), network.shared
-    trainer.import_personal(network.trainers["a"].export_personal())
-    offline = compute_predictions(
-        trainer, [new], trainer.route_texts([new], shared), shared, network.export_experts(), {}
-    )
-    assert offline.label_indices == network.answer_texts("a", [new]).label_indices
-    return offline.format_rows(LABELS)[0]["label"]
+    return network.answer_texts("a", [new]).format_rows(LABELS)[0]["label"]
 
 
 @pytest.mark.parametrize(
@@ -182,27 +175,6 @@ def test_untrained_category_in_a_column_with_an_ambiguous_name_gets_no_mild_labe
 @pytest.mark.parametrize(("address", "expected"), [("jo@example.com", "4"), ("dizzy@home.now", None)])
 def test_address_that_may_include_a_finding_counts_in_a_free_text_column(address, expected):
     assert predict_new_phrase("notes", f"ankle pain, ice applied, {address}") == expected
-
-
-TREATMENTS = [
-    f"{item} {verb}"
-    for item in ("splint", "bandage", "sling", "dressing", "brace", "crutches")
-    for verb in ("given", "fitted", "offered", "changed")
-]
-
-
-@pytest.mark.parametrize(
-    ("phrase", "repeat_count", "expected"),
-    [
-        ("ice and splint", 1, "4"),
-        ("applied ice", 1, "4"),
-        ("Critical", 1, None),
-        ("tourniquet applied", 1, None),
-        ("ice and splint", 2, None),
-    ],
-)
-def test_column_with_many_unique_phrases_is_free_text(phrase, repeat_count, expected):
-    assert predict_new_phrase("treatment", phrase, TREATMENTS * repeat_count) == expected
 
 
 @mark_known_bug("Short free text can be read as a category")

@@ -153,13 +153,6 @@ class FamiliarityTest:
         is_known = (estimates > self._min_frequency) & (features.words.hashes != 0)
         return set(compress(words, np.logical_or.reduceat(is_known, features.words.offsets[:-1])))
 
-    def has_only_trained_words(self, cell: Cell) -> bool:
-        """Whether `cell` is a phrase of several content words, each of which has weights."""
-        features = extract_features([cell.words], self._options)
-        terms = features.word_terms[~np.isin(features.words.hashes, _FUNCTION_HASHES)]
-        is_phrase = cell.value is None and len(terms) > 1
-        return is_phrase and bool(self._estimate_frequencies(terms).min() > self._min_flag_frequency)
-
     def is_untrained_flag(self, cell: Cell, quantiles: Vector | None) -> bool:
         """Whether `cell` has a flag or a category in another spelling than the network's notes: `X` for `Y`.
 

@@ -22,7 +22,6 @@ from peermoe.model.builtin.column_statistics import FITTED, LOCATED, MEDIAN_INDE
 from peermoe.model.builtin.features import HashRows, combine_hashes, compute_offsets
 from peermoe.model.builtin.spec import QUANTILES
 from peermoe.model.columns import Cell, Note
-from peermoe.model.columns.categories import find_varied_columns
 from peermoe.model.columns.cells import count_abnormal_levels, is_critical_cell
 from peermoe.model.columns.quantities import AGE, PAIN, identify_column
 from peermoe.model.columns.record import INCOMPATIBLE_UNIT, UNFITTED_COLUMN, UNREADABLE_VALUE
@@ -242,11 +241,6 @@ class Measurements:
                     scale.index, quantiles, value_count, is_compatible, shared
                 )
         return {name: tensors.get(name, np.zeros(shape, np.float32)) for name, shape in shapes.items()}
-
-    @functools.cached_property
-    def varied_columns(self) -> frozenset[str]:
-        counts = np.bincount(self._cell_indices).tolist() if self._cells else []
-        return find_varied_columns(zip(self._cells, counts, strict=True))
 
     @functools.cached_property
     def _value_counts(self) -> dict[str, dict[Cell, int]]:

@@ -55,8 +55,6 @@ _UNINFORMATIVE_LABEL_WEIGHT: Final = 0.03
 _MIN_SIGNATURE_BATCH_LENGTH: Final = 1500
 # A personal tensor is named this, then the unit, a line break and the column. It holds `is_compatible`.
 _COLUMN_PREFIX: Final = "column."
-# Followed by a column of free text. 0.2.0 accepts a tensor of this form.
-_VARIED_PREFIX: Final = f"{_COLUMN_PREFIX}text\n"
 
 
 class _Solution(NamedTuple):
@@ -78,7 +76,6 @@ class BuiltinTrainer(SamplingTrainer):
         self._familiarity: tuple[Tensors, FamiliarityTest] | None = None
         # They are exported with the personal parts, for a trainer that has no notes to derive them from.
         self._local_columns: Mapping[str, LocalColumn] = {}
-        self._varied_columns = frozenset[str]()
         self._feature_cache = FeatureCache(self._options)
         self.batch_length = self._options.max_training_note_count
         self.set_notes([], [])
@@ -100,8 +97,6 @@ class BuiltinTrainer(SamplingTrainer):
 
     def adopt_sample(self, notes: Notes) -> None:
         self._notes = notes
-        if notes.count:
-            self._varied_columns = notes.measurements.varied_columns
         # Earlier notes follow a practice that the clinic has since changed.
         self._first_current_row = 0
         # The last joint solution, for `train_shared`.
@@ -247,7 +242,6 @@ class BuiltinTrainer(SamplingTrainer):
             cell: f"{UNTRAINED_WORDS}: {cell.text}"
             for cell, quantiles in batch.measurements.list_cell_quantiles(shared)
             if familiarity.is_untrained_flag(cell, quantiles)
-            and not (cell.column in self._varied_columns and familiarity.has_only_trained_words(cell))
         }
         for cell, terms in batch.measurements.find_critical_cells(shared).items():
             if familiarity.is_rare_measurement(terms):
@@ -359,18 +353,15 @@ class BuiltinTrainer(SamplingTrainer):
             for name, column in self._local_columns.items()
         }
         terms = {} if self._term_weights is None else {"terms": self._term_weights}
-        varied = {_VARIED_PREFIX + name: np.ones(1, np.float32) for name in sorted(self._varied_columns)}
-        return {"offsets": self._offsets, **terms, **varied, **columns}
+        return {"offsets": self._offsets, **terms, **columns}
 
     def select_column_units(self, personal: Tensors) -> Tensors:
         return {name: tensor for name, tensor in personal.items() if name.startswith(_COLUMN_PREFIX)}
 
     def import_personal(self, tensors: Tensors) -> None:
-        shapes, columns, varied_columns = {}, {}, []
+        shapes, columns = {}, {}
         for name, tensor in tensors.items():
-            if name.startswith(_VARIED_PREFIX):
-                varied_columns.append(name.removeprefix(_VARIED_PREFIX))
-            elif name.startswith(_COLUMN_PREFIX):
+            if name.startswith(_COLUMN_PREFIX):
                 unit, _, column = name.removeprefix(_COLUMN_PREFIX).partition("\n")
                 columns[column] = LocalColumn(unit, bool(tensor.any()))
             else:
@@ -378,7 +369,7 @@ class BuiltinTrainer(SamplingTrainer):
         expected = {"offsets": self._offsets.shape, "terms": (personal_terms.BUCKET_COUNT,)}
         if not shapes.items() <= expected.items():
             raise InputError(f"the personal tensors are {shapes}, expected a subset of {expected}")
-        self._local_columns, self._varied_columns = columns, frozenset(varied_columns)
+        self._local_columns = columns
         self._offsets = np.array(tensors.get("offsets", np.zeros_like(self._offsets)), np.float32)
         self._term_weights = np.array(tensors["terms"], np.float32) if "terms" in tensors else None
 

@@ -2,8 +2,6 @@
 
 import functools
 import re
-from collections import Counter
-from collections.abc import Iterable
 from typing import Final
 
 from peermoe.model.columns.record import Cell, Note, Record, join_words
@@ -14,8 +12,6 @@ DENIALS: Final = ("false", "no", "f", "n", "unchecked", "absent", "negative", "n
 # `0 - No` and `1=Yes` are coded answers.
 _ANSWER_PATTERN: Final = re.compile(r"\d?\W*+([a-z]+)\W*+\d?\W*+")
 _MAX_CATEGORY_WORD_COUNT: Final = 4
-_MIN_UNIQUE_PHRASE_COUNT: Final = 20
-_MIN_UNIQUE_PHRASE_SHARE: Final = 0.1
 # Matches the end of a column's name, in lower case with one space between words.
 _IDENTIFYING_COLUMN_PATTERN: Final = re.compile(
     r"""(?:
@@ -48,19 +44,6 @@ def is_identifying_column(column: str) -> bool:
 def is_prose_column(column: str) -> bool:
     """Whether the name `column` announces free text, in which a new phrase is no new category."""
     return bool(_PROSE_COLUMN_PATTERN.search(column))
-
-
-def find_varied_columns(cell_counts: Iterable[tuple[Cell, int]]) -> frozenset[str]:
-    """Return the columns in which so many phrases occur once that a new one is expected (Good-Turing)."""
-    totals, unique_counts = Counter[str](), Counter[str]()
-    for cell, count in cell_counts:
-        totals[cell.column] += count * bool(cell.text)
-        unique_counts[cell.column] += count == 1 and cell.value is None and " " in cell.words
-    return frozenset(
-        column
-        for column, count in unique_counts.items()
-        if count >= max(_MIN_UNIQUE_PHRASE_COUNT, _MIN_UNIQUE_PHRASE_SHARE * totals[column])
-    )
 
 
 def is_category(cell: Cell) -> bool:
