@@ -9,3 +9,5 @@
 **Fix.** A number with a unit of flow is a flow. So is one with a bare `L` after `on`, or beside a high-flow device. Like a lower flow, it reaches the model as prose.
 
 **Test.** `tests/model/test_later_readings.py`
+
+**Regression.** The first fix deleted the flow from the remark, so `60% on 15L O2` became `60% O2`, a share of oxygen, and a second reading was dropped. A second tester found that. A separator now replaces the flow.

@@ -17,6 +17,8 @@ from peermoe.model.columns.record import UNREADABLE_VALUE
         ("o2sat", "98, 78 L"),
         ("o2sat", "97% on 70 L/min, 78 L"),
         ("o2sat", "97% on 70 L/min, 78% off O2"),
+        ("o2sat", "98%, 58% on 2L O2"),
+        ("o2sat", "97% RA, now 60% on 15L O2"),
         ("o2sat", "98%, 48% on air"),
         ("o2sat", "98%, 58.5% on RA"),
         ("o2sat", "0.98, 78% on RA"),

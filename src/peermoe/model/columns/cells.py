@@ -293,7 +293,7 @@ def _parse_quantity(cell: Cell, number: float, suffix: str, quantity: Quantity, 
 
 def _has_later_reading(remark: str, quantity: Quantity) -> bool:
     """Whether a number in `remark` only resembles an oxygen flow or share."""
-    is_saturation, remark = quantity is quantities.SATURATION, _HIGH_FLOW_PATTERN.sub("", remark)
+    is_saturation, remark = quantity is quantities.SATURATION, _HIGH_FLOW_PATTERN.sub(";", remark)
     return bool(
         _NON_FLOW_PATTERN.search(remark) or (is_saturation and _LOW_SATURATION_PATTERN.search(remark))
     )
