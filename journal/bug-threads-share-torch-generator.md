@@ -12,3 +12,5 @@ sequence. A lock around the whole training would have made a release wait for un
 **Cost.** Creating a module and a training step wait for each other. So do the predictions of a model that draws numbers in evaluation mode, which one more forward pass at the start detects.
 
 **Test.** `tests/model/pytorch/test_randomness.py`
+
+**Regression.** The first fix held the generator while all notes were routed. With a noisy gate and 20,000 notes, a second tester saw predictions wait for 14 to 21 s. It is now held for one batch, and the slowest of 256 took 0.22 s, against 0.02 s in 0.2.0.

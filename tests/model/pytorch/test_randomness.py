@@ -1,12 +1,13 @@
 """Threads share PyTorch's generator, but no thread's random numbers depend on another."""
 
+import itertools
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
 
-from tests.model.pytorch.test_adapter import TEXTS, Clinic, Network, create_model, torch
+from tests.model.pytorch.test_adapter import TEXTS, Clinic, Network, create_model, pytorch, torch
 
 
 def create_projection_model(projections, draws_in_evaluation=False):
@@ -67,3 +68,18 @@ def test_module_is_created_while_training_waits_for_an_expert():
             return clinic.weights[expert]
 
         np.testing.assert_equal(fit_offset(clinic, load_expert), expected)
+
+
+def test_routing_of_all_notes_gives_up_the_generator_after_each_batch(monkeypatch):
+    clinic = Clinic(create_projection_model([], draws_in_evaluation=True))
+    generator_class, events = pytorch.randomness.SeededGenerator, []
+    release, encode = generator_class.__exit__, clinic.trainer._encode_texts
+    monkeypatch.setattr(
+        generator_class, "__exit__", lambda *arguments: events.append("release") or release(*arguments)
+    )
+    monkeypatch.setattr(
+        clinic.trainer, "_encode_texts", lambda texts: events.append("encode") or encode(texts)
+    )
+    clinic.trainer.select_experts(1, clinic.shared)
+    assert events.count("encode") > 1
+    assert ("encode", "encode") not in itertools.pairwise(events)

@@ -6,9 +6,9 @@ import random
 import threading
 import zlib
 from collections import Counter
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
-from typing import Final
+from typing import Final, TypeVar
 
 import numpy as np
 import torch
@@ -32,6 +32,8 @@ from peermoe.model.pytorch.randomness import SeededGenerator
 from peermoe.model.pytorch.runner import ModuleRunner, Routes
 
 logger = logging.getLogger(__name__)
+
+T = TypeVar("T")
 
 _MIN_NOTE_COUNT: Final = 5
 _HELD_OUT_FRACTION: Final = 0.15
@@ -214,17 +216,21 @@ class TorchTrainer:
             batch = list(rows[index * len(rows) // batch_count : (index + 1) * len(rows) // batch_count])
             yield self._encode_texts([self._texts[row] for row in batch]), torch.tensor(self._labels[batch])
 
+    def _evaluate_batches(self, evaluate_batch: Callable[[Inputs, int], T], rows: Sequence[int]) -> list[T]:
+        """The generator is held for one batch at a time, because a prediction may wait for it."""
+        batches, results = self._iterate_batches(rows), list[T]()
+        while True:
+            with self._guard_evaluation():
+                if (batch := next(batches, None)) is None:
+                    return results
+                inputs, labels = batch
+                results.append(evaluate_batch(inputs, len(labels)))
+
     def _get_routes(self, shared: Tensors) -> Routes:
         if self._routing is None or self._routing[0] is not shared or self._routing[1] is not self._personal:
             self._training.load_common_weights(shared, self._personal)
-            batches = self._iterate_batches(range(len(self._texts)))
-            with self._guard_evaluation():
-                routes = [
-                    route
-                    for inputs, labels in batches
-                    for route in self._training.route_inputs(inputs, len(labels))
-                ]
-            self._routing = shared, self._personal, routes
+            parts = self._evaluate_batches(self._training.route_inputs, range(len(self._texts)))
+            self._routing = shared, self._personal, [route for part in parts for route in part]
         return self._routing[2]
 
     def _count_training_notes(self, shared: Tensors) -> Counter[int]:
@@ -232,11 +238,7 @@ class TorchTrainer:
         return Counter(expert for row in self._training_rows for expert in routes[row])
 
     def _compute_log_probabilities(self, rows: Sequence[int]) -> Vector:
-        with self._guard_evaluation():
-            parts = [
-                self._training.compute_log_probabilities(inputs, len(labels))
-                for inputs, labels in self._iterate_batches(rows)
-            ]
+        parts = self._evaluate_batches(self._training.compute_log_probabilities, rows)
         return np.concatenate([np.zeros((0, len(self._declaration.labels)), np.float32), *parts])
 
     def _train_groups(
