@@ -11,3 +11,5 @@
 **Cost.** After a newer export of another clinic, the clinic's own export is refused at that address. Nothing is recorded if the clinic has never created `served/`, because `serve` may run as another user.
 
 **Test.** `tests/enrolment/test_served_bounds.py`
+
+**Regression.** The first fix recorded the versions before `serve` listened, so a start that failed on a used port blocked the clinic's own export. A second tester found that.

@@ -1,6 +1,7 @@
 """No export, replacement or new clinic answers from a model that is withdrawn, outdated or unapproved."""
 
 import shutil
+import socket
 import subprocess
 
 import pytest
@@ -128,6 +129,11 @@ def test_second_serve_refuses_a_lower_version_until_the_clinic_has_served_again(
     train_rounds(deployment, 2)
     wait_for_predictions(deployment, "clinic-0003", min_versions={"shared": old_version + 1})
     deployment.run_command("clinic-0003", "export", "--output", newer_file)
+    with socket.create_server(("127.0.0.1", load_node_config(deployment.get_config_file(CLINIC)).api.port)):
+        deployment.run_command(CLINIC, "serve", "--model-file", newer_file, expected_code=2)
+    start_replacement(deployment, own_file)
+    assert wait_for_predictions(deployment)["shared_version"] == old_version
+    deployment.stop_node(CLINIC)
     start_replacement(deployment, newer_file)
     assert wait_for_predictions(deployment)["shared_version"] > old_version
     deployment.stop_node(CLINIC)

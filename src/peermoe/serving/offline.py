@@ -2,7 +2,8 @@
 
 import hashlib
 import logging
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
+from functools import partial
 from pathlib import Path
 
 from aiohttp import web
@@ -44,6 +45,7 @@ class OfflineServer:
         vocabulary: Path | None = None,
     ) -> None:
         self._note_format = note_format
+        self._record_versions: Callable[[], None] = lambda: None
         column_names = note_format.text_columns[1:] if note_format else ()
         self._model = model = OfflineModel(model_file, factory, encoder_directory, vocabulary, column_names)
         self._versions = {
@@ -81,7 +83,7 @@ class OfflineServer:
         ):
             model.promotion = adoption.promotion.release, adoption.promotion.version
 
-    def record_versions(self, state_directory: Path) -> None:
+    def check_bounds(self, state_directory: Path) -> None:
         """Raises InputError if the clinic's clients would see a version go backwards."""
         model = self._model
         approved_version = model.promotion[1] if model.promotion else None
@@ -98,7 +100,7 @@ class OfflineServer:
                     f"{self._path.name} is behind what {server} has served at this address: {regression}; "
                     f"serve {advice}, or omit --config and use another address"
                 )
-        record_replacement(state_directory, model.versions, approved_version)
+        self._record_versions = partial(record_replacement, state_directory, model.versions, approved_version)
 
     def serve_until_stopped(self, config: ApiConfig) -> None:
         """Run until SIGTERM or SIGINT. Raises InputError."""
@@ -112,6 +114,8 @@ class OfflineServer:
                 [*prediction.list_routes(), web.get("/v1/status", self._get_status)]
             )
             await server.start_serving(tasks)
+            # Not earlier, because a process that cannot listen has served nothing.
+            self._record_versions()
             logger.info(
                 "serving %s (SHA-256 %s) at http://127.0.0.1:%d with the token in %s",
                 *(self._path, self._sha256, config.port, config.token_file),
