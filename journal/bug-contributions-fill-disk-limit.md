@@ -34,4 +34,15 @@ the half stopped another at 76%. Without the rule for backlogs, the cluster stop
 **Open.** In simulations, merges still stop once heads, remainders and releases take 64% (`lowrank`) to 83% of limits that hold only 4 to 8 results each. A merge's inputs must stay on two clinics until its
 result is on two, so some limit always stops merges. Moving heads between clinics could lower that threshold, and was not tried.
 
-**Tests.** `tests/deterministic/test_disk_limits.py`, `tests/coordinator/test_retention_limiter.py` and `tests/blobs/test_store.py`. The expected failure is `tests/known_issues/test_disk_limit_stalls.py`.
+## Empty rounds at two thirds of the limits (open)
+
+5592638 claimed that every round merges at this level. That was wrong: its test passed on a favourable schedule, which the unrelated f808b7f changed. On 9 of 50 seeds, one of nine rounds merges nothing.
+
+| Cause | Attempt |
+|---|---|
+| A refusal marks a clinic as full for 30 s, also if a merge then frees its space. The next round assigns the unmarked clinics, which are now the full ones, and saves nothing. Its retention step clears the marks a second later. | A retention step before each round's assignments left empty rounds on 7 of 30 seeds. Clearing every mark there left them on 3 of 60. |
+| Heads are spread unevenly, and saved contributions take the half of the reserve that they are allowed, so only one clinic has space for a result. | None. It needs heads or contributions to move. |
+
+Neither attempt was kept. With both, the additional saves stopped merges until the end of the run on two seeds, which happened on none of the 50 without them.
+
+**Tests.** `tests/deterministic/test_disk_limits.py`, `tests/coordinator/test_retention_limiter.py` and `tests/blobs/test_store.py`. The expected failures are in `tests/known_issues/test_disk_limit_stalls.py`.

@@ -72,11 +72,6 @@ def test_unmerged_contributions_leave_space_for_their_merges():
     assert sum(count_merged_contributions(12_000)[5:]) > 0
 
 
-def test_every_round_merges_while_heads_and_releases_take_two_thirds_of_the_limits():
-    # The first round's refusals shorten the window, and its contributions enter the second.
-    assert all(count_merged_contributions(8000)[1:])
-
-
 def test_merges_of_large_experts_continue_at_a_low_limit():
     options = {"expert_count": 4, "used_expert_count": 4, "experts_per_round": 4, "row_count": 128}
     settings = ModelSettings(model="synthetic", expert_bytes=1 << 18, encoding="int4", options=options)

@@ -2,6 +2,14 @@ from tests.deterministic.test_disk_limits import count_merged_contributions
 from tests.support.known_bugs import expect_known_bug, mark_known_bug
 
 
+@mark_known_bug("Merges stall under a very low disk limit", is_intermittent=True)
+def test_every_round_merges_while_heads_and_releases_take_two_thirds_of_the_limits():
+    merged_counts = count_merged_contributions(8000)
+    with expect_known_bug():
+        # The first round's refusals shorten the window, and its contributions enter the second.
+        assert all(merged_counts[1:])
+
+
 @mark_known_bug("Merges stall under a very low disk limit")
 def test_every_round_merges_while_heads_and_releases_take_five_sixths_of_the_limits():
     merged_counts = count_merged_contributions(6400)
