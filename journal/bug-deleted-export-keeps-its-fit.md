@@ -10,6 +10,6 @@
 
 **Rejected.** Discarding it at once would change the answers whenever an export job deletes its file before it writes the next.
 
-**Cost.** An empty mount point looks like a deletion, so such a clinic has no personal parts in `latest` until its exports return.
+**Cost.** An empty mount point looked like a deletion, until [a later fix](bug-empty-mount-point-drops-fit.md).
 
 **Test.** `tests/clinic/test_missing_notes.py`. The tester's cluster has 77 of 119 right, also after a restart.

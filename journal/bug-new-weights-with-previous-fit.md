@@ -27,3 +27,5 @@ The neural model had no difference either, and 10, 26 and 97 ms. After missed ro
 | Answer with the versions of the last fit | They would be below those that `/v1/experts` has reported. If that lagged too, a hung trainer would stop all new versions. |
 
 **Tests.** `tests/clinic/test_serving_fit.py`, `test_equal_versions_give_equal_answers`, and the expected failure `tests/known_issues/test_previous_fit.py`.
+
+**Cost with more notes.** A tester (a model) ran `neural` with 3,600 notes at the clinic, five clinics on three cores and a round every 6 s. In two runs the p99 was 282 and 378 ms, and the maximum 1.6 and 1.1 s. 0.2.0 had a p99 of 46 and 35 ms. The fix stays, because the faster answers were wrong.

@@ -8,6 +8,6 @@
 
 **Fix.** A fit without notes has the initial personal parts, whatever the weights. The clinic hashes them with the adopted release's weights, and refuses the fit unless that gives the ledger's digest. This also works for the adoptions of 0.2.0. Before a first adoption, the digest cannot tell, so the ledger also keeps the trainers whose notes have gone missing, and `Approval.has_had_notes` reports them. `approval_lost` now names the missing notes instead of advising a promotion.
 
-**Cost.** An optional field in `trainers_changed`, the snapshot and `Approval`. A clinic whose notes will not return needs `train = false`. So does a wiped one that never had notes, if its adopted release has been deleted.
+**Cost.** An optional field in `trainers_changed`, the snapshot and `Approval`. A clinic whose notes will not return needs `train = false`.
 
 **Test.** `tests/clinic/test_lost_notes_approval.py`. On the tester's cluster the clinic waits for its notes, and then has 53 of 119 right.

@@ -13,7 +13,7 @@
 
 **Fix.** A column keeps its last check until the notes have five values for it. `personal/v1.units` stores the checks, and a rollback, a release's fit and both exports start from them. Without notes, `export --offline` writes the stored fit.
 
-**Cost.** One small file. A release that was fitted with such a kept check cannot be reproduced after a disk loss, and needs a new promotion.
+**Cost.** One small file. A release that was fitted with such a kept check could not be reproduced after a disk loss; see [that bug](bug-refit-depends-on-earlier-exports.md).
 
 **Limit.** A clinic that has neither five values nor its state has no evidence of its unit, like a new one.
 

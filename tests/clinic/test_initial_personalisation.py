@@ -58,7 +58,7 @@ async def open_training(trainer, stored_fit=None, is_rolled_back=False):
         wait_until_readable=AsyncMock(),
         on_rollback_change=Mock(),
     )
-    training = Training(context, model, trainer, None, True, None, Mock(read_fit=lambda: stored_fit))
+    training = Training(context, model, trainer, Mock(), True, None, Mock(read_fit=lambda: stored_fit))
     await training.enable_personalisation()
     await training.adopt_notes(LoadedNotes(Mock(), None))
     try:

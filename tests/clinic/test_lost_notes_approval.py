@@ -34,6 +34,18 @@ async def test_wiped_clinic_that_never_had_notes_adopts_a_release(tmp_path, rele
     assert await clinic.promote_release(release) == b""
 
 
+async def test_only_the_ledgers_trainers_count_if_the_adopted_release_was_deleted(tmp_path):
+    clinic = await create_wiped_clinic(tmp_path, None)
+    clinic.channel._loader.query_blobs.return_value = None
+    # A coordinator of 0.2.0 omits the field.
+    for has_had_notes in (None, True):
+        clinic.has_had_notes = has_had_notes
+        with pytest.raises(RefusalError, match="cannot be fitted"):
+            await clinic.promote_release("r2")
+    clinic.has_had_notes = False
+    assert await clinic.promote_release("r2") == b""
+
+
 async def test_wiped_clinic_that_no_longer_trains_adopts_a_release(tmp_path):
     clinic = await create_wiped_clinic(tmp_path, b"notes")
     clinic.training.is_personalised = False

@@ -5,6 +5,7 @@ import contextlib
 from types import SimpleNamespace
 from unittest.mock import AsyncMock, Mock
 
+import numpy as np
 import pytest
 
 from peermoe.clinic import offline_export
@@ -13,7 +14,7 @@ from peermoe.clinic.personal_store import PERSONAL_DIRECTORY_NAME, PersonalStore
 from peermoe.clinic.release_loader import ReleaseLoader
 from peermoe.clinic.training import Training
 from peermoe.config import NoteFormat
-from peermoe.data.exports import ExportSnapshot
+from peermoe.data.exports import ExportDirectory, ExportSnapshot
 from peermoe.data.notes import Notes
 from peermoe.environment import HOST_ENVIRONMENT
 from peermoe.model.protocol import SHARED
@@ -21,6 +22,7 @@ from peermoe.runtime.tasks import TaskOwner
 from peermoe.serving.versions import ServedVersion
 from peermoe.storage.cache import CacheDirectory
 from tests.model.builtin.test_measurements import create_notes, train_network
+from tests.support.known_bugs import expect_known_bug, mark_known_bug
 
 # The network's values are 18 times as high, and none has these labels.
 NOTES = Notes(create_notes("marker", [36, 37, 39, 40] * 25), [4] * 100)
@@ -61,9 +63,9 @@ class Clinic:
             self.context, self.model, trainer, ingestion, is_training, Mock(), self.store
         )
 
-    async def load_notes(self, notes, errors=()):
+    async def load_notes(self, notes, errors=(), inode=1):
         ingestion = self.training.ingestion
-        ingestion._handle_snapshot(ExportSnapshot(notes, None, list(errors)))
+        ingestion._handle_snapshot(ExportSnapshot(notes, None, list(errors), directory_inode=inode))
         await ingestion.load_initial_notes()
         await self.training.adopt_notes(ingestion.loaded)
 
@@ -74,16 +76,22 @@ class Clinic:
 
 
 @contextlib.asynccontextmanager
-async def start_clinic(network, directory, notes, is_training=True, errors=()):
+async def start_clinic(network, directory, notes, is_training=True, errors=(), inode=1):
     tasks = TaskOwner()
     clinic = Clinic(network, directory, tasks, is_training)
     await clinic.training.enable_personalisation()
-    await clinic.load_notes(notes, errors)
+    await clinic.load_notes(notes, errors, inode)
     if fit := clinic.model.start_personalisation():
         await fit
     yield clinic
     # The store writes in the background.
     await asyncio.gather(*tasks._tasks)
+
+
+async def fit_manifest(network, clinic, *arguments):
+    loader = ReleaseLoader(clinic.context, clinic.config, network.model, clinic.training)
+    loader._open_weights = lambda _: Mock(load_tensors=clinic.weights.get)
+    return await loader.fit_manifest({}, *arguments)
 
 
 async def test_deleted_notes_do_not_personalise_new_weights(network, tmp_path):
@@ -113,9 +121,7 @@ async def test_units_outlast_a_rotation_in_both_channels_until_new_values_replac
     async with start_clinic(network, tmp_path, NOTES) as clinic:
         await clinic.load_notes(Notes(NOTES.texts[:3], [4] * 3))
         assert (await clinic.refresh_parts())[UNIT_NAME] == 0
-        loader = ReleaseLoader(clinic.context, clinic.config, network.model, clinic.training)
-        loader._open_weights = lambda _: Mock(load_tensors=clinic.weights.get)
-        assert (await loader.fit_manifest({})).load_personal()[UNIT_NAME] == 0
+        assert (await fit_manifest(network, clinic)).load_personal()[UNIT_NAME] == 0
         await clinic.load_notes(Notes(create_notes("marker", [650, 660, 700, 720] * 25), [4] * 100))
         assert (await clinic.refresh_parts())[UNIT_NAME] == 1
 
@@ -158,3 +164,45 @@ async def test_clinic_still_expects_its_notes_after_a_rollback_and_restarts(netw
             clinic.training.trainer.import_personal({})
             clinic.rollback_count += 1
             await clinic.model.start_personalisation()
+
+
+async def test_fit_outlasts_an_empty_mount_point_but_not_a_deletion(network, tmp_path, monkeypatch):
+    async def has_fit_in_next_version():
+        clinic.training.ingestion._confirm_deletion()
+        clinic.version += 1
+        return (await clinic.refresh_parts())["offsets"].any()
+
+    monkeypatch.setattr("peermoe.clinic.ingestion._DELETION_TIMEOUT_S", 0)
+    (directory := tmp_path / "exports").mkdir()
+    exports = ExportDirectory(directory, ["1"], NoteFormat())
+    async with start_clinic(network, tmp_path, NOTES, inode=exports.poll_notes().directory_inode) as clinic:
+        unmounted = directory.rename(tmp_path / "unmounted")
+        directory.mkdir()
+        mount_point_inode = exports.poll_notes().directory_inode
+        await clinic.load_notes(NO_NOTES, inode=mount_point_inode)
+        assert await has_fit_in_next_version()
+    async with start_clinic(network, tmp_path, NO_NOTES, inode=mount_point_inode) as clinic:
+        assert await has_fit_in_next_version()
+        unmounted.rename(directory)
+        await clinic.load_notes(NO_NOTES, inode=exports.poll_notes().directory_inode)
+        assert not await has_fit_in_next_version()
+
+
+@pytest.mark.parametrize(
+    ("unit", "is_compatible"),
+    [
+        ("", True),
+        ("", False),
+        ("u/l", False),
+        pytest.param("u/l", True, marks=mark_known_bug("A refit cannot reproduce an emptied column's unit")),
+    ],
+)
+async def test_empty_disk_reproduces_a_fit_with_an_earlier_unit_check(network, tmp_path, unit, is_compatible):
+    notes = Notes(NOTES.texts[:3], [4] * 3)
+    async with start_clinic(network, tmp_path / "lost", notes) as clinic:
+        clinic.training.trainer.import_personal({f"column.{unit}\nmarker": np.float32([is_compatible])})
+        expected = await fit_manifest(network, clinic)
+    async with start_clinic(network, tmp_path / "empty", notes) as clinic:
+        manifest = await fit_manifest(network, clinic, expected.compute_digest())
+    with expect_known_bug():
+        assert manifest.compute_digest() == expected.compute_digest()

@@ -66,6 +66,6 @@ class ApprovalHarness:
         await self.apply_approval(promotion)
         return self.channel.served_manifest.personal
 
-    def _fit_manifest(self, blobs):
+    def _fit_manifest(self, blobs, expected_digest=None):
         notes = self.train_notes
         return Manifest(blobs, notes or b"", has_notes=bool(notes))

@@ -219,8 +219,10 @@ class ApprovedChannel:
             self._adopted_blobs = {
                 adoption: manifest.blobs if name == release else await self._loader.query_blobs(name)
             }
-        blobs = self._adopted_blobs[adoption]
-        return blobs is None or Manifest(blobs, manifest.personal).compute_digest() != digest
+        if (blobs := self._adopted_blobs[adoption]) is None:
+            # A deleted release's digest cannot be computed, so only the ledger's trainers are evidence.
+            return self._approval is None or self._approval.has_had_notes is not False
+        return Manifest(blobs, manifest.personal).compute_digest() != digest
 
     async def _migrate_manifests(self) -> None:
         """Query the creation times at once, because a name may be reused before the next evaluation."""
@@ -343,7 +345,8 @@ class ApprovedChannel:
             return msgspec.structs.replace(manifest, blobs=await self._loader.fetch_promotion(promotion))
         await self._training.ingestion.read_exports()
         if (attempt := (adoption, self._training.ingestion.train_notes)) != self._failed_refit:
-            manifest = await self._loader.fit_manifest(await self._loader.fetch_promotion(promotion))
+            blobs = await self._loader.fetch_promotion(promotion)
+            manifest = await self._loader.fit_manifest(blobs, adoption.model_digest)
             if manifest.compute_digest() == adoption.model_digest:
                 return manifest
             self._failed_refit = attempt

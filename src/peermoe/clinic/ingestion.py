@@ -46,7 +46,7 @@ class LoadedNotes(NamedTuple):
     test: Notes | None
     # True for the reduced sample with which a large clinic starts.
     is_provisional: bool = False
-    # True if there are no training notes, and no read error can explain that.
+    # True if there are no training notes, and neither a read error nor an unmount can explain that.
     is_deleted: bool = False
     # True once that has lasted for `_DELETION_TIMEOUT_S`.
     is_deletion_confirmed: bool = False
@@ -90,6 +90,8 @@ class NoteIngestion:
         self.train_notes: Notes | None = None
         self.test_notes: Notes | None = None
         self.has_had_notes = False
+        # Of the export directory when it last had training notes, also in an earlier process.
+        self.directory_inode: int | None = None
         # The monotonic time since which `LoadedNotes.is_deleted` holds.
         self._deleted_at = math.inf
         # The latest notes that are ready for the trainer.
@@ -191,8 +193,14 @@ class NoteIngestion:
     def _handle_snapshot(self, snapshot: ExportSnapshot) -> None:
         self.train_notes, self.test_notes = snapshot.train, snapshot.test
         self.has_had_notes |= bool(snapshot.train.texts)
+        if snapshot.train.texts:
+            self.directory_inode = snapshot.directory_inode
+        is_same_directory = (
+            self.directory_inode is not None and self.directory_inode == snapshot.directory_inode
+        )
+        is_mounted = is_same_directory or snapshot.modified_at is not None
         # Notes that this process has read stay in use after an error.
-        is_deleted = not snapshot.train.texts and (self.has_had_notes or not snapshot.errors)
+        is_deleted = is_mounted and not snapshot.train.texts and (self.has_had_notes or not snapshot.errors)
         self._deleted_at = min(self._deleted_at, time.monotonic()) if is_deleted else math.inf
         self._health.handle_exports(snapshot, self._is_training)
         logger.info("the exports have %d training notes", len(snapshot.train.texts))

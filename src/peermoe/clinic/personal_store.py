@@ -30,6 +30,8 @@ class _StoredFit(msgspec.Struct):
     personal: bytes
     # It outlasts the fit of those notes. 0.2.0 did not store it.
     has_had_notes: bool = False
+    # Of the export directory that had those notes.
+    directory_inode: int | None = None
 
 
 class PersonalStore:
@@ -49,9 +51,15 @@ class PersonalStore:
         stored = read_record(self._directory, _FILE_NAME, _StoredFit)
         return stored is not None and stored.network == self._network and stored.has_had_notes
 
-    def save_fit(self, fit: Fit, has_had_notes: bool) -> None:
+    def read_directory_inode(self) -> int | None:
+        stored = read_record(self._directory, _FILE_NAME, _StoredFit)
+        return stored.directory_inode if stored else None
+
+    def save_fit(self, fit: Fit, has_had_notes: bool, directory_inode: int | None) -> None:
         self._writer.request_write(
-            lambda: msgspec.structs.replace(self._create_record(*fit), has_had_notes=has_had_notes)
+            lambda: msgspec.structs.replace(
+                self._create_record(*fit), has_had_notes=has_had_notes, directory_inode=directory_inode
+            )
         )
 
     def save_units(self, units: Tensors) -> None:

@@ -15,7 +15,7 @@ from peermoe.durations import HTTP_TIMEOUT_S, OPERATION_TIMEOUT_S
 from peermoe.errors import RefusalError
 from peermoe.ledger.promotions import Promotion
 from peermoe.model.evaluation import OutcomeCounts, count_outcomes
-from peermoe.model.personalisation import fit_personal_parts, select_column_units
+from peermoe.model.personalisation import fit_personal_parts, iterate_unit_variants, select_column_units
 from peermoe.model.prediction import concatenate_predictions
 from peermoe.model.protocol import Model
 from peermoe.protocol.byte_limits import estimate_release_query_bytes
@@ -141,8 +141,13 @@ class ReleaseLoader:
         )
         await self.worker.run_function(self.store.write_blob, blob.blob_digest, content)
 
-    async def fit_manifest(self, blobs: dict[int, ReleaseBlob]) -> Manifest:
-        """Fit the personal parts on the current notes."""
+    async def fit_manifest(
+        self, blobs: dict[int, ReleaseBlob], expected_digest: str | None = None
+    ) -> Manifest:
+        """Fit the personal parts on the current notes.
+
+        `expected_digest` identifies the unit checks that a lost manifest had kept from earlier notes.
+        """
         weights, notes = self._open_weights(blobs), self._training.ingestion.train_notes
         texts, label_indices = (notes.texts, notes.label_indices) if notes else ((), ())
         trainer = await self._training.run_trainer(
@@ -161,6 +166,11 @@ class ReleaseLoader:
                 select_column_units(self._training.trainer),
             )
             weights.evict_experts()
+            for variant in iterate_unit_variants(trainer, personal) if expected_digest else ():
+                if (
+                    manifest := create_manifest(blobs, variant, bool(texts))
+                ).compute_digest() == expected_digest:
+                    return manifest
             return create_manifest(blobs, personal, bool(texts))
 
         # A model's training code may use process-wide state, such as PyTorch's random generator.

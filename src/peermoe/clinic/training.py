@@ -97,7 +97,9 @@ class Training:
         self._personal = PersonalParts(
             trainer,
             model,
-            lambda fit: self._loop.call_soon_threadsafe(store.save_fit, fit, self.expects_notes()),
+            lambda fit: self._loop.call_soon_threadsafe(
+                store.save_fit, fit, self.expects_notes(), self.ingestion.directory_inode
+            ),
         )
         self.is_personalised = self._has_had_notes = False
         # The model's count when the personal parts were last discarded.
@@ -131,6 +133,8 @@ class Training:
         self.is_personalised = self.is_enabled and self._personal.is_present
         if self.is_personalised and (fit := self._store.read_fit()):
             self._has_had_notes = self._store.has_had_notes() or not self._personal.is_initial(fit)
+            if (inode := self._store.read_directory_inode()) is not None:
+                self.ingestion.directory_inode = inode
             with self._report_failure():
                 await self.run_trainer(partial(self._personal.restore_fit, fit))
         if units := select_column_units(self.trainer, self._store.read_units()):

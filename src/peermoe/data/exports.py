@@ -4,6 +4,7 @@ import os
 import re
 import time
 from collections.abc import Callable, Mapping, Sequence
+from contextlib import suppress
 from dataclasses import dataclass, field, replace
 from pathlib import Path
 from typing import Literal, TypeVar
@@ -53,6 +54,8 @@ class ExportSnapshot:
     problem: ExportProblem | None = None
     # The Unix time of the newest file's last change.
     modified_at: float | None = None
+    # Differs between a mounted file system and its mount point. A device number would change at a reboot.
+    directory_inode: int | None = None
 
 
 @dataclass
@@ -197,6 +200,7 @@ class ExportDirectory:
         self._files: dict[Path, _ExportFile] = {}
         self._directory_error: str | None = None
         self._is_first_poll = True
+        self._inode: int | None = None
 
     def poll_notes(self, on_progress: ProgressCallback = ignore_progress) -> ExportSnapshot | None:
         """Return all notes if anything changed since the last call. An idle call only lists the files."""
@@ -207,13 +211,22 @@ class ExportDirectory:
             has_changed, self._directory_error = False, str(error)
         has_changed |= self._is_first_poll or self._directory_error != previous_error
         self._is_first_poll = False
+        previous_inode, self._inode = self._inode, None
+        with suppress(OSError):
+            self._inode = self._directory.stat().st_ino
+        has_changed |= not self._files and self._inode != previous_inode
         if not has_changed:
             return None
         errors = [self._directory_error, *(file.error for file in self._files.values())]
         files = {path: file.notes for path, file in self._files.items() if file.notes}
         snapshot = _build_snapshot(files, [error for error in errors if error])
         modified_at = max((file.modified_at for file in self._files.values()), default=None)
-        return replace(snapshot, problem=self._classify_problem(snapshot), modified_at=modified_at)
+        return replace(
+            snapshot,
+            problem=self._classify_problem(snapshot),
+            modified_at=modified_at,
+            directory_inode=self._inode,
+        )
 
     def _classify_problem(self, snapshot: ExportSnapshot) -> ExportProblem | None:
         if self._directory_error or all(map(_is_test_file, self._files)):

@@ -1,6 +1,7 @@
 """Fits personal parts as a function of the weights and the notes alone, so that a fit can be repeated."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
+from itertools import chain, combinations, islice
 
 import numpy as np
 
@@ -8,6 +9,7 @@ from peermoe.model.protocol import SHARED, ExpertLoader, Tensors, Trainer, Train
 
 # A model that trains its personal parts by gradient steps makes this many passes over its notes.
 MAX_PASS_COUNT = 8
+_MAX_UNIT_VARIANT_COUNT = 1024
 
 
 def fit_personal_parts(
@@ -24,8 +26,8 @@ def fit_personal_parts(
     `adopt_notes` replaces `set_notes`, if the caller has prepared the notes. `previous` personal parts supply
     only the units of the columns that have too few values in the notes.
     """
-    if units := select_column_units(trainer, previous or {}):
-        trainer.import_personal(units)
+    if previous and (import_units := getattr(trainer, "import_column_units", None)):
+        import_units(previous)
     if adopt_notes:
         adopt_notes()
     else:
@@ -67,6 +69,14 @@ def copy_trainer(trainer: Trainer) -> Trainer | None:
     """Return a trainer that shares the notes and can be fitted concurrently, if the model supports that."""
     create_copy = getattr(trainer, "copy_trainer", None)
     return create_copy() if create_copy else None
+
+
+def iterate_unit_variants(trainer: Trainer, personal: Tensors) -> Iterator[Tensors]:
+    """Yield `personal` with each subset of its unchecked columns marked incompatible, smallest first."""
+    units: Tensors = getattr(trainer, "create_incompatible_units", dict)()
+    subsets = chain.from_iterable(combinations(units.items(), size) for size in range(len(units) + 1))
+    for subset in islice(subsets, _MAX_UNIT_VARIANT_COUNT):
+        yield {**personal, **dict(subset)}
 
 
 def copy_personal_parts(trainer: Trainer) -> Tensors:

@@ -55,6 +55,7 @@ _UNINFORMATIVE_LABEL_WEIGHT: Final = 0.03
 _MIN_SIGNATURE_BATCH_LENGTH: Final = 1500
 # A personal tensor is named this, then the unit, a line break and the column. It holds `is_compatible`.
 _COLUMN_PREFIX: Final = "column."
+_INCOMPATIBLE_COLUMN: Final = LocalColumn("", False)
 
 
 class _Solution(NamedTuple):
@@ -348,15 +349,26 @@ class BuiltinTrainer(SamplingTrainer):
         return cached[1]
 
     def export_personal(self) -> Tensors:
-        columns = {
-            f"{_COLUMN_PREFIX}{column.unit}\n{name}": np.array([column.is_compatible], np.float32)
-            for name, column in self._local_columns.items()
-        }
+        columns = _encode_columns(self._local_columns)
         terms = {} if self._term_weights is None else {"terms": self._term_weights}
         return {"offsets": self._offsets, **terms, **columns}
 
     def select_column_units(self, personal: Tensors) -> Tensors:
         return {name: tensor for name, tensor in personal.items() if name.startswith(_COLUMN_PREFIX)}
+
+    def import_column_units(self, personal: Tensors) -> None:
+        """Import only what can change an answer, so that a refit without `personal` can reproduce it."""
+        self.import_personal(self.select_column_units(personal))
+        self._local_columns = {
+            name: column if column.is_compatible else _INCOMPATIBLE_COLUMN
+            for name, column in self._local_columns.items()
+            if column.unit or not column.is_compatible
+        }
+
+    def create_incompatible_units(self) -> Tensors:
+        """Return the personal tensors that would mark each unchecked column incompatible."""
+        names = [name for name in self._columns[1:] if name not in self._local_columns]
+        return _encode_columns(dict.fromkeys(names, _INCOMPATIBLE_COLUMN))
 
     def import_personal(self, tensors: Tensors) -> None:
         shapes, columns = {}, {}
@@ -479,3 +491,10 @@ class BuiltinTrainer(SamplingTrainer):
 
 def _filter_counts(counts: Indices, min_count: int) -> dict[int, int]:
     return {expert: count for expert, count in enumerate(counts.tolist()) if count >= min_count}
+
+
+def _encode_columns(columns: Mapping[str, LocalColumn]) -> Tensors:
+    return {
+        f"{_COLUMN_PREFIX}{column.unit}\n{name}": np.array([column.is_compatible], np.float32)
+        for name, column in columns.items()
+    }
