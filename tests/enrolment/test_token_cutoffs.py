@@ -1,11 +1,12 @@
-"""Cutoffs in a clinic's token file that a restore has set back."""
+"""Cutoffs in a node's token file, after a restore or beside another command."""
 
 import time
+from contextlib import nullcontext
 from unittest.mock import Mock
 
 import pytest
 
-from peermoe.cli.tokens import _revoke_clinic_token
+from peermoe.cli.tokens import _revoke_clinic_token, revoke_token
 from peermoe.errors import RefusalError
 from peermoe.http_api.tokens import Scope, Token, TokenSet, TokenStore
 
@@ -47,3 +48,22 @@ def test_an_unconfirmed_revocation_says_that_a_departed_clinic_must_join_again(t
     with pytest.raises(RefusalError, match="a new `join`"):
         _revoke_clinic_token(store, api, "ehr")
     assert store.find_token(secret.encode()) is None
+
+
+@pytest.mark.parametrize("is_confirmed", [True, False])
+def test_a_waiting_revocation_keeps_a_replacement_token(tmp_path, monkeypatch, is_confirmed):
+    store, replacements = create_store(tmp_path), []
+    secret = store.create_token("monitor", [Scope.MONITOR])
+
+    def send_request(*_):
+        (ledger_set := store.read_token_set()).revoke_name("monitor")
+        replacements.append(store.create_token("monitor", [Scope.MONITOR], ledger_set))
+        if not is_confirmed:
+            raise RefusalError("coordinator_unreachable", "the coordinator has stopped")
+
+    monkeypatch.setattr("peermoe.cli.tokens._open_store", lambda *_: store)
+    monkeypatch.setattr("peermoe.cli.tokens._find_coordinator_api", lambda _: Mock(send_request=send_request))
+    with nullcontext() if is_confirmed else pytest.raises(RefusalError):
+        revoke_token("monitor", tmp_path / "coordinator.toml")
+    assert store.find_token(secret.encode()) is None
+    assert store.find_token(replacements[0].encode())

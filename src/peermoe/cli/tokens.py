@@ -91,7 +91,10 @@ def revoke_token(name: NameArgument, config: ConfigOption = None, token_file: To
     if api is None:
         _revoke_clinic_token(store, create_api(load_node_config(config)), name)
         return
-    is_decided = False
+    is_decided, cutoff_ms = False, None
+    # The request may wait for a lease, and a later cutoff would revoke a token that is created meanwhile.
+    with contextlib.suppress(InputError):
+        cutoff_ms = store.read_token_set().compute_cutoff(name)
     try:
         api.send_request("POST", "/v1/tokens/revocations", {"name": name})
         is_decided = True
@@ -101,4 +104,4 @@ def revoke_token(name: NameArgument, config: ConfigOption = None, token_file: To
         raise RefusalError(error.code, f"the ledger has not confirmed the revocation: {error}") from error
     finally:
         with contextlib.suppress(InputError):
-            store.revoke_token(name, missing_ok=not is_decided)
+            store.revoke_token(name, missing_ok=not is_decided, cutoff_ms=cutoff_ms)

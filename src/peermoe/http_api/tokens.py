@@ -45,11 +45,15 @@ class TokenSet(msgspec.Struct):
     def has_name(self, name: str) -> bool:
         return any(token.name == name for token in self.tokens.values())
 
-    def revoke_name(self, name: str) -> None:
-        digests = [digest for digest, token in self.tokens.items() if token.name == name]
+    def compute_cutoff(self, name: str) -> int:
         # The cutoff must follow the creation even if the clock was set back.
-        times_ms = [self.tokens.pop(digest).created_at_ms + 1 for digest in digests]
-        self.cutoffs_ms[name] = max([time.time_ns() // 10**6, self.cutoffs_ms.get(name, 0) + 1, *times_ms])
+        times_ms = [token.created_at_ms + 1 for token in self.tokens.values() if token.name == name]
+        return max([time.time_ns() // 10**6, self.cutoffs_ms.get(name, 0) + 1, *times_ms])
+
+    def revoke_name(self, name: str, cutoff_ms: int | None = None) -> None:
+        """The default `cutoff_ms` revokes all tokens of `name`."""
+        merged = self.merge_set(TokenSet(cutoffs_ms={name: cutoff_ms or self.compute_cutoff(name)}))
+        self.tokens, self.cutoffs_ms = merged.tokens, merged.cutoffs_ms
 
     def merge_set(self, other: "TokenSet") -> "TokenSet":
         """Return the tokens of both sets that neither has revoked."""
@@ -104,12 +108,12 @@ class TokenStore:
             token_set.tokens[digest] = Token(name, frozenset(scopes), created_at_ms)
         return secret
 
-    def revoke_token(self, name: str, *, missing_ok: bool = False) -> None:
+    def revoke_token(self, name: str, *, missing_ok: bool = False, cutoff_ms: int | None = None) -> None:
         """With `missing_ok`, the cutoff is also written for a token that only the ledger may have."""
         with self._edit_tokens() as token_set:
             if not (missing_ok or token_set.has_name(name)):
                 raise InputError(f"{self._path} has no token named {name!r}")
-            token_set.revoke_name(name)
+            token_set.revoke_name(name, cutoff_ms)
 
     def merge_cutoffs(self, cutoffs_ms: dict[str, int]) -> None:
         with self._edit_tokens() as token_set:
