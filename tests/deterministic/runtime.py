@@ -41,6 +41,8 @@ class World:
         self.job_times_s = defaultdict(float)
         # (host, port) -> process
         self.listeners = {}
+        # Raised in place of ConnectionRefusedError.
+        self.connect_error = None
         # (sending node, receiving node) -> when the partition between them heals
         self.blocked_until = {}
         # Listeners that answer every connection with a reset
@@ -197,7 +199,7 @@ class Process(asyncio.AbstractEventLoop):
                 return
             await asyncio.sleep(1.0)
         world.count_bytes((self.node, address[0]), _REFUSAL_BYTES)
-        raise ConnectionRefusedError(f"nothing listens on {address}")
+        raise world.connect_error or ConnectionRefusedError(f"nothing listens on {address}")
 
 
 class Stream:

@@ -1,5 +1,8 @@
 """The byte allowance of the built-in model with hourly rounds must not stop the network."""
 
+import errno
+import socket
+
 import pytest
 from msgspec.structs import replace
 
@@ -343,3 +346,18 @@ def test_clinics_reconnect_after_a_slow_restart_loop(uptimes_s):
             world.run_until(world.now + uptime_s)
         network.run_until(lambda: count_live_clinics(network) == 3, timeout_s=1.5 * max(uptimes_s) + 60)
         assert counter.max_byte_count < 3 * CLINIC_ALLOWANCE_BYTES
+
+
+@pytest.mark.parametrize(
+    "error", [OSError(errno.EHOSTUNREACH, "no route"), socket.gaierror(socket.EAI_NONAME, "unknown name")]
+)
+def test_unreachable_address_leaves_the_first_wait_unused(error):
+    with open_hourly_network(7) as network:
+        network.coordinators[0].stop_process()
+        network.advance_time(30)
+        network.world.connect_error = error
+        for node in network.clinics.values():
+            node.config = replace(node.config, round_deadline_s=30.5)
+        wipe_old_clinic(network, has_witness=True)
+        network.world.run_until(network.world.now + 3.7 * 60)
+        assert count_live_clinics(network) == 7
