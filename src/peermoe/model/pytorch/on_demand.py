@@ -74,7 +74,10 @@ class UnloadedExpertMask(TorchFunctionMode):
         if not (isinstance(result, torch.Tensor) and result.is_floating_point()):
             return result
         are_masked = [id(tensor) in self._masked for tensor in _iterate_tensors((*args, *kwargs.values()))]
-        is_derived = bool(are_masked) and all(are_masked)
+        # `new_full` and `full_like` read no values from their tensor.
+        name = getattr(function, "__name__", "")
+        is_factory = name.startswith("new_") or name.endswith("_like")
+        is_derived = bool(are_masked) and all(are_masked) and not is_factory
         has_masked_divisor = function in _DIVISIONS and are_masked == [False, True]
         if (is_derived or has_masked_divisor) and not result.isfinite().all():
             result = result.nan_to_num(0, 0, 0)
