@@ -91,6 +91,15 @@ def read_last_cell(directory, column, *values):
         ("age", "years", "5 Tage", "5 Tage"),
         ("bp", "kPa", "10/6", "10/6 kPa"),
         ("onset", "days", "5 h", "5 h"),
+        ("duration", "days", "<1", "<1 days"),
+        ("age", "years", "2M", "2M"),
+        ("age", "months", "2M", "2 months"),
+        ("age", "age in completed days", "20", "20 days"),
+        ("age", "Jahre", "20", "20 years"),
+        ("glucose", "mg%", "20", "20 mg/dl"),
+        ("weight", "kilogram", "4", "4 kg"),
+        ("height", "centimetres", "60", "60 cm"),
+        ("bp", "mm Hg", "120/80", "120/80 mmhg"),
     ],
 )
 def test_row_of_units_applies_to_every_spelling_of_a_number(tmp_path, column, unit, value, expected):
@@ -98,7 +107,17 @@ def test_row_of_units_applies_to_every_spelling_of_a_number(tmp_path, column, un
 
 
 @pytest.mark.parametrize(
-    ("unit", "expected"), [("Tage", "incompatible_unit"), ("number", None), ("n/a", None)]
+    ("unit", "expected"),
+    [
+        ("Tage", "incompatible_unit"),
+        ("number", None),
+        ("n/a", None),
+        ("months or years", "incompatible_unit"),
+        ("months for infants", "incompatible_unit"),
+        ("at arrival", None),
+        ("int64", None),
+        ("#", None),
+    ],
 )
 def test_unknown_unit_in_a_row_of_units_is_reported(tmp_path, unit, expected):
     (path := tmp_path / "today.csv").write_text(f"text,age,weight\n,{unit},kg\nfever,20,4\n")

@@ -11,6 +11,7 @@ from peermoe.data.notes import parse_notes, read_notes
 from peermoe.data.table import TableParser, iterate_rows
 from peermoe.data.workbook import read_table_text
 from peermoe.errors import InputError
+from tests.support.known_bugs import expect_known_bug, mark_known_bug
 
 
 def read_texts(content):
@@ -73,6 +74,11 @@ def test_value_that_lacks_its_quotes_is_refused(content, expected):
         'id,text\n17,"cough"\nNight shift\n18,rash\n',
         "id,text\nDay shift\n17,cough\nNight shift\n18,rash\n",
         "March\nid,text\n17,cough\nApril\nid,text\n18,rash\n",
+        "room,text,x\nBed 3,cough\nResus bay 1,rash\n",
+        "id,text,x\n---,---,---\n17,cough\n18,rash\n",
+        "id,text\n17,cough\n\nTotal for Dr Lee: 1\n\nTuesday\n18,rash\n",
+        "id,text\n17,cough\n18,rash\n\n-----\nNorthside Clinic\n-----\n",
+        "id,text,sex\n17,cough,male\nid,text,sex,\n18,rash,male,\n",
         "name,text,x\nNg,cough\nLi,rash\n",
         "name, text\nNg, cough\nLi, rash\n",
         "name,text\nNg,cough\nLi, rash\n",
@@ -139,6 +145,10 @@ def test_merged_cells_that_split_a_visit_or_a_column_are_refused(tmp_path):
         (",years,\ntext,age,label\nrash,40,4\n,months,\n", 0.25),
         ("Triage,March,2026\n", 3),
         ("Ward,C,\n", 3),
+        ("Triage log,Month,January\n", 3),
+        ("Triage log,Month:\n", 3),
+        ("Triage log,days,7\n", 3),
+        ("Triage log,months,\n", 0.25),
     ],
 )
 def test_row_of_units_above_the_header_applies(tmp_path, titles, expected):
@@ -147,3 +157,35 @@ def test_row_of_units_above_the_header_applies(tmp_path, titles, expected):
     record = _read_rows([], path, note_format)[-1][1]
     assert read_notes(path, "12345", note_format).texts[-1] == record
     assert record.cells[0].value == expected
+
+
+def test_period_in_a_table_without_margins_is_no_continuation_marker():
+    assert read_texts("| id|  text|\n+---+------+\n| 17| rash.|\n| 18|  limp|\n") == ["rash.", "limp"]
+
+
+def test_soft_hyphen_has_a_width_in_psql():
+    assert read_texts(" id | text\n----+-------\n 17 | ra\u00adsh+\n    | limp\n") == ["ra\u00adsh\nlimp"]
+
+
+def test_merged_summary_caption_is_no_note(tmp_path):
+    workbook = openpyxl.Workbook()
+    for row in (["id", "text", "label"], [1, "rash", 4], ["Deaths", None, 5]):
+        workbook.active.append(row)
+    workbook.active.merge_cells("A3:B3")
+    workbook.save(path := tmp_path / "train.xlsx")
+    assert list(read_notes(path, "12345", NoteFormat()).texts) == ["rash"]
+
+
+@mark_known_bug("A report's own line can invalidate the preceding visit")
+def test_section_title_after_an_unquoted_note_is_skipped():
+    texts = read_texts("id,text\n17,cough\n\nNight shift\n18,rash\n")
+    with expect_known_bug():
+        assert texts[0] == "cough"
+
+
+@mark_known_bug("An unquoted note that looks like valid rows is truncated")
+def test_note_in_the_old_ascii_style_of_psql_is_not_truncated():
+    texts = read_texts(" id | text  | x\n----+-------+---\n 17 | cough | 1\n    : limp    \n")
+    texts += read_texts(" text  | x\n-------+---\n cough | 1\n limp    \n")
+    with expect_known_bug():
+        assert "cough" not in texts

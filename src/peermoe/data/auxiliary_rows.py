@@ -6,9 +6,10 @@ from itertools import zip_longest
 from pathlib import Path
 
 from peermoe.data.row import Row
+from peermoe.data.unit_descriptions import parse_unit_description
 from peermoe.errors import InputError
 from peermoe.model.columns.cells import ANY_UNIT, DEGREES, insert_unit, is_missing, parse_cell
-from peermoe.model.columns.quantities import identify_column
+from peermoe.model.columns.quantities import TIME_UNITS, identify_column
 from peermoe.text import normalise_text
 
 _TOTALS_PATTERN = re.compile(
@@ -25,9 +26,7 @@ _UNIT_CELL_PATTERN = re.compile(
 )
 # Matches what `in day(s)` and `mg / dL` have beyond `day` and `mg/dL`.
 _UNIT_DECORATION_PATTERN = re.compile(r"\(s\)|\bin (?=\w)| (?=/)|(?<=/) |(?<=[a-z])\.(?=\W?$)", re.I)
-_TYPE_CELL_PATTERN = re.compile(
-    r"\W?(?:num(?:ber|eric)?|int(?:eger)?|float|decimal|optional|required)\W?", re.I
-)
+_PERIOD_CAPTION_PATTERN = re.compile(r"(?:Year|Month|Week|Day|Hour|YEAR|MONTH|WEEK|DAY|HOUR|:)$")
 _NUMBER_PATTERN = re.compile(r"-?\d[\d.,]*")
 _MAX_UNIT_LENGTH = 20
 
@@ -57,16 +56,21 @@ def _parse_units(row: Row, columns: Sequence[str], text_index: int) -> list[str 
         re.match(r"(?!10[*^])\d", cell) for cell in unknown_cells
     ):
         return None
+    unclear_indices = []
+    for index, spelling in enumerate(spellings):
+        quantity = identify_column(columns[index]).quantity
+        if quantity and not (matches[index] or is_missing(spelling)):
+            units[index] = parse_unit_description(spelling, quantity)
+            if units[index] is None and not quantity.has_known_scale:
+                unclear_indices.append(index)
     # Beside a known unit, `ng/L` is one too. A single letter may be a flag or a sex.
     if unknown_cells and not any(unit and (len(unit) > 1 or unit == "%") for unit in units):
         return None
     has_identifier = row.first_cell not in row.values and any(map(str.isdigit, row.first_cell))
     is_visit = len(row.cells) < 2 or units[text_index] or has_identifier
-    for index, spelling in enumerate(spellings):
-        is_unknown = not (matches[index] or is_missing(spelling) or _TYPE_CELL_PATTERN.fullmatch(spelling))
-        if is_unknown and _requires_unit(columns[index]):
-            # Each cell then reports `incompatible_unit`.
-            units[index] = spelling[:_MAX_UNIT_LENGTH]
+    for index in unclear_indices:
+        # No unit starts with `?`, so each cell reports `incompatible_unit`, also under `months or years`.
+        units[index] = f"? {spellings[index][:_MAX_UNIT_LENGTH]}"
     return None if is_visit else units
 
 
@@ -75,9 +79,18 @@ def _parse_title_units(row: Row, columns: Sequence[str], text_index: int) -> lis
     # A title or a caption may share the row.
     values = [value if index > text_index else "" for index, value in enumerate(row.title_values)]
     units = _parse_units(Row(0, values, cells=values), columns, text_index) or []
-    for column, unit in zip(columns, units, strict=False):
+    has_other_words = any(
+        "/" not in cell and not _UNIT_CELL_PATTERN.fullmatch(_UNIT_DECORATION_PATTERN.sub("", cell))
+        for cell in map(normalise_text, row.title_cells[1:])
+    )
+    for column, unit, value in zip(columns, units, values, strict=False):
+        # A caption precedes its value, as in `Days,7`, and `C` may be a column's letter.
+        is_caption = has_other_words and (
+            value.lower() in TIME_UNITS or value.lower() in ("c", "f", "g", "k")
+        )
         if (
             unit
+            and not (is_caption or _PERIOD_CAPTION_PATTERN.search(value))
             and identify_column(column).quantity
             and _UNIT_CELL_PATTERN.fullmatch(unit)
             and parse_cell(column, f"1 {unit}").problem != "incompatible_unit"

@@ -88,7 +88,14 @@ class _RangeFiller:
         """`62/30` may span two pressures. A section's title spans columns too, but is alone in its row."""
         if (start := merged.column_indices.start) in self._read_indices:
             return _have_equal_units(self._header[start], self._header[index])
-        return any(cells[other].strip() for other in self._read_indices if other not in merged.column_indices)
+        others = [
+            other for other, cell in enumerate(cells) if cell.strip() and other not in merged.column_indices
+        ]
+        if self._read_indices.isdisjoint(others):
+            return False
+        # A summary's caption starts its row, and has one count beside it.
+        is_count = cells[others[0]].isdigit() and not identify_column(self._header[others[0]]).quantity
+        return not (start == 0 and len(others) == 1 and is_count)
 
     def _create_error(self, number: int, merged: MergedRange, effect: str) -> InputError:
         return InputError(

@@ -12,7 +12,7 @@ def _measure_width(text: str) -> int:
     return sum(
         1 + (unicodedata.east_asian_width(character) in "WF")
         for character in text
-        if unicodedata.category(character) not in ("Mn", "Me", "Cf")
+        if unicodedata.category(character) not in ("Mn", "Me", "Cf") or character == "\N{SOFT HYPHEN}"
     )
 
 

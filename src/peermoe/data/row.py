@@ -16,8 +16,9 @@ class Row(NamedTuple):
     header: Sequence[str] = ()
     cells: Sequence[str] = ()
     is_after_header: bool = False
-    # If `is_after_header`: the values of the last non-empty row above that header.
+    # If `is_after_header`: the values and the cells of the last non-empty row above that header.
     title_values: Sequence[str] = ()
+    title_cells: Sequence[str] = ()
     # The row's source if that is one line, and its number of cells before padding.
     line: str = ""
     field_count: int = 0

@@ -9,12 +9,15 @@ from peermoe.model.columns import is_missing
 # What reports and SQL clients write below their rows.
 _FOOTER_PATTERN = re.compile(
     r"\W*+(?:$|end$|end of (?:report|file|export|list|data)|page \d|confidential|\d+ (?:row|record|visit)"
+    r"|(?:(?:grand |sub.?)?totals?\b[^:]*+|(?:number of )?(?:rows|records|visits)|trailer)[:,] ?\d+$|eof$"
+    r"|(?:mon|tues|wednes|thurs|fri|satur|sun)day$"
     r"|(?:report )?(?:generated|printed|exported|created)(?::| on | by | at | from | \d)"
     r"|(?:source|completion time|elapsed):|(?:grand |sub.?|row |record )?(?:totals?|sum|average|mean|count)"
     r"(?: (?:row|record|visit|patient)s)?[\W\d]*+(?:rows|records|visits|patients)?$)",
     re.I,
 )
 _IDENTIFIER_PATTERN = re.compile(r"(?=\D*+\d)[\w./:#-]++")
+_PHRASE_PATTERN = re.compile(r"[^\W\d]++(?:[ -][^\W\d]++)*")
 _WORD_PATTERN = re.compile(r"[^\W\d_]{2}")
 
 
@@ -24,6 +27,13 @@ def have_equal_format(first: str, second: str) -> bool:
         return False
     first_format, second_format = (re.sub(r"\w*\d\w*", "0", cell[:80]) for cell in (first, second))
     return re.sub(" ?[AP]M", "", first_format) == re.sub(" ?[AP]M", "", second_format)
+
+
+def _have_equal_start(first: Row, second: Row) -> bool:
+    """Whether the first cells have one format except for their words, as `Bed 3` and `Resus 1` do."""
+    return have_equal_format(
+        *(_PHRASE_PATTERN.sub("a", row.cells[0].strip()[:80]) for row in (first, second))
+    )
 
 
 def _is_quoted(row: Row, index: int) -> bool:
@@ -59,10 +69,10 @@ class SplitValueDetector:
         # Whether a rule or a row count follows the buffered lines, which are then no footer.
         self._is_inside_table = False
 
-    def add_decoration(self) -> None:
+    def add_decoration(self, row: Row) -> None:
         """An SQL client writes a rule below the header, omits no cell, and ends with a rule or a count."""
         self._has_rule |= not self._has_rows
-        self._is_inside_table |= len(self.pending_rows) > 1
+        self._is_inside_table |= (self._has_rule or "row" in row.line) and len(self.pending_rows) > 1
 
     def add_row(self, row: Row) -> Iterator[Row]:
         if self.pending_rows and self._is_continuation(row):
@@ -85,7 +95,9 @@ class SplitValueDetector:
         lines = self.pending_rows[1 : max(1, len(self.pending_rows) - self._title_count * is_before_header)]
         if lines and not self._is_inside_table and lines[0].number > self.pending_rows[0].number + 1:
             lines = []
-        return self._release_rows(lines)
+        yield from self._release_rows(lines)
+        # The next export may have trailing delimiters.
+        self._min_field_count = None
 
     def _may_continue(self, row: Row) -> bool:
         index = row.field_count - 1
@@ -95,6 +107,8 @@ class SplitValueDetector:
 
     def _is_continuation(self, row: Row) -> bool:
         first = self.pending_rows[0]
+        if row.field_count >= first.field_count > 1 and _have_equal_start(first, row):
+            return False
         if self._has_rule and self._pending_field_count < self._column_count and row.line:
             return True
         is_short = 0 < row.field_count < self._column_count

@@ -106,6 +106,8 @@ class _RowParser:
     # Matches the spellings of the first, much faster than `normalise_name` does.
     first_name_pattern: re.Pattern[str]
     is_valid: Callable[[list[str]], bool] | None
+    # Whether spaces surround the header's delimiters, as in psql's layout.
+    has_margins: bool
     # Of the segments of the last rule in psql's layout.
     rule_widths: list[int] = field(default_factory=list)
 
@@ -208,7 +210,7 @@ class _RowParser:
 
     def read_aligned_lines(self, lines: io.StringIO) -> list[str]:
         """Consume the next row only if psql has spread it over several lines."""
-        if not self.rule_widths:
+        if not (self.rule_widths and self.has_margins):
             return []
         start, row_lines = lines.tell(), [lines.readline()]
         while has_continuation_marker(row_lines[-1], self.delimiter, self.rule_widths):
@@ -294,6 +296,8 @@ class TableParser:
         self._detector: SplitValueDetector | None = None
         self._title_values: Sequence[str] = ()
         self._last_values: Sequence[str] = ()
+        self._title_cells: Sequence[str] = ()
+        self._last_cells: Sequence[str] = ()
         self._line_number = 1
         self._is_after_header = True
         self._pending_parts: list[str] = []
@@ -309,18 +313,23 @@ class TableParser:
             assert self._detector
             if not self._row_parser.is_header(row):
                 if self._row_parser.is_content(row):
-                    self._last_values = tuple(row.values)
+                    self._last_values, self._last_cells = tuple(row.values), row.cells
                     yield from self._detector.add_row(
-                        row._replace(is_after_header=True, title_values=self._title_values)
+                        row._replace(
+                            is_after_header=True,
+                            title_values=self._title_values,
+                            title_cells=self._title_cells,
+                        )
                         if self._is_after_header
                         else row
                     )
                     self._is_after_header = False
                 elif row.first_cell:
-                    self._detector.add_decoration()
+                    self._detector.add_decoration(row)
             elif self._row_parser.has_same_columns(row):
                 yield from self._detector.flush_rows(is_before_header=True)
                 self._is_after_header, self._title_values = True, self._last_values
+                self._title_cells = self._last_cells
             else:
                 raise InputError(
                     f"{self._path}, row {row.number}: a second header has other columns or another order; "
@@ -365,6 +374,7 @@ class TableParser:
         titles, header_line = _read_title_lines(lines, header_number, header)
         title_cells = _split_header(titles[-1:] or [""], delimiter, is_final=True)[0] + [""] * len(header)
         self._title_values = [title_cells[index].strip() for index in indices]
+        self._title_cells = title_cells
         text_index, *other_indices = indices[self._text_index :]
         text_indices = [text_index, *(index for index in other_indices if is_prose_column(header[index]))]
         self._detector = SplitValueDetector(
@@ -375,8 +385,16 @@ class TableParser:
             title_count=len(titles),
             header_line=header_line,
         )
+        has_margins = not re.search(r"\S{0}|{0}\S".format(re.escape(delimiter)), header_line)
         return _RowParser(
-            delimiter, header[:column_count], column_count, indices, column_names, pattern, self._is_valid
+            delimiter,
+            header[:column_count],
+            column_count,
+            indices,
+            column_names,
+            pattern,
+            self._is_valid,
+            has_margins,
         )
 
 

@@ -148,8 +148,9 @@ def insert_unit(column: str, value: str, unit: str) -> str:
     stop = (second_number or match).end()
     suffix = text[stop:]
     if quantity is quantities.AGE and (sex := _SEX_PATTERN.fullmatch(suffix)):
-        is_months = sex[1] == "m" and _parse_number(match["number"], quantity) <= _MAX_AGE_IN_MONTHS
-        return value if is_months else f"{text[:stop]} {unit}"
+        is_months = sex[1] in "mM" and _parse_number(match["number"], quantity) <= _MAX_AGE_IN_MONTHS
+        has_other_unit = is_months and quantity.units.get(unit.lower()) != quantity.units["months"]
+        return value if has_other_unit else f"{text[:stop]} {unit}"
     # The flag `H` is a unit only in a column of times.
     has_unit = quantity and _compile_unit_pattern(quantity).match(suffix)
     if not quantity and unit.lower() in quantities.TIME_UNITS:
@@ -157,6 +158,9 @@ def insert_unit(column: str, value: str, unit: str) -> str:
     if has_unit or _find_remark(suffix):
         # A remark may be an unknown unit, which `parse_cell` reports.
         return value
+    if second_number and quantity is quantities.BLOOD_PRESSURE and quantity.units.get(unit.lower()) == Unit():
+        # A pair is also kept as words, in which the filter takes `Hg` for a name.
+        unit = "mmhg"
     return f"{text[:stop]} {unit} {suffix}".rstrip()
 
 
