@@ -99,7 +99,7 @@ def read_last_cell(directory, column, *values):
         ("glucose", "mg%", "20", "20 mg/dl"),
         ("weight", "kilogram", "4", "4 kg"),
         ("height", "centimetres", "60", "60 cm"),
-        ("bp", "mm Hg", "120/80", "120/80 mmhg"),
+        ("bp", "mm Hg", "120/80", "120/80 mmHg"),
     ],
 )
 def test_row_of_units_applies_to_every_spelling_of_a_number(tmp_path, column, unit, value, expected):

@@ -158,9 +158,6 @@ def insert_unit(column: str, value: str, unit: str) -> str:
     if has_unit or _find_remark(suffix):
         # A remark may be an unknown unit, which `parse_cell` reports.
         return value
-    if second_number and quantity is quantities.BLOOD_PRESSURE and quantity.units.get(unit.lower()) == Unit():
-        # A pair is also kept as words, in which the filter takes `Hg` for a name.
-        unit = "mmhg"
     return f"{text[:stop]} {unit} {suffix}".rstrip()
 
 
@@ -281,6 +278,8 @@ def _parse_quantity(cell: Cell, number: float, suffix: str, quantity: Quantity, 
         return Cell(column, text, problem=INCOMPATIBLE_UNIT)
     if _SECOND_VALUE_PATTERN.search(remark):
         return Cell(column, text, problem=UNREADABLE_VALUE)
+    # A pair is also kept as words, in which the filter takes a separate `Hg` for a name.
+    text = re.sub(r"(?i)mm(?:[ /]hg|\[hg\])", "mmHg", text) if is_pair else text
     words = text if is_pair else remark
     if value is None:
         units = [quantity.units[name] for name in quantity.implicit_units]
