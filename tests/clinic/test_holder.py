@@ -56,3 +56,15 @@ async def test_merge_result_leaves_space_for_its_remainder(tmp_path):
         with pytest.raises(RefusalError, match="do not fit"):
             await holder.hold_blobs([create_entry(100, 1, clinic="")], defers_remainder=True)
         await holder.hold_blobs([create_entry(400, 2, clinic="")])
+
+
+@pytest.mark.parametrize(("is_inbound", "expected_count"), [(False, 4), (True, 1)])
+async def test_only_an_inbound_clinic_reserves_space_for_a_merge(tmp_path, is_inbound, expected_count):
+    context = mock.Mock()
+    context.layout.max_file_size = context.layout.expert.file_size = 500
+    context.codec.typical_size = context.codec.typical_sum_size = 100
+    async with open_store(tmp_path, 950) as context.store:
+        holder = Holder(context, is_inbound)
+        puts = (holder.hold_blobs([create_entry(100, index)]) for index in range(4))
+        await asyncio.gather(*puts, return_exceptions=True)
+        assert len(context.store.pins) == expected_count

@@ -30,7 +30,7 @@ _MIN_REPLICATION_COUNT = 2
 
 
 class Holder:
-    def __init__(self, context: ClinicContext) -> None:
+    def __init__(self, context: ClinicContext, is_inbound: bool = True) -> None:
         for pin, metadata in context.store.pins.items():
             # Only an author stores its declaration, which is an array, where holders store a norm.
             if pin.clinic and isinstance(msgspec.msgpack.decode(metadata), list) != (
@@ -52,6 +52,9 @@ class Holder:
         # The weights, a step, its rounding error and that remainder.
         self._merge_bytes = context.layout.expert.file_size + codec.typical_size + codec.typical_sum_size
         self._merge_bytes += self._remainder_bytes
+        if not is_inbound:
+            # An outbound-only clinic is never a root.
+            self._merge_bytes = 0
         context.store.on_lost = lambda pins: context.link.send_message(Lost(pins))
         context.store.on_readable = lambda digest: self.report_blobs(
             [held for held in self.list_held_blobs() if held.pin.digest == digest]

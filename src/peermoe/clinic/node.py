@@ -141,7 +141,7 @@ class ClinicNode:
         self.model: LocalModel = LocalModel(
             weights, exchange, link, tasks, environment, config.link.downlink_mbps * BYTES_PER_MEGABIT, bounds
         )
-        self.holder = Holder(context)
+        self.holder = Holder(context, bool(config.listen_address))
         self.author = Author(context, self.holder)
         merges = environment.create_worker("merges", 2, _MERGE_NICENESS)
         remainders = environment.create_worker("remainders", 1, _REMAINDER_NICENESS)

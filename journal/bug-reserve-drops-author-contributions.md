@@ -1,0 +1,13 @@
+# The merge reserve made an outbound-only clinic drop its contributions
+
+**Found by** a tester (a model), as a regression of [an earlier fix](bug-contributions-fill-disk-limit.md).
+
+**Symptom.** With `int4` experts of 1 MiB, an outbound-only clinic saved 16 of 16 contributions at a `disk_limit_mb` of 1.3, and 4 at 1.9.
+
+**Cause.** Every clinic reserved space for a merge's result, although an outbound-only one is never a root.
+
+**Fix.** Only inbound clinics reserve it. One cluster run then saved 16 of 16 at 1.9.
+
+**Unchanged.** An inbound clinic whose free space is just above the reserve admits fewer contributions than one just below it, which cannot be a root.
+
+**Test.** `test_only_an_inbound_clinic_reserves_space_for_a_merge`.
