@@ -54,13 +54,13 @@ class HolderConfirmation:
         unconfirmed = dict(connections)
 
         async def confirm_holder(name: str) -> None:
-            with contextlib.suppress(ConnectionError, RefusalError):
-                await connections[name].start_call(ConfirmSession(), is_watched=False)
+            connection = connections[name]
+            with contextlib.suppress(ConnectionError, RefusalError, TimeoutError):
+                async with asyncio.timeout(self._detector.compute_timeout() + connection.lease.round_trip_s):
+                    await connection.start_call(ConfirmSession(), is_watched=False)
                 del unconfirmed[name]
 
-        with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(self._detector.compute_timeout()):
-                await asyncio.gather(*map(confirm_holder, connections))
+        await asyncio.gather(*map(confirm_holder, connections))
         for connection in unconfirmed.values():
             # This expires the lease, so that later reads need no timeout and repair starts.
             connection.probe_peer()
