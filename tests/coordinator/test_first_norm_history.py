@@ -172,3 +172,24 @@ def test_api_delta_waits_for_a_trainer_without_its_exports_until_it_stops_traini
     driver.send_messages("a", control.Health("0.2.0", note_count=0, is_training=is_training))
     send_empty_intents(driver, CLINICS)
     assert list_merging_experts(driver) == (set() if is_training else {0, 1})
+
+
+@pytest.mark.parametrize("has_takeover", [False, True])
+@pytest.mark.parametrize(
+    ("intents", "last_note_count", "expects_merge"),
+    [([{}], 10, True), ([{}], 1000, False), ([], 10, False), ([{0: 10}, {}], 10, False)],
+)
+def test_missing_exports_delay_no_api_delta_if_their_notes_were_too_few(
+    intents, last_note_count, expects_merge, has_takeover
+):
+    driver = Driver()
+    driver.send_messages("a", control.Health("0.2.0", note_count=10, is_training=True))
+    driver.send_messages("a", *(control.Intent(1, counts, [], {0: 10}) for counts in intents))
+    save_api_delta(driver, 1)
+    driver.send_messages("a", control.Health("0.2.0", note_count=last_note_count, is_training=True))
+    save_api_delta(driver, 0)
+    if has_takeover:
+        driver.restart_coordinator(driver.replay_records(), CLINICS)
+    driver.send_messages("a", control.Health("0.2.0", note_count=0, is_training=True))
+    send_empty_intents(driver, CLINICS)
+    assert (1 in list_merging_experts(driver)) == expects_merge

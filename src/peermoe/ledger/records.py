@@ -116,6 +116,8 @@ class TrainersChanged(_Record, frozen=True, kw_only=True, tag="trainers_changed"
     trainers: dict[str, bool | None]
     # Those of the removed clinics that are still configured to train.
     without_notes: tuple[str, ...] = ()
+    # Those of the listed clinics whose last notes were too few to select an expert.
+    with_too_few_notes: tuple[str, ...] = ()
 
 
 class RoundOpened(_Record, frozen=True, kw_only=True, tag="round_opened"):

@@ -93,6 +93,7 @@ class LedgerState(msgspec.Struct, kw_only=True):
     trainers: dict[str, bool] = {}
     # Former trainers whose notes have gone missing.
     trainers_without_notes: set[str] = set()
+    clinics_with_too_few_notes: set[str] = set()
     lineages: dict[int, Lineage] = {}
     next_lineage: int = 0
     # expert -> number -> version, for every version in an open lineage's ancestry
@@ -305,6 +306,8 @@ class LedgerState(msgspec.Struct, kw_only=True):
                 self.trainers = {name: value for name, value in trainers.items() if value is not None}
                 self.trainers_without_notes.difference_update(record.trainers)
                 self.trainers_without_notes.update(record.without_notes)
+                self.clinics_with_too_few_notes.difference_update(record.trainers)
+                self.clinics_with_too_few_notes.update(record.with_too_few_notes)
             case records.NodeEnrolled():
                 _check_rule(record.invitation not in self.used_invitations, "the invitation is used", record)
                 self._add_key(record.role, record.name, record.key)
@@ -370,6 +373,7 @@ class LedgerState(msgspec.Struct, kw_only=True):
             self.joined_sequences.pop(record.name, None)
             self.trainers.pop(record.name, None)
             self.trainers_without_notes.discard(record.name)
+            self.clinics_with_too_few_notes.discard(record.name)
         for chain in self.lineages.values():
             for contribution_id in record.retired_contributions:
                 if pending := chain.pending.pop(contribution_id, None):

@@ -9,7 +9,7 @@ def expects_trainer_work(context: Context, *, is_training: bool) -> bool:
     if not is_training and _has_trainer_merge(context):
         return False
     trainers, members = list_trainers(context), context.fleet.members
-    if list_trainers_without_notes(context, trainers):
+    if list_trainers_without_notes(context, trainers) - context.state.clinics_with_too_few_notes:
         return True
     if any(has_announced and _can_contribute(context, name) for name, has_announced in trainers.items()):
         return True

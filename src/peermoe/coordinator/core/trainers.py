@@ -29,12 +29,31 @@ def list_trainers_without_notes(context: Context, trainers: dict[str, bool]) -> 
     }
 
 
+def _has_selected_nothing(context: Context, name: str) -> bool:
+    """Whether the clinic's current notes, or without any its last recorded ones, have selected no expert."""
+    member, selection = context.fleet.members.get(name), context.selections.latest.get(name)
+    if not (member and member.health and member.health.note_count):
+        return name in context.state.clinics_with_too_few_notes
+    return bool(
+        selection and selection.note_count == member.health.note_count and not member.has_announced_work
+    )
+
+
 def record_trainers(context: Context) -> None:
     """Call before another record, so that the ledger of an idle network does not change."""
     recorded, current = context.state.trainers, list_trainers(context)
     former = list_trainers_without_notes(context, current)
     changed = {name for name, _ in recorded.items() ^ current.items()}
+    unannounced = former.union(name for name, has_announced in current.items() if not has_announced)
+    with_too_few_notes = {name for name in unannounced if _has_selected_nothing(context, name)}
+    changed |= with_too_few_notes ^ context.state.clinics_with_too_few_notes
     if names := sorted(changed | (context.state.trainers_without_notes - former)):
         without_notes = tuple(name for name in names if name in former)
         trainers = {name: current.get(name) for name in names}
-        context.outbox.append_record(TrainersChanged(trainers=trainers, without_notes=without_notes))
+        context.outbox.append_record(
+            TrainersChanged(
+                trainers=trainers,
+                without_notes=without_notes,
+                with_too_few_notes=tuple(name for name in names if name in with_too_few_notes),
+            )
+        )
