@@ -1,9 +1,14 @@
 """Repeated requests on the enrolment port stay within the byte allowance, and stop nothing else."""
 
+import socket
+from contextlib import suppress
+
 import pytest
+import typer
 
 from peermoe.cli.doctor import diagnose_node
 from peermoe.cli.node_api import load_node_config
+from peermoe.config import split_address
 from peermoe.coordinator.byte_bucket import ByteBucket
 from peermoe.coordinator.enrolment_limit import EnrolmentLimit
 from peermoe.enrolment.client import EnrolmentClient, connect_coordinator, create_node_context
@@ -48,6 +53,29 @@ def test_coordinator_without_the_ledger_limits_requests_in_each_interval():
         now += 3601
 
 
+def test_coordinator_without_the_ledger_admits_every_join():
+    limit = EnrolmentLimit(lambda: None, 3600, lambda: 0)
+    assert count_admitted_requests(limit, "host", "/v1/enrolments") == 50
+
+
+@pytest.mark.long_fault
+def test_restarted_coordinator_does_not_block_its_own_host(tmp_path):
+    with Deployment(tmp_path, "--witnesses", 3, *SMALL_MODEL, clinic_count=4) as deployment:
+        deployment.start_founders(3)
+        deployment.invite_clinics(invited_name := deployment.clinic_names[-1])
+        deployment.stop_node(COORDINATOR)
+        deployment.start_coordinator()
+        path = "/v1/status?confirm=false"
+        deployment.wait_for_json(COORDINATOR, path, lambda reply: reply["live_clinic_count"] == 3)
+        config = load_node_config(deployment.get_config_file(deployment.clinic_names[0]))
+        client = EnrolmentClient(config.enrolment_addresses, create_node_context(config.credentials))
+        for _ in range(200):
+            socket.create_connection(split_address(config.enrolment_addresses[0]), 30).close()
+            with suppress(RefusalError):
+                client.fetch_network()
+        deployment.run_command(COORDINATOR, "revoke", invited_name)
+
+
 @pytest.mark.long_fault
 def test_repeated_doctor_runs_leave_room_for_a_join_a_renewal_and_a_restart(tmp_path, capsys):
     with Deployment(tmp_path, "--witnesses", 3, *SMALL_MODEL, clinic_count=4) as deployment:
@@ -60,8 +88,9 @@ def test_repeated_doctor_runs_leave_room_for_a_join_a_renewal_and_a_restart(tmp_
         deployment.start_founders(3)
         initial_bytes = wait_for_clinics()["server_bytes"]
         for name in founders * 40:
-            diagnose_node(deployment.get_config_file(name))
-        assert "not tested, because the coordinator's byte allowance" in capsys.readouterr().out
+            with suppress(typer.Exit):
+                diagnose_node(deployment.get_config_file(name))
+        assert "FAIL  peer port: not tested, because the coordinator's byte" in capsys.readouterr().out
         config = load_node_config(deployment.get_config_file(founders[0]))
         context = create_node_context(config.credentials)
         client = EnrolmentClient(config.enrolment_addresses, context)

@@ -241,7 +241,7 @@ class _CoordinatorQuery:
         message = "not tested, because the coordinator's byte allowance limits `doctor`; retry in {:.0f} s"
         with suppress(OSError):
             if 0 <= (age_s := time.time() - self._refusal_file.stat().st_mtime) < retry_s:
-                return message.format(retry_s - age_s)
+                raise RefusalError("allowance_used", message.format(retry_s - age_s))
         try:
             self._check_admission()
             return check()
@@ -252,7 +252,7 @@ class _CoordinatorQuery:
         with suppress(OSError, InputError):
             if self._refusal_file.parent.is_dir():
                 replace_file(self._refusal_file, b"", 0o644)
-        return message.format(retry_s)
+        raise RefusalError("allowance_used", message.format(retry_s))
 
     def _check_admission(self) -> None:
         try:

@@ -15,7 +15,7 @@ from aiohttp.typedefs import Handler
 from cryptography import x509
 from cryptography.hazmat.primitives.asymmetric.ec import EllipticCurvePublicKey
 
-from peermoe.config import format_address
+from peermoe.config import format_address, split_address
 from peermoe.coordinator.core.events import EnrolmentDecided
 from peermoe.coordinator.enrolment_limit import EnrolmentLimit
 from peermoe.coordinator.service import CoordinatorService
@@ -124,6 +124,9 @@ class EnrolmentListener:
         self._context = self._create_context()
         self._connections = ConnectionLimit(_MAX_CONNECTION_COUNT)
         self._limit = EnrolmentLimit(service.find_bucket, self._round_interval_s, time.monotonic)
+        # `revoke` connects from a coordinator's machine, perhaps as this process's first operator request.
+        addresses = [self._config.listen_address, *self._config.enrolment_addresses]
+        self._limit.operator_hosts |= {"127.0.0.1", *(split_address(address)[0] for address in addresses)}
         self._renew_own_certificate()
 
     async def start_serving(self, tasks: TaskOwner) -> None:

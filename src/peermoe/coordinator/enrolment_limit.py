@@ -31,6 +31,9 @@ class EnrolmentLimit:
     def admit_request(self, host: str, name: str, path: str, *, is_diagnostic: bool = False) -> None:
         """Raises RefusalError if the allowance has no room for this request of the authenticated `name`."""
         bucket = self._refresh_counts()
+        if not (bucket or is_diagnostic):
+            # The ledger's recovery may need this `invite` or `join`, however many have failed.
+            return
         self._names_by_host[host].add(name)
         free_count = _FREE_COUNT
         if bucket and is_diagnostic:
