@@ -13,3 +13,5 @@
 **Cost.** A small record when such a clinic first selects, and up to two after a takeover or a change of its notes. Deltas still wait if the notes disappear before that selection is recorded.
 
 **Test.** `test_missing_exports_delay_no_api_delta_if_their_notes_were_too_few`.
+
+**Expected failure** for the open part: `tests/known_issues/test_unrecorded_notes.py`.

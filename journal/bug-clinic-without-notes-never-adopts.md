@@ -11,3 +11,5 @@
 **Limit.** The list lacks a clinic whose notes went missing under 0.2.0. If that clinic also loses its state and its adopted release, it counts as new, as in 0.2.0.
 
 **Test.** `tests/clinic/test_lost_notes_approval.py`. The tester's cluster answers 200.
+
+**Expected failure** for the open part: `tests/known_issues/test_unrecorded_notes.py`.

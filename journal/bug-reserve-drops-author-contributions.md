@@ -11,3 +11,5 @@
 **Unchanged.** An inbound clinic whose free space is just above the reserve admits fewer contributions than one just below it, which cannot be a root.
 
 **Test.** `test_only_an_inbound_clinic_reserves_space_for_a_merge`.
+
+**Expected failure** for the open part: `tests/known_issues/test_merge_reserve.py`.

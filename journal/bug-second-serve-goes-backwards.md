@@ -13,3 +13,5 @@
 **Test.** `tests/enrolment/test_served_bounds.py`
 
 **Regression.** The first fix recorded the versions before `serve` listened, so a start that failed on a used port blocked the clinic's own export. A second tester found that.
+
+**Expected failure** for the open part: `tests/known_issues/test_unrecorded_versions.py`.

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `tests/coordinator/test_releases.py`
+
+**Expected failure** for the open part: `tests/known_issues/test_unrecorded_versions.py`.
