@@ -16,4 +16,7 @@ finite is logged.
 **Cost.** One more forward pass at start, and a Python call per operation in these modules' evaluation; neither was timed. A stacked tensor is masked only while
 none of its experts is loaded, so a dense `forward` that normalises it can still abstain.
 
+**Open.** A cosine layer's divisor, the product of the input's and the weight's norms, does not come from the expert alone, so it is not masked
+(`tests/model/pytorch/test_unloaded_expert_mask.py`). No fix was tried.
+
 **Test.** `tests/model/pytorch/test_normalised_weights.py`

@@ -8,6 +8,7 @@ import numpy as np
 import pytest
 
 from tests.model.pytorch.test_adapter import TEXTS, Clinic, Network, create_model, pytorch, torch
+from tests.support.known_bugs import expect_known_bug, mark_known_bug
 
 
 def create_projection_model(projections, draws_in_evaluation=False):
@@ -83,3 +84,26 @@ def test_routing_of_all_notes_gives_up_the_generator_after_each_batch(monkeypatc
     clinic.trainer.select_experts(1, clinic.shared)
     assert events.count("encode") > 1
     assert ("encode", "encode") not in itertools.pairwise(events)
+
+
+@pytest.mark.parametrize(
+    "draws_in_evaluation",
+    [
+        False,
+        pytest.param(True, marks=mark_known_bug("A random PyTorch model's predictions wait for training")),
+    ],
+)
+def test_prediction_is_answered_while_training_holds_the_generator(monkeypatch, draws_in_evaluation):
+    clinic = Clinic(create_projection_model([], draws_in_evaluation))
+    randomness, is_done_or_waiting = pytorch.randomness, threading.Event()
+    acquire = randomness._acquire_generator
+    # A training step runs in a `SeededGenerator`.
+    with ThreadPoolExecutor(1) as executor, randomness.SeededGenerator(0):
+        monkeypatch.setattr(randomness, "_acquire_generator", lambda: is_done_or_waiting.set() or acquire())
+        future = executor.submit(clinic.predict_texts, ["0"])
+        future.add_done_callback(lambda _: is_done_or_waiting.set())
+        is_done_or_waiting.wait()
+        is_answered = future.done()
+    assert np.isfinite(future.result()).all()
+    with expect_known_bug():
+        assert is_answered
