@@ -45,6 +45,15 @@ tests also found:
 - A first version restarted the coordinator every second. With hourly rounds that trips the reconnection back-off for an hour or more, also
   without any damage. Each check of the coordinator now trains a round, which also makes it write to its damaged files.
 
+## Promoted releases and personal parts
+
+The sweep over all kinds promotes no release, and accepts probabilities without the personal parts during a recovery. So
+`test_damaged_model_file_changes_no_answer_in_any_channel` promotes one, damages every kind of file in `releases`, `personal`, `embeddings` and
+`checkpoints`, and requires the whole answer of `approved`, `latest` and the default channel to be unchanged. It found no bug.
+
+The same comparison in the whole sweep passed 3 of 3 runs of 256 s, too few to rule out flakiness, so the sweep does not have it yet. The sweep also flips the
+same bits on the running and then on the stopped node, which restores any file that the running node has not rewritten.
+
 ## Limits
 
 Configuration files and `api.token` are the operator's, and have no checksum: damage that leaves them valid is taken as an edit. Exports

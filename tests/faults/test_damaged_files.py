@@ -22,6 +22,7 @@ from tests.support.deployment import Deployment
 pytestmark = pytest.mark.exhaustive
 
 CLINIC = "clinic-0000"
+RELEASE = "2027.1"
 TEXTS = ["45yo F c/o chest pain. with diaphoresis. HR 120", "sore throat for two days", "ankle sprain"]
 EXPERTS = ["shared", *range(64)]
 
@@ -121,6 +122,43 @@ class Clinic(Node):
         return response.headers["X-Version"], hashlib.sha256(response.body).hexdigest()
 
 
+class PromotedClinic(Clinic):
+    """Compares whole answers in every channel, and accepts none without the personal parts."""
+
+    def promote_release(self):
+        """Record the answer of the channel `approved` once, because training must not change it either."""
+        self.deployment.run_command(COORDINATOR, "release", RELEASE)
+        self.deployment.run_command(COORDINATOR, "promote", RELEASE, "--clinic", self.name)
+        answer = self.deployment.wait_for_prediction(self.name, {"texts": TEXTS, "channel": "approved"})
+        assert (answer["channel"], answer["release"]) == ("approved", RELEASE)
+        suffixes = {path.suffix for path in (self.directory / "state" / "releases").iterdir()}
+        assert suffixes >= {".blob", ".manifest", ".pin", ".json"}
+        # A request without a channel must not fall back to `latest`.
+        self._answers = {"approved": answer, None: answer}
+
+    def record_answers(self):
+        super().record_answers()
+        assert self._probabilities != self._shared_probabilities, "the personal parts change no probability"
+        self._answers["latest"] = self._read_answer("latest")
+
+    def check_answers(self):
+        """Raises RefusalError, but only after it has compared every channel that answers."""
+        refusals = []
+        for channel, expected in self._answers.items():
+            try:
+                assert self._read_answer(channel) == expected, f"{channel=}"
+            except RefusalError as error:
+                refusals.append(error)
+        if refusals:
+            raise refusals[-1]
+        assert super().check_answers(), "an answer lacks the personal parts"
+        return True
+
+    def _read_answer(self, channel):
+        body = {"texts": TEXTS} | ({"channel": channel} if channel else {})
+        return self.send_request("POST", "/v1/predict", body).parse_json()
+
+
 class Coordinator(Node):
     def record_answers(self):
         self._records, self._summaries = [], {}
@@ -172,8 +210,8 @@ class Coordinator(Node):
         return self.send_request("GET", path).parse_json()
 
 
-@pytest.fixture(scope="module")
-def nodes(tmp_path_factory):
+@contextlib.contextmanager
+def start_nodes(tmp_path_factory, clinic_class=Clinic):
     arguments = ("--model", "neural", "--expert-size", "600kB", "--witnesses", 3)
     with Deployment(tmp_path_factory.mktemp("network"), *arguments, clinic_count=3) as deployment:
         deployment.start_founders(3)
@@ -182,7 +220,21 @@ def nodes(tmp_path_factory):
         text, count = re.subn(r"(?m)^(# )?expert_memory_mb = .*", "expert_memory_mb = 2", path.read_text())
         assert count == 1
         path.write_text(text)
-        yield {CLINIC: Clinic(deployment, CLINIC), COORDINATOR: Coordinator(deployment, COORDINATOR)}
+        yield {CLINIC: clinic_class(deployment, CLINIC), COORDINATOR: Coordinator(deployment, COORDINATOR)}
+
+
+@pytest.fixture(scope="module")
+def nodes(tmp_path_factory):
+    with start_nodes(tmp_path_factory) as nodes:
+        yield nodes
+
+
+@pytest.fixture(scope="module")
+def promoted_nodes(tmp_path_factory):
+    with start_nodes(tmp_path_factory, PromotedClinic) as nodes:
+        nodes[COORDINATOR].wait_for_training()
+        nodes[CLINIC].promote_release()
+        yield nodes
 
 
 @pytest.fixture(params=[CLINIC, COORDINATOR])
@@ -239,3 +291,31 @@ def test_damaged_configuration_or_identity_changes_no_answer(node, damage_file):
                     path.write_bytes(content)
     node.restart_process()
     node.wait_for_repair()
+
+
+@pytest.mark.parametrize("damage_file", [flip_bits, truncate_file])
+def test_damaged_model_file_changes_no_answer_in_any_channel(promoted_nodes, damage_file):
+    clinic = promoted_nodes[CLINIC]
+    promoted_nodes[COORDINATOR].wait_for_training()
+    clinic.record_answers()
+    for directory in ("releases", "personal", "embeddings", "checkpoints"):
+        kinds = [kind for kind in clinic.list_files_by_kind() if kind.startswith(f"state/{directory}/")]
+        assert kinds, directory
+        for kind in kinds:
+            print("damaging", kind)
+
+            def damage_files(kind=kind):
+                for path in clinic.list_files_by_kind()[kind]:
+                    damage_file(path)
+
+            # Stopped first: a running node may leave a flipped bit, which a second flip would restore.
+            for is_running in (False, True):
+                if not clinic.list_files_by_kind()[kind]:
+                    promoted_nodes[COORDINATOR].wait_for_training()
+                    clinic.record_answers()
+                assert clinic.list_files_by_kind()[kind]
+                if is_running:
+                    damage_files()
+                else:
+                    clinic.restart_process(damage_files)
+                clinic.wait_for_repair()
