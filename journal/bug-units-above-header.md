@@ -10,3 +10,5 @@
 gets acuity 1.
 
 **Test.** `tests/data/test_split_values.py`
+
+**Later regressions.** A further tester found that a title such as `Week 1-4` became the unit of `age`, and that `yyyy-mm-dd` beside `days` hid that unit. Above the header, only a bare unit counts now, and a date format is no caption.

@@ -148,6 +148,9 @@ def test_merged_cells_that_split_a_visit_or_a_column_are_refused(tmp_path):
         ("Triage log,Month,January\n", 3),
         ("Triage log,Month:\n", 3),
         ("Triage log,days,7\n", 3),
+        ("Triage log,Week 1-4,\n", 3),
+        ("Triage log,Day triage,\n", 3),
+        (",months,yyyy-mm-dd\n", 0.25),
         ("Triage log,months,\n", 0.25),
     ],
 )

@@ -27,6 +27,7 @@ _UNIT_CELL_PATTERN = re.compile(
 # Matches what `in day(s)` and `mg / dL` have beyond `day` and `mg/dL`.
 _UNIT_DECORATION_PATTERN = re.compile(r"\(s\)|\bin (?=\w)| (?=/)|(?<=/) |(?<=[a-z])\.(?=\W?$)", re.I)
 _PERIOD_CAPTION_PATTERN = re.compile(r"(?:Year|Month|Week|Day|Hour|YEAR|MONTH|WEEK|DAY|HOUR|:)$")
+_TIME_FORMAT_PATTERN = re.compile(r"(?i:(?:yy|mmm?|dd|hh|ss)[-:. ]?)++|date|time")
 _NUMBER_PATTERN = re.compile(r"-?\d[\d.,]*")
 _MAX_UNIT_LENGTH = 20
 
@@ -74,13 +75,19 @@ def _parse_units(row: Row, columns: Sequence[str], text_index: int) -> list[str 
     return None if is_visit else units
 
 
+def _is_unit_cell(cell: str) -> bool:
+    return bool(_UNIT_CELL_PATTERN.fullmatch(_UNIT_DECORATION_PATTERN.sub("", normalise_text(cell))))
+
+
 def _parse_title_units(row: Row, columns: Sequence[str], text_index: int) -> list[str | None]:
     """Return the units above the header. One must be its column's, because a title may have any word."""
     # A title or a caption may share the row.
     values = [value if index > text_index else "" for index, value in enumerate(row.title_values)]
     units = _parse_units(Row(0, values, cells=values), columns, text_index) or []
+    # In a title, `Week 1-4` or `Day triage` is no description of a unit.
+    units = [unit if _is_unit_cell(value) else None for unit, value in zip(units, values, strict=False)]
     has_other_words = any(
-        "/" not in cell and not _UNIT_CELL_PATTERN.fullmatch(_UNIT_DECORATION_PATTERN.sub("", cell))
+        not ("/" in cell or _is_unit_cell(cell) or _TIME_FORMAT_PATTERN.fullmatch(cell))
         for cell in map(normalise_text, row.title_cells[1:])
     )
     for column, unit, value in zip(columns, units, values, strict=False):
