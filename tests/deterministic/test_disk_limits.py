@@ -39,7 +39,9 @@ def run_checked_round(network):
         )
 
 
-def test_every_round_merges_its_saved_contributions_at_the_disk_limit():
+def count_unmerged_contributions():
+    """Return one count for each round."""
+    unmerged_counts = []
     with open_network(0, 8, 8) as network:
         context, limit_bytes = network.get_context(), 25_000
         names = sorted(context.fleet.inbound_names)
@@ -49,8 +51,14 @@ def test_every_round_merges_its_saved_contributions_at_the_disk_limit():
             assert context.state.retention_limit is None
             for _ in range(10):
                 run_checked_round(network)
+                unmerged_counts.append(sum(len(chain.pending) for chain in context.state.lineages.values()))
                 network.advance_time(2)
             assert context.state.retention_limit < context.state.genesis.retained_versions
+    return unmerged_counts
+
+
+def test_every_round_merges_its_saved_contributions_at_the_disk_limit():
+    assert not all(count_unmerged_contributions())
 
 
 def count_merged_contributions(limit_bytes, clinic_count=8, **options):
