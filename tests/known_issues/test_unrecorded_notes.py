@@ -52,3 +52,16 @@ def test_api_delta_merges_if_too_few_notes_vanish_before_their_selection_is_reco
     merging_experts = list_merging_experts(driver)
     with expect_known_bug():
         assert 1 in merging_experts
+
+
+@mark_known_bug("An API delta can be merged unclipped before the first trained round")
+def test_api_delta_waits_for_notes_that_grew_and_vanished_between_two_records():
+    driver = Driver()
+    driver.send_messages("a", Health("0.2.1", note_count=3, is_training=True), Intent(1, {}, [], {0: 3}))
+    save_api_delta(driver, 1)
+    for note_count in (300, 0):
+        driver.send_messages("a", Health("0.2.1", note_count=note_count, is_training=True))
+    send_empty_intents(driver, CLINICS)
+    merging_experts = list_merging_experts(driver)
+    with expect_known_bug():
+        assert 1 not in merging_experts
