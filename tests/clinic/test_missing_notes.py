@@ -206,3 +206,18 @@ async def test_empty_disk_reproduces_a_fit_with_an_earlier_unit_check(network, t
         manifest = await fit_manifest(network, clinic, expected.compute_digest())
     with expect_known_bug():
         assert manifest.compute_digest() == expected.compute_digest()
+
+
+@mark_known_bug("Deleted and unmounted exports can be confused")
+async def test_fit_outlasts_a_link_into_an_absent_share(network, tmp_path, monkeypatch):
+    monkeypatch.setattr("peermoe.clinic.ingestion._DELETION_TIMEOUT_S", 0)
+    (directory := tmp_path / "exports").mkdir()
+    (directory / "train.csv").symlink_to(tmp_path / "share" / "train.csv")
+    snapshot = ExportDirectory(directory, ["1"], NoteFormat()).poll_notes()
+    async with start_clinic(network, tmp_path, NOTES, inode=snapshot.directory_inode) as clinic:
+        await clinic.load_notes(NO_NOTES, snapshot.errors, snapshot.directory_inode)
+        clinic.training.ingestion._confirm_deletion()
+        clinic.version += 1
+        offsets = (await clinic.refresh_parts())["offsets"]
+    with expect_known_bug():
+        assert offsets.any()
