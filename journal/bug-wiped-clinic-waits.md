@@ -18,8 +18,8 @@ The documented 46 minutes for daily rounds assumed a period and a scale that suc
 **Fourth fix.** With an active standby, the first wait went to the wrong address. It is now offered to each address in turn. A refusal or a timeout leaves it unused, and a standby ends the
 attempt after the ClientHello, which costs 1,100 bytes instead of 5,000. On the tester's cluster the clinic predicted after 181 s with the first coordinator down, and a witness's host after 217 s with it as a standby.
 
-**Fifth fix.** A tester (a model) found that ICMP host unreachable still ended that search: 52 s instead of 22 s, with a wait of 16 s. Now every failure without a TCP connection leaves the wait unused,
-including a DNS error (`test_unreachable_address_leaves_the_first_wait_unused`).
+**Undone fix.** A tester (a model) found that ICMP host unreachable still ended that search: 52 s instead of 22 s, with a wait of 16 s. The fix left the wait unused after every failure without a TCP connection,
+including a DNS error (`test_unreachable_address_leaves_the_first_wait_unused`). Two tests of a restart loop's handshakes then failed, so it was undone, and this case is open.
 
 **Cost.** A ledger that needs this witness gets it one wait later. A standby of 0.2.0 completes the handshake, so the wait is as before until it is upgraded.
 

@@ -124,8 +124,6 @@ class CoordinatorDialer:
         self._hello_due_times: dict[str, float] = {}
         # limiter key -> the cost of its last failed attempt
         self._last_failure_bytes: dict[str, int] = {}
-        # Limiter keys whose last attempt failed without a TCP connection.
-        self._unreachable_keys: set[str] = set()
         # The witness's come first, because a recovery needs only those.
         self._link_keys: list[str] = []
         self._address_indices: dict[str, int] = {}
@@ -311,11 +309,8 @@ class CoordinatorDialer:
                 self._postponement_backoff_s = _compute_rejection_delay(rejection_count + 1)
             max_delay_s = self._compute_early_duration(*keys) + TICK_S if is_postponed else math.inf
             await self._wait_to_redial(keys[0], closed_at, min_delay_s, rejection_count, max_delay_s)
-            has_handshake = not self._is_unreachable(keys[0], result)
-
-    def _is_unreachable(self, key: str, result: Connection | Exception) -> bool:
-        """Return whether `result`, of the last attempt of `key`, leaves the wait for a handshake unused."""
-        return key in self._unreachable_keys or isinstance(result, ConnectionRefusedError | TimeoutError)
+            # A refusal or a timeout leaves the last wait for a handshake unused.
+            has_handshake = not isinstance(result, ConnectionRefusedError | TimeoutError)
 
     async def _wait_to_dial(
         self, address: str, credentials: Credentials | None, syn_count: int, has_handshake: bool
@@ -357,7 +352,7 @@ class CoordinatorDialer:
             is_last = address == addresses[-1]
             result = await self.dial_coordinator(address, None, _SYN_TIMEOUT_S, skips_standby=not is_last)
             is_standby = isinstance(result, RefusalError) and result.code == "allowance_used"
-            if is_last or not (is_standby or self._is_unreachable(address, result)):
+            if is_last or not (is_standby or isinstance(result, ConnectionRefusedError | TimeoutError)):
                 self._search_results[address] = result
                 self._found_address = address if isinstance(result, Connection) else None
                 break
@@ -375,7 +370,6 @@ class CoordinatorDialer:
         """Return the reason if `address` is not an accepting coordinator."""
         key, connected = format_limiter_key(address, credentials), asyncio.Event()
         is_early = self._compute_early_duration(key) > 0
-        self._unreachable_keys.discard(key)
         dial_node = partial(
             self._endpoint.dial_node,
             address,
@@ -421,8 +415,6 @@ class CoordinatorDialer:
         if isinstance(error, ConnectionRefusedError):
             byte_count = REFUSED_BYTES
         self._last_failure_bytes[key] = byte_count
-        if not was_connected:
-            self._unreachable_keys.add(key)
         if byte_count:
             self.limiter.add_bytes(_format_failure_key(key), byte_count)
             self._unreported_failure_bytes += byte_count
