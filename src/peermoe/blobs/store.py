@@ -306,16 +306,20 @@ class BlobStore:
             if (data := self._read_verified(digest, size))
         }
         rows = self._database.execute("SELECT pin, metadata, checksum FROM pins").fetchall()
-        with self._database:
-            for key, metadata, checksum in rows:
-                if (pin := _decode_pin(key, metadata, checksum)) and pin.digest in sizes:
-                    self.pins[pin], self.sizes[pin.digest] = metadata, sizes[pin.digest]
-                else:
-                    logger.error("the pin %r or its blob is corrupt or missing", pin or key)
-            if len(self.pins) < len(rows) or any(checksum is None for *_, checksum in rows):
-                self._database.execute("DELETE FROM pins")
-                self._write_pins(self.pins.items())
-            self._delete_rows(stored.keys() - self.sizes.keys())
+        for key, metadata, checksum in rows:
+            if (pin := _decode_pin(key, metadata, checksum)) and pin.digest in sizes:
+                self.pins[pin], self.sizes[pin.digest] = metadata, sizes[pin.digest]
+            else:
+                logger.error("the pin %r or its blob is corrupt or missing", pin or key)
+        try:
+            with self._database:
+                if len(self.pins) < len(rows) or any(checksum is None for *_, checksum in rows):
+                    self._database.execute("DELETE FROM pins")
+                    self._write_pins(self.pins.items())
+                self._delete_rows(stored.keys() - self.sizes.keys())
+        except sqlite3.OperationalError as error:
+            # A node must start on a full disk. Only the next start reads these rows, and verifies them again.
+            logger.warning("cannot delete the obsolete rows of %s: %s", self._database_file, error)
         self._delete_files(os.listdir(self._directory) - self.sizes.keys())
 
     def _open_database(self) -> sqlite3.Connection:

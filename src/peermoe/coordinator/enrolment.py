@@ -8,6 +8,7 @@ import ssl
 import time
 from collections import defaultdict
 from collections.abc import Awaitable, Callable, Collection
+from datetime import UTC, datetime
 from typing import Final
 
 from aiohttp import web
@@ -127,7 +128,13 @@ class EnrolmentListener:
         # `revoke` connects from a coordinator's machine, perhaps as this process's first operator request.
         addresses = [self._config.listen_address, *self._config.enrolment_addresses]
         self._limit.operator_hosts |= {"127.0.0.1", *(split_address(address)[0] for address in addresses)}
-        self._renew_own_certificate()
+        try:
+            self._renew_own_certificate()
+        except InputError:
+            # A full disk must not prevent the start. `_keep_own_certificate_renewed` logs and retries.
+            certificate = authority.load_certificate(self._credentials.certificate_file)
+            if not certificate.not_valid_before_utc <= datetime.now(UTC) < certificate.not_valid_after_utc:
+                raise
 
     async def start_serving(self, tasks: TaskOwner) -> None:
         application = web.Application(middlewares=[_answer_refusals, self._refuse_as_standby])

@@ -2,6 +2,7 @@
 
 import asyncio
 import ctypes
+import errno
 import fcntl
 import gc
 import json
@@ -11,6 +12,7 @@ import sys
 import threading
 from collections.abc import Awaitable, Callable
 from contextlib import ExitStack
+from pathlib import Path
 
 import uvloop
 
@@ -101,15 +103,27 @@ async def _trim_heap_periodically() -> None:
         trim_heap(0)
 
 
+def _write_pid_file(path: Path) -> None:
+    temporary, content = path.with_suffix(".new"), f"{os.getpid()}\n"
+    try:
+        temporary.write_text(content)
+        temporary.replace(path)
+    except OSError as error:
+        if error.errno not in (errno.ENOSPC, errno.EDQUOT) or not path.exists():
+            raise
+        # This is not atomic, but reuses the disk block of the previous process's file.
+        with path.open("r+") as file:
+            file.write(content)
+            file.truncate()
+
+
 def _lock_state_directory(config: NodeConfig) -> int:
     try:
         config.state_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
         lock = os.open(config.state_directory, os.O_RDONLY)
         fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
         if config.pid_file:
-            temporary = config.pid_file.with_suffix(".new")
-            temporary.write_text(f"{os.getpid()}\n")
-            temporary.replace(config.pid_file)
+            _write_pid_file(config.pid_file)
     except BlockingIOError as error:
         raise InputError(f"another process is using the state directory {config.state_directory}") from error
     except OSError as error:
