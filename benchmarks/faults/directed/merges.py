@@ -8,16 +8,44 @@ from contextlib import suppress
 from benchmarks.faults.directed import register_schedule
 from benchmarks.faults.directed.disks import WITNESS_GAP_S, wipe_in_turn
 from benchmarks.faults.directed.network import TIMEOUT_S
+from peermoe.testing.cluster import processes
+
+# A former holder that has not reached its crash point after this many merges has lost its role.
+_REPLACEMENT_MERGE_COUNT = 4
 
 
-def crash_at_point(network, name, point):
+def arm_crash_point(network, name, point):
     # A clinic that has just been restarted can still be listed as a holder before its API listens.
     network.wait_for_ready(name)
     # The node can reach the point before it has sent its answer.
     with suppress(ConnectionResetError):
         network.arm_crash(name, point)
+
+
+def crash_at_point(network, name, point):
+    arm_crash_point(network, name, point)
     with network.open_rounds():
         network.wait_for_exit(name, TIMEOUT_S)
+
+
+def crash_head_holder(network, expert, point):
+    """Return the holder that has crashed at `point`. Placement can replace the first choice in any round."""
+    deadline = time.monotonic() + TIMEOUT_S
+    while True:
+        name = network.get_head(expert)["holders"][0]
+        arm_crash_point(network, name, point)
+        version_limit = network.get_head(expert)["version"] + _REPLACEMENT_MERGE_COUNT
+        with network.open_rounds():
+            while processes.wait_for_exit([network.get_pid(name)], 1):
+                head = network.get_head(expert)
+                assert time.monotonic() < deadline, f"{name} has not reached {point}; the head is {head}"
+                if name not in head["holders"] and head["version"] >= version_limit:
+                    break
+            else:
+                return name
+        # Only a restart disarms the point.
+        network.restart_node(name)
+        network.wait_for_catch_up(name)
 
 
 @register_schedule()
@@ -30,8 +58,7 @@ def crash_roots_and_holders(network):
         "holder.after_report",
         "receiver.after_apply",
     ):
-        name = network.get_head(0)["holders"][0]
-        crash_at_point(network, name, point)
+        name = crash_head_holder(network, 0, point)
         network.wait_for_rounds(1)
         network.start_nodes(name)
         network.wait_for_catch_up(name)
@@ -41,8 +68,7 @@ def crash_roots_and_holders(network):
 def wipe_root_after_its_report(network):
     """A root reports a merge and loses its disk. After the repair, so does the other root."""
     for _ in range(2):
-        name = network.get_head(0)["holders"][0]
-        crash_at_point(network, name, "root.after_report")
+        name = crash_head_holder(network, 0, "root.after_report")
         network.wipe_nodes(name)
         network.wait_for_catch_up(name)
         network.wait_for_repair()
@@ -93,8 +119,7 @@ def isolate_root_from_peers(network):
 def fail_roots_of_batched_merges(network):
     """Roots and the coordinator fail in a cohort of 19, whose contributions are summed in batches."""
     for point in ("holder.after_report", "root.before_fsync", "root.after_report"):
-        name = network.get_head(1)["holders"][0]
-        crash_at_point(network, name, point)
+        name = crash_head_holder(network, 1, point)
         network.start_nodes(name)
         network.wait_for_rounds(1)
     name = network.get_active_name()
