@@ -9,6 +9,6 @@
 **Fix.** The cell reader's own patterns find the number or range, and the unit follows it. Spellings are normalised. An unknown one makes its cells an
 `incompatible_unit`, where a number does not reveal its unit. On a cluster, the tester's six files now get acuity 1.
 
-**Limit.** A row without any known unit is still read as a visit.
+**Limit.** A row without any known unit was still read as a visit; see `bug-unknown-units-read-as-visit.md`.
 
 **Test.** `tests/data/test_auxiliary_rows.py`

@@ -133,3 +133,30 @@ def test_repeated_header_without_the_units_that_a_value_needs_is_refused(tmp_pat
 @pytest.mark.parametrize(("column", "unit"), [("heartrate", "bpm"), ("age", "years")])
 def test_repeated_header_needs_no_units_that_change_no_value(tmp_path, column, unit):
     assert read_last_cell(tmp_path, column, unit, "70", column, "80").value == 80
+
+
+@pytest.mark.parametrize("unit", ["Tage", "(jours)", "j", "\u0434\u043d\u0435\u0439", "months or years"])
+def test_row_of_unknown_units_is_no_visit(tmp_path, unit):
+    for records in read_with_both_readers(tmp_path, f"Nr,,{unit},,1-5\n1,fever,20,,2\n"):
+        assert [(record.text, record.cells[0].problem) for record in records] == [
+            ("fever", "incompatible_unit")
+        ]
+
+
+@pytest.mark.parametrize("caption", ["string", "NA", "Einheit"])
+def test_units_beside_an_unknown_caption_apply(tmp_path, caption):
+    for records in read_with_both_readers(tmp_path, f",{caption},days,,\n1,fever,20,,2\n"):
+        assert records[-1].cells[0] == parse_cell("age", "20 days")
+
+
+@pytest.mark.parametrize(
+    "row",
+    [
+        *(f",,{age},," for age in ("adult", "unk", "not stated", "NULL", "U", "#DIV/0!", "over 89", "???")),
+        *("7,,Greis,,", ",,Greis,70,", ",,Greis,,3", ",cough,Greis,,", ",cough,M,,", ",cough,,,"),
+    ],
+)
+def test_first_visit_with_words_for_a_value_declares_no_units(tmp_path, row):
+    notes, records = read_with_both_readers(tmp_path, f"{row}\n1,fever,20,,2\n")
+    assert len(records) == 2
+    assert notes[-1].cells[0].value == records[-1].cells[0].value == 20

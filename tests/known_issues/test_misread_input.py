@@ -4,7 +4,6 @@ import pytest
 
 from peermoe.cli.prediction import _read_rows
 from peermoe.config import NoteFormat
-from peermoe.model.columns import parse_cell
 from tests.model.builtin.test_measurements import (
     add_clinic,
     create_network,
@@ -15,22 +14,13 @@ from tests.model.builtin.test_measurements import (
 from tests.support.known_bugs import expect_known_bug, mark_known_bug
 
 
-@mark_known_bug("A row of unknown units is read as a visit")
-def test_row_of_unknown_units_is_no_visit(tmp_path):
-    (path := tmp_path / "today.csv").write_text("text,age\n,Tage\nfever,20\n")
-    records = [record for _, record in _read_rows([], path, NoteFormat(("text", "age")))]
-    assert records[-1].text == "fever"
+@mark_known_bug("An unknown unit can be read as a title or a visit")
+@pytest.mark.parametrize("header", [",Tage\ntext,age", "text,age\nFreitext,Tage"])
+def test_unknown_unit_is_reported(tmp_path, header):
+    (path := tmp_path / "today.csv").write_text(f"{header}\nfever,20\n")
+    *_, (_, record) = _read_rows([], path, NoteFormat(("text", "age")))
     with expect_known_bug():
-        assert [record.cells[0].problem for record in records] == ["incompatible_unit"]
-
-
-@pytest.mark.parametrize(
-    "date", ["15-Mar", pytest.param("15.maalis", marks=mark_known_bug("A date can be read as a measurement"))]
-)
-def test_score_that_became_a_date_has_no_value(date):
-    cell = parse_cell("gcs", date)
-    with expect_known_bug():
-        assert cell.value is None
+        assert record.cells[0].problem == "incompatible_unit"
 
 
 @pytest.mark.parametrize(

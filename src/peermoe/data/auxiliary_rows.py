@@ -8,7 +8,15 @@ from pathlib import Path
 from peermoe.data.row import Row
 from peermoe.data.unit_descriptions import parse_unit_description
 from peermoe.errors import InputError
-from peermoe.model.columns.cells import ANY_UNIT, DEGREES, insert_unit, is_missing, parse_cell
+from peermoe.model.columns.cells import (
+    ANY_UNIT,
+    DEGREES,
+    QUALIFIER,
+    insert_unit,
+    is_missing,
+    is_unrecorded,
+    parse_cell,
+)
 from peermoe.model.columns.quantities import TIME_UNITS, identify_column
 from peermoe.text import normalise_text
 
@@ -29,6 +37,15 @@ _UNIT_DECORATION_PATTERN = re.compile(r"\(s\)|\bin (?=\w)| (?=/)|(?<=/) |(?<=[a-
 _PERIOD_CAPTION_PATTERN = re.compile(r"(?:Year|Month|Week|Day|Hour|YEAR|MONTH|WEEK|DAY|HOUR|:)$")
 _TIME_FORMAT_PATTERN = re.compile(r"(?i:(?:yy|mmm?|dd|hh|ss)[-:. ]?)++|date|time")
 _NUMBER_PATTERN = re.compile(r"-?\d[\d.,]*")
+# `10^9/L` is a unit.
+_NUMBER_START_PATTERN = re.compile(r"(?!10[*^])\d")
+# What a visit has in place of a measurement.
+_VERBAL_VALUE_PATTERN = re.compile(
+    r"\b(?:adult|child|infant|newborn|neonate|baby|toddler|teen(?:ager)?|adolescent|elderly|senior|pa?ediatric"
+    r"|unknown|refused|declined|unable|ut[ao]|pending|error|redacted|not?|nil|tb[cd]|unavailable|unspecified)\b"
+    rf"|^(?:{QUALIFIER}|x+|u)$",
+    re.I,
+)
 _MAX_UNIT_LENGTH = 20
 
 
@@ -47,15 +64,25 @@ def _requires_unit(column: str) -> bool:
     return quantity is not None and not quantity.has_known_scale
 
 
+def _has_unknown_unit(row: Row, spellings: Sequence[str]) -> bool:
+    """Whether one of `spellings` may be a unit. A row without a note or a number is hardly a visit."""
+    return not any(
+        _NUMBER_START_PATTERN.match(cell.strip()) and not _is_unit_cell(cell) for cell in row.cells
+    ) and any(
+        any(map(str.isalpha, spelling))
+        and not re.search(r"(?<![/\d])\d", spelling)
+        and not (is_unrecorded(spelling) or _VERBAL_VALUE_PATTERN.search(spelling) or spelling[0] == "#")
+        for spelling in spellings
+    )
+
+
 def _parse_units(row: Row, columns: Sequence[str], text_index: int) -> list[str | None] | None:
     """Return the unit of each value, or None if `row` is a visit, which may have only an identifier."""
     spellings = [_UNIT_DECORATION_PATTERN.sub("", normalise_text(value)) for value in row.values]
     matches = list(map(_UNIT_CELL_PATTERN.fullmatch, spellings))
     units = [match["unit"] if match else None for match in matches]
     unknown_cells = [value for value, match in zip(row.values, matches, strict=True) if not match]
-    if not (matches and matches[text_index]) or any(
-        re.match(r"(?!10[*^])\d", cell) for cell in unknown_cells
-    ):
+    if not (matches and matches[text_index]) or any(map(_NUMBER_START_PATTERN.match, unknown_cells)):
         return None
     unclear_indices = []
     for index, spelling in enumerate(spellings):
@@ -65,7 +92,9 @@ def _parse_units(row: Row, columns: Sequence[str], text_index: int) -> list[str 
             if units[index] is None and not quantity.has_known_scale:
                 unclear_indices.append(index)
     # Beside a known unit, `ng/L` is one too. A single letter may be a flag or a sex.
-    if unknown_cells and not any(unit and (len(unit) > 1 or unit == "%") for unit in units):
+    has_known_unit = any(unit and (len(unit) > 1 or unit == "%") for unit in units)
+    unclear_spellings = [spellings[index] for index in unclear_indices]
+    if unknown_cells and not (has_known_unit or _has_unknown_unit(row, unclear_spellings)):
         return None
     has_identifier = row.first_cell not in row.values and any(map(str.isdigit, row.first_cell))
     is_visit = len(row.cells) < 2 or units[text_index] or has_identifier
@@ -106,6 +135,17 @@ def _parse_title_units(row: Row, columns: Sequence[str], text_index: int) -> lis
     return []
 
 
+def _parse_captioned_units(row: Row, columns: Sequence[str], text_index: int) -> list[str | None]:
+    """Return the units beside a caption such as `string`. It may be a note, so the caller keeps `row`."""
+    values = ["" if index == text_index else value for index, value in enumerate(row.values)]
+    units = _parse_units(row._replace(values=values), columns, text_index) or []
+    for column, unit in zip(columns, units, strict=False):
+        quantity = identify_column(column).quantity
+        if unit and len(unit) > 1 and quantity and _requires_unit(column) and unit.lower() in quantity.units:
+            return units
+    return []
+
+
 class UnitsRow:
     """Adds the units in the row before or after a header to the numbers below, and drops the latter row."""
 
@@ -121,7 +161,8 @@ class UnitsRow:
             if row.is_after_header:
                 units = _parse_units(row, self._columns, self._text_index)
                 title_units = _parse_title_units(row, self._columns, self._text_index)
-                declared = [below or above for below, above in zip_longest(units or [], title_units)]
+                row_units = units or _parse_captioned_units(row, self._columns, self._text_index)
+                declared = [below or above for below, above in zip_longest(row_units, title_units)]
                 self._units, self._are_units_inherited = declared or self._units, not declared
                 if units:
                     continue
