@@ -9,6 +9,6 @@
 **Fix.** A day with a month's name is an `unreadable_value`, and no number in a column of no known quantity. It is not converted back, because `10-Jul` is `7/10`
 or `10/7`, depending on the settings. On a cluster, the tester's six cells abstain.
 
-**Limit.** Only the months of English and of six other western European languages are known. No spreadsheet was run to check their spellings.
+**Limit.** Only the months of English and of six other western European languages were known; see `bug-unknown-month-read-as-remark.md`. No spreadsheet was run to check their spellings.
 
 **Test.** `tests/model/test_spreadsheet_dates.py`

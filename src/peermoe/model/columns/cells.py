@@ -4,6 +4,7 @@ import functools
 import math
 import re
 from collections.abc import Iterable, Sequence
+from pathlib import Path
 from typing import Final
 
 from peermoe.model.columns import quantities
@@ -66,6 +67,11 @@ _DATE_PATTERN: Final = re.compile(
     )\.?(?:[-/ ]\d{2,4})?""",
     re.I | re.VERBOSE,
 )
+# Some months are English words, so a space alone separates only a non-ASCII one: `7 lip` is no Polish date.
+_DAY_AND_WORD_PATTERN: Final = re.compile(
+    r"(?:[0-2]?\d|3[01])(?:[-/]|\. ?| (?=\S*[^\x00-\x7f]))(?P<word>[^\d ]+?)\.?(?:[-/. ]\d{2,4})?"
+)
+_ROMAN_DATE_PATTERN: Final = re.compile(r"\d\d?\.(?:I[VX]|[VX]I{0,3}|I{1,3})\.?")
 _RANGE_PATTERN: Final = re.compile(rf" ?(?:-|to) ?({_NUMBER})(?![\d-])", re.I)
 _DIASTOLIC_PATTERN: Final = re.compile(
     rf" ?(?:[/\\]|over) ?(?:({_NUMBER})(?![\d/])(?: ?\(\d+\))?|p(?:alp\w*)?\b|dop\w*|-+|$)", re.I
@@ -118,6 +124,19 @@ def _compile_unit_pattern(quantity: Quantity) -> re.Pattern[str]:
 @functools.cache
 def _compile_label_pattern(quantity: Quantity) -> re.Pattern[str]:
     return re.compile(rf"^(?:{quantity.names}|bp|ra)[ :=]*(?=\d)", re.I)
+
+
+@functools.cache
+def _read_month_names() -> frozenset[str]:
+    _, names = Path(__file__).with_name("months.txt").read_text("utf-8").split("\n", 1)
+    return frozenset(names.split())
+
+
+def _is_date(text: str) -> bool:
+    if _DATE_PATTERN.fullmatch(text) or _ROMAN_DATE_PATTERN.fullmatch(text):
+        return True
+    match = _DAY_AND_WORD_PATTERN.fullmatch(text)
+    return bool(match and match["word"].casefold() in _read_month_names())
 
 
 def is_missing(value: str) -> bool:
@@ -174,7 +193,7 @@ def _parse_short_cell(column: str, value: str) -> Cell:
         return Cell(column, DESTROYED_TEXT, problem=UNREADABLE_VALUE)
     if is_missing(text) or (quantity and is_unrecorded(text)):
         return Cell(column, "")
-    if _DATE_PATTERN.fullmatch(text):
+    if _is_date(text):
         return Cell(column, text, problem=UNREADABLE_VALUE) if quantity else _create_text_cell(column, text)
     match = _START_PATTERN.match(_compile_label_pattern(quantity).sub("", text) if quantity else text)
     if not match:
