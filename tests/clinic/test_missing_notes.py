@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+from dataclasses import replace
 from types import SimpleNamespace
 from unittest.mock import AsyncMock, Mock
 
@@ -208,16 +209,63 @@ async def test_empty_disk_reproduces_a_fit_with_an_earlier_unit_check(network, t
         assert manifest.compute_digest() == expected.compute_digest()
 
 
-@mark_known_bug("Deleted and unmounted exports can be confused")
-async def test_fit_outlasts_a_link_into_an_absent_share(network, tmp_path, monkeypatch):
+@pytest.fixture
+def share(tmp_path, monkeypatch):
+    """A directory with a training file, to which `exports/train.csv` links."""
     monkeypatch.setattr("peermoe.clinic.ingestion._DELETION_TIMEOUT_S", 0)
-    (directory := tmp_path / "exports").mkdir()
-    (directory / "train.csv").symlink_to(tmp_path / "share" / "train.csv")
-    snapshot = ExportDirectory(directory, ["1"], NoteFormat()).poll_notes()
-    async with start_clinic(network, tmp_path, NOTES, inode=snapshot.directory_inode) as clinic:
-        await clinic.load_notes(NO_NOTES, snapshot.errors, snapshot.directory_inode)
-        clinic.training.ingestion._confirm_deletion()
-        clinic.version += 1
-        offsets = (await clinic.refresh_parts())["offsets"]
-    with expect_known_bug():
-        assert offsets.any()
+    for name in ("share", "exports"):
+        (tmp_path / name).mkdir()
+    (tmp_path / "share/train.csv").write_text("text,label\nfever,1\n")
+    (tmp_path / "exports/train.csv").symlink_to("../share/train.csv")
+    return tmp_path / "share"
+
+
+def open_exports(directory):
+    return ExportDirectory(directory, ["1", "2"], NoteFormat())
+
+
+async def has_fit_after_poll(clinic, exports):
+    ingestion, snapshot = clinic.training.ingestion, exports.poll_notes()
+    ingestion._handle_snapshot(replace(snapshot, train=NOTES) if snapshot.train.texts else snapshot)
+    await ingestion.load_initial_notes()
+    ingestion._confirm_deletion()
+    clinic.version += 1
+    return (await clinic.refresh_parts())["offsets"].any()
+
+
+@pytest.mark.parametrize("has_mount_point", [False, True])
+@pytest.mark.parametrize("has_test_file", [False, True])
+async def test_fit_outlasts_a_link_into_an_absent_share(
+    network, tmp_path, share, has_mount_point, has_test_file
+):
+    if has_test_file:
+        (tmp_path / "exports/test.csv").write_text("text,label\ncough,1\n")
+    async with start_clinic(network, tmp_path, NOTES) as clinic:
+        assert await has_fit_after_poll(clinic, exports := open_exports(tmp_path / "exports"))
+        unmounted = share.rename(tmp_path / "unmounted")
+        if has_mount_point:
+            share.mkdir()
+        assert await has_fit_after_poll(clinic, exports)
+    async with start_clinic(network, tmp_path, NO_NOTES) as clinic:
+        assert await has_fit_after_poll(clinic, exports := open_exports(tmp_path / "exports"))
+        (unmounted / "train.csv").unlink()
+        unmounted.rename(share)
+        assert not await has_fit_after_poll(clinic, exports)
+
+
+@pytest.mark.parametrize("path", ["share/train.csv", "exports/train.csv"])
+async def test_deleted_link_or_target_discards_the_fit(network, tmp_path, share, path):
+    async with start_clinic(network, tmp_path, NOTES) as clinic:
+        assert await has_fit_after_poll(clinic, exports := open_exports(tmp_path / "exports"))
+        (tmp_path / path).unlink()
+        assert not await has_fit_after_poll(clinic, exports)
+
+
+async def test_directory_that_returns_empty_discards_the_fit(network, tmp_path, share):
+    async with start_clinic(network, tmp_path, NOTES) as clinic:
+        assert await has_fit_after_poll(clinic, exports := open_exports(share))
+        unmounted = share.rename(tmp_path / "unmounted")
+        assert await has_fit_after_poll(clinic, exports)
+        (unmounted / "train.csv").unlink()
+        unmounted.rename(share)
+        assert not await has_fit_after_poll(clinic, exports)

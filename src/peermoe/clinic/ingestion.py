@@ -13,7 +13,7 @@ from typing import NamedTuple, TypeVar, cast
 
 from peermoe.clinic.context import ClinicContext
 from peermoe.clinic.health import HealthReporter
-from peermoe.data.exports import ExportDirectory, ExportSnapshot
+from peermoe.data.exports import ExportDirectory, ExportSnapshot, LinkInodes
 from peermoe.data.notes import Notes
 from peermoe.errors import RefusalError
 from peermoe.model.filtering import FilteredTrainer, PreparedNotes
@@ -92,6 +92,7 @@ class NoteIngestion:
         self.has_had_notes = False
         # Of the export directory when it last had training notes, also in an earlier process.
         self.directory_inode: int | None = None
+        self.link_inodes: LinkInodes = {}
         # The monotonic time since which `LoadedNotes.is_deleted` holds.
         self._deleted_at = math.inf
         # The latest notes that are ready for the trainer.
@@ -193,12 +194,14 @@ class NoteIngestion:
     def _handle_snapshot(self, snapshot: ExportSnapshot) -> None:
         self.train_notes, self.test_notes = snapshot.train, snapshot.test
         self.has_had_notes |= bool(snapshot.train.texts)
-        if snapshot.train.texts:
-            self.directory_inode = snapshot.directory_inode
+        # The snapshot of a missing directory has the previous notes, but not their inodes.
+        if snapshot.train.texts and snapshot.problem != "missing":
+            self.directory_inode, self.link_inodes = snapshot.directory_inode, snapshot.link_inodes
         is_same_directory = (
             self.directory_inode is not None and self.directory_inode == snapshot.directory_inode
         )
         is_mounted = is_same_directory or snapshot.modified_at is not None
+        is_mounted &= snapshot.dangling_link_inodes.items() <= self.link_inodes.items()
         # Notes that this process has read stay in use after an error.
         is_deleted = is_mounted and not snapshot.train.texts and (self.has_had_notes or not snapshot.errors)
         self._deleted_at = min(self._deleted_at, time.monotonic()) if is_deleted else math.inf

@@ -8,6 +8,7 @@ from typing import Final
 import msgspec
 import safetensors.numpy
 
+from peermoe.data.exports import LinkInodes
 from peermoe.model.layout import Layout
 from peermoe.model.protocol import Tensors
 from peermoe.runtime.tasks import TaskOwner, Worker
@@ -32,6 +33,7 @@ class _StoredFit(msgspec.Struct):
     has_had_notes: bool = False
     # Of the export directory that had those notes.
     directory_inode: int | None = None
+    link_inodes: LinkInodes = {}
 
 
 class PersonalStore:
@@ -55,10 +57,19 @@ class PersonalStore:
         stored = read_record(self._directory, _FILE_NAME, _StoredFit)
         return stored.directory_inode if stored else None
 
-    def save_fit(self, fit: Fit, has_had_notes: bool, directory_inode: int | None) -> None:
+    def read_link_inodes(self) -> LinkInodes:
+        stored = read_record(self._directory, _FILE_NAME, _StoredFit)
+        return stored.link_inodes if stored else {}
+
+    def save_fit(
+        self, fit: Fit, has_had_notes: bool, directory_inode: int | None, link_inodes: LinkInodes
+    ) -> None:
         self._writer.request_write(
             lambda: msgspec.structs.replace(
-                self._create_record(*fit), has_had_notes=has_had_notes, directory_inode=directory_inode
+                self._create_record(*fit),
+                has_had_notes=has_had_notes,
+                directory_inode=directory_inode,
+                link_inodes=link_inodes,
             )
         )
 

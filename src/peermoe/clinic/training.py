@@ -98,7 +98,7 @@ class Training:
             trainer,
             model,
             lambda fit: self._loop.call_soon_threadsafe(
-                store.save_fit, fit, self.expects_notes(), self.ingestion.directory_inode
+                store.save_fit, fit, self.expects_notes(), ingestion.directory_inode, ingestion.link_inodes
             ),
         )
         self.is_personalised = self._has_had_notes = False
@@ -135,6 +135,7 @@ class Training:
             self._has_had_notes = self._store.has_had_notes() or not self._personal.is_initial(fit)
             if (inode := self._store.read_directory_inode()) is not None:
                 self.ingestion.directory_inode = inode
+                self.ingestion.link_inodes = self._store.read_link_inodes()
             with self._report_failure():
                 await self.run_trainer(partial(self._personal.restore_fit, fit))
         if units := select_column_units(self.trainer, self._store.read_units()):

@@ -40,6 +40,8 @@ _UNSUPPORTED_SUFFIXES = (
 _NON_EXPORT_PATTERN = re.compile(r"\.|~\$|(readme|licen[cs]e|changelog|sha\d+sums)\.txt$", re.I)
 
 ExportProblem = Literal["missing", "empty", "unreadable", "invalid_rows"]
+# By the file name of a symbolic link, the inode of its target's directory, or None if that is missing.
+LinkInodes = dict[bytes, int | None]
 
 
 @dataclass(frozen=True)
@@ -56,6 +58,9 @@ class ExportSnapshot:
     modified_at: float | None = None
     # Differs between a mounted file system and its mount point. A device number would change at a reboot.
     directory_inode: int | None = None
+    # Of all links to training files, and of those whose target is missing.
+    link_inodes: LinkInodes = field(default_factory=dict)
+    dangling_link_inodes: LinkInodes = field(default_factory=dict)
 
 
 @dataclass
@@ -72,19 +77,38 @@ class _ExportFile:
     error: str | None = None
 
 
-def list_exports(directory: Path) -> dict[Path, os.stat_result]:
+def _is_export_name(name: str) -> bool:
     """Hidden files, office lock files and documentation are not exports."""
+    has_suffix = name.lower().endswith(_EXPORT_SUFFIXES + _UNSUPPORTED_SUFFIXES)
+    return has_suffix and not _NON_EXPORT_PATTERN.match(name)
+
+
+def list_exports(directory: Path) -> dict[Path, os.stat_result]:
     try:
         with os.scandir(directory) as entries:
             return {
                 directory / entry.name: entry.stat()
                 for entry in sorted(entries, key=lambda entry: entry.name)
-                if entry.name.lower().endswith(_EXPORT_SUFFIXES + _UNSUPPORTED_SUFFIXES)
-                and not _NON_EXPORT_PATTERN.match(entry.name)
-                and entry.is_file()
+                if _is_export_name(entry.name) and entry.is_file()
             }
     except OSError as error:
         raise InputError(f"cannot read export directory {directory}: {error.strerror}") from None
+
+
+def _read_inode(path: Path) -> int | None:
+    with suppress(OSError):
+        return path.stat().st_ino
+    return None
+
+
+def _read_link_inodes(directory: Path) -> LinkInodes:
+    with suppress(OSError), os.scandir(directory) as entries:
+        return {
+            os.fsencode(entry.name): _read_inode(Path(os.path.realpath(entry)).parent)
+            for entry in entries
+            if entry.is_symlink() and _is_export_name(entry.name) and not _is_test_file(Path(entry))
+        }
+    return {}
 
 
 def _get_fingerprint(status: os.stat_result) -> tuple[int, ...]:
@@ -201,20 +225,22 @@ class ExportDirectory:
         self._directory_error: str | None = None
         self._is_first_poll = True
         self._inode: int | None = None
+        self._link_inodes: LinkInodes = {}
 
     def poll_notes(self, on_progress: ProgressCallback = ignore_progress) -> ExportSnapshot | None:
         """Return all notes if anything changed since the last call. An idle call only lists the files."""
         previous_error, self._directory_error = self._directory_error, None
+        # Before the files are read, because their share can vanish during a long read.
+        previous_link_inodes, self._link_inodes = self._link_inodes, _read_link_inodes(self._directory)
         try:
             has_changed = self._update_files(on_progress)
         except InputError as error:
             has_changed, self._directory_error = False, str(error)
         has_changed |= self._is_first_poll or self._directory_error != previous_error
         self._is_first_poll = False
-        previous_inode, self._inode = self._inode, None
-        with suppress(OSError):
-            self._inode = self._directory.stat().st_ino
+        previous_inode, self._inode = self._inode, _read_inode(self._directory)
         has_changed |= not self._files and self._inode != previous_inode
+        has_changed |= self._link_inodes != previous_link_inodes and all(map(_is_test_file, self._files))
         if not has_changed:
             return None
         errors = [self._directory_error, *(file.error for file in self._files.values())]
@@ -226,6 +252,12 @@ class ExportDirectory:
             problem=self._classify_problem(snapshot),
             modified_at=modified_at,
             directory_inode=self._inode,
+            link_inodes=self._link_inodes,
+            dangling_link_inodes={
+                name: inode
+                for name, inode in self._link_inodes.items()
+                if self._directory / os.fsdecode(name) not in self._files
+            },
         )
 
     def _classify_problem(self, snapshot: ExportSnapshot) -> ExportProblem | None:
