@@ -8,10 +8,10 @@
 
 **Fix.** It records its versions in `served/v1.replacement`, which the clinic deletes when it records a new version. The clinic's own record is the wrong file for this: an approved version in it would make `export --offline` demand a release that the clinic never had.
 
-**Cost.** After a newer export of another clinic, the clinic's own export is refused at that address. Nothing is recorded if the clinic has never created `served/`, because `serve` may run as another user.
+**Cost.** After a newer export of another clinic, the clinic's own export is refused at that address.
 
 **Test.** `tests/enrolment/test_served_bounds.py`
 
 **Regression.** The first fix recorded the versions before `serve` listened, so a start that failed on a used port blocked the clinic's own export. A second tester found that.
 
-**Expected failure** for the open part: `tests/known_issues/test_unrecorded_versions.py`.
+**After a disk loss.** The first fix recorded nothing without `served/`, because the clinic could not write to a directory that root had created. `serve` now creates the missing directories and gives them to the owner of their parent, or of the clinic's key if root owns the parent. A user who can neither write there nor change the owner gets a warning, and `serve` still answers, as on a full disk. `tests/serving/test_replacement_bounds.py` tests this. On a cluster, the older export was refused after the state directory had been deleted, and the clinic then started on the new directory.

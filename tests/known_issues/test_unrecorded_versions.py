@@ -1,23 +1,7 @@
 from peermoe.coordinator.core import events, promotions, releases
 from peermoe.protocol.control import AdoptPromotion, ApprovedServed
-from peermoe.serving.version_bounds import BOUNDS_DIRECTORY_NAME, read_replacement_bounds, record_replacement
 from tests.coordinator.test_machine import Driver
 from tests.support.known_bugs import expect_known_bug, mark_known_bug
-
-
-def refuses_lower_version(state_directory):
-    record_replacement(state_directory, {0: 8}, None)
-    return read_replacement_bounds(state_directory).describe_regression({0: 3}, None) is not None
-
-
-@mark_known_bug("A second `serve` can go backwards")
-def test_second_serve_refuses_a_lower_version_without_a_bounds_directory(tmp_path):
-    (tmp_path / "started" / BOUNDS_DIRECTORY_NAME).mkdir(parents=True)
-    (tmp_path / "empty").mkdir()
-    assert refuses_lower_version(tmp_path / "started")
-    is_refused = refuses_lower_version(tmp_path / "empty")
-    with expect_known_bug():
-        assert is_refused
 
 
 @mark_known_bug("`status` can overstate an absent clinic's approved version")

@@ -64,7 +64,7 @@ def serve_model(
     )
     if clinic and (api.port == clinic.api.port or (api.tls and api.tls == clinic.api.tls)):
         server.adopt_renumbered_promotion(clinic.state_directory)
-        server.check_bounds(clinic.state_directory)
+        server.check_bounds(clinic.state_directory, clinic.credentials.key_file)
     if not api.token_file.exists():
         write_api_token(api.token_file)
     run_and_exit(lambda: server.serve_until_stopped(api))

@@ -83,7 +83,7 @@ class OfflineServer:
         ):
             model.promotion = adoption.promotion.release, adoption.promotion.version
 
-    def check_bounds(self, state_directory: Path) -> None:
+    def check_bounds(self, state_directory: Path, key_file: Path) -> None:
         """Raises InputError if the clinic's clients would see a version go backwards."""
         model = self._model
         approved_version = model.promotion[1] if model.promotion else None
@@ -100,7 +100,9 @@ class OfflineServer:
                     f"{self._path.name} is behind what {server} has served at this address: {regression}; "
                     f"serve {advice}, or omit --config and use another address"
                 )
-        self._record_versions = partial(record_replacement, state_directory, model.versions, approved_version)
+        self._record_versions = partial(
+            record_replacement, state_directory, key_file, model.versions, approved_version
+        )
 
     def serve_until_stopped(self, config: ApiConfig) -> None:
         """Run until SIGTERM or SIGINT. Raises InputError."""

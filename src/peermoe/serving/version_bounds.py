@@ -1,7 +1,8 @@
 """What a clinic has served, for the commands that act in its place: the files in `served/`."""
 
 import asyncio
-import contextlib
+import logging
+import os
 from collections.abc import Callable, Mapping
 from pathlib import Path
 from typing import Final
@@ -12,6 +13,8 @@ from peermoe.ledger.records import format_expert
 from peermoe.runtime.tasks import TaskOwner, Worker
 from peermoe.storage.cache import CacheDirectory
 from peermoe.storage.cached_record import RecordWriter, encode_record, read_record
+
+logger = logging.getLogger(__name__)
 
 BOUNDS_DIRECTORY_NAME: Final = "served"
 _FILE_NAME: Final = "v1.bounds"
@@ -51,14 +54,33 @@ def read_replacement_bounds(state_directory: Path) -> VersionBounds:
 
 
 def record_replacement(
-    state_directory: Path, versions: Mapping[int, int], approved_version: int | None
+    state_directory: Path, key_file: Path, versions: Mapping[int, int], approved_version: int | None
 ) -> None:
     path = state_directory / BOUNDS_DIRECTORY_NAME
     content = encode_record(VersionBounds(dict(versions), approved_version=approved_version))
-    # The clinic could not write to a directory that another user has created.
+    try:
+        _create_clinic_directory(path, key_file)
+        CacheDirectory(path).write_file(_REPLACEMENT_FILE_NAME, content)
+    except OSError as error:
+        logger.warning("the served versions cannot be recorded in %s: %s", path, error.strerror)
+
+
+def _create_clinic_directory(path: Path, key_file: Path) -> None:
+    """Create `path` and its parents for the clinic's user, who need not run `serve`. Raises OSError."""
     if path.is_dir():
-        with contextlib.suppress(OSError):
-            CacheDirectory(path).write_file(_REPLACEMENT_FILE_NAME, content)
+        return
+    _create_clinic_directory(path.parent, key_file)
+    # A clinic that does not run as root can still have a volume or a key that root owns.
+    statuses = (item.stat() for item in (path.parent, key_file) if os.path.exists(item))
+    owner = next((status for status in statuses if status.st_uid), None)
+    path.mkdir(mode=0o700)
+    if owner and owner.st_uid != os.geteuid():
+        try:
+            os.chown(path, owner.st_uid, owner.st_gid, follow_symlinks=False)
+        except OSError:
+            # The clinic could not write to it.
+            path.rmdir()
+            raise
 
 
 class BoundsRecorder:
