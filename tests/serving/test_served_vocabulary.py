@@ -38,6 +38,7 @@ def config(tmp_path):
     (vocabulary := tmp_path / "words.txt").write_text("tobillo\n")
     return SimpleNamespace(
         api=ApiConfig(port=7411, token_file=tmp_path / "api.token"),
+        credentials=SimpleNamespace(key_file=tmp_path / "clinic.key"),
         model_factory=None,
         encoder_directory=None,
         notes=NoteFormat(("text", "xqzv_score")),
