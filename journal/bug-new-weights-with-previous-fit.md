@@ -18,11 +18,18 @@ Waiting requests share the next fit, so arriving versions cannot starve them. Th
 
 The neural model had no difference either, and 10, 26 and 97 ms. After missed rounds, a request of 30 notes took up to about 1.3 s. No request was refused.
 
-**Open for custom models, including PyTorch.** None of these options was built:
+**Open for custom models, including PyTorch.** A prototype gave `TorchTrainer` a `copy_trainer` with a third instance of the module, so that it used the fix above. One run each of `examples/torch_moe.py`, with five clinics on three shared cores, 2,400 notes at the queried clinic, a round interval of 20 s, and one client for 60 s:
+
+| PyTorch example | Requests | Refused | Slowest | Largest difference at equal versions |
+|---|---|---|---|---|
+| Unchanged | 485 | 0 | 39 ms | 0.33 |
+| Prototype | 88 | 6 | 10 s, the timeout | 0, but only one set of versions was compared |
+
+A PyTorch fit is 8 passes of gradient steps. The client waited for 60 s in all and got only 503s in that time, which is worse than the bug, so the prototype was dropped. The options that remain:
 
 | Option | Why not |
 |---|---|
-| Fit a copy concurrently | A custom trainer's methods run one at a time. PyTorch seeds a process-wide generator, so a concurrent fit would change a training step. |
+| Fit a copy concurrently | A custom trainer's methods run one at a time. For PyTorch, see the prototype. |
 | Wait for the trainer, or answer 503 | It breaks the promise that a prediction never waits for training, for as long as a training job lasts. |
 | Answer with the versions of the last fit | They would be below those that `/v1/experts` has reported. If that lagged too, a hung trainer would stop all new versions. |
 

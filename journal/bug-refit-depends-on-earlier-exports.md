@@ -10,6 +10,6 @@
 
 **Rejected.** Leaving kept checks out of the digest would change the answers under one version.
 
-**Open.** A kept written unit of an unknown quantity is free text, which no search finds. The ledger would have to store it, but a clinic's text does not leave the clinic.
+**Open.** A kept written unit of an unknown quantity is free text, which no search finds. The ledger would have to store it, but a clinic's text does not leave the clinic. Two ways to keep the unit out of a release were considered, and not built. Without the check, `approved` would read a value in another unit as the column's. Refusing every written unit would withhold mild labels for the clinic's usual cells, also without a disk loss.
 
 **Test.** `tests/clinic/test_missing_notes.py`, with an expected failure for the open case. The tester's cluster gives the same answer after the loss.
