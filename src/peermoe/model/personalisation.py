@@ -74,9 +74,13 @@ def copy_trainer(trainer: Trainer) -> Trainer | None:
 def iterate_unit_variants(trainer: Trainer, personal: Tensors) -> Iterator[Tensors]:
     """Yield `personal` with each subset of its unchecked columns marked incompatible, smallest first."""
     units: Tensors = getattr(trainer, "create_incompatible_units", dict)()
+    earlier: Tensors = getattr(trainer, "omit_written_units", dict)(personal)
     subsets = chain.from_iterable(combinations(units.items(), size) for size in range(len(units) + 1))
     for subset in islice(subsets, _MAX_UNIT_VARIANT_COUNT):
         yield {**personal, **dict(subset)}
+        # An earlier release may have fitted the approved parts.
+        if len(earlier) < len(personal):
+            yield {**earlier, **dict(subset)}
 
 
 def copy_personal_parts(trainer: Trainer) -> Tensors:

@@ -22,7 +22,7 @@ from peermoe.model.builtin.column_statistics import FITTED, LOCATED, MEDIAN_INDE
 from peermoe.model.builtin.features import HashRows, combine_hashes, compute_offsets
 from peermoe.model.builtin.spec import QUANTILES
 from peermoe.model.columns import Cell, Note
-from peermoe.model.columns.cells import count_abnormal_levels, is_critical_cell
+from peermoe.model.columns.cells import count_abnormal_levels, find_written_unit, is_critical_cell
 from peermoe.model.columns.quantities import AGE, PAIN, identify_column
 from peermoe.model.columns.record import INCOMPATIBLE_UNIT, UNFITTED_COLUMN, UNREADABLE_VALUE
 from peermoe.model.protocol import Tensors, Vector
@@ -35,12 +35,16 @@ IgnoredCells = Mapping[int, Sequence[tuple[str, str]]]
 _MIN_VALUE_COUNT: Final = 5
 # Medians that differ by less are in the same unit, however narrow their distributions are.
 _MIN_UNIT_RATIO: Final = 1.5
+# Beside a few zeros, which are equal in every unit, medians that differ by more are in different units.
+_MAX_SCALE_RATIO: Final = 10
+_MAX_ZERO_QUANTILE_INDEX: Final = QUANTILES.index(0.35)
 _CRITICAL_HASH: Final = zlib.crc32(b"critical vital sign")
 
 
 class LocalColumn(NamedTuple):
     """How a clinic's own notes fill a column whose cells do not determine their unit."""
 
+    # For a known quantity, it is set only if the notes write another unit than the network's.
     unit: str
     is_compatible: bool
 
@@ -96,6 +100,8 @@ class _Scale:
     def is_compatible(self, quantiles: NDArray[np.float64]) -> bool:
         """Whether values with these `quantiles` can be in the network's unit."""
         own, network = quantiles[MEDIAN_INDEX], self._bounds[MEDIAN_INDEX]
+        if self.state != UNFITTED and _overlap_only_at_zero(quantiles.tolist(), self._bounds):
+            return False
         # A vote locates the median to within half a bin.
         tolerance = 0.13 * self.unit.factor * (self.state == LOCATED)
         return bool(
@@ -104,6 +110,19 @@ class _Scale:
             or quantiles[0] <= network <= quantiles[-1]
             or abs(own - network) < (_MIN_UNIT_RATIO - 1) * min(abs(own), abs(network))
         )
+
+
+def _overlap_only_at_zero(first: list[float], second: list[float]) -> bool:
+    """Whether two lists of quantiles, of mostly positive values, are on different scales."""
+    small, large = sorted((first, second), key=lambda quantiles: quantiles[MEDIAN_INDEX])
+    return (
+        min(small[_MAX_ZERO_QUANTILE_INDEX], large[_MAX_ZERO_QUANTILE_INDEX]) > 0
+        and max(small[-1], _MAX_SCALE_RATIO * small[MEDIAN_INDEX]) < large[MEDIAN_INDEX]
+        and _MAX_SCALE_RATIO * small[-1] < large[-1]
+        # A flag or a count, which has ties, may be zero everywhere but at a specialist.
+        and bool(np.diff(large[_MAX_ZERO_QUANTILE_INDEX:]).all())
+        and small[MEDIAN_INDEX] < min(bound for bound in large if bound > 0)
+    )
 
 
 @functools.lru_cache(maxsize=8)
@@ -213,6 +232,16 @@ class Measurements:
         self._checked = scales, local_columns
         return local_columns
 
+    def check_written_units(self, shared: Tensors) -> dict[str, LocalColumn]:
+        """Return the columns in which a number without a unit may have the notes' unit or the network's."""
+        return {
+            name: LocalColumn(unit, True)
+            for name, scale in self._get_scales(shared).items()
+            if scale.quantity
+            and (unit := self._written_units.get(name))
+            and scale.quantity.units[unit] != scale.unit
+        }
+
     def has_enough_values(self, column: str) -> bool:
         """Return whether these notes can show how the clinic fills `column`."""
         return bool(self._cells) and self._value_totals.get(column, 0) >= _MIN_VALUE_COUNT
@@ -252,6 +281,18 @@ class Measurements:
         return counts
 
     @functools.cached_property
+    def _written_units(self) -> dict[str, str]:
+        written_units = {}
+        for name in filter(self.has_enough_values, self._columns):
+            quantity, declared_unit = identify_column(name)
+            if quantity and quantity.is_ambiguous and not declared_unit:
+                counts = Counter[str]()
+                for cell, count in self._value_counts[name].items():
+                    counts[find_written_unit(cell, quantity)] += count
+                written_units[name] = counts.most_common(1)[0][0]
+        return written_units
+
+    @functools.cached_property
     def _value_totals(self) -> dict[str, int]:
         return {name: sum(counts.values()) for name, counts in self._value_counts.items()}
 
@@ -282,7 +323,9 @@ def _compute_quantiles(counts: Mapping[Cell, int], scale: _Scale) -> NDArray[np.
 
 
 def _has_other_unit(cell: Cell, scale: _Scale, local: LocalColumn | None) -> bool:
-    return bool(not scale.quantity and cell.unit and local and local.unit not in ("", cell.unit))
+    if scale.quantity:
+        return bool(local and local.unit and not cell.unit)
+    return bool(cell.unit and local and local.unit not in ("", cell.unit))
 
 
 def _find_problem(cell: Cell, scale: _Scale, local: LocalColumn | None) -> str | None:

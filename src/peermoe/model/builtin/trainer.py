@@ -30,6 +30,7 @@ from peermoe.model.builtin.statistics import (
     measure_calibration,
 )
 from peermoe.model.columns import Note, join_words
+from peermoe.model.columns.quantities import identify_column
 from peermoe.model.columns.record import INCOMPATIBLE_UNIT, UNTRAINED_VALUE
 from peermoe.model.factors import Factors
 from peermoe.model.ignored import UNTRAINED_WORDS, ScoredReading, UntrainedWords
@@ -259,7 +260,9 @@ class BuiltinTrainer(SamplingTrainer):
         kept = {
             name: c for name, c in self._local_columns.items() if not measurements.has_enough_values(name)
         }
-        self._local_columns = columns = kept | measurements.check_columns(shared)
+        self._local_columns = columns = (
+            kept | measurements.check_written_units(shared) | measurements.check_columns(shared)
+        )
         return columns
 
     def predict_batch(self, batch: RoutedBatch, shared: Tensors, experts: Mapping[int, Tensors]) -> Vector:
@@ -369,6 +372,13 @@ class BuiltinTrainer(SamplingTrainer):
         """Return the personal tensors that would mark each unchecked column incompatible."""
         names = [name for name in self._columns[1:] if name not in self._local_columns]
         return _encode_columns(dict.fromkeys(names, _INCOMPATIBLE_COLUMN))
+
+    def omit_written_units(self, personal: Tensors) -> Tensors:
+        """Return `personal` as releases up to 0.2.1 fitted it, without `check_written_units`."""
+        omitted = _encode_columns(
+            {name: c for name, c in self._local_columns.items() if c.unit and identify_column(name).quantity}
+        )
+        return {name: tensor for name, tensor in personal.items() if name not in omitted}
 
     def import_personal(self, tensors: Tensors) -> None:
         shapes, columns = {}, {}
