@@ -180,6 +180,14 @@ def insert_unit(column: str, value: str, unit: str) -> str:
     return f"{text[:stop]} {unit} {suffix}".rstrip()
 
 
+def find_written_unit(cell: Cell, quantity: Quantity) -> str:
+    """Return the one of `quantity.implicit_units` that follows the number in `cell`, or an empty string."""
+    number = _START_PATTERN.search(cell.text)
+    match = number and _compile_unit_pattern(quantity).match(cell.text, number.end())
+    unit = quantity.units[match[1].lower()] if match else None
+    return next((name for name in quantity.implicit_units if quantity.units[name] == unit), "")
+
+
 def parse_cell(column: str, value: str) -> Cell:
     if len(value) <= _MAX_MEASUREMENT_LENGTH:
         return _parse_short_cell(column, value)
@@ -208,6 +216,9 @@ def _parse_short_cell(column: str, value: str) -> Cell:
     if quantity:
         # `<1` lies below a threshold of 1.
         number *= 1 - 1e-6 * bool(re.match("< ?[\\d.]", text))
+        # A rate is an integer, so `>130` reaches a threshold of 131.
+        if quantity in (quantities.HEART_RATE, quantities.RESPIRATORY_RATE) and re.match(r"> ?\d", text):
+            number += number + 1 in quantity.high_thresholds
         return _parse_range(Cell(column, text), number, suffix, quantity, declared_unit)
     unit_match = _ANY_UNIT_PATTERN.match(suffix)
     unit = unit_match["unit"].lower() if unit_match and _find_remark(suffix) else ""

@@ -110,6 +110,14 @@ _SLASHED_LABELS_PATTERN: Final = re.compile(
     rf"(?P<values>{_DECIMAL}%?(?:/{_DECIMAL}%?){{1,7}})",
     re.I,
 )
+# Precedes a number. `->` and `>>` are arrows.
+_COMPARISON_PATTERN: Final = re.compile(
+    r"(?:(?P<less><|\b(?:below|under|(?:less|lower) than))"
+    r"|(?<![-=>])>|\b(?:above|over|(?:more|greater|higher) than)) ?$",
+    re.I,
+)
+# A laboratory's flag, or the tube of `GCS 3T`. `L` may also be litres.
+_FLAGGED_VALUE_PATTERN: Final = re.compile(r"(?<![\w.])(\d{1,3}(?:\.\d)?)(?:ll?|hh|t)\b(?!/)", re.I)
 _MAX_LABEL_LENGTH: Final = 48
 _DIGIT_PATTERN: Final = re.compile(r"\d")
 
@@ -165,6 +173,7 @@ class MentionReader:
             return record
         if unread_columns is not None:
             unread_columns += self._list_critical_columns(_iterate_slashed_pairs(text))
+            unread_columns += self._find_flagged_columns(text)
         text = self._transpose_tables(text, unread_columns)
         text = self._trailing_labels_pattern.sub(
             lambda run: self._move_trailing_labels(run, unread_columns), text
@@ -215,6 +224,27 @@ class MentionReader:
     def _list_critical_columns(self, pairs: Iterable[tuple[str, str]]) -> list[str]:
         records = (self.read_note(f"{name} {value}") for value, name in dict.fromkeys(pairs))
         return [cell.column for record in records for cell in record.cells if is_critical_cell(cell)]
+
+    def _find_flagged_columns(self, text: str) -> Iterator[str]:
+        """Yield the column of each severe value with an attached letter, as in `SpO2 78L`."""
+        for match in _FLAGGED_VALUE_PATTERN.finditer(text):
+            label = self._label_pattern.search(
+                text, max(match.start() - self._max_label_length, 0), match.start()
+            )
+            if not (label and label.lastindex) or label[0].lower().endswith(" on "):
+                continue
+            if (
+                len(name := label[label.lastindex].lower()) > 1
+                and name not in ("o2", "oxygen")
+                and not _FINDING_PATTERN.match(name)
+            ):
+                for cell in _parse_values(self._targets[label.lastindex - 1], match[1]):
+                    if is_critical_cell(cell) or (
+                        match[0][-1] in "Tt"
+                        and cell.column not in self._age_columns
+                        and count_abnormal_levels(cell)
+                    ):
+                        yield cell.column
 
     def _move_trailing_labels(self, match: re.Match[str], unread_columns: list[str] | None) -> str:
         """Rewrite `170 HR, 80 SpO2` as `HR 170, SpO2 80`."""
@@ -275,7 +305,11 @@ class MentionReader:
                 len(name) == 1
                 or name in ("sat", "o2", "oxygen")
                 or _FINDING_PATTERN.match(name)
-                or (_PRESSURE_LABEL_PATTERN.match(name) and value.isdecimal())
+                or (
+                    _PRESSURE_LABEL_PATTERN.match(name)
+                    and value.isdecimal()
+                    and not _COMPARISON_PATTERN.match(text, label.end(index) + 1, match.start())
+                )
                 or _NEGATION_PATTERN.search(preceding)
                 or (
                     label[index] != "HR"
@@ -285,7 +319,11 @@ class MentionReader:
                 or self._heading_pattern.search(text, label.end(index), match.start())
             ):
                 targets = self._targets[index - 1]
-                columns += [cell.column for cell in _parse_values(targets, value) if is_critical_cell(cell)]
+                columns += [
+                    cell.column
+                    for cell in _parse_compared_values(targets, value, match)
+                    if is_critical_cell(cell)
+                ]
                 # `temp 405` lacks its decimal point.
                 is_mistyped = re.fullmatch(r"[ :=]*\d{3,4}", text[label.end(index) : match.end()])
                 if is_mistyped and parse_cell(targets[0], value).problem == IMPLAUSIBLE_VALUE:
@@ -316,7 +354,7 @@ class MentionReader:
             # In `SpO2 78 HR pending`, the next label is no unit.
             if _VITAL_SIGN_LABEL_PATTERN.match(label[0]) and not text.endswith("% ", 0, label.start()):
                 value = value.removesuffix(" HR")
-            if cells := _parse_values(columns, sign + value):
+            if cells := _parse_compared_values(columns, sign + value, match):
                 # In `sbp 120 pain 0`, the label is only the name of a column.
                 is_listed = label[0] == f"{columns[0]} " and 0 < min_start == label.start() - 1
                 is_finding = _FINDING_PATTERN.match(label[label.lastindex].lower()) and not is_listed
@@ -452,6 +490,15 @@ def _identify_value(match: re.Match[str]) -> quantities.Quantity | None:
         # Further into a note, `3 day old` describes a wound as often as the patient.
         return quantities.AGE if match.start() == 0 or re.search("(?i)[^a]y", value) else None
     return next((quantity for quantity, pattern in _UNIT_PATTERNS.items() if pattern.search(value)), None)
+
+
+def _parse_compared_values(columns: Sequence[str], value: str, match: re.Match[str]) -> list[Cell]:
+    """Keep the comparison before `match` only where it passes a threshold, as in `SBP <90`."""
+    cells = _parse_values(columns, value)
+    if comparison := _COMPARISON_PATTERN.search(match.string, max(match.start() - 16, 0), match.start()):
+        value = ("<" if comparison["less"] else ">") + value
+        return [max(cell, parse_cell(cell.column, value), key=count_abnormal_levels) for cell in cells]
+    return cells
 
 
 def _parse_values(columns: Sequence[str], value: str) -> list[Cell]:
