@@ -37,6 +37,26 @@ T = TypeVar("T")
 
 _MIN_NOTE_COUNT: Final = 5
 _HELD_OUT_FRACTION: Final = 0.15
+# A masked sum has 16 bits per tensor, and loses the elements that are much smaller than its largest.
+_MAX_DELTA_RATIO: Final = 1024
+# A variance has converged if it changes by less than this share of its value, or than the absolute minimum.
+_MIN_RELATIVE_CHANGE, _MIN_ABSOLUTE_CHANGE = 0.05, 1e-5
+_UNCLIPPED_ROUND_INTERVAL: Final = 3
+
+
+def _clip_variance_deltas(delta: Tensors, base: Tensors) -> Tensors:
+    """Clip each running variance's delta so that rounding keeps every element that has not converged."""
+    clipped = dict(delta)
+    for name, values in delta.items():
+        if name.endswith("running_var"):
+            changes = np.abs(values)
+            changes = changes[
+                changes > np.maximum(_MIN_RELATIVE_CHANGE * np.abs(base[name]), _MIN_ABSOLUTE_CHANGE)
+            ]
+            if len(changes) and np.isfinite(values).all():
+                limit = _MAX_DELTA_RATIO * changes.min()
+                clipped[name] = values.clip(-limit, limit)
+    return clipped
 
 
 @dataclass(frozen=True)
@@ -100,6 +120,8 @@ class TorchTrainer:
         bases = {SHARED: shared} | {expert: load_expert(expert) for expert in experts}
         results = self._train_groups(round_number, shared, bases, load_expert)
         shared_delta = self._training.compute_delta(SHARED, shared, results.pop(SHARED))
+        if round_number % _UNCLIPPED_ROUND_INTERVAL:
+            shared_delta = _clip_variance_deltas(shared_delta, shared)
         self._shared_update = round_number, shared, SharedUpdate(shared_delta, len(self._training_rows))
         for expert in experts:
             delta = self._training.compute_delta(expert, bases[expert], results.pop(expert))
