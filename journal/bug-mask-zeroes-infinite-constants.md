@@ -8,6 +8,6 @@
 
 **Fix.** `new_*` and `*_like` read no values, so their results are not masked.
 
-**Open.** The mask tracks tensors, not rows, so it misses a partly loaded stacked tensor. No fix was tried.
+**Later.** The mask missed a partly loaded stacked tensor; see `bug-stacked-rows-escape-mask.md`.
 
 **Test.** `tests/model/pytorch/test_unloaded_expert_mask.py`

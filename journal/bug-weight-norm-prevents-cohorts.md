@@ -13,10 +13,8 @@ finite is logged.
 
 **Rejected, not run.** A small constant instead of zero: `spectral_norm` scales it back up. Zeroing every NaN: it would hide a real `invalid_output`.
 
-**Cost.** One more forward pass at start, and a Python call per operation in these modules' evaluation; neither was timed. A stacked tensor is masked only while
-none of its experts is loaded, so a dense `forward` that normalises it can still abstain.
+**Cost.** One more forward pass at start, and a Python call per operation in these modules' evaluation; neither was timed.
 
-**Open.** A cosine layer's divisor, the product of the input's and the weight's norms, does not come from the expert alone, so it is not masked
-(`tests/model/pytorch/test_unloaded_expert_mask.py`). No fix was tried.
+**Later.** See `bug-stacked-rows-escape-mask.md` and `bug-cosine-divisor-escapes-mask.md` for what this mask missed.
 
 **Test.** `tests/model/pytorch/test_normalised_weights.py`

@@ -1,6 +1,7 @@
 """Intercepts operations on an unloaded expert's tensors: training loads it, and evaluation masks it."""
 
 from collections.abc import Callable, Container, Iterable, Iterator
+from contextlib import suppress
 from typing import Any
 from weakref import WeakValueDictionary
 
@@ -8,8 +9,7 @@ import torch
 from torch.overrides import TorchFunctionMode
 
 from peermoe.model.pytorch.binding import BoundModule
-
-_DIVISIONS = (torch.div, torch.Tensor.div, torch.Tensor.div_, torch.Tensor.__truediv__)
+from peermoe.model.pytorch.unloaded_elements import DIVISIONS, UnloadedElements
 
 
 class OnDemandExperts(TorchFunctionMode):
@@ -65,20 +65,25 @@ class UnloadedExpertMask(TorchFunctionMode):
         self._masked = WeakValueDictionary(
             {id(tensor): tensor for _, tensor in tensors if id(tensor) not in loaded_ids}
         )
+        self._elements = UnloadedElements(bound, loaded_groups)
 
     def __torch_function__(
         self, function: Callable[..., Any], types: Any, args: tuple[Any, ...] = (), kwargs: Any = None
     ) -> Any:
         kwargs = kwargs or {}
         result = function(*args, **kwargs)
+        operands = list(_iterate_tensors((*args, *kwargs.values())))
+        # Under `vmap`, no value can be inspected.
+        with suppress(RuntimeError):
+            self._elements.mask_result(function, args, kwargs, operands, result)
         if not (isinstance(result, torch.Tensor) and result.is_floating_point()):
             return result
-        are_masked = [id(tensor) in self._masked for tensor in _iterate_tensors((*args, *kwargs.values()))]
+        are_masked = [id(tensor) in self._masked for tensor in operands]
         # `new_full` and `full_like` read no values from their tensor.
         name = getattr(function, "__name__", "")
         is_factory = name.startswith("new_") or name.endswith("_like")
         is_derived = bool(are_masked) and all(are_masked) and not is_factory
-        has_masked_divisor = function in _DIVISIONS and are_masked == [False, True]
+        has_masked_divisor = function in DIVISIONS and are_masked == [False, True]
         if (is_derived or has_masked_divisor) and not result.isfinite().all():
             result = result.nan_to_num(0, 0, 0)
         if is_derived:
