@@ -39,8 +39,8 @@ No complaint of the MIMIC-IV-ED demo newly abstains.
 - Without the ambiguous word's own term in the denial, a network that had learned `No a, b, c` as a list abstained on 47 of 300 such notes.
 
 **Limits.** Training takes one reading, so an uncertain note can be label noise. `denies fever, seizure` is always a denial, and `no fever, seizure` a report.
-The noise is an open bug: after training on a mild `no daytime seizure` and no report, `seizure` gets acuity 5 (`tests/known_issues/test_misread_input.py`).
-Training on an urgent `denies fever, seizure last night` gave no wrong label in five probes. No fix was tried.
+`bug-denials-train-a-report.md` has its effect, and a partial fix.
+Training on an urgent `denies fever, seizure last night` gave no wrong label in five probes.
 A hash collision can make a pair of two trained words look like a trained finding.
 
 **Test.** `tests/model/builtin/test_uncertain_scopes.py`. It replaces expected failures that asserted one polarity for these forms.

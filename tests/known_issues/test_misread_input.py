@@ -41,7 +41,7 @@ def test_value_in_another_unit_gets_no_mild_label(value_count):
     [
         "no seizure",
         pytest.param(
-            "no daytime seizure", marks=mark_known_bug("Training takes one reading of an uncertain negation")
+            "never had a seizure", marks=mark_known_bug("Training takes one reading of an uncertain negation")
         ),
     ],
 )

@@ -8,6 +8,7 @@ import functools
 import math
 import re
 import zlib
+from collections import Counter
 from collections.abc import Sequence
 from itertools import compress
 from typing import Final
@@ -22,6 +23,7 @@ from peermoe.model.builtin.features import (
     combine_hashes,
     compute_buckets,
     extract_features,
+    hash_ambiguous_words,
     hash_phrase,
 )
 from peermoe.model.builtin.spec import GENERAL_EXPERT, Options
@@ -67,7 +69,7 @@ class FamiliarityTest:
         self._options = options
         self._flag_frequencies: dict[tuple[str, tuple[str, ...]], float] = {}
         self._tables = shared["linear_frequencies"], shared["expert_frequencies"]
-        self._term_frequencies: dict[str, np.float32] = {}
+        self._term_frequencies: dict[str, tuple[float, float]] = {}
         self._trained_phrases: dict[tuple[bytes, bytes], bool] = {}
         # The estimate is the minimum of four buckets: two tables, for the word and for its stem.
         self._min_frequency = min(
@@ -124,13 +126,30 @@ class FamiliarityTest:
 
     def find_rare_emergencies(self, features: Features) -> UntrainedWords:
         rows: dict[int, list[str]] = {}
-        for row, term in find_emergency_terms(features):
+        for (row, term), count in Counter(find_emergency_terms(features)).items():
             if term not in self._term_frequencies:
-                # Neither a collision nor another word with the same stem makes an emergency term known.
-                self._term_frequencies[term] = self._estimate_frequencies(get_term_hashes(term)).min()
-            if self._term_frequencies[term] <= self._min_emergency_frequency:
+                self._term_frequencies[term] = self._estimate_term_frequencies(term)
+            frequency, ambiguous_frequency = self._term_frequencies[term]
+            if ambiguous_frequency:
+                hashes = features.terms.slice_rows(row, row + 1).hashes
+                # `no daytime seizure` may be a denial, so it trains its own form but no plain report.
+                if np.count_nonzero(hashes == hash_ambiguous_words(term)[-1]) < count:
+                    frequency -= ambiguous_frequency
+            if frequency <= self._min_emergency_frequency:
                 rows[row] = list(dict.fromkeys([*rows.get(row, ()), term]))
         return UntrainedWords(rows, set(rows))
+
+    def _estimate_term_frequencies(self, term: str) -> tuple[float, float]:
+        """Return the frequency of the affirmed `term`, and the part of it that a negation may cover."""
+        # Neither a collision nor another word with the same stem makes an emergency term known.
+        frequency = float(self._estimate_frequencies(get_term_hashes(term)).min())
+        ambiguous_frequency = float(self._estimate_frequencies(hash_ambiguous_words(term)).min())
+        return frequency, ambiguous_frequency * (ambiguous_frequency > self._max_collision_frequency)
+
+    @functools.cached_property
+    def _max_collision_frequency(self) -> float:
+        """The bound on the estimate of one untrained term, which has two buckets."""
+        return min(float(np.quantile(table[1:], 1 - _COLLISION_RATE)) for table in self._tables)
 
     def is_rare_measurement(self, terms: Sequence[int]) -> bool:
         frequencies = self._estimate_frequencies(np.array(terms, np.uint32))
@@ -195,8 +214,8 @@ class FamiliarityTest:
     def _sum_flag_frequencies(self, column: str, spellings: tuple[str, ...]) -> float:
         if (key := (column, spellings)) not in self._flag_frequencies:
             frequencies = [self._estimate_cell_frequency(column, spelling) for spelling in spellings]
-            # Only one term of a flag is its own, and it has two buckets.
-            floor = min(float(np.quantile(table[1:], 1 - _COLLISION_RATE)) for table in self._tables)
+            # Only one term of a flag is its own.
+            floor = self._max_collision_frequency
             self._flag_frequencies[key] = sum(frequency for frequency in frequencies if frequency > floor)
         return self._flag_frequencies[key]
 

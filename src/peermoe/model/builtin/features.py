@@ -42,6 +42,7 @@ _CHUNK_CHARACTER_COUNT: Final = 30_000
 _BIN_WIDTHS: Final = np.array([0.04, 0.11, 0.3])
 _BIN_OFFSETS: Final = np.array([0.0, 0.5, 0.25])
 _MULTIPLIER: Final = np.uint32(0x9E3779B1)
+_AMBIGUITY_SALT: Final = np.uint32(4)
 
 _WORD, _NUMBER, _PUNCTUATION, _START, _SIGN = range(5)
 _KINDS: Final = np.full(256, _WORD, np.uint8)
@@ -214,6 +215,11 @@ def hash_phrase(words: Sequence[bytes], options: Options) -> Hashes:
     return terms.compress(terms != 0)
 
 
+def hash_ambiguous_words(phrase: str) -> Hashes:
+    """Return the further term that each word of `phrase` has where a negation may cover it."""
+    return combine_hashes(_hash_tokens(phrase.encode().split()), _AMBIGUITY_SALT)
+
+
 def _spell_reading(content: bytes, indices: set[int], is_denial: bool) -> str:
     counter = count()
 
@@ -303,7 +309,7 @@ def _compute_features(
     if options.bigrams:
         terms[1:, 1] = combine_hashes(stems[:-1], stems[1:]) * (is_word[:-1] & is_word[1:])
     if options.negation:
-        terms[:, 3] = combine_hashes(hashes, np.uint32(4)) * (is_word & (polarities & AMBIGUOUS != 0))
+        terms[:, 3] = combine_hashes(hashes, _AMBIGUITY_SALT) * (is_word & (polarities & AMBIGUOUS != 0))
     if options.numbers:
         rows = np.flatnonzero(kinds == _NUMBER)
         values = np.array([float(tokens[row]) for row in rows.tolist()])
