@@ -1,6 +1,8 @@
 import functools
 import io
+import os
 import subprocess
+import sys
 import tarfile
 from pathlib import Path
 
@@ -20,6 +22,10 @@ def extract_commit(tmp_path_factory):
         directory = tmp_path_factory.mktemp(commit)
         with tarfile.open(fileobj=io.BytesIO(archive.stdout)) as files:
             files.extractall(directory, filter="data")
+        # The latest release can behave exactly as this checkout does, so no answer identifies it.
+        command = [sys.executable, "-c", "import peermoe; print(peermoe.__file__)"]
+        environment = os.environ | {"PYTHONPATH": str(directory / "src")}
+        assert subprocess.check_output(command, env=environment, text=True).startswith(str(directory))
         return directory
 
     return extract_files

@@ -15,7 +15,8 @@ from tests.support.cluster import LocalCluster
 from tests.support.commands import run_peermoe, wait_until
 from tests.support.sweeps import mark_exhaustive
 
-FIRST_COMMIT, SECOND_COMMIT, THIRD_COMMIT = "a601946", "5fe5481", "d246a43"
+FIRST_COMMIT, SECOND_COMMIT, THIRD_COMMIT, FOURTH_COMMIT = "a601946", "5fe5481", "d246a43", "554edc5"
+LATER_COMMITS = (SECOND_COMMIT, THIRD_COMMIT, FOURTH_COMMIT)
 ROUND_COUNT = 3
 CLINIC = "clinic-0005"
 EXPERTS = ("shared", *range(64))
@@ -30,7 +31,7 @@ SignatureMatcher.decide_changes = decide_changes
 @pytest.fixture(scope="module")
 def released_directories(extract_commit, tmp_path_factory):
     directories = {FIRST_COMMIT: extract_commit(FIRST_COMMIT)}
-    for commit in (SECOND_COMMIT, THIRD_COMMIT):
+    for commit in LATER_COMMITS:
         directory = shutil.copytree(extract_commit(commit), tmp_path_factory.mktemp("split") / "source")
         with (directory / "src/peermoe/matching/matcher.py").open("a") as file:
             file.write(FORCED_SPLIT)
@@ -73,7 +74,7 @@ def predict_offline(model_file, texts, *options, **keywords):
     mark_exhaustive(
         [
             *((FIRST_COMMIT, model) for model in ("builtin", "builtin-1MB", "pytorch")),
-            *itertools.product((SECOND_COMMIT, THIRD_COMMIT), ("builtin", "neural", "pytorch")),
+            *itertools.product(LATER_COMMITS, ("builtin", "neural", "pytorch")),
         ],
         excluding=[(FIRST_COMMIT, "builtin"), (SECOND_COMMIT, "builtin")],
     ),
@@ -119,8 +120,9 @@ def test_released_network_resumes(
         assert reserve_blocks(1, blocks, port_reservations) == blocks
         probabilities = predict_offline(model_file, texts, *offline_options)
     assert records[0]["encoding"] == ("lowrank" if has_releases else "int4")
-    # The forced split identifies the code of 0.2.0, which has channels.
-    assert ("channel" in answer) == (commit == THIRD_COMMIT), "the first run did not use the released code"
+    # The forced split identifies the code of 0.2.0 and 0.2.1, which have channels.
+    has_channels = commit in (THIRD_COMMIT, FOURTH_COMMIT)
+    assert ("channel" in answer) == has_channels, "the first run did not use the released code"
     assert predict_offline(model_file, texts, *offline_options) == pytest.approx(probabilities, abs=0.02)
 
     # The stored configurations start as they are.
@@ -146,10 +148,11 @@ def test_released_network_resumes(
         assert min(row["inclusion_rate"] for row in rounds) > 0.9
         merged = [r for r in cluster.read_ledger("version_committed") if r["round"] > ROUND_COUNT]
         assert {record["expert"] for record in merged} >= {"shared", 0}
-        # The two restarts use round 4's allowance. In one case fewer than three shared updates then fit.
+        # The two restarts use round 4's allowance. Fewer than three PyTorch shared updates then fit.
         allowed_problems = {"shared_update_declined"}
-        if (commit, model) == (THIRD_COMMIT, "pytorch"):
+        if has_channels and model == "pytorch":
             allowed_problems.add("too_few_shared_updates")
+            assert {record["round"] for record in merged if record["expert"] == "shared"} >= {5, 6}
         assert cluster.get_json("coordinator", "/v1/fleet")["problem_counts"].keys() <= allowed_problems
         assert pending_ids <= {
             item["contribution_id"] for record in merged for item in record["contributions"]

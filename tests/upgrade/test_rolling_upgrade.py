@@ -1,10 +1,10 @@
-"""The runbook's upgrade from 0.2.0, one machine at a time, while the network trains."""
+"""The runbook's upgrade from 0.2.0 and 0.2.1, one machine at a time, while the network trains."""
 
 import pytest
 
 from tests.enrolment.test_credentials import create_token, get_token_status
 from tests.support.cluster import COORDINATOR
-from tests.support.commands import wait_until
+from tests.support.commands import run_peermoe, wait_until
 from tests.support.deployment import STANDBY, Deployment
 
 ARGUMENTS = ("--witnesses", 3, "--minimum-clinics", 6, "--round-interval", 0)
@@ -33,8 +33,11 @@ def list_merged_ids(records):
 
 
 @pytest.mark.long_fault
-def test_mixed_network_trains_and_keeps_its_approvals_tokens_and_saves(extract_commit, tmp_path, monkeypatch):
-    monkeypatch.setenv("PYTHONPATH", str(extract_commit("d246a43") / "src"))
+@pytest.mark.parametrize("commit", ["d246a43", "554edc5"])
+def test_mixed_network_trains_and_keeps_its_approvals_tokens_and_saves(
+    extract_commit, tmp_path, monkeypatch, commit
+):
+    monkeypatch.setenv("PYTHONPATH", str(extract_commit(commit) / "src"))
     with Deployment(tmp_path, *ARGUMENTS) as deployment:
         author = deployment.clinic_names[-1]
         deployment.start_network(3)
@@ -43,6 +46,10 @@ def test_mixed_network_trains_and_keeps_its_approvals_tokens_and_saves(extract_c
         deployment.run_command(COORDINATOR, "release", "v1")
         deployment.run_command(COORDINATOR, "promote", "v1", "--timeout", 300)
         answers = {name: deployment.wait_for_prediction(name, BODY) for name in deployment.clinic_names}
+        model_file = tmp_path / "approved.safetensors"
+        deployment.run_command(author, "export", "--offline", "--output", model_file)
+        predict_arguments = ("predict", "--model-file", model_file, *BODY["texts"])
+        offline_answers = run_peermoe(*predict_arguments).stdout
         tokens = [create_token(deployment, name) for name in ("kept", "revoked")]
         deployment.run_command(COORDINATOR, "token", "revoke", "revoked")
         request = deployment.create_constant_delta(author, 0, 1e-4, 9)
@@ -50,6 +57,7 @@ def test_mixed_network_trains_and_keeps_its_approvals_tokens_and_saves(extract_c
         deployment.run_command(COORDINATOR, "resume")
         monkeypatch.undo()
 
+        assert run_peermoe(*predict_arguments).stdout == offline_answers
         for name in deployment.clinic_names:
             deployment.stop_node(name)
             deployment.start_node(name)
