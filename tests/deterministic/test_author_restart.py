@@ -11,7 +11,7 @@ from tests.deterministic.test_history_download import submit_delta
 from tests.deterministic.test_rollback_holders import block_peer_links
 
 
-@pytest.mark.parametrize("downtime_s", [0.0, STALL_S / 4])
+@pytest.mark.parametrize("downtime_s", [0.0, STALL_S / 4, STALL_S / 2])
 def test_round_closes_only_once_the_restarted_author_serves_its_merge(downtime_s):
     with open_network(0, 7, links=[Link(100, 100, index < 5) for index in range(7)]) as network:
         context, view = network.get_context(), find_active(network).service.get_core().view

@@ -90,7 +90,9 @@ def test_repeated_doctor_runs_leave_room_for_a_join_a_renewal_and_a_restart(tmp_
         for name in founders * 40:
             with suppress(typer.Exit):
                 diagnose_node(deployment.get_config_file(name))
-        assert "FAIL  peer port: not tested, because the coordinator's byte" in capsys.readouterr().out
+        output, cause = capsys.readouterr().out, "not tested, because the coordinator's byte allowance"
+        assert f"FAIL  peer port: {cause}" in output
+        assert [line for line in output.splitlines() if line.startswith("FAIL") and cause not in line] == []
         config = load_node_config(deployment.get_config_file(founders[0]))
         context = create_node_context(config.credentials)
         client = EnrolmentClient(config.enrolment_addresses, context)

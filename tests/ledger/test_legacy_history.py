@@ -74,8 +74,9 @@ def test_one_equal_version_does_not_confirm_foreign_unnumbered_versions(history)
     assert match_stored_versions(history.state, history.list_records, stored) is None
 
 
-def test_foreign_unnumbered_versions_are_refused(history):
-    stored = [(0, 0, FOREIGN), (2, 0, FOREIGN)]
+@pytest.mark.parametrize("expert", [0, 1])
+def test_foreign_unnumbered_versions_are_refused(history, expert):
+    stored = [(expert, 0, FOREIGN), (2, 0, FOREIGN)]
     assert match_stored_versions(history.state, history.list_records, stored) is False
     assert match_stored_versions(history.state, refuse_lookup, stored) is None
 

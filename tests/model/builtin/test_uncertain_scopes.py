@@ -65,7 +65,7 @@ def test_reported_finding_gets_no_mild_label(predict_rows, template):
     [
         *("no daytime {}", "no known prior history of {}", "denies fever, possible pregnancy, rash or {}"),
         *("no fever, any witnessed fall or {}", "no fever, report of fall or {}", "no fever, cough, {}"),
-        *("no cough/{}", "denies fever, severe cough, {}"),
+        *("no cough/{}", "denies fever, severe cough, {}", "denies fever, possible pregnancy, {} or rash"),
         *("no fever cough {}", "denies cough for 2 weeks or {}", "denies fever, {} HR 80", "never had {}"),
         *("not complaining of {}", "free of {}", "{} - no", "Fever Y {} N", "{}: Yes \u2610 No \u2612"),
     ],

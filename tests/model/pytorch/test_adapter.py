@@ -550,6 +550,20 @@ def test_global_buffer_has_the_values_of_the_checkpoint(tmp_path):
     np.testing.assert_equal(compute_buffer_results(True, checkpoint=path), expected)
 
 
+def test_global_buffer_has_the_served_values_at_a_clinic_without_the_checkpoint(tmp_path):
+    network, table, path = Network(), torch.ones(2), tmp_path / "checkpoint.safetensors"
+    network.embedding.register_buffer("table", torch.tensor([3.0, -3.0]))
+    safetensors_torch.save_model(network, str(path))
+    founder, joiner = (
+        create_global_reading_model(table, lambda _, logits: logits + table, checkpoint=checkpoint)
+        for checkpoint in (path, tmp_path / "missing.safetensors")
+    )
+    clinic = Clinic(founder)
+    clinic.trainer = joiner.create_trainer("clinic")
+    expected, *_ = compute_buffer_results(False, checkpoint=path)
+    np.testing.assert_equal(clinic.predict_texts(TEXTS[:9]), expected)
+
+
 def test_global_slice_of_a_reused_buffer_is_refused():
     table = torch.ones(2)
     view = table[:1]
