@@ -26,7 +26,12 @@ from peermoe.serving.api import PredictionApi
 from peermoe.serving.prediction import Predictor
 from peermoe.serving.release_model import ApprovedModel, ReleaseModel
 from peermoe.serving.release_store import RELEASE_DIRECTORY_NAME, ReleaseStore, create_manifest
-from peermoe.serving.version_bounds import read_bounds, read_replacement_bounds, record_replacement
+from peermoe.serving.version_bounds import (
+    read_bounds,
+    read_replacement_bounds,
+    record_replacement,
+    verify_bounds_files,
+)
 from peermoe.serving.versions import UNCONFIRMED, ServedVersion
 from peermoe.storage.cache import CacheDirectory
 
@@ -85,6 +90,7 @@ class OfflineServer:
 
     def check_bounds(self, state_directory: Path, key_file: Path) -> None:
         """Raises InputError if the clinic's clients would see a version go backwards."""
+        verify_bounds_files(state_directory)
         model = self._model
         approved_version = model.promotion[1] if model.promotion else None
         for server, bounds, advice in (

@@ -9,10 +9,11 @@ from typing import Final
 
 import msgspec
 
+from peermoe.errors import InputError
 from peermoe.ledger.records import format_expert
 from peermoe.runtime.tasks import TaskOwner, Worker
 from peermoe.storage.cache import CacheDirectory
-from peermoe.storage.cached_record import RecordWriter, encode_record, read_record
+from peermoe.storage.cached_record import RecordWriter, encode_record, has_valid_digest, read_record
 
 logger = logging.getLogger(__name__)
 
@@ -51,6 +52,22 @@ def read_bounds(state_directory: Path) -> VersionBounds:
 def read_replacement_bounds(state_directory: Path) -> VersionBounds:
     directory = CacheDirectory(state_directory / BOUNDS_DIRECTORY_NAME)
     return read_record(directory, _REPLACEMENT_FILE_NAME, VersionBounds) or VersionBounds()
+
+
+def verify_bounds_files(state_directory: Path) -> None:
+    """Raises InputError for a damaged file, which would otherwise read as the absence of any bound."""
+    for name in (_FILE_NAME, _REPLACEMENT_FILE_NAME):
+        path = state_directory / BOUNDS_DIRECTORY_NAME / name
+        try:
+            content = path.read_bytes()
+        except OSError:
+            continue
+        # The files are not fsynced, so a power failure can leave them empty or zeroed.
+        if any(content) and not has_valid_digest(content):
+            raise InputError(
+                f"{path} is damaged, so the versions served at this address are unknown; delete that file "
+                "and serve a new export from `peermoe export --offline`"
+            )
 
 
 def record_replacement(

@@ -25,9 +25,13 @@ def read_record(directory: CacheDirectory, name: str, record_type: type[T]) -> T
     """Return None if the file is missing or damaged."""
     with contextlib.suppress(OSError):
         content = directory.read_file(name)
-        if content[:_DIGEST_LENGTH] == blake3(content[_DIGEST_LENGTH:]).hexdigest().encode():
+        if has_valid_digest(content):
             return msgspec.msgpack.decode(content[_DIGEST_LENGTH:], type=record_type)
     return None
+
+
+def has_valid_digest(content: bytes) -> bool:
+    return content[:_DIGEST_LENGTH] == blake3(content[_DIGEST_LENGTH:]).hexdigest().encode()
 
 
 def encode_record(record: object) -> bytes:
