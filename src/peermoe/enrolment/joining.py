@@ -148,7 +148,16 @@ def _enrol_keys(
             if error.code not in ("revoked", "used_invitation"):
                 raise
     # A replacement witness needs a new key, but its old one stays in use if the enrolment is refused.
-    request_certificates(new_key_file := witness.key_file.with_suffix(".new"))
+    new_key_file = witness.key_file.with_suffix(".new")
+    is_repeated = new_key_file.exists()
+    try:
+        request_certificates(new_key_file)
+    except RefusalError as error:
+        if not (is_repeated and error.code == "revoked"):
+            raise
+        # A `join` whose answer was lost enrolled that key, and it has been revoked since.
+        new_key_file.unlink()
+        request_certificates(new_key_file)
     new_key_file.unlink()
 
 
