@@ -44,3 +44,10 @@ def test_critical_value_in_an_ambiguous_order_is_reported(text):
     unread_columns = []
     MentionReader(["heartrate", "o2sat"]).read_note(text, unread_columns)
     assert unread_columns == ["heartrate"]
+
+
+def test_long_series_without_punctuation_is_read():
+    """With exponential backtracking, this takes hours."""
+    text = "HR 88 BP 124/80 RR 16 Temp 36.8 SpO2 98% GCS 15 " * 2000 + "HR 170"
+    record = MentionReader(["hr", "bp", "rr", "temp", "spo2", "gcs"]).read_note(text, [])
+    assert [cell.value for cell in record.cells] == [170, 124, 16, 36.8, 98, 15]

@@ -151,6 +151,8 @@ class MentionReader:
         self._preceding_heading_pattern = re.compile(rf"{heading}[ :=]+$", re.I)
         pair = rf"({_ROW_VALUE_PATTERN.pattern}) ({heading})"
         self._trailing_pair_pattern = re.compile(pair, re.I)
+        # Several alternatives match one name, so only an atomic group avoids exponential backtracking.
+        pair = rf"{_ROW_VALUE_PATTERN.pattern} (?>{heading}(?(unit)|(?=[ ,;|.]{{1,3}}\d| ?(?:$|[,;|.)]))))"
         # The last label has no value of its own, and ends its clause unless a unit has settled the order.
         self._trailing_labels_pattern = re.compile(
             rf"(?=\d)(?<![\w/.:-])(?P<unit>(?=\d+% s[ap]o2 \d))?{pair}(?:[ ,;|.]{{1,3}}{pair}){{0,11}}"
