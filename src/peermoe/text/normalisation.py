@@ -37,11 +37,14 @@ _MARKUP_PATTERN: Final = re.compile(
     r"</?(?:(?P<block>br|p|div|li|ul|ol|table|tr|h[1-6]|html|body)|(?P<cell>t[dh])"
     r"|[biu]|em|strong|span|font|su[bp])"
     r"(?:\s[a-z-]+=[^<>]{0,500})? ?/?>"
-    r"|(?P<entity>&(?:nbsp|lt|gt|le|ge|amp|quot|apos|deg|#\d{2,5}|#x[\da-f]{1,4});)"
+    r"|(?P<entity>&(?:nbsp|lt|gt|le|ge|amp|quot|apos|deg|#\d{2,5}|#x[\da-f]{1,4}|[lr][sda]quo|[nm]dash|minus"
+    r"|hellip|bull|middot|e[nm]sp|thinsp|shy|zwn?j|prime|plusmn|times|micro|frac(?:12|14|34)|sup[23]|[lrud]arr"
+    r"|acute(?=;[a-z])|[aeiou](?:acute|grave|circ|uml)|[ano]tilde|ccedil|aring|oslash|szlig);)"
     r"|\x1b\[[\d;]{0,20}m",
     re.IGNORECASE,
 )
 _LONG_DASH_PATTERN: Final = re.compile(r"(?<=[^\W\d])[\u2013-\u2015](?=[^\W\d])")
+_BACKTICK_PATTERN: Final = re.compile(r"(?<=[a-z])`(?=(?:[dmst]|ll|re|ve)\b)", re.I)
 _TAB_PATTERN: Final = re.compile(r"\b([A-Za-z]{2,40}+) *+\t[ \t]*+(?=([A-Za-z][A-Za-z/]{0,40}))")
 
 
@@ -95,6 +98,8 @@ def normalise_text(text: str) -> str:
     text = decode_escapes(text)
     if "<" in text or "&" in text or "\x1b" in text:
         text = _MARKUP_PATTERN.sub(_replace_markup, text)
+    if "`" in text:
+        text = _BACKTICK_PATTERN.sub("'", text)
     if not (text.isascii() and text.isprintable()):
         text = _LONG_DASH_PATTERN.sub(" - ", _TAB_PATTERN.sub(_replace_tab, text) if "\t" in text else text)
         text = _IRREGULAR_PATTERN.sub(lambda match: _replace_character(match[0]), text)
