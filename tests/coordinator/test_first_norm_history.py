@@ -193,3 +193,35 @@ def test_missing_exports_delay_no_api_delta_if_their_notes_were_too_few(
     driver.send_messages("a", control.Health("0.2.0", note_count=0, is_training=True))
     send_empty_intents(driver, CLINICS)
     assert (1 in list_merging_experts(driver)) == expects_merge
+
+
+def report_note_counts(driver, *note_counts):
+    for note_count in note_counts:
+        driver.send_messages("a", control.Health("0.2.1", note_count=note_count, is_training=True))
+
+
+def test_api_delta_merges_if_too_few_notes_vanish_right_after_their_selection():
+    driver = Driver()
+    report_note_counts(driver, 3)
+    save_api_delta(driver, 1)
+    driver.send_messages("a", control.Intent(1, {}, [], {0: 3}))
+    report_note_counts(driver, 0)
+    send_empty_intents(driver, CLINICS)
+    assert 1 in list_merging_experts(driver)
+
+
+@pytest.mark.parametrize("takeover_index", [None, 0, 1])
+@pytest.mark.parametrize(("last_note_count", "expects_merge"), [(3, True), (300, False)])
+def test_api_delta_waits_only_for_notes_that_grew_before_they_vanished(
+    last_note_count, expects_merge, takeover_index
+):
+    driver = Driver()
+    report_note_counts(driver, 3)
+    driver.send_messages("a", control.Intent(1, {}, [], {0: 3}))
+    save_api_delta(driver, 1)
+    for index, note_count in enumerate((last_note_count, 0)):
+        if index == takeover_index:
+            driver.restart_coordinator(driver.replay_records(), CLINICS)
+        report_note_counts(driver, note_count)
+    send_empty_intents(driver, CLINICS)
+    assert (1 in list_merging_experts(driver)) == expects_merge

@@ -6,7 +6,7 @@ from peermoe.coordinator.core import promotions, releases
 from peermoe.coordinator.core.trainers import record_trainers
 from peermoe.errors import RefusalError
 from peermoe.ledger.records import TrainersChanged
-from peermoe.protocol.control import Health, Intent
+from peermoe.protocol.control import Health
 from tests.clinic.test_lost_notes_approval import create_wiped_clinic
 from tests.coordinator.test_first_norm_history import list_merging_experts, save_api_delta, send_empty_intents
 from tests.coordinator.test_machine import Driver
@@ -41,27 +41,13 @@ async def test_wiped_clinic_waits_for_notes_that_it_lost_before_the_upgrade(tmp_
 
 
 @mark_known_bug("API deltas can wait for a clinic that never trained")
-def test_api_delta_merges_if_too_few_notes_vanish_before_their_selection_is_recorded():
+def test_api_delta_merges_if_too_few_notes_vanish_before_a_round_selects_with_them():
     driver = Driver()
     driver.send_messages("a", Health("0.2.1", note_count=3, is_training=True))
-    # The save records clinic a as a trainer. No record follows its empty selection.
+    # The save records clinic a as a trainer.
     save_api_delta(driver, 1)
-    driver.send_messages("a", Intent(1, {}, [], {0: 3}))
     driver.send_messages("a", Health("0.2.1", note_count=0, is_training=True))
     send_empty_intents(driver, CLINICS)
     merging_experts = list_merging_experts(driver)
     with expect_known_bug():
         assert 1 in merging_experts
-
-
-@mark_known_bug("An API delta can be merged unclipped before the first trained round")
-def test_api_delta_waits_for_notes_that_grew_and_vanished_between_two_records():
-    driver = Driver()
-    driver.send_messages("a", Health("0.2.1", note_count=3, is_training=True), Intent(1, {}, [], {0: 3}))
-    save_api_delta(driver, 1)
-    for note_count in (300, 0):
-        driver.send_messages("a", Health("0.2.1", note_count=note_count, is_training=True))
-    send_empty_intents(driver, CLINICS)
-    merging_experts = list_merging_experts(driver)
-    with expect_known_bug():
-        assert 1 not in merging_experts

@@ -118,6 +118,8 @@ class TrainersChanged(_Record, frozen=True, kw_only=True, tag="trainers_changed"
     without_notes: tuple[str, ...] = ()
     # Those of the listed clinics whose last notes were too few to select an expert.
     with_too_few_notes: tuple[str, ...] = ()
+    # The number of those notes, by clinic. Releases up to 0.2.1 ignore it.
+    insufficient_note_counts: dict[str, int] | msgspec.UnsetType = msgspec.UNSET
 
 
 class RoundOpened(_Record, frozen=True, kw_only=True, tag="round_opened"):

@@ -94,6 +94,8 @@ class LedgerState(msgspec.Struct, kw_only=True):
     # Former trainers whose notes have gone missing.
     trainers_without_notes: set[str] = set()
     clinics_with_too_few_notes: set[str] = set()
+    # clinic -> the last recorded number of its notes that selected no expert
+    insufficient_note_counts: dict[str, int] = {}
     lineages: dict[int, Lineage] = {}
     next_lineage: int = 0
     # expert -> number -> version, for every version in an open lineage's ancestry
@@ -308,6 +310,7 @@ class LedgerState(msgspec.Struct, kw_only=True):
                 self.trainers_without_notes.update(record.without_notes)
                 self.clinics_with_too_few_notes.difference_update(record.trainers)
                 self.clinics_with_too_few_notes.update(record.with_too_few_notes)
+                self.insufficient_note_counts.update(record.insufficient_note_counts or {})
             case records.NodeEnrolled():
                 _check_rule(record.invitation not in self.used_invitations, "the invitation is used", record)
                 self._add_key(record.role, record.name, record.key)
@@ -374,6 +377,7 @@ class LedgerState(msgspec.Struct, kw_only=True):
             self.trainers.pop(record.name, None)
             self.trainers_without_notes.discard(record.name)
             self.clinics_with_too_few_notes.discard(record.name)
+            self.insufficient_note_counts.pop(record.name, None)
         for chain in self.lineages.values():
             for contribution_id in record.retired_contributions:
                 if pending := chain.pending.pop(contribution_id, None):

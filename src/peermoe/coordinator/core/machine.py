@@ -11,6 +11,7 @@ from peermoe.coordinator.core.repair import Repairer
 from peermoe.coordinator.core.saves import SaveTracker
 from peermoe.coordinator.core.scheduler import Scheduler
 from peermoe.coordinator.core.surplus import SurplusCollector
+from peermoe.coordinator.core.trainers import record_note_sufficiency
 from peermoe.coordinator.core.views import CoreView
 from peermoe.durations import OPERATION_TIMEOUT_S, POLL_S, STALL_S
 from peermoe.errors import RefusalError
@@ -354,6 +355,7 @@ class CoordinatorMachine:
                 self._fleet.unreachable_peers[name] = message.names
             case control.Health():
                 member.health = message
+                record_note_sufficiency(self._context, member)
             case control.AdoptPromotion():
                 promotions.adopt_promotion(self._context, name, message)
             case control.ApprovedServed():
@@ -432,6 +434,7 @@ class CoordinatorMachine:
             member.usage = intent.usage
         member.has_announced_work |= bool(intent.example_counts)
         self._context.selections.add_intent(member, intent)
+        record_note_sufficiency(self._context, member)
         current = self._scheduler.round
         if current is None or current.number != intent.round:
             return

@@ -1,6 +1,9 @@
 """Records which clinics train, so that a new coordinator knows the absent ones."""
 
+import msgspec
+
 from peermoe.coordinator.core.context import Context
+from peermoe.coordinator.core.fleet import Member
 from peermoe.ledger.records import TrainersChanged
 
 
@@ -32,11 +35,31 @@ def list_trainers_without_notes(context: Context, trainers: dict[str, bool]) -> 
 def _has_selected_nothing(context: Context, name: str) -> bool:
     """Whether the clinic's current notes, or without any its last recorded ones, have selected no expert."""
     member, selection = context.fleet.members.get(name), context.selections.latest.get(name)
+    is_recorded = name in context.state.clinics_with_too_few_notes
     if not (member and member.health and member.health.note_count):
-        return name in context.state.clinics_with_too_few_notes
-    return bool(
-        selection and selection.note_count == member.health.note_count and not member.has_announced_work
-    )
+        return is_recorded
+    if selection is None:
+        return is_recorded and context.state.insufficient_note_counts.get(name) == member.health.note_count
+    return selection.note_count == member.health.note_count and not member.has_announced_work
+
+
+def record_note_sufficiency(context: Context, member: Member) -> None:
+    """Call after a `Health` or `Intent`: the notes may be gone before the next `record_trainers`."""
+    state, name, health = context.state, member.name, member.health
+    if not (health and health.is_training and health.note_count) or name not in state.joined_sequences:
+        return
+    has_too_few_notes = not state.trainers.get(name) and _has_selected_nothing(context, name)
+    if has_too_few_notes == (name in state.clinics_with_too_few_notes):
+        return
+    # With a norm history no API delta waits, so the change costs no commit of its own.
+    if not state.get_norm_context(0).network.is_from_trainers:
+        context.outbox.append_record(
+            TrainersChanged(
+                trainers={name: False},
+                with_too_few_notes=(name,) if has_too_few_notes else (),
+                insufficient_note_counts={name: health.note_count} if has_too_few_notes else msgspec.UNSET,
+            )
+        )
 
 
 def record_trainers(context: Context) -> None:
