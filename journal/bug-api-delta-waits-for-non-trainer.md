@@ -10,8 +10,13 @@
 
 **Rejected.** Omitting them from `without_notes` would let them adopt a promotion without their notes.
 
-**Cost.** A small record when such a clinic first selects, and up to two after a takeover or a change of its notes. Deltas still wait if the notes disappear before that selection is recorded.
+**Cost.** A small record when such a clinic first selects, and up to two after a takeover or a change of its notes.
 
-**Test.** `test_missing_exports_delay_no_api_delta_if_their_notes_were_too_few`.
+**Second fix.** The selection was recorded only before the next record, and the notes could disappear first. It is now [recorded at once](bug-stale-too-few-notes.md).
+
+**Open.** Deltas still wait if the notes disappear before any round has selected with them. Only the model knows how many notes are enough, so the coordinator cannot tell this from
+[a missing full export](bug-missing-exports-skip-clipping.md), where a merge would be unclipped.
+
+**Test.** `test_missing_exports_delay_no_api_delta_if_their_notes_were_too_few` and `test_api_delta_merges_if_too_few_notes_vanish_right_after_their_selection`.
 
 **Expected failure** for the open part: `tests/known_issues/test_unrecorded_notes.py`.
