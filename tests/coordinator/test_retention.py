@@ -6,6 +6,7 @@ from peermoe.blobs.store import Pin
 from peermoe.config import RoundConfig
 from peermoe.coordinator.core import events, releases
 from peermoe.coordinator.core.cohorts import apply_changes
+from peermoe.errors import RefusalError
 from peermoe.ledger import records
 from peermoe.matching.protocol import MatchReport, Split
 from peermoe.model.protocol import SHARED
@@ -201,3 +202,22 @@ def test_standby_with_a_shorter_retention_keeps_the_number_of_checkpoints(retent
         releases.rotate_checkpoints(context, day * DAY_S, retention_days, keeps_count=True)
     expected = [f"daily-1970-01-0{day}" for day in range(first_day, first_day + 5)]
     assert list(driver.view.state.releases.by_name) == expected
+
+
+def test_lost_release_is_promoted_for_no_further_clinic_until_a_copy_returns():
+    driver = Driver()
+    pin = commit_shared_version(driver, "bc", 1)
+    driver.send_event(events.ReleaseRequested("r1"))
+    driver.send_event(events.PromotionRequested("r1", ["a"]))
+    commit_shared_version(driver, "ad", 2)
+    for holder in "bc":
+        driver.connect_clinic(holder)
+    for clinics in ([], ["d"], ["a", "d"]):
+        with pytest.raises(RefusalError, match="release r1 is lost"):
+            driver.send_event(events.PromotionRequested("r1", clinics))
+    assert driver.view.state.promotions.get_promotion("d") is None
+    driver.send_event(events.PromotionRequested("r1", ["a"]))
+
+    driver.send_messages("b", control.Held(pin))
+    driver.send_event(events.PromotionRequested("r1", []))
+    assert driver.view.state.promotions.get_promotion("d").release == "r1"

@@ -188,7 +188,7 @@ class CoordinatorMachine:
             case events.ReleaseDeletionRequested(name):
                 releases.delete_release(context, name)
             case events.PromotionRequested(name, clinics):
-                promotions.promote_release(context, name, clinics)
+                promotions.promote_release(context, name, clinics, self.view.find_lost_releases())
             case events.RollbackRequested(target, delay_s, histories, confirmed):
                 repairer = self._repairer
                 if isinstance(target, int):

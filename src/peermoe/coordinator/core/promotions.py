@@ -1,10 +1,11 @@
 """Promotes releases, and records the model with which each clinic adopts its promotion."""
 
-from collections.abc import Sequence
+from collections.abc import Container, Sequence
 
 from peermoe.coordinator.core.context import Context
 from peermoe.coordinator.core.releases import get_release
 from peermoe.errors import RefusalError
+from peermoe.ledger.promotions import PromotionIndex
 from peermoe.ledger.records import PromotionAdopted, ReleasePromoted
 from peermoe.ledger.state import LedgerState
 from peermoe.protocol.control import AdoptPromotion, Approval, ReleaseBlob, ReleaseContents
@@ -16,7 +17,9 @@ def describe_approval(state: LedgerState, clinic: str) -> Approval | None:
     return Approval(promotion, state.promotions.adoptions.get(clinic), has_had_notes) if promotion else None
 
 
-def promote_release(context: Context, name: str, clinics: Sequence[str]) -> None:
+def promote_release(
+    context: Context, name: str, clinics: Sequence[str], lost_releases: Container[str] = ()
+) -> None:
     """Without `clinics`, the promotion applies to all.
 
     It includes the release's other clinics, with unchanged models, because a client cannot fail over to a
@@ -26,6 +29,13 @@ def promote_release(context: Context, name: str, clinics: Sequence[str]) -> None
     index, enrolled = context.state.promotions, set(context.state.keys.get("clinic", ()))
     if unknown := sorted(set(clinics) - enrolled - index.by_clinic.keys()):
         raise RefusalError("unknown_node", f"no clinic is named {unknown[0][:64]!r}")
+    if name in lost_releases and not all(
+        _may_hold_release(index, clinic, name) for clinic in clinics or enrolled
+    ):
+        raise RefusalError(
+            "outside_retention",
+            f"release {name} is lost: one of its versions has no copy left, so clinics cannot fetch it",
+        )
     renumbered = {
         clinic: promotion
         for clinic in sorted(enrolled.difference(clinics))
@@ -72,3 +82,10 @@ def describe_release(context: Context, name: str, clinic: str) -> ReleaseContent
 def _send_approval(context: Context, clinic: str) -> None:
     if approval := describe_approval(context.state, clinic):
         context.outbox.send_message(clinic, approval)
+
+
+def _may_hold_release(index: PromotionIndex, clinic: str, name: str) -> bool:
+    """Whether `clinic` may have its own copy of the weights, which does not count as a replica."""
+    adoption = index.adoptions.get(clinic)
+    promotions = index.get_promotion(clinic), adoption.promotion if adoption else None
+    return any(promotion and promotion.release == name for promotion in promotions)
