@@ -129,10 +129,13 @@ class LedgerTokenStore(TokenStore):
         with contextlib.suppress(InputError):
             token_set = self.read_token_set()
         token_set = self._append_records(token_set)
-        if not token_set.has_name(name):
+        if has_token := token_set.has_name(name):
+            token_set.revoke_name(name)
+            self._append_records(token_set)
+        # The revocation of an interrupted or offline command may not be in force everywhere yet.
+        if name in token_set.cutoffs_ms:
+            await self._service.wait_for_commit()
+            await self._get_lease().wait_for_earlier_leases(name)
+        if not has_token:
             raise RefusalError("not_found", f"the coordinator has no token named {name[:100]!r}")
-        token_set.revoke_name(name)
-        self._append_records(token_set)
-        await self._service.wait_for_commit()
-        await self._get_lease().wait_for_earlier_leases(name)
         return create_json_response({})
