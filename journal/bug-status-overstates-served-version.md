@@ -6,10 +6,11 @@
 
 **Cause.** The coordinator itself records the adoption of a renumbered promotion, and took a disconnected clinic's adoption as served.
 
-**Fix.** The version that the clinic last reported is shown. A coordinator that has not seen the clinic since its own start has only the ledger's version; the release is right in both cases.
+**Fix.** The version that the clinic last reported is shown.
 
-**Cost.** None.
+**Second fix.** A coordinator that has not seen the clinic since its own start has only the ledger, where a renumbered adoption looks like the clinic's own. It now shows the ledger's
+version only if `promote --clinic` cannot have renumbered it, and otherwise the release with "version unknown". In a cluster run, 0.2.1 showed version 20 for a stopped clinic that had 13.
+
+**Cost.** Such a clinic's version is also unknown if it adopted a `--clinic` promotion itself, or has missed a later promotion.
 
 **Test.** `tests/coordinator/test_releases.py`
-
-**Expected failure** for the open part: `tests/known_issues/test_unrecorded_versions.py`.

@@ -4,6 +4,7 @@ import msgspec
 import pytest
 
 from peermoe.blobs.plan import compute_plan_hash
+from peermoe.cli.approval import format_served_releases
 from peermoe.coordinator.core import events, promotions, releases
 from peermoe.errors import RefusalError
 from peermoe.ledger.promotions import Adoption, Promotion
@@ -149,3 +150,21 @@ def test_disconnected_clinic_is_not_shown_with_a_renumbered_version():
     driver.send_event(events.SessionClosed(absent))
     promotions.promote_release(context, "v1", [named])
     assert driver.view._describe_clinic(absent).served_version == served.version < index.default.version
+
+
+@pytest.mark.parametrize("later_promotions", [[], [["b"]], [["b"], []]])
+def test_restarted_coordinator_shows_no_version_that_an_absent_clinic_never_received(later_promotions):
+    driver = Driver()
+    context = driver.machine._context
+    releases.create_release(context, "v1", 0.0)
+    promotions.promote_release(context, "v1", [])
+    served = context.state.promotions.default
+    driver.send_messages("a", AdoptPromotion(served.version, "fit"), ApprovedServed(served))
+    driver.send_event(events.SessionClosed("a"))
+    for clinics in later_promotions:
+        promotions.promote_release(context, "v1", clinics)
+    driver.restart_coordinator(context.state, "bcd")
+    clinic = driver.view._describe_clinic("a")
+    assert clinic.served_version == (None if later_promotions else served.version)
+    version = "unknown" if later_promotions else served.version
+    assert format_served_releases([clinic], False) == [f"Serving release v1 (version {version}): a"]

@@ -27,10 +27,11 @@ def format_served_releases(clinics: Sequence[ClinicView], list_all: bool) -> lis
     """Return a line for each group of clinics with the same default model, or none before a promotion."""
     groups = defaultdict(list)
     for clinic in clinics if any(clinic.promoted_release for clinic in clinics) else ():
-        served = f"release {clinic.served_release} (version {clinic.served_version})"
+        served = f"release {clinic.served_release} (version {clinic.served_version or 'unknown'})"
+        has_release = clinic.served_release == clinic.promoted_release
         if clinic.promoted_release is None:
             state = "Serving the latest model"
-        elif clinic.served_version == clinic.promoted_version:
+        elif has_release and clinic.served_version in (None, clinic.promoted_version):
             state = f"Serving {served}"
         else:
             state = f"Not yet serving release {clinic.promoted_release}"

@@ -302,13 +302,15 @@ class CoreView:
         if is_serving and problem and problem.startswith("approval_lost"):
             # A problem expires by rounds, and none opens during a pause.
             problem_round = problem = None
+        # Only `promote --clinic` renumbers an adoption, and it lists the clinic in `by_clinic`.
+        is_version_known = served == promoted and name not in self.state.promotions.by_clinic
         if member and member.is_connected and member.served_promotion != served:
             served = None
         elif (
             member and (reported := member.served_promotion) and served and reported.release == served.release
         ):
             # The coordinator itself records the adoption of a renumbered promotion.
-            served = reported
+            served, is_version_known = reported, True
         return ClinicView(
             name=name,
             state=state,
@@ -320,7 +322,7 @@ class CoreView:
             promoted_release=promoted.release if promoted else None,
             promoted_version=promoted.version if promoted else None,
             served_release=served.release if served else None,
-            served_version=served.version if served else None,
+            served_version=served.version if served and is_version_known else None,
             last_problem=problem,
             last_problem_round=problem_round,
             export_problem=health.export_problem if health else None,
