@@ -24,7 +24,7 @@ def test_unknown_unit_is_reported(tmp_path, header):
 
 
 @pytest.mark.parametrize(
-    "value_count", [5, pytest.param(4, marks=mark_known_bug("A new clinic can lack the unit check"))]
+    "value_count", [5, 4, pytest.param(0, marks=mark_known_bug("A new clinic can lack the unit check"))]
 )
 def test_value_in_another_unit_gets_no_mild_label(value_count):
     """The network is in mg/dL, and 70 mmol/L is a severe hyperglycaemia."""

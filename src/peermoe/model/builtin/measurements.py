@@ -242,6 +242,19 @@ class Measurements:
             and scale.quantity.units[unit] != scale.unit
         }
 
+    def check_sparse_columns(self, shared: Tensors) -> dict[str, LocalColumn]:
+        """A few values may be outliers, so they must also be typical of another unit of their quantity."""
+        columns = {}
+        for name, scale in self._get_scales(shared).items() if self._cells else ():
+            if self.has_enough_values(name) or not scale.is_fitted:
+                continue
+            if counts := {cell: count for cell, count in self._value_counts[name].items() if not cell.unit}:
+                quantiles = _compute_quantiles(counts, scale)
+                unit = identify_column(name).infer_unit(scale.unit.convert_from_base(quantiles[MEDIAN_INDEX]))
+                if quantiles[MEDIAN_INDEX] > 0 and unit != scale.unit and not scale.is_compatible(quantiles):
+                    columns[name] = LocalColumn("", False)
+        return columns
+
     def has_enough_values(self, column: str) -> bool:
         """Return whether these notes can show how the clinic fills `column`."""
         return bool(self._cells) and self._value_totals.get(column, 0) >= _MIN_VALUE_COUNT

@@ -261,7 +261,10 @@ class BuiltinTrainer(SamplingTrainer):
             name: c for name, c in self._local_columns.items() if not measurements.has_enough_values(name)
         }
         self._local_columns = columns = (
-            kept | measurements.check_written_units(shared) | measurements.check_columns(shared)
+            measurements.check_sparse_columns(shared)
+            | kept
+            | measurements.check_written_units(shared)
+            | measurements.check_columns(shared)
         )
         return columns
 
@@ -370,12 +373,13 @@ class BuiltinTrainer(SamplingTrainer):
 
     def create_incompatible_units(self) -> Tensors:
         """Return the personal tensors that would mark each unchecked column incompatible."""
-        names = [name for name in self._columns[1:] if name not in self._local_columns]
+        checked = set(filter(self._notes.measurements.has_enough_values, self._local_columns))
+        names = [name for name in self._columns[1:] if name not in checked]
         return _encode_columns(dict.fromkeys(names, _INCOMPATIBLE_COLUMN))
 
     def omit_written_units(self, personal: Tensors) -> Tensors:
-        """Return `personal` as releases up to 0.2.1 fitted it, without `check_written_units`."""
-        omitted = _encode_columns(
+        """Return `personal` as releases up to 0.2.1 fitted it, without written units and sparse checks."""
+        omitted = self.create_incompatible_units().keys() | _encode_columns(
             {name: c for name, c in self._local_columns.items() if c.unit and identify_column(name).quantity}
         )
         return {name: tensor for name, tensor in personal.items() if name not in omitted}
