@@ -47,12 +47,12 @@ tests also found:
 
 ## Promoted releases and personal parts
 
-The sweep over all kinds promotes no release, and accepts probabilities without the personal parts during a recovery. So
-`test_damaged_model_file_changes_no_answer_in_any_channel` promotes one, damages every kind of file in `releases`, `personal`, `embeddings` and
-`checkpoints`, and requires the whole answer of `approved`, `latest` and the default channel to be unchanged. It found no bug.
+The first sweep promoted no release, accepted probabilities without the personal parts, and flipped the same bit twice, which restored some files.
+Now each case promotes a release on its own network, and requires the whole answer of `approved`, `latest` and the default channel to be unchanged, or a refusal.
+That replaces a separate test of four directories. The network has a structured column, so that `personal/v1.units` exists, and another case compares `export --offline`.
+All nine cases passed 8 of 8 runs, four at a time on four cores.
 
-The same comparison in the whole sweep passed 3 of 3 runs of 256 s, too few to rule out flakiness, so the sweep does not have it yet. The sweep also flips the
-same bits on the running and then on the stopped node, which restores any file that the running node has not rewritten.
+Only `serve` writes `served/v1.replacement`, so it has its own test, which found [a bug](bug-damaged-bounds-admit-old-export.md). Empty marker files have no content to damage.
 
 ## Limits
 

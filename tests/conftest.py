@@ -17,7 +17,6 @@ pytest.register_assert_rewrite("tests.faults.cluster", "tests.faults.promises")
 
 # Workers take whole files in order, so one of these would otherwise run alone at the end.
 SLOWEST_FILES = (
-    "tests/faults/test_damaged_files.py",
     "tests/deterministic/test_schedules.py",
     "tests/enrolment/test_deployment.py",
     "tests/upgrade/test_released_networks.py",
