@@ -1,11 +1,6 @@
-# A zero that a conditional number format hides was read as 0
+# A zero under a conditional number format stays a zero
 
-**Found by.** A tester, which is a model.
+**Found by** a tester, which is a model: under `[>0]0;""`, a cell that displays nothing is the measurement 0, as docs/data.md says.
 
-**Symptom.** Under `[>0]0;""`, a cell that displays nothing was the measurement 0.
-
-**Cause.** Only an empty third section or `[=0]` counted as hiding a zero (`bug-number-format-without-digits.md`).
-
-**Fix.** So does an empty section with `[<=0]`, or after `[>0]` or `[<>0]`. Other hidden numbers are still read. No cost is known.
-
-**Test.** `tests/data/test_workbook.py`
+**Tried and undone.** Reading that cell as empty suits a blanked formula. But through `predict`, a real age of 0 then got acuity 5 instead of 1.
+Dropping a stored value is the worse error, so the documented reading stays.

@@ -14,7 +14,7 @@ _TOKEN_PATTERN = re.compile(
     r"|(?P<plain>.)",
     re.IGNORECASE,
 )
-_HIDDEN_ZERO_PATTERN = re.compile(r'(?:[^;]*;[^;]*;|\[<?=0\]|\[<?>0\][^;]*;)[" ]*(?:;|$)')
+_HIDDEN_ZERO_PATTERN = re.compile(r'(?:[^;]*;[^;]*;|\[=0\])[" ]*(?:;|$)')
 _COMPARISONS = {
     "<": operator.lt,
     "<=": operator.le,
