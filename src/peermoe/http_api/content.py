@@ -25,6 +25,8 @@ PARSER_ERRORS = (HttpProcessingError, web.RequestPayloadError)
 ARRIVAL_HEADER = "X-Arrived-At"
 # A body of this size fits in the initial TCP receive window.
 _MAX_BUFFERED_BYTES = 32 << 10
+# A body has stalled if at most this much of it arrives in `HTTP_TIMEOUT_S`.
+_MIN_PROGRESS_BYTES = 32 << 10
 # By a connection's task: the time of its TCP handshake or last response, and whether it is the handshake's.
 connection_times: WeakKeyDictionary[asyncio.Task[None], tuple[float, bool]] = WeakKeyDictionary()
 # By a connection's task: the size of its current response, once the handler has streamed all of it.
@@ -76,17 +78,19 @@ async def extend_body(
             "bad_request", f"Content-Encoding is {encoding[:40]!r}; send the body uncompressed"
         )
     try:
-        # aiohttp has no timeout for a body, and never wakes the reader of one with a malformed chunk.
-        async with limit_running_time(HTTP_TIMEOUT_S):
-            while (size := max(len(body), request.content_length or 0)) <= max_bytes:
-                if size > pause_bytes:
-                    return False
-                if not (chunk := await request.content.readany()):
-                    return True
-                body += chunk
+        while (size := max(len(body), request.content_length or 0)) <= max_bytes:
+            if size > pause_bytes:
+                return False
+            expected_size = min(len(body) + _MIN_PROGRESS_BYTES, max_bytes, pause_bytes)
+            # aiohttp has no timeout for a body, and never wakes the reader of one with a malformed chunk.
+            async with limit_running_time(HTTP_TIMEOUT_S):
+                while len(body) <= expected_size:
+                    if not (chunk := await request.content.readany()):
+                        return True
+                    body += chunk
     except TimeoutError:
         # The link may have stalled, so this is a 503, which clients repeat.
-        message = f"the body is incomplete after {HTTP_TIMEOUT_S:g} s, or has a malformed chunk"
+        message = f"the body is incomplete after a stall of {HTTP_TIMEOUT_S:g} s, or has a malformed chunk"
         raise RefusalError("body_timeout", message) from None
     except (OSError, *PARSER_ERRORS) as error:
         raise create_body_error(error) from None

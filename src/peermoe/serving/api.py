@@ -26,6 +26,7 @@ from peermoe.model.columns import Note
 from peermoe.model.protocol import SHARED, ModelSpec
 from peermoe.protocol.answers import Channel, Predictions
 from peermoe.runtime.loops import run_on_loop
+from peermoe.runtime.timeouts import limit_running_time
 from peermoe.serving.prediction import Predictor
 from peermoe.serving.release_model import ApprovedModel
 from peermoe.serving.request_size import exceeds_element_count
@@ -37,6 +38,8 @@ _MAX_ELEMENT_COUNT = 2 * _MAX_TEXTS
 _MAX_RECORD_BYTES = 4 << 20
 # Larger requests are read one at a time, which bounds their memory.
 _MAX_CONCURRENT_BODY_BYTES = 2 << 20
+# Other large requests wait while such a body arrives.
+_LARGE_BODY_TIMEOUT_S = 60.0
 _RECORD_BATCH_BYTES = 8 << 10
 _CHUNK_BYTES = 256 << 10
 
@@ -162,7 +165,13 @@ class PredictionApi:
         if await extend_body(request, content, _MAX_PREDICT_BYTES, _MAX_CONCURRENT_BODY_BYTES):
             return await self._predict_content(request, content)
         async with self._large_request_lock:
-            await extend_body(request, content, _MAX_PREDICT_BYTES)
+            try:
+                async with limit_running_time(_LARGE_BODY_TIMEOUT_S):
+                    await extend_body(request, content, _MAX_PREDICT_BYTES)
+            except TimeoutError:
+                # Clients do not repeat this refusal. The same body would be as slow again.
+                message = f"the body takes over {_LARGE_BODY_TIMEOUT_S:g} s to arrive; send fewer notes"
+                raise RefusalError("request_too_large", message) from None
             return await self._predict_content(request, content)
 
     async def _predict_content(self, request: web.Request, content: bytearray) -> list[bytes]:
