@@ -39,10 +39,10 @@ def run_checked_round(network):
         )
 
 
-def count_unmerged_contributions():
+def count_unmerged_contributions(seed=0):
     """Return one count for each round."""
     unmerged_counts = []
-    with open_network(0, 8, 8) as network:
+    with open_network(seed, 8, 8) as network:
         context, limit_bytes = network.get_context(), 25_000
         names = sorted(context.fleet.inbound_names)
         for restarted_names in (names, names[:1]):
@@ -58,12 +58,12 @@ def count_unmerged_contributions():
 
 
 def test_every_round_merges_its_saved_contributions_at_the_disk_limit():
-    assert not all(count_unmerged_contributions())
+    assert not any(count_unmerged_contributions())
 
 
-def count_merged_contributions(limit_bytes, clinic_count=8, **options):
+def count_merged_contributions(limit_bytes, clinic_count=8, seed=0, **options):
     """Return one count for each round. By default, the heads and the release take 5,300 bytes a holder."""
-    with open_network(0, clinic_count, 8, **options) as network:
+    with open_network(seed, clinic_count, 8, **options) as network:
         context, merged_counts = network.get_context(), []
         for name in sorted(context.fleet.inbound_names):
             restart_with_limit(network, name, limit_bytes)

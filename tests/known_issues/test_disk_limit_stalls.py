@@ -4,7 +4,7 @@ from tests.support.known_bugs import expect_known_bug, mark_known_bug
 
 @mark_known_bug("Merges stall under a very low disk limit")
 def test_every_round_merges_while_heads_and_releases_take_two_thirds_of_the_limits():
-    merged_counts = count_merged_contributions(8000)
+    merged_counts = count_merged_contributions(8000, seed=11)
     with expect_known_bug():
         assert all(merged_counts)
 
@@ -18,6 +18,6 @@ def test_every_round_merges_while_heads_and_releases_take_five_sixths_of_the_lim
 
 @mark_known_bug("At the disk limit, contributions can miss their round")
 def test_no_round_leaves_a_contribution_unmerged_at_the_disk_limit():
-    unmerged_counts = count_unmerged_contributions()
+    unmerged_counts = count_unmerged_contributions(seed=2)
     with expect_known_bug():
         assert not any(unmerged_counts), unmerged_counts

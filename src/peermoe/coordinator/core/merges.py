@@ -201,6 +201,9 @@ class MergeTracker:
             return
         self._on_outcome(MergeOutcome(lineage, failure=failure))
 
+    def is_freeing_space(self) -> bool:
+        return self._retention.is_freeing_space()
+
     def _is_space_in_use(self) -> bool:
         """Roots with space for one result would fill it with those of different merges, and commit none."""
         return bool(self._merges) and self._retention.is_exhausted()

@@ -10,6 +10,8 @@ from peermoe.ledger.records import RetentionChanged
 _MAX_STEP_DELAY_S = 5.0
 # A clinic that has been absent for less may return with free space.
 _MAX_ABSENCE_S = 60.0
+# Covers the back-off of an author's first four upload attempts.
+_UPLOAD_RETRY_S = 2.5
 
 
 class RetentionLimiter:
@@ -20,6 +22,7 @@ class RetentionLimiter:
         # That of all lineages together at the last step.
         self._merge_count = 0
         self._step_deadline = math.inf
+        self._shortened_at = -math.inf
 
     def is_step_due(self) -> bool:
         """Whether no merge fits, and `adjust_limit` is about to free space."""
@@ -33,6 +36,12 @@ class RetentionLimiter:
         # A clinic that refuses contributions may still have space for a merge's result.
         is_first_step = state.round_number > self._changed_round
         return state.retention_limit is None or has_merged or is_first_step or self._count_depth() > 0
+
+    def is_freeing_space(self) -> bool:
+        """Whether the window is about to shrink, or refused uploads have yet to be repeated since it did."""
+        if self._context.fleet.now - self._shortened_at < _UPLOAD_RETRY_S:
+            return True
+        return self.is_step_due() and self._count_depth() > 0
 
     def is_exhausted(self) -> bool:
         """Whether this round has lacked space although no earlier version is retained."""
@@ -99,6 +108,7 @@ class RetentionLimiter:
         context = self._context
         if limit != self._state.retention_limit:
             context.outbox.append_record(RetentionChanged(retained_versions=limit))
+            self._shortened_at = -math.inf if limit is None else context.fleet.now
         self._changed_sequence, self._changed_round = self._state.sequence, self._state.round_number
         self._merge_count, self._step_deadline = self._count_merges(), math.inf
         context.holdings.release_obsolete_pins(*self._state.versions)

@@ -44,6 +44,8 @@ class _LineageRound:
     stage: _Stage = _COLLECTING
     weights: dict[str, int] = field(default_factory=dict)
     unsaved: set[str] = field(default_factory=set)
+    # Authors that have withdrawn a declared contribution from the round, and keep repeating its upload.
+    blocked_authors: set[str] = field(default_factory=set)
     # contribution id -> its author, for this round's work on an older base
     stale_authors: dict[str, str] = field(default_factory=dict)
 
@@ -277,6 +279,7 @@ class Round:
         # Late work for an earlier round does not replace this round's contribution.
         if participant and (message.round == self.number or clinic in head.authors):
             self._stop_awaiting_save(clinic, participant, entry)
+            entry.blocked_authors.discard(clinic)
             if is_saved:
                 participant.result.saved_s = self.elapsed_s
                 if base_version != head.number:
@@ -295,6 +298,8 @@ class Round:
             self._not_serving.add(clinic)
         else:
             entry = self._lineages[self._state.get_lineage(clinic, message.expert)]
+            if clinic in entry.unsaved and message.expert not in participant.untrained:
+                entry.blocked_authors.add(clinic)
             self._stop_awaiting_save(clinic, participant, entry)
 
     def handle_served(self, clinic: str, experts: Iterable[int]) -> None:
@@ -337,7 +342,9 @@ class Round:
             return
         for lineage, entry in collecting.items():
             if is_overdue or (
-                entry.unsaved <= unawaited and not self._awaits_norm_history(lineage, unawaited)
+                entry.unsaved <= unawaited
+                and (entry.blocked_authors <= unawaited or not self._merges.is_freeing_space())
+                and not self._awaits_norm_history(lineage, unawaited)
             ):
                 self._seal_lineage(lineage, entry)
         if self._fleet.now >= self.merge_deadline:
