@@ -21,7 +21,7 @@ from peermoe.coordinator.core.events import EnrolmentDecided
 from peermoe.coordinator.enrolment_limit import EnrolmentLimit
 from peermoe.coordinator.service import CoordinatorService
 from peermoe.coordinator.standby_feed import ReadClaims
-from peermoe.durations import HTTP_TIMEOUT_S, MAX_SLEEP_S, OPERATION_TIMEOUT_S, POLL_S
+from peermoe.durations import HTTP_TIMEOUT_S, MAX_SLEEP_S, OPERATION_TIMEOUT_S, POLL_S, STALL_S
 from peermoe.enrolment import authority, messages
 from peermoe.enrolment.client import EnrolmentClient, create_node_context
 from peermoe.enrolment.registrar import Registrar
@@ -36,7 +36,7 @@ from peermoe.runtime.timeouts import limit_running_time
 from peermoe.transport import syn_filter, tls
 from peermoe.transport.connection import PROTOCOL_VERSION
 from peermoe.transport.connection_limit import ConnectionLimit
-from peermoe.transport.dial import connect_socket, create_listener
+from peermoe.transport.dial import connect_socket, create_listener, resolve_host
 from peermoe.transport.liveness import TICK_S
 
 logger = logging.getLogger(__name__)
@@ -265,11 +265,20 @@ class EnrolmentListener:
     async def _block_refused_hosts(self, listener: socket.socket) -> None:
         blocked_hosts: set[str] = set()
         while True:
+            if self._limit.list_blocked_hosts() - blocked_hosts:
+                await asyncio.gather(*map(self._resolve_operator_host, self._config.enrolment_addresses))
             if (hosts := self._limit.list_blocked_hosts()) != blocked_hosts:
                 for host in sorted(hosts - blocked_hosts):
                     logger.warning("the byte allowance blocks %s on the enrolment port for this round", host)
                 syn_filter.block_hosts(listener, blocked_hosts := hosts)
             await asyncio.sleep(2 * TICK_S)
+
+    async def _resolve_operator_host(self, address: str) -> None:
+        """A block is by IP address, and `address` may have a DNS name."""
+        with contextlib.suppress(OSError, UnicodeError):
+            async with limit_running_time(STALL_S):
+                entries = await resolve_host(*split_address(address))
+            self._limit.operator_hosts.update(str(entry[4][0]) for entry in entries)
 
     async def _accept_connections(
         self, listener: socket.socket, runner: web.AppRunner, tasks: TaskOwner
