@@ -60,6 +60,12 @@ class Holder:
             [held for held in self.list_held_blobs() if held.pin.digest == digest]
         )
 
+    async def verify_blobs(self, digests: tuple[str, ...]) -> None:
+        """Raises RefusalError if any is damaged or missing. The store reports each loss."""
+        store = self._context.store
+        if damaged := [digest for digest in digests if await store.read_blob(digest) is None]:
+            raise RefusalError("corrupt_blob", f"blob {damaged[0]} is damaged or missing")
+
     async def load_access_keys(self) -> None:
         """Call before the first `list_held_blobs`."""
         store = self._context.store

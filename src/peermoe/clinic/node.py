@@ -373,6 +373,8 @@ class _CoordinatorHandler:
         if isinstance(request, control.EvaluateRelease):
             return node.approved.evaluate_release(request)
         if isinstance(request, control.ConfirmSession):
+            if request.digests:
+                return node.holder.verify_blobs(request.digests)
             return probe_peers(node.endpoint, request.peers) if request.peers else None
         if isinstance(request, Fetch):
             if node.is_shared_blob(request.digest):

@@ -210,7 +210,8 @@ class CoordinatorApi:
         holders = core.view.list_other_holders(body.name)
         if (record := send_request(holders)) or core.view.awaits_copies(body.name):
             return record
-        unconfirmed = await self._service.confirm_holders(holders)
+        digests = core.view.map_remaining_copies(body.name, body.other_names)
+        unconfirmed = await self._service.confirm_holders(holders, digests)
         return send_request(unconfirmed) if core is self._service.get_core() else None
 
     async def _record_revocation(self, body: _Revocation) -> Record:

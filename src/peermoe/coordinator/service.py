@@ -193,11 +193,13 @@ class CoordinatorService:
         is_committed = await self._committed.wait_until(lambda: self.progress.sequence >= sequence, timeout_s)
         return [] if is_committed else ["unconfirmed: the ledger's latest records are not committed"]
 
-    async def confirm_holders(self, names: frozenset[str]) -> frozenset[str]:
-        """Return those of the live clinics `names` that do not answer now."""
+    async def confirm_holders(
+        self, names: frozenset[str], digests: dict[str, set[str]] | None = None
+    ) -> frozenset[str]:
+        """Return those of the live clinics `names` that do not answer now, or lack one of their `digests`."""
         self.get_core()
         assert self._epoch
-        return await self._epoch[1].confirmation.confirm_holders(names)
+        return await self._epoch[1].confirmation.confirm_holders(names, digests)
 
     def admit_command(self, name: str) -> contextlib.AbstractContextManager[None]:
         """Raises RefusalError. Concurrent rollbacks are large enough to outrun the meter."""

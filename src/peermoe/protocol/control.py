@@ -371,6 +371,8 @@ class ConfirmSession(_Message, frozen=True):
 
     # If any, the answer is `PeersReached`. Otherwise, and always in release 0.2.0, it is empty.
     peers: tuple[Peer, ...] = ()
+    # Instead of `peers`: the call is refused unless these blobs are intact. Releases up to 0.2.1 ignore them.
+    digests: tuple[str, ...] = ()
 
 
 class PeersReached(_Message, frozen=True):

@@ -119,6 +119,20 @@ class ReplicaIndex:
                 names.update(reporters)
         return frozenset(filter(self.is_eligible, names - {clinic}))
 
+    def map_remaining_copies(self, clinic: str, excluded: frozenset[str]) -> dict[str, set[str]]:
+        """Return, by holder, the blobs of `clinic` that have one eligible copy outside `excluded`."""
+        digests: dict[str, set[str]] = {}
+        for lineage, subject in self._iterate_subjects():
+            if clinic not in (reporters := self.find_reporters(lineage, subject)):
+                continue
+            others = set(filter(self.is_eligible, reporters)) - excluded - {clinic}
+            if len(others) == 1:
+                has_remainder = not isinstance(subject, Pending) and self.find_remainder(lineage, subject)
+                digests.setdefault(others.pop(), set()).update(
+                    list_digests(subject)[: 2 if has_remainder else 1]
+                )
+        return digests
+
     def list_holders(self) -> set[str]:
         """Return every holder of record that counts as live."""
         self._needs_scan |= self._scanned_sequence != self._state.sequence

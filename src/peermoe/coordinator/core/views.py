@@ -195,6 +195,14 @@ class CoreView:
         is_pending = clinic in self._fleet.revocations
         return is_pending and operations.awaits_copies(self._context, self._replicas, clinic)
 
+    def map_remaining_copies(self, clinic: str, excluded: frozenset[str]) -> dict[str, set[str]]:
+        """Return the copies to verify before the pending revocation of `clinic`, which could replace them."""
+        if clinic not in self._fleet.revocations or not self._fleet.can_send_copies(clinic):
+            return {}
+        if operations.awaits_copies(self._context, self._replicas, clinic, excluded):
+            return {}
+        return self._replicas.map_remaining_copies(clinic, excluded)
+
     def list_holders(self) -> set[str]:
         return self._replicas.list_holders()
 
