@@ -89,7 +89,7 @@ def test_copy_on_an_unconfirmed_holder_does_not_count():
 async def test_request_revokes_only_after_the_other_holder_has_answered():
     driver, silent_names = create_driver_with_releases(1), {"b"}
 
-    async def confirm_holders(names):
+    async def confirm_holders(names, digests):
         return names & silent_names
 
     api = CoordinatorApi.__new__(CoordinatorApi)

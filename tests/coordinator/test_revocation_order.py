@@ -21,3 +21,15 @@ async def test_revocation_relies_on_no_copy_of_a_clinic_that_follows_it():
     assert core.send_event.call_args.args[0] == events.RevocationRequested(
         "healthy", False, False, frozenset({"cut-off"})
     )
+
+
+async def test_verification_of_copies_does_not_delay_the_exclusion_of_other_names():
+    service = mock.Mock(confirm_holders=mock.AsyncMock(return_value=frozenset()))
+    core, api = service.get_core(), mock.Mock(_service=service)
+    core.view.list_other_holders.return_value = frozenset({"holder"})
+    core.view.map_remaining_copies.return_value = {"holder": {"digest"}}
+    core.view.awaits_copies.return_value, core.send_event.return_value = False, []
+    core.view.has_pending_revocation.side_effect = [False, True]
+    for expected_count in (0, 1):
+        await CoordinatorApi._try_revocation(api, _Revocation("first", other_names=frozenset({"second"})))
+        assert service.confirm_holders.await_count == expected_count

@@ -207,10 +207,14 @@ class CoordinatorApi:
                     return record
             return None
 
+        was_excluded = core.view.has_pending_revocation(body.name)
         holders = core.view.list_other_holders(body.name)
         if (record := send_request(holders)) or core.view.awaits_copies(body.name):
             return record
         digests = core.view.map_remaining_copies(body.name, body.other_names)
+        if digests and body.other_names and not was_excluded:
+            # The caller excludes `other_names` before it retries, so that no disk read delays that.
+            return None
         unconfirmed = await self._service.confirm_holders(holders, digests)
         return send_request(unconfirmed) if core is self._service.get_core() else None
 

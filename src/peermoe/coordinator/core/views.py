@@ -195,9 +195,12 @@ class CoreView:
         is_pending = clinic in self._fleet.revocations
         return is_pending and operations.awaits_copies(self._context, self._replicas, clinic)
 
+    def has_pending_revocation(self, clinic: str) -> bool:
+        return clinic in self._fleet.revocations
+
     def map_remaining_copies(self, clinic: str, excluded: frozenset[str]) -> dict[str, set[str]]:
         """Return the copies to verify before the pending revocation of `clinic`, which could replace them."""
-        if clinic not in self._fleet.revocations or not self._fleet.can_send_copies(clinic):
+        if not self.has_pending_revocation(clinic) or not self._fleet.can_send_copies(clinic):
             return {}
         if operations.awaits_copies(self._context, self._replicas, clinic, excluded):
             return {}
