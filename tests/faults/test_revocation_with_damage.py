@@ -14,7 +14,8 @@ def test_revocation_keeps_a_release_whose_other_copy_is_damaged(tmp_path):
     with LocalCluster(tmp_path, *arguments, "--round-interval", 1, clinic_count=5) as cluster:
 
         def merge_delta(number):
-            cluster.save_constant_delta(cluster.clinic_names[number], 1, 0.001, 10)
+            # An identical delta on the same base version would be a duplicate.
+            cluster.save_constant_delta(cluster.clinic_names[number], 1, 0.001 / (number + 1), 10)
             return wait_until(lambda: cluster.read_ledger("version_committed")[number:])[0]
 
         def find_copies():
