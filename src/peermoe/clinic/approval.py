@@ -17,7 +17,7 @@ from peermoe.clinic.release_loader import ReleaseLoader
 from peermoe.clinic.training import Training
 from peermoe.data.notes import Notes
 from peermoe.durations import HTTP_TIMEOUT_S, POLL_S
-from peermoe.errors import RefusalError
+from peermoe.errors import InputError, RefusalError
 from peermoe.ledger.promotions import Adoption, Promotion
 from peermoe.model.evaluation import OutcomeCounts
 from peermoe.protocol.answers import Channel
@@ -329,7 +329,7 @@ class ApprovedChannel:
                 manifest, created_at=stored.created_at if stored else created_at
             )
             await self._run_function(self._store.write_manifest, manifest, adoption.promotion.release)
-            await self._run_function(self._store.write_adoption, adoption)
+            await self._store_adoption(adoption)
             await self._bounds.record_approval(adoption.promotion.version).wait()
             with self.guard_switch():
                 self.served, self.served_manifest = ApprovedModel(adoption.promotion, model), manifest
@@ -337,6 +337,18 @@ class ApprovedChannel:
             logger.info("the channel `approved` serves %s", adoption.promotion)
             self._report_version()
             self._changed.notify_waiters()
+
+    async def _store_adoption(self, adoption: Adoption) -> None:
+        """Raises RefusalError, unless that would keep the stored adoption's model from being served."""
+        try:
+            await self._run_function(self._store.write_adoption, adoption)
+        except RefusalError:
+            with suppress(InputError):
+                stored = await self._run_function(self._store.read_adoption)
+                if not self.served and stored and stored.model_digest == adoption.model_digest:
+                    # The scrub repeats the write.
+                    return
+            raise
 
     async def _repair_manifest(self, adoption: Adoption, manifest: Manifest | None) -> Manifest:
         """Fetch the blobs again, and without `manifest` repeat the fit of the personal parts."""
