@@ -294,12 +294,15 @@ class Registrar:
     def _check_former_witness(self, clinic: str, name: str, key: str) -> None:
         """Raise RefusalError if the witness that `clinic` has hosted may still be one."""
         state = self._ledger.get_state()
-        if (
-            key in _get_keys(state, WITNESS_ROLE, name)
-            if state
-            else key not in self._ledger.get_known_state().revoked_keys
-        ):
+        if state and key in _get_keys(state, WITNESS_ROLE, name):
             raise RefusalError("name_in_use", f"{clinic} hosts {name}, and each witness needs its own clinic")
+        if not state and key not in self._ledger.get_known_state().revoked_keys:
+            raise RefusalError(
+                "name_in_use",
+                f"{clinic} hosts {name} unless that key was revoked, which cannot be checked while the "
+                f"ledger is not running; invite another host or, only if {name} was moved away from "
+                f"{clinic}, delete witness.crt and witness.key in --directory and repeat `join`",
+            )
 
     def check_member(self, identity: Identity) -> None:
         if (state := self._ledger.get_state()) and identity.key in state.revoked_keys:
