@@ -166,8 +166,9 @@ def _create_runtime(files: EncoderFiles) -> tuple[Any, Any]:
 
     # For a program that loaded onnxruntime before this module set ORT_DISABLE_TELEMETRY.
     onnxruntime.disable_telemetry_events()
-    tokenizer = tokenizers.Tokenizer.from_file(files.tokenizer)
-    tokenizer.padding, tokenizer.truncation = None, tokenizers.Truncation(_MAX_TOKEN_COUNT)
+    tokenizer = tokenizers.Tokenizer.from_file(str(files.tokenizer))
+    tokenizer.no_padding()
+    tokenizer.enable_truncation(_MAX_TOKEN_COUNT)
     options = onnxruntime.SessionOptions()
     options.intra_op_num_threads = options.inter_op_num_threads = 1
-    return tokenizer.compile(), onnxruntime.InferenceSession(files.model, options, ["CPUExecutionProvider"])
+    return tokenizer, onnxruntime.InferenceSession(files.model, options, ["CPUExecutionProvider"])
