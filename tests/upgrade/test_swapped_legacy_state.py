@@ -79,8 +79,13 @@ def upgrade_with_waiting_delta(
 
 
 @pytest.mark.parametrize("commit", ["a601946", "5fe5481"])
-def test_own_waiting_delta_is_saved(extract_commit, tmp_path, commit):
-    assert upgrade_with_waiting_delta(extract_commit, tmp_path, commit=commit) == "saved"
+def test_own_waiting_delta_is_discarded(extract_commit, tmp_path, commit):
+    assert upgrade_with_waiting_delta(extract_commit, tmp_path, commit=commit) == "discarded"
+
+
+def test_delta_of_an_identical_network_is_not_saved(extract_commit, tmp_path):
+    """Networks with equal settings and notes compute equal versions."""
+    assert upgrade_with_waiting_delta(extract_commit, tmp_path, ()) != "saved"
 
 
 @pytest.mark.parametrize("commit", ["a601946", "5fe5481"])

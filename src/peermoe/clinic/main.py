@@ -9,15 +9,13 @@ from pathlib import Path
 import msgspec
 
 from peermoe.clinic.api import ClinicApi
-from peermoe.clinic.core.author import BasesDiscarded
 from peermoe.clinic.node import ClinicNode
 from peermoe.clinic.prediction_process import fork_prediction_process, is_small_builtin_model
 from peermoe.clinic.state_owner import (
     StateOwner,
-    check_legacy_owner,
     check_pin_owner,
+    create_foreign_state_error,
     create_owner,
-    mark_legacy_state,
     record_state_owner,
     verify_state_owner,
 )
@@ -26,16 +24,18 @@ from peermoe.enrolment.authority import get_issue_time, load_certificate, verify
 from peermoe.environment import HOST_ENVIRONMENT
 from peermoe.errors import RefusalError
 from peermoe.ledger.records import load_genesis
+from peermoe.migrations.startup import migrate_clinic_state
+from peermoe.migrations.unowned_state import is_unowned_state
 from peermoe.runtime.process import run_node
 from peermoe.runtime.tasks import TaskOwner
 
 
-def _adopt_legacy_state(node: ClinicNode, owner: StateOwner, owns_state: bool | None) -> None:
+def _adopt_legacy_state(node: ClinicNode, owner: StateOwner, is_foreign: bool) -> None:
     directory, context = node.config.state_directory, node.context
-    check_legacy_owner(directory, owner, owns_state)
-    if owns_state is None:
-        # A delta of another network can have a valid base here only if that is their common initial weights.
-        node.author.handle_event(BasesDiscarded(set(context.genesis.initial_digests.values())))
+    if is_foreign:
+        raise create_foreign_state_error(directory, owner)
+    # Nothing shows for which of two identical networks a delta was made. A saved one has two other copies.
+    context.store.release_pins([pin for pin in context.store.pins if pin.clinic == context.name])
 
     async def record_owner() -> None:
         with contextlib.suppress(RefusalError):
@@ -66,7 +66,8 @@ def run_clinic(config_path: Path, api_port: int | None = None) -> None:
             sys.setswitchinterval(0.002)
             # Reference cycles can hold only small blobs.
             gc.set_threshold(10_000)
-        is_legacy = not has_owner and mark_legacy_state(config.state_directory)
+        migrate_clinic_state(config, genesis)
+        is_legacy = not has_owner and is_unowned_state(config.state_directory)
         node = ClinicNode(config, genesis, tasks, enrolled_at=enrolled_at, storage=storage)
         # None of the node's tasks has run yet.
         if node.witness:

@@ -109,9 +109,6 @@ class ClinicNode:
             slot_count=config.upload_slots,
         )
         exchange.read_public = self._read_public_blob
-        # Earlier releases stored their reconnection counts there.
-        for path in config.state_directory.glob("dials.sqlite*"):
-            path.unlink()
         limiter = ReconnectRateLimiter(
             compute_clinic_allowance(genesis), config.round_interval_s, environment.get_precise_time
         )
@@ -188,7 +185,7 @@ class ClinicNode:
             )
         self.is_leaving = False
         # Set until the first Welcome if the state directory names no network. Raises InputError.
-        self.adopt_state: Callable[[bool | None], None] | None = None
+        self.adopt_state: Callable[[bool], None] | None = None
         self.endpoint.handlers = {
             tls.CLINIC_ROLE: _PeerHandler(self),
             tls.COORDINATOR_ROLE: _CoordinatorHandler(self),
@@ -303,7 +300,8 @@ class ClinicNode:
             await self.training.enable_personalisation()
             await self._wait_for_initial_notes()
         await self.holder.load_access_keys()
-        await self.author.resume_submissions()
+        if not self.adopt_state:
+            await self.author.resume_submissions()
         for submission in self.author.core.submissions:
             if submission.declaration.is_external:
                 self.rounds.follow_expert(submission.declaration.expert)
@@ -318,14 +316,19 @@ class ClinicNode:
                     context.genesis.model, vocabulary=msgspec.UNSET, fingerprint=msgspec.UNSET
                 ),
                 has_initial_weights,
-                self.holder.list_held_blobs(),
+                self._list_held_blobs(),
                 self.model.list_known_versions(),
                 unmasking_key=self.rounds.shared_updates.unmasking_key,
                 redial_s=context.link.estimate_redial_s(),
-                legacy_versions=legacy_versions if self.adopt_state else [],
+                legacy_versions=legacy_versions if self.adopt_state else None,
                 has_training_notes=config.train and bool(self._health.health.note_count),
             )
         )
+
+    def _list_held_blobs(self) -> list[control.Held]:
+        """The adoption of a state directory discards the clinic's own contributions."""
+        held = self.holder.list_held_blobs()
+        return [item for item in held if item.pin.clinic != self.context.name] if self.adopt_state else held
 
     async def _read_local_blob(self, digest: str) -> bytes | memoryview | None:
         return await self.context.store.read_blob(digest) or await self._read_public_blob(digest)
@@ -392,7 +395,7 @@ class _CoordinatorHandler:
         for message in self._node.context.link.receive_frame(connection, body):
             if isinstance(message, control.Welcome) and self._node.adopt_state:
                 try:
-                    self._node.adopt_state(message.owns_legacy_state)
+                    self._node.adopt_state(message.has_foreign_state)
                 except InputError as error:
                     # Later messages would declare the other network's contributions, and release its blobs.
                     connection.abort()

@@ -1,8 +1,6 @@
 """Records which network and clinic a state directory belongs to."""
 
-import contextlib
 import logging
-import sqlite3
 from collections.abc import Mapping
 from pathlib import Path
 from typing import Literal
@@ -12,15 +10,13 @@ import msgspec
 from peermoe.blobs.store import Pin
 from peermoe.errors import InputError
 from peermoe.ledger.records import NetworkCreated
-from peermoe.storage.database import DATABASE_ERRORS
+from peermoe.migrations.unowned_state import MARKER_NAME
 from peermoe.storage.files import replace_file
 from peermoe.storage.json_files import compute_json_digest, encode_json_file, read_json_file
 
 logger = logging.getLogger(__name__)
 
 _FILE_NAME = "owner.json"
-# An empty file in a directory of release 0.1.0, from its migration until the ledger has been asked.
-_PENDING_NAME = "owner.pending"
 _MOVE_ADVICE = "move it away, or set another state_directory"
 
 
@@ -68,35 +64,14 @@ def verify_state_owner(directory: Path, owner: StateOwner) -> bool:
 def record_state_owner(directory: Path, owner: StateOwner) -> None:
     try:
         replace_file(directory / _FILE_NAME, encode_json_file(owner))
-        (directory / _PENDING_NAME).unlink(missing_ok=True)
+        (directory / MARKER_NAME).unlink(missing_ok=True)
     except (InputError, OSError) as error:
         # A clinic with a full disk must still start and serve.
         logger.error("%s", error)
 
 
-def mark_legacy_state(directory: Path) -> bool:
-    """Return whether release 0.1.0 wrote `directory`. Call it before the blob store migrates its database."""
-    if (directory / _PENDING_NAME).exists():
-        return True
-    uri = f"{(directory / 'blobs.sqlite').absolute().as_uri()}?mode=rw"
-    try:
-        with contextlib.closing(sqlite3.connect(uri, uri=True)) as database:
-            if database.execute("PRAGMA user_version").fetchone() != (1,):
-                return False
-    except DATABASE_ERRORS:
-        return False
-    try:
-        replace_file(directory / _PENDING_NAME, b"")
-    except InputError as error:
-        logger.error("%s", error)
-    return True
-
-
-def check_legacy_owner(directory: Path, owner: StateOwner, owns_state: bool | None) -> None:
-    """Raises InputError if `owns_state`, which is `Welcome.owns_legacy_state`, is False."""
-    if owns_state is False:
-        raise InputError(
-            f"{directory} belongs to another network: release 0.1.0 wrote it, and the ledger of "
-            f"{owner.network!r} lacks its versions, or a join of this clinic with that release; "
-            f"{_MOVE_ADVICE}"
-        )
+def create_foreign_state_error(directory: Path, owner: StateOwner) -> InputError:
+    return InputError(
+        f"{directory} belongs to another network: release 0.1.0 wrote it, and the ledger of "
+        f"{owner.network!r} lacks its versions, or a join of this clinic with that release; {_MOVE_ADVICE}"
+    )

@@ -12,9 +12,10 @@ from peermoe.coordinator.archive import Archive
 from peermoe.coordinator.core import events
 from peermoe.coordinator.core.machine import CoordinatorMachine
 from peermoe.errors import RefusalError
-from peermoe.ledger.legacy_history import find_norm_history, list_legacy_targets, match_stored_versions
 from peermoe.ledger.recovery import PAGE_BYTES
 from peermoe.ledger.saved_counts import SavedCountReader
+from peermoe.migrations.norm_histories import find_norm_history, list_legacy_targets
+from peermoe.migrations.unowned_state import is_foreign_state
 
 EffectT = TypeVar("EffectT", bound=events.Effect)
 
@@ -34,10 +35,9 @@ class CoreDriver:
         """Return the effects that are left to the caller. Raises RefusalError if the core refuses `event`."""
         if not isinstance(event, events.Flush):
             self.has_input.set()
-        if isinstance(event, events.SessionOpened):
-            stored = event.hello.legacy_versions
-            are_known = match_stored_versions(self.view.state, self._archive.list_records, stored)
-            event = msgspec.structs.replace(event, are_versions_known=are_known)
+        if isinstance(event, events.SessionOpened) and (stored := event.hello.legacy_versions) is not None:
+            is_foreign = is_foreign_state(self.view.state, self._archive.list_records, event.clinic, stored)
+            event = msgspec.structs.replace(event, has_foreign_state=is_foreign)
         remaining: list[events.Effect] = []
         for effect in self._step(event, self._get_time()):
             if isinstance(effect, events.ReadHistory):

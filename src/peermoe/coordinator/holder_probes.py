@@ -17,7 +17,7 @@ from peermoe.transport.liveness import FailureDetector
 
 # One clinic that reaches a holder may be cut off together with it.
 _PROBER_COUNT, _MIN_REACHING_COUNT = 4, 2
-_ANSWER_DECODER = msgspec.msgpack.Decoder(PeersReached | None)
+_ANSWER_DECODER = msgspec.msgpack.Decoder(PeersReached)
 
 
 async def find_unreachable_holders(
@@ -38,9 +38,7 @@ async def find_unreachable_holders(
     async def request_probes(name: str, connection: Connection) -> None:
         with contextlib.suppress(ConnectionError, RefusalError):
             body = await connection.start_call(ConfirmSession(peers), is_watched=False)
-            answer = _ANSWER_DECODER.decode(body)
-            # A clinic of release 0.2.0 probes nothing, which must not prevent a rollback.
-            reached = set(answer.names) if answer else {peer.name for peer in peers}
+            reached = set(_ANSWER_DECODER.decode(body).names)
             missing_counts.subtract(
                 group for group in groups if name not in group and reached.intersection(group)
             )

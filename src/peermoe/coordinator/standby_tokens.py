@@ -24,8 +24,6 @@ class ReadTokenCutoff(msgspec.Struct, frozen=True):
     """A standby's call, answered with `TokenCutoff`. Unlike `Follow`, it is encoded as a map."""
 
     name: str
-    # False from release 0.2.0, which calls for each request.
-    accepts_lease: bool = False
 
 
 class TokenCutoff(msgspec.Struct, frozen=True, array_like=True):
@@ -65,9 +63,7 @@ class StandbyTokenChecks:
                 continue
             try:
                 async with limit_running_time(OPERATION_TIMEOUT_S / 2):
-                    answer = await connection.call_peer(
-                        ReadTokenCutoff(name, True), TokenCutoff, is_watched=False
-                    )
+                    answer = await connection.call_peer(ReadTokenCutoff(name), TokenCutoff, is_watched=False)
                 return answer.cutoff_ms, now + answer.lease_s
             except (OSError, RefusalError):
                 self._failed_connection, self._failed_at = connection, now
@@ -82,10 +78,6 @@ class StandbyTokenChecks:
         self._feed.handle_notification(connection, body)
 
     async def _read_cutoff(self, request: ReadTokenCutoff) -> TokenCutoff:
-        state, lease_s = self._service.get_core().view.state, 0.0
-        if request.accepts_lease:
-            lease_s = await self._get_lease().grant_standby_lease(request.name)
-        else:
-            async with self._service.confirm_reads("token checks of standbys"):
-                pass
+        state = self._service.get_core().view.state
+        lease_s = await self._get_lease().grant_standby_lease(request.name)
         return TokenCutoff(state.api_tokens.cutoffs_ms.get(request.name, 0), lease_s)

@@ -176,6 +176,10 @@ class LedgerState(msgspec.Struct, kw_only=True):
         versions = (self.versions[chain.expert][number] for number in chain.ancestry)
         return [version for version in versions if version.merge_count >= oldest]
 
+    def find_round_version(self, lineage: int, round_number: int) -> Version | None:
+        retained = reversed(self.list_retained_versions(lineage))
+        return next((item for item in retained if self.legacy.is_in_round(item, round_number)), None)
+
     def find_retained_version(self, lineage: int, number: int) -> Version | None:
         """A search, because earlier releases let rollbacks to unchanged weights grow the ancestry."""
         chain = self.lineages[lineage]

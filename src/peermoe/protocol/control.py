@@ -71,9 +71,9 @@ class Hello(_Message, frozen=True):
     redial_s: Annotated[int, Meta(ge=0, le=1 << 20)] = 0
     # Until a state directory of release 0.1.0 is adopted, some of its merged versions: the expert, the number
     # (0 if unknown) and the digest.
-    legacy_versions: Annotated[
-        list[tuple[int, Count, Digest]], Meta(max_length=MAX_LEGACY_VERSION_COUNT)
-    ] = []
+    legacy_versions: (
+        Annotated[list[tuple[int, Count, Digest]], Meta(max_length=MAX_LEGACY_VERSION_COUNT)] | None
+    ) = None
     # `Health` states it too, but follows the Welcome, which the clinic may never receive.
     has_training_notes: bool = False
 
@@ -361,17 +361,16 @@ class Welcome(_Message, frozen=True):
     report_delay_s: float = 0.015
     # How long a busy coordinator may take to answer a probe, which waits behind other clinics' frames.
     max_answer_delay_s: float = 0.0
-    # Whether the clinic's state directory of release 0.1.0, which names no network, is from this one. None if
-    # the clinic was a member then, and `Hello.legacy_versions` do not decide it.
-    owns_legacy_state: bool | None = False
+    # Whether `Hello.legacy_versions` are from another network.
+    has_foreign_state: bool = False
 
 
 class ConfirmSession(_Message, frozen=True):
     """A call whose answer proves that the process that reported its blobs still runs."""
 
-    # If any, the answer is `PeersReached`. Otherwise, and always in release 0.2.0, it is empty.
+    # If any, the answer is `PeersReached`. Otherwise it is empty.
     peers: tuple[Peer, ...] = ()
-    # Instead of `peers`: the call is refused unless these blobs are intact. Releases up to 0.2.1 ignore them.
+    # Instead of `peers`: the call is refused unless these blobs are intact.
     digests: tuple[str, ...] = ()
 
 

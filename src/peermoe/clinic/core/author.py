@@ -134,12 +134,6 @@ class RequestEnded(NamedTuple):
     is_abandoned: bool
 
 
-class BasesDiscarded(NamedTuple):
-    """Ends the resumed submissions on these bases, before the first `Welcome`."""
-
-    digests: set[str]
-
-
 class Tick(NamedTuple):
     due_at: float
 
@@ -152,7 +146,6 @@ Event = (
     | Uploaded
     | RequestOpened
     | RequestEnded
-    | BasesDiscarded
     | Tick
     | Welcome
     | Assignment
@@ -249,8 +242,6 @@ class AuthorCore:
                 request.submission.open_request_count -= 1
                 if is_abandoned and request.arrived_at in request.submission.request_times:
                     request.submission.request_times.remove(request.arrived_at)
-            case BasesDiscarded(digests):
-                self._discard_submissions(digests)
             case RoundStarted():
                 self._start_round(event)
             case TrainingEnded(self._round_number):
@@ -317,11 +308,6 @@ class AuthorCore:
             if submission.round_number is not None:
                 submission.round_number, submission.priority = None, Priority.BACKLOG
             self._request_holders(submission)
-
-    def _discard_submissions(self, base_digests: set[str]) -> None:
-        for submission in list(self.submissions):
-            if submission.declaration.base_digest in base_digests:
-                self._resolve_submission(submission, RefusalError("unknown_base", "its network is unknown"))
 
     def _apply_assignment(self, submission: Submission) -> None:
         if self._assignment and submission.stage == Stage.UNASSIGNED:

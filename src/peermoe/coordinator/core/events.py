@@ -27,8 +27,8 @@ class SessionOpened(_Item, frozen=True):
     clinic: str
     key: str
     hello: Hello
-    # Whether `hello.legacy_versions` are in the ledger. None if that is unknown.
-    are_versions_known: bool | None = None
+    # Whether the ledger contradicts `hello.legacy_versions`.
+    has_foreign_state: bool = False
 
 
 class SessionClosed(_Item, frozen=True):

@@ -74,8 +74,8 @@ class CoordinatorMachine:
                 pass
             case events.ClockStepped(offset):
                 self._scheduler.wall_clock_offset = offset
-            case events.SessionOpened(clinic, key, hello, are_versions_known):
-                self._connect_clinic(clinic, key, hello, are_versions_known)
+            case events.SessionOpened(clinic, key, hello, has_foreign_state):
+                self._connect_clinic(clinic, key, hello, has_foreign_state)
             case events.SessionClosed(clinic):
                 self._disconnect_clinic(clinic)
             case events.LivenessChanged(clinic, is_live):
@@ -204,9 +204,7 @@ class CoordinatorMachine:
                 self._scheduler.finish_rollback()
         return True
 
-    def _connect_clinic(
-        self, name: str, key: str, hello: control.Hello, are_versions_known: bool | None
-    ) -> None:
+    def _connect_clinic(self, name: str, key: str, hello: control.Hello, has_foreign_state: bool) -> None:
         if key in self._state.revoked_keys:
             raise RefusalError("revoked", f"the key of {name} is revoked")
         self._state.check_key("clinic", name, key)
@@ -244,7 +242,7 @@ class CoordinatorMachine:
             promotions.describe_approval(state, name),
             max(_MIN_REPORT_DELAY_S, _REPORT_DELAY_S_PER_CLINIC * clinic_count),
             _ANSWER_DELAY_S_PER_CLINIC * clinic_count,
-            owns_legacy_state=name in (state.legacy.clinics or ()) and are_versions_known,
+            has_foreign_state=has_foreign_state,
         )
         context.outbox.send_message(name, welcome)
         self._set_liveness(name, True, is_new_process=is_new_process)

@@ -15,7 +15,6 @@ from peermoe.coordinator.core.events import ConfirmHolders
 from peermoe.coordinator.core.releases import get_release
 from peermoe.coordinator.core.repair import Repairer
 from peermoe.errors import RefusalError
-from peermoe.ledger.legacy_history import find_round_version
 from peermoe.ledger.records import LineageClosed, LineageSplit, VersionRolledBack, format_expert
 from peermoe.ledger.releases import ReleasedLineage, ReleasedVersion
 from peermoe.ledger.state import LedgerState, Version
@@ -49,7 +48,7 @@ def roll_back_model(
         )
     targets = {}
     for lineage, chain in state.lineages.items():
-        if (target := find_round_version(state, lineage, round_number)) is None:
+        if (target := state.find_round_version(lineage, round_number)) is None:
             retained = state.list_retained_versions(lineage)
             raise RefusalError(
                 "outside_retention",

@@ -5,8 +5,9 @@ import pytest
 from peermoe.blobs.merge_rule import NO_HISTORY, NormHistory
 from peermoe.errors import RefusalError
 from peermoe.ledger.delta_history import list_lookup_keys
-from peermoe.ledger.legacy_history import find_norm_history, match_stored_versions
 from peermoe.ledger.records import EpochStarted
+from peermoe.migrations.norm_histories import find_norm_history
+from peermoe.migrations.unowned_state import is_foreign_state
 from tests.ledger.builders import build_commit, build_save, create_digest, create_joined_state
 from tests.ledger.test_state import build_rollback
 
@@ -56,31 +57,28 @@ def test_rollback_clears_a_norm_history_that_is_not_recorded_or_not_copied(histo
     assert state.get_norm_context(0).lineage == NO_HISTORY
 
 
+def check_directory(history, *stored, clinic="a", list_records=None):
+    history.state.apply_record(EpochStarted(epoch=history.state.epoch + 1, protocol_version=4))
+    return is_foreign_state(history.state, list_records or history.list_records, clinic, stored)
+
+
 def test_stored_versions_are_foreign_only_if_the_ledger_contradicts_two_experts(history):
-    def match_versions(*stored, list_records=history.list_records):
-        return match_stored_versions(history.state, list_records, stored)
-
     pruned, head = (history.records[index][1].digest for index in (0, -1))
-    assert match_versions((0, 12, FOREIGN), (1, 5, FOREIGN), (0, 1, pruned)) is None
-    assert match_versions((0, 1, pruned)) is True
-    assert match_versions((0, 0, head)) is True
-    assert match_versions((0, 1, FOREIGN), (1, 5, FOREIGN)) is False
-    assert match_versions((0, 1, FOREIGN), (1, 5, FOREIGN), list_records=refuse_lookup) is None
-    assert match_versions((0, 0, pruned), (1, 5, FOREIGN)) is None
-
-
-def test_one_equal_version_does_not_confirm_foreign_unnumbered_versions(history):
-    stored = [(0, 0, history.records[-1][1].digest), (1, 0, FOREIGN), (2, 0, FOREIGN)]
-    assert match_stored_versions(history.state, history.list_records, stored) is None
+    foreign = (0, 1, FOREIGN), (1, 5, FOREIGN)
+    assert check_directory(history, *foreign)
+    assert not check_directory(history, foreign[0], (0, 12, FOREIGN))
+    assert not check_directory(history, *foreign, list_records=refuse_lookup)
+    for own_version in ((0, 1, pruned), (0, 0, pruned), (0, 0, head)):
+        assert not check_directory(history, *foreign, own_version)
 
 
 @pytest.mark.parametrize("expert", [0, 1])
 def test_foreign_unnumbered_versions_are_refused(history, expert):
     stored = [(expert, 0, FOREIGN), (2, 0, FOREIGN)]
-    assert match_stored_versions(history.state, history.list_records, stored) is False
-    assert match_stored_versions(history.state, refuse_lookup, stored) is None
+    assert check_directory(history, *stored)
+    assert not check_directory(history, *stored, list_records=refuse_lookup)
 
 
-def test_pruned_unnumbered_version_identifies_its_network(history):
-    stored = [(0, 0, history.records[0][1].digest)]
-    assert match_stored_versions(history.state, history.list_records, stored) is True
+def test_directory_of_a_clinic_that_joined_after_the_upgrade_is_foreign(history):
+    assert not check_directory(history)
+    assert check_directory(history, clinic="later")

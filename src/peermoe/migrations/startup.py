@@ -1,0 +1,30 @@
+"""The migrations of each kind of node, oldest first."""
+
+from collections.abc import Callable
+
+from peermoe.config import ClinicConfig, CoordinatorConfig
+from peermoe.ledger.records import NetworkCreated
+from peermoe.migrations.unowned_state import mark_unowned_state
+
+
+def _delete_dial_counts(config: ClinicConfig, _: NetworkCreated) -> None:
+    for path in config.state_directory.glob("dials.sqlite*"):
+        path.unlink()
+
+
+_CLINIC_MIGRATIONS: list[Callable[[ClinicConfig, NetworkCreated], None]] = [
+    mark_unowned_state,
+    _delete_dial_counts,
+]
+
+_COORDINATOR_MIGRATIONS: list[Callable[[CoordinatorConfig, NetworkCreated], None]] = []
+
+
+def migrate_clinic_state(config: ClinicConfig, genesis: NetworkCreated) -> None:
+    for migrate_state in _CLINIC_MIGRATIONS:
+        migrate_state(config, genesis)
+
+
+def migrate_coordinator_state(config: CoordinatorConfig, genesis: NetworkCreated) -> None:
+    for migrate_state in _COORDINATOR_MIGRATIONS:
+        migrate_state(config, genesis)
