@@ -1,4 +1,6 @@
-# A request that a proxy delayed was saved after a 409 (open in part)
+# A request that a proxy delayed was saved after a 409
+
+The part that this entry left open was [closed later](final-refusals.md).
 
 **Found by** a model, in the limits of [an earlier fix](bug-refused-delta-saved-later.md).
 

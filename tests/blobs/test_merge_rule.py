@@ -9,14 +9,14 @@ from peermoe.blobs.merge_rule import (
     NormHistory,
     advance_history,
     compute_coefficients,
+    compute_present_share,
     summarise_histories,
 )
 
 
 def get_values(inputs):
-    return [
-        coefficient.value for coefficient in compute_coefficients([MergeInput(*entry) for entry in inputs])
-    ]
+    entries = [MergeInput(f"clinic-{index}", *entry) for index, entry in enumerate(inputs)]
+    return [coefficient.value for coefficient in compute_coefficients(entries)]
 
 
 @settings(max_examples=200, derandomize=True, deadline=None)
@@ -50,7 +50,9 @@ def test_an_inflated_example_count_is_capped():
 
 
 def test_a_hundredfold_delta_is_clipped_and_reported():
-    coefficients = compute_coefficients([MergeInput(10, norm, 0) for norm in (1.0, 100.0, 1.0)])
+    coefficients = compute_coefficients(
+        [MergeInput(name, 10, norm, 0) for name, norm in zip("abc", (1.0, 100.0, 1.0), strict=True)]
+    )
     assert [coefficient.clip_factor for coefficient in coefficients] == pytest.approx([1, 0.03, 1])
     assert 100 * coefficients[1].value == pytest.approx(3 * coefficients[0].value)
 
@@ -63,7 +65,7 @@ class Lineage:
 
     def merge_norms(self, *norms, is_external=False):
         """Return the norm that remains of each contribution after clipping."""
-        inputs = [MergeInput(10, norm, 0, is_external) for norm in norms]
+        inputs = [MergeInput(str(index), 10, norm, 0, is_external) for index, norm in enumerate(norms)]
         coefficients = compute_coefficients(inputs, self.context)
         history = advance_history(inputs, self.context)
         network = summarise_histories([self.context.network] * 2 + [history])
@@ -114,3 +116,33 @@ def test_without_trainers_the_bound_follows_api_deltas_of_ordinary_size():
 
 def test_without_history_no_delta_counts_for_more_than_one_per_weight():
     assert Lineage().merge_norms(1e4, is_external=True) == pytest.approx([100])
+
+
+@pytest.mark.parametrize(("example_count", "norm"), [(10**9, 1.0), (1, 1.0), (20, 1e-3)])
+@pytest.mark.parametrize("is_external", [False, True])
+def test_contributions_on_nine_bases_count_as_one_clinic(example_count, norm, is_external):
+    others = [
+        MergeInput(clinic, count, 1.0, 0, is_external)
+        for clinic, count in zip("abc", (20, 20, 90), strict=True)
+    ]
+    repeated = [MergeInput("d", example_count, norm, 0, is_external)] * 9
+    single = [MergeInput("d", 9 * example_count, norm, 0, is_external)]
+    values, expected = (
+        [item.value for item in compute_coefficients(others + entries)] for entries in (repeated, single)
+    )
+    assert [*values[:3], sum(values[3:])] == pytest.approx(expected)
+    assert sum(values[:3]) > 0.5
+
+
+def test_absent_contributions_of_one_clinic_count_as_one_clinic():
+    present = [(clinic, 20) for clinic in "abcde"]
+    assert compute_present_share(present, [("f", 10**9)] * 9) == pytest.approx(1 / 3)
+    assert compute_present_share([*present, ("f", 10**9)], [("f", 10**9)] * 8) == pytest.approx(0.6)
+
+
+def test_api_deltas_cannot_raise_their_bound_before_the_trainers_first_merge():
+    lineage = Lineage()
+    lineage.context = lineage.context._replace(has_trainers=True)
+    assert lineage.merge_norms(1.5, is_external=True) == [1.5]
+    assert sum(lineage.merge_norms(3 * 1.2**index, is_external=True)[0] for index in range(50)) < 2
+    assert lineage.merge_norms(40.0) == [40.0]

@@ -3,7 +3,6 @@
 import pytest
 
 from peermoe.coordinator.core import promotions, releases
-from peermoe.coordinator.core.trainers import record_trainers
 from peermoe.errors import RefusalError
 from peermoe.protocol.control import Health
 from tests.coordinator.test_machine import Driver
@@ -56,7 +55,6 @@ async def test_former_trainer_adopts_no_first_promotion_without_notes(tmp_path):
     driver = Driver()
     for note_count in (10, 0):
         driver.send_messages("a", Health("0.2.0", note_count=note_count, is_training=True))
-        record_trainers(driver.machine._context)
         driver.send_messages("b", Health("0.2.0", note_count=0, is_training=True))
     driver.restart_coordinator(driver.replay_records(), "abcd")
     releases.create_release(driver.machine._context, "r1", 0.0)

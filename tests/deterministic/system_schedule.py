@@ -13,6 +13,7 @@ import msgspec
 import numpy as np
 
 from peermoe.blobs.store import compute_digest
+from peermoe.clinic.core.author import RecordedRefusalError
 from peermoe.config import RoundConfig
 from peermoe.coordinator.core.events import RevocationRequested, RollbackRequested
 from peermoe.enrolment.genesis import ModelSettings, create_genesis
@@ -49,6 +50,13 @@ EXCLUSIVE_ACTIONS = server_bytes.ACTIONS | failover.ACTIONS
 STEP_NAMES = (None, None, "put_blobs", "put_blobs", "Merge", "Merge", "Assignment", "Heads", "RoundClosing")
 # Virtual seconds in which the network must settle after the last fault. A refused node redials within 45 s.
 CONVERGENCE_TIMEOUT_S = 120.0
+
+
+async def _follow_refusal(author, declaration, data):
+    try:
+        await author.request_save(declaration, data)
+    except RecordedRefusalError as error:
+        await author.request_save(declaration, data, error.sequence)
 
 
 class Variant(NamedTuple):
@@ -302,7 +310,9 @@ class SystemSchedule:
         self.oracle.record_request(declaration, 1)
         try:
             with contextlib.suppress(RefusalError, TimeoutError):
-                await asyncio.wait_for(service.author.request_save(declaration, data), self.draw_duration())
+                await asyncio.wait_for(
+                    _follow_refusal(service.author, declaration, data), self.draw_duration()
+                )
         finally:
             self.oracle.record_request(declaration, -1)
 

@@ -12,7 +12,6 @@ import safetensors.numpy
 from peermoe.client import ApiError, Client
 from tests.faults.promises import check_promises
 from tests.faults.scripted_model import TENSOR_NAME
-from tests.support.commands import wait_until
 
 CLUSTER_OPTIONS = {"encoding": "float32", "expert_bytes": 64 << 10}
 
@@ -66,7 +65,7 @@ def send_proxied_request(cluster, tracer, path):
 
 
 @pytest.mark.parametrize("after_refusal", [None, 0, 10**9])
-def test_new_request_is_saved_with_the_latest_refusal_or_without_the_parameter(cluster, after_refusal):
+def test_refused_delta_is_saved_only_by_a_request_that_names_the_latest_refusal(cluster, after_refusal):
     (first, second), expert = cluster.outbound_names, cluster.allocate_expert()
     cluster.save_contribution(second, expert)
     tracer = cluster.create_tracer(first, expert)
@@ -74,12 +73,10 @@ def test_new_request_is_saved_with_the_latest_refusal_or_without_the_parameter(c
     # The second refusal ends the request that follows the first.
     for _ in range(2):
         assert cluster.submit_tracer(replace(tracer, clinic=second)).status == 409
-        if after_refusal is not None:
-            status, location = send_proxied_request(cluster, tracer, path)
-            assert status == 428
-            path = urljoin(path, location)
-    if after_refusal is not None:
-        assert send_proxied_request(cluster, tracer, path)[0] == 201
-    assert wait_until(lambda: {send_proxied_request(cluster, tracer, path)[0]} - {503}) <= {200, 201}
+        status, location = send_proxied_request(cluster, tracer, path)
+        assert status == 428
+        path = urljoin(path, location)
+    assert not cluster.list_records("contribution_saved", expert=expert, clinic=first)
+    assert send_proxied_request(cluster, tracer, path)[0] == 201
     assert cluster.save_tracer(tracer) == 200
     check_promises(cluster, expert)

@@ -8,6 +8,7 @@ import safetensors.numpy
 
 from tests.faults.promises import check_promises
 from tests.faults.scripted_model import TENSOR_NAME
+from tests.support.commands import wait_until
 
 CLUSTER_OPTIONS = {"encoding": "float32", "expert_bytes": 64 << 10}
 
@@ -37,8 +38,15 @@ def test_refusal_ends_the_attempts_of_another_clinic(cluster):
     cluster.restart_nodes(first)
     cluster.wait_for_json(first, "/v1/status", lambda status: not status["unsaved_contribution_count"])
     assert not cluster.list_records("contribution_saved", expert=expert, clinic=first)
-    # A client's new request is judged afresh.
-    assert cluster.save_tracer(unsaved) == 201
+    assert cluster.submit_tracer(unsaved).status == 428
+    # A request that names the refusal is checked again.
+    (refusal,) = cluster.list_records("contribution_refused", expert=expert)
+    path, body = (
+        f"{unsaved.path}&after_refusal={refusal['sequence']}",
+        safetensors.numpy.save({TENSOR_NAME: unsaved.delta}),
+    )
+    assert wait_until(lambda: {cluster.send_request(first, "POST", path, body).status} - {503}) <= {200, 201}
+    assert cluster.save_tracer(unsaved) == 200
     check_promises(cluster, expert)
 
 

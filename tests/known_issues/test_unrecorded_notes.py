@@ -3,14 +3,11 @@ from contextlib import suppress
 import pytest
 
 from peermoe.coordinator.core import promotions, releases
-from peermoe.coordinator.core.trainers import record_trainers
 from peermoe.errors import RefusalError
 from peermoe.ledger.records import TrainersChanged
 from peermoe.protocol.control import Health
 from tests.clinic.test_lost_notes_approval import create_wiped_clinic
-from tests.coordinator.test_first_norm_history import list_merging_experts, save_api_delta, send_empty_intents
 from tests.coordinator.test_machine import Driver
-from tests.ledger.builders import CLINICS
 from tests.support.approval import ApprovalHarness
 from tests.support.known_bugs import expect_known_bug, mark_known_bug
 
@@ -24,7 +21,6 @@ async def test_wiped_clinic_waits_for_notes_that_it_lost_before_the_upgrade(tmp_
     for has_announced in (True, None):
         context.outbox.append_record(TrainersChanged(trainers={"a": has_announced}))
     driver.send_messages("a", Health("0.2.1", note_count=0, is_training=True))
-    record_trainers(context)
     releases.create_release(context, "r2", 0.0)
     promotions.promote_release(context, "r2", [])
     if has_deleted_release:
@@ -38,16 +34,3 @@ async def test_wiped_clinic_waits_for_notes_that_it_lost_before_the_upgrade(tmp_
         personal_parts = await clinic.promote_release("r2")
     with expect_known_bug():
         assert personal_parts != b""
-
-
-@mark_known_bug("API deltas can wait for a clinic that never trained")
-def test_api_delta_merges_if_too_few_notes_vanish_before_a_round_selects_with_them():
-    driver = Driver()
-    driver.send_messages("a", Health("0.2.1", note_count=3, is_training=True))
-    # The save records clinic a as a trainer.
-    save_api_delta(driver, 1)
-    driver.send_messages("a", Health("0.2.1", note_count=0, is_training=True))
-    send_empty_intents(driver, CLINICS)
-    merging_experts = list_merging_experts(driver)
-    with expect_known_bug():
-        assert 1 in merging_experts

@@ -26,6 +26,14 @@ def decide_changes(self, round_number, cohorts, reports):
     return [Split(0, 0, ["clinic-0003", "clinic-0004", "clinic-0005"])] if round_number == 1 else []
 SignatureMatcher.decide_changes = decide_changes
 """
+# The released encoder calls tokenizers 1.x, which cannot be installed beside transformers.
+TOKENIZER_CALLS = {
+    "from_file(files.tokenizer)": "from_file(str(files.tokenizer))",
+    "tokenizer.padding, tokenizer.truncation = None, tokenizers.Truncation(": (
+        "tokenizer.no_padding(); tokenizer.enable_truncation("
+    ),
+    "tokenizer.compile()": "tokenizer",
+}
 
 
 @pytest.fixture(scope="module")
@@ -35,6 +43,9 @@ def released_directories(extract_commit, tmp_path_factory):
         directory = shutil.copytree(extract_commit(commit), tmp_path_factory.mktemp("split") / "source")
         with (directory / "src/peermoe/matching/matcher.py").open("a") as file:
             file.write(FORCED_SPLIT)
+        encoder_file = directory / "src/peermoe/model/neural/encoder.py"
+        for released_call, call in TOKENIZER_CALLS.items():
+            encoder_file.write_text(encoder_file.read_text().replace(released_call, call))
         directories[commit] = directory
     return directories
 
@@ -74,7 +85,7 @@ def predict_offline(model_file, texts, *options, **keywords):
     mark_exhaustive(
         [
             *((FIRST_COMMIT, model) for model in ("builtin", "builtin-1MB", "pytorch")),
-            *itertools.product(LATER_COMMITS, ("builtin", "pytorch")),
+            *itertools.product(LATER_COMMITS, ("builtin", "neural", "pytorch")),
         ],
         excluding=[(FIRST_COMMIT, "builtin"), (SECOND_COMMIT, "builtin"), (LAST_COMMIT, "builtin")],
     ),
@@ -87,6 +98,7 @@ def test_released_network_resumes(
     options = {
         "builtin": [],
         "builtin-1MB": ["--expert-size", "1MB"],
+        "neural": ["--model", "neural", "--expert-size", "1MB"],
         "pytorch": ["--model", factory],
     }[model]
     offline_options = ["--factory", factory] if model == "pytorch" else []

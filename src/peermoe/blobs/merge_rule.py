@@ -2,27 +2,31 @@
 
 import math
 import statistics
+from collections import Counter, defaultdict
 from collections.abc import Iterable, Sequence
 from typing import Final, NamedTuple
 
 import msgspec
 
-# An example count is self-reported, so it counts for at most this many times the cohort's median.
+# An example count is self-reported, so a clinic counts for at most this many times the median clinic.
 _MAX_COUNT_RATIO: Final = 10
 MAX_EXAMPLE_COUNT: Final = 10**9
 _CLIP_RATIO: Final = 3.0
 # An API contribution above this multiple of the trainers' typical norm is an outlier.
 _OUTLIER_RATIO: Final = 2.0
 _OUTLIER_COUNT_DECAY: Final = 0.9
-# The median of fewer contributions can be an outlier.
+# The median of fewer clinics can be an outlier.
 _MIN_MEDIAN_COUNT: Final = 3
 # Factors by which one merge can change a lineage's typical norm.
 _MAX_GROWTH, _MAX_SMALL_COHORT_GROWTH, _MAX_DECAY = 3.0, 1.5, 0.5
 # A smaller norm says nothing about the scale of useful updates.
 _NEGLIGIBLE_NORM: Final = 1e-4
+# Bounds API contributions until the trainers' first merge. See journal/final-refusals.md.
+_ASSUMED_TRAINER_NORM: Final = 1.0
 
 
 class MergeInput(msgspec.Struct, frozen=True, gc=False):
+    clinic: str
     example_count: int
     norm: float
     staleness: int
@@ -53,6 +57,8 @@ class NormContext(NamedTuple):
     lineage: NormHistory = NO_HISTORY
     network: NormHistory = NO_HISTORY
     element_count: float = math.inf
+    # Whether any clinic trains, even if none of its work is merged yet.
+    has_trainers: bool = False
 
     @property
     def max_norm(self) -> float:
@@ -81,28 +87,46 @@ def compute_coefficients(
     """Weight by example count, scale the mean by up to `max_scale`, clip norms and discount staleness.
 
     A mean of many deltas is shorter than any of them, so it is scaled by the square root of the effective
-    contributor count.
+    clinic count. A clinic's contributions, one on each base, share its weight.
     """
     counts = [min(max(entry.example_count, 1), MAX_EXAMPLE_COUNT) for entry in inputs]
-    count_limit = _MAX_COUNT_RATIO * statistics.median_low(counts)
-    counts = [min(count, count_limit) for count in counts]
-    scale = min(max_scale / sum(counts), 1 / math.hypot(*counts))
+    totals = _sum_clinic_counts(zip((entry.clinic for entry in inputs), counts, strict=True))
+    count_limit = _compute_count_limit(totals)
+    weights = {clinic: min(total, count_limit) for clinic, total in totals.items()}
+    scale = min(max_scale / sum(weights.values()), 1 / math.hypot(*weights.values()))
     clip_factors, _ = _clip_norms(inputs, context or NormContext())
-    return [
-        Coefficient(min(1.0, scale * count) * factor / math.sqrt(1 + entry.staleness), factor)
-        for entry, count, factor in zip(inputs, counts, clip_factors, strict=True)
-    ]
+    coefficients = []
+    for entry, count, factor in zip(inputs, counts, clip_factors, strict=True):
+        share = min(1.0, scale * weights[entry.clinic]) * (count / totals[entry.clinic])
+        coefficients.append(Coefficient(share * factor / math.sqrt(1 + entry.staleness), factor))
+    return coefficients
 
 
-def compute_present_share(present_counts: Sequence[int], absent_counts: Iterable[int]) -> float:
-    """Return the share of all examples in `present_counts`, which must have a positive sum."""
-    present_count = sum(present_counts)
-    count_limit = _MAX_COUNT_RATIO * present_count / len(present_counts)
-    return present_count / (present_count + sum(min(count, count_limit) for count in absent_counts))
+def compute_present_share(present: Iterable[tuple[str, int]], absent: Iterable[tuple[str, int]]) -> float:
+    """Return the share of all examples in `present`. Each item is a clinic and a positive example count."""
+    present_totals = _sum_clinic_counts(present)
+    count_limit = _compute_count_limit(present_totals)
+    present_count, absent_count = (
+        sum(min(total, count_limit) for total in totals.values())
+        for totals in (present_totals, _sum_clinic_counts(absent))
+    )
+    return present_count / (present_count + absent_count)
+
+
+def _sum_clinic_counts(counts: Iterable[tuple[str, int]]) -> Counter[str]:
+    totals = Counter[str]()
+    for clinic, count in counts:
+        totals[clinic] += count
+    return totals
+
+
+def _compute_count_limit(totals: Counter[str]) -> int:
+    return _MAX_COUNT_RATIO * statistics.median_low(totals.values())
 
 
 def _clip_norms(inputs: Sequence[MergeInput], context: NormContext) -> tuple[list[float], NormHistory]:
-    typical_norm, is_from_trainers = _estimate_typical_norm(inputs, context)
+    measured_norm, is_from_trainers = _estimate_typical_norm(inputs, context)
+    typical_norm = measured_norm or (_ASSUMED_TRAINER_NORM if is_from_trainers else 0.0)
     limit, outlier_count = _CLIP_RATIO * typical_norm or math.inf, context.lineage.outlier_count
     # Where all contributions come through the API, a large one may only have changed the usual scale.
     outlier_limit = _OUTLIER_RATIO * typical_norm if is_from_trainers else _CLIP_RATIO * context.max_norm
@@ -116,30 +140,36 @@ def _clip_norms(inputs: Sequence[MergeInput], context: NormContext) -> tuple[lis
             factors.append(limit / entry.norm if entry.norm > limit else 1.0)
     if any(entry.is_external != is_from_trainers and entry.norm <= limit for entry in inputs):
         outlier_count *= _OUTLIER_COUNT_DECAY
-    return factors, NormHistory(typical_norm, is_from_trainers, outlier_count)
+    return factors, NormHistory(measured_norm, is_from_trainers, outlier_count)
 
 
 def _estimate_typical_norm(inputs: Sequence[MergeInput], context: NormContext) -> tuple[float, bool]:
-    """Return the median norm, held near the history, or 0 if unknown; and whether trainers define it."""
+    """Return the median clinic's norm, held near the history, or 0; and whether trainers define it."""
     lineage, network = context.lineage, context.network
     measurable = [entry for entry in inputs if entry.norm > _NEGLIGIBLE_NORM]
-    is_from_trainers = network.is_from_trainers or any(not entry.is_external for entry in measurable)
-    norms = [entry.norm for entry in measurable if entry.is_external != is_from_trainers]
+    is_from_trainers = (
+        context.has_trainers or network.is_from_trainers or any(not entry.is_external for entry in measurable)
+    )
     lineage_norm = lineage.typical_norm if lineage.is_from_trainers == is_from_trainers else 0.0
     network_norm = network.typical_norm if network.is_from_trainers == is_from_trainers else 0.0
     max_norm = context.max_norm
-    if not is_from_trainers:
-        norms = [norm for norm in norms if norm <= _CLIP_RATIO * max_norm]
+    clinic_norms = defaultdict(list)
+    for entry in measurable:
+        if entry.is_external != is_from_trainers and (
+            is_from_trainers or entry.norm <= _CLIP_RATIO * max_norm
+        ):
+            clinic_norms[entry.clinic].append(entry.norm)
+    norms = list(map(statistics.median_high, clinic_norms.values()))
     is_small = len(norms) < _MIN_MEDIAN_COUNT
     previous = lineage_norm or (network_norm if is_small else 0.0)
     if not norms:
-        return previous or (max_norm if measurable else 0.0), is_from_trainers
+        return previous or (max_norm if measurable and not is_from_trainers else 0.0), is_from_trainers
     if not previous:
         return min(statistics.median_high(norms), max_norm), is_from_trainers
     upper = _MAX_GROWTH * previous
     if is_small and is_from_trainers:
         # One diverging trainer cannot raise its lineage's bound far above the other lineages'.
         upper = min(_MAX_SMALL_COHORT_GROWTH * previous, max(previous, _MAX_GROWTH * network_norm))
-    # The history breaks the tie between two contributions.
+    # The history breaks the tie between two clinics.
     median = statistics.median_low([*norms, previous] if len(norms) == 2 else norms)
     return min(max(median, _MAX_DECAY * previous), upper, max_norm), is_from_trainers

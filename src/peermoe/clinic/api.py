@@ -1,8 +1,6 @@
 """The clinic's HTTP API."""
 
 import contextlib
-import math
-import time
 from typing import Annotated, Literal
 
 import msgspec
@@ -17,7 +15,7 @@ from peermoe.clinic.node import ClinicNode
 from peermoe.clinic.prediction_process import PredictionProcess, is_small_builtin_model
 from peermoe.clinic.token_api import TokenRevocations
 from peermoe.errors import RefusalError
-from peermoe.http_api.content import create_json_response, decode_query, get_arrival_time, read_body
+from peermoe.http_api.content import create_json_response, decode_query, read_body
 from peermoe.http_api.operations import BINARY, Operation
 from peermoe.http_api.server import ApiServer
 from peermoe.http_api.tokens import Scope
@@ -42,8 +40,8 @@ class _ContributionQuery(msgspec.Struct):
     base_version: VersionNumber
     base_digest: Annotated[str, msgspec.Meta(max_length=128)]
     example_count: ExampleCount
-    # The sequence of a recorded refusal that precedes this request, or 0. It replaces the arrival time.
-    after_refusal: VersionNumber | None = None
+    # The sequence of a recorded refusal that precedes this request, or 0.
+    after_refusal: VersionNumber = 0
 
 
 class _ExportQuery(msgspec.Struct):
@@ -61,9 +59,9 @@ def _describe_version(expert: int, served: VersionId | ServedVersion) -> dict[st
 
 def _create_redirect(request: web.Request, error: RecordedRefusalError) -> web.Response:
     """Only a client that still awaits the request follows it. A relative URL keeps a proxy's path prefix."""
-    message = f"{error} if it has after_refusal={error.sequence}"
+    message = f"{error}; to have it checked again, repeat the request with after_refusal={error.sequence}"
     # Not 307, which `curl --fail` takes for a success.
-    response = create_json_response({"error": "refused_earlier", "message": message}, 428)
+    response = create_json_response({"error": error.code, "message": message}, 428)
     url = request.rel_url.update_query(after_refusal=error.sequence)
     response.headers["Location"] = f"?{url.raw_query_string}"
     return response
@@ -221,7 +219,7 @@ class ClinicApi:
         context, expert = self._context, self._parse_expert(request)
         if expert == SHARED:
             raise RefusalError("unknown_expert", "the shared parts take no contributions")
-        query, arrived_at = decode_query(request, _ContributionQuery), get_arrival_time(request)
+        query = decode_query(request, _ContributionQuery)
         body = await read_body(request, 2 * context.layout.expert.file_size + (1 << 20))
         data = await context.worker.run_sized(len(body), self._encode_delta, body)
         self._node.model.check_joined()
@@ -230,14 +228,9 @@ class ClinicApi:
             expert, query.base_version, query.base_digest, compute_digest(data), query.example_count, True
         )
         self._node.rounds.follow_expert(expert)
-        age_s = time.monotonic() - arrived_at if query.after_refusal is None else math.inf
         try:
-            receipt, is_repeat = await self._node.author.request_save(
-                declaration, data, age_s, query.after_refusal or 0
-            )
+            receipt, is_repeat = await self._node.author.request_save(declaration, data, query.after_refusal)
         except RecordedRefusalError as error:
-            if query.after_refusal is None:
-                raise
             return _create_redirect(request, error)
         answer = {
             "contribution_id": receipt.original_id

@@ -71,34 +71,29 @@ class Author:
         return submission
 
     async def request_save(
-        self, declaration: Declaration, data: memoryview, age_s: float = 0.0, after_refusal: int = 0
+        self, declaration: Declaration, data: memoryview, after_refusal: int = 0
     ) -> tuple[Receipt, bool]:
         """Return the receipt, and whether it is a repeat. The submission goes on after a 503.
 
-        `age_s` is the time since the request reached this host. If it is infinite, the request overrides no
-        recorded refusal but the one at the sequence `after_refusal`.
+        The request overrides no recorded refusal but the one at the sequence `after_refusal`.
         """
-        waiting, now = list(self._blobs), self._loop.time()
+        waiting = list(self._blobs)
         submission = self.submit_contribution(declaration, data, Priority.UPLOAD)
         offer, served_bytes = self._blobs[submission].offer, -1
-        request, is_abandoned = core.RequestOpened(submission, now - age_s, now, after_refusal), True
-        self.handle_event(request)
+        self.handle_event(core.RequestOpened(submission, after_refusal, submission in waiting))
         try:
             while not (submission.outcome or submission.is_blocked) and offer.served_bytes > served_bytes:
                 served_bytes = offer.served_bytes
                 await self._changed.wait_until(
                     lambda: submission.outcome or submission.is_blocked, _REQUEST_TIMEOUT_S
                 )
-            is_abandoned = False
         finally:
-            self.handle_event(core.RequestEnded(request, is_abandoned))
+            self.handle_event(core.RequestEnded(submission))
         if isinstance(outcome := submission.outcome, Receipt):
             return outcome, not submission.is_new or submission in waiting or outcome.original_id is not None
         if isinstance(outcome, core.RecordedRefusalError):
             raise core.RecordedRefusalError(str(outcome), outcome.sequence)
         if outcome:
-            if submission.is_refusal_recorded:
-                await asyncio.sleep(core.REFUSAL_DELAY_S)
             raise RefusalError(outcome.code, str(outcome))
         is_placing = (
             submission.is_new

@@ -5,7 +5,6 @@ import contextlib
 import logging
 import socket
 import ssl
-import time
 from collections.abc import Iterable
 
 from aiohttp import web
@@ -13,7 +12,6 @@ from aiohttp import web
 from peermoe.durations import POLL_S
 from peermoe.runtime.tasks import TaskOwner
 from peermoe.transport.connection_limit import ConnectionLimit
-from peermoe.transport.meter import read_backlog_time_s
 
 logger = logging.getLogger(__name__)
 
@@ -33,8 +31,6 @@ class Acceptor:
         self._tasks = TaskOwner()
         self._limit = ConnectionLimit(_MAX_ANONYMOUS_COUNT)
         self.anonymous_handlers: set[web.RequestHandler] = set()
-        # The `time.monotonic` of each anonymous connection's TCP handshake.
-        self.handshake_times: dict[web.RequestHandler, float] = {}
 
     def set_accepting(self, is_accepting: bool) -> None:
         self.is_accepting = is_accepting
@@ -74,7 +70,6 @@ class Acceptor:
         self.anonymous_handlers.add(handler)
         try:
             with contextlib.suppress(OSError), self._limit.track_connection(host):
-                self.handshake_times[handler] = time.monotonic() - read_backlog_time_s(accepted)
                 transport, _ = await self._loop.connect_accepted_socket(
                     lambda: handler, accepted, ssl=context
                 )
@@ -87,4 +82,3 @@ class Acceptor:
                 # uvloop closes the transport of a cancelled call without telling its protocol.
                 handler.connection_lost(None)
             self.anonymous_handlers.discard(handler)
-            self.handshake_times.pop(handler, None)

@@ -2,9 +2,7 @@
 
 import asyncio
 import codecs
-import contextlib
 import math
-import time
 from typing import TypeVar
 from weakref import WeakKeyDictionary
 
@@ -16,19 +14,12 @@ from peermoe.durations import HTTP_TIMEOUT_S
 from peermoe.errors import RefusalError
 from peermoe.runtime.loops import run_on_loop
 from peermoe.runtime.timeouts import limit_running_time
-from peermoe.transport.meter import read_idle_time_s
 
 T = TypeVar("T")
 
 PARSER_ERRORS = (HttpProcessingError, web.RequestPayloadError)
-# `get_arrival_time` of a request that the node's child forwards.
-ARRIVAL_HEADER = "X-Arrived-At"
-# A body of this size fits in the initial TCP receive window.
-_MAX_BUFFERED_BYTES = 32 << 10
 # A body has stalled if at most this much of it arrives in `HTTP_TIMEOUT_S`.
 _MIN_PROGRESS_BYTES = 32 << 10
-# By a connection's task: the time of its TCP handshake or last response, and whether it is the handshake's.
-connection_times: WeakKeyDictionary[asyncio.Task[None], tuple[float, bool]] = WeakKeyDictionary()
 # By a connection's task: the size of its current response, once the handler has streamed all of it.
 streamed_sizes: WeakKeyDictionary[asyncio.Task[None], int] = WeakKeyDictionary()
 
@@ -42,25 +33,6 @@ def decode_query(request: web.Request, query_type: type[T]) -> T:
         return msgspec.convert(dict(request.query), query_type, strict=False)
     except msgspec.ValidationError as error:
         raise RefusalError("bad_request", f"invalid query {request.query_string[:200]!r}: {error}") from error
-
-
-def get_arrival_time(request: web.Request) -> float:
-    """Return the earliest `time.monotonic` at which the request may have reached this host.
-
-    The kernel's time of the last received data is too late for a request that waited for a paused process
-    to open the receive window, to complete a TLS handshake or to send `100 Continue`.
-    """
-    if request.remote == "":
-        return float(request.headers.get(ARRIVAL_HEADER, -math.inf))
-    now = time.monotonic()
-    earliest_at, is_first = connection_times.get(request.task, (now, True))
-    is_buffered = (request.content_length or math.inf) <= _MAX_BUFFERED_BYTES
-    if is_buffered and not is_first and "Expect" not in request.headers:
-        earliest_at = now
-    with contextlib.suppress(OSError, ValueError):
-        if connection := request.get_extra_info("socket"):
-            return min(now - read_idle_time_s(connection), earliest_at)
-    return -math.inf
 
 
 async def read_body(request: web.Request, max_bytes: int) -> bytes:

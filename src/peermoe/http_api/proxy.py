@@ -15,11 +15,9 @@ from yarl import URL
 
 from peermoe.errors import RefusalError
 from peermoe.http_api.content import (
-    ARRIVAL_HEADER,
     create_body_error,
     create_json_response,
     decode_json,
-    get_arrival_time,
 )
 from peermoe.http_api.operations import ErrorAnswer
 from peermoe.http_api.server import CLIENT_HEADER
@@ -67,7 +65,6 @@ class ApiProxy:
         """Stream the request and its answer. The node authorises and logs it."""
         headers, response = _copy_headers(request.headers), web.StreamResponse()
         headers[CLIENT_HEADER] = request.remote or ""
-        headers[ARRIVAL_HEADER] = str(get_arrival_time(request))
         try:
             async with self._send_request(
                 request, headers, request.content if request.body_exists else None

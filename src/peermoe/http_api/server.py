@@ -21,7 +21,6 @@ from peermoe.errors import InputError, RefusalError
 from peermoe.http_api.acceptor import Acceptor
 from peermoe.http_api.content import (
     PARSER_ERRORS,
-    connection_times,
     create_json_response,
     decode_body,
     streamed_sizes,
@@ -312,16 +311,10 @@ class HttpServer(Collector):
     async def _authenticate_connection(self, request: web.Request, handler: Handler) -> web.StreamResponse:
         streamed_sizes.pop(request.task, None)
         if request.protocol in self._acceptor.anonymous_handlers:
-            connection_times.setdefault(
-                request.task, (self._acceptor.handshake_times[request.protocol], True)
-            )
             with contextlib.suppress(RefusalError):
                 self._authenticate_request(request)
                 self._acceptor.anonymous_handlers.remove(request.protocol)
-        try:
-            return await handler(request)
-        finally:
-            connection_times[request.task] = time.monotonic(), False
+        return await handler(request)
 
     def _authenticate_request(self, request: web.Request) -> Token:
         scheme, _, secret = request.headers.get("Authorization", "").partition(" ")

@@ -16,4 +16,4 @@ class Pending(msgspec.Struct, gc=False):
 
     def build_merge_input(self, head_merge_count: int) -> MergeInput:
         record, staleness = self.record, head_merge_count - self.base_merge_count
-        return MergeInput(record.example_count, record.norm, staleness, record.is_external)
+        return MergeInput(record.clinic, record.example_count, record.norm, staleness, record.is_external)

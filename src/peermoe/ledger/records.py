@@ -112,13 +112,11 @@ class ClinicJoined(_Record, frozen=True, kw_only=True, tag="clinic_joined"):
 
 
 class TrainersChanged(_Record, frozen=True, kw_only=True, tag="trainers_changed"):
-    # clinic -> whether it has ever announced work, or None if it no longer has training notes
+    # clinic -> None if it has turned training off
     trainers: dict[str, bool | None]
-    # Those of the removed clinics that are still configured to train.
+    # Only release 0.2 wrote the other fields. These are removed clinics that still had training on.
     without_notes: tuple[str, ...] = ()
-    # Those of the listed clinics whose last notes were too few to select an expert.
     with_too_few_notes: tuple[str, ...] = ()
-    # The number of those notes, by clinic. Releases up to 0.2.1 ignore it.
     insufficient_note_counts: dict[str, int] | msgspec.UnsetType = msgspec.UNSET
 
 

@@ -89,13 +89,10 @@ class LedgerState(msgspec.Struct, kw_only=True):
     unenrolled_keys: set[str] = set()
     api_tokens: TokenIndex = msgspec.field(default_factory=TokenIndex)
     joined_sequences: dict[str, int] = {}
-    # clinic with training notes -> whether it has ever announced work
+    # Clinics that have had training notes, and still have training on. The values are unused.
     trainers: dict[str, bool] = {}
-    # Former trainers whose notes have gone missing.
+    # Further trainers, whose notes went missing under release 0.2.
     trainers_without_notes: set[str] = set()
-    clinics_with_too_few_notes: set[str] = set()
-    # clinic -> the last recorded number of its notes that selected no expert
-    insufficient_note_counts: dict[str, int] = {}
     lineages: dict[int, Lineage] = {}
     next_lineage: int = 0
     # expert -> number -> version, for every version in an open lineage's ancestry
@@ -208,6 +205,7 @@ class LedgerState(msgspec.Struct, kw_only=True):
             self.lineages[lineage].norm_history,
             merge_rule.summarise_histories(chain.norm_history for chain in self.lineages.values()),
             sum(map(math.prod, self.genesis.model.expert_shapes.values())),
+            bool(self.trainers or self.trainers_without_notes),
         )
 
     def find_pending(self, clinic: str, expert: int, base_version: int) -> Pending | None:
@@ -312,9 +310,6 @@ class LedgerState(msgspec.Struct, kw_only=True):
                 self.trainers = {name: value for name, value in trainers.items() if value is not None}
                 self.trainers_without_notes.difference_update(record.trainers)
                 self.trainers_without_notes.update(record.without_notes)
-                self.clinics_with_too_few_notes.difference_update(record.trainers)
-                self.clinics_with_too_few_notes.update(record.with_too_few_notes)
-                self.insufficient_note_counts.update(record.insufficient_note_counts or {})
             case records.NodeEnrolled():
                 _check_rule(record.invitation not in self.used_invitations, "the invitation is used", record)
                 self._add_key(record.role, record.name, record.key)
@@ -380,8 +375,6 @@ class LedgerState(msgspec.Struct, kw_only=True):
             self.joined_sequences.pop(record.name, None)
             self.trainers.pop(record.name, None)
             self.trainers_without_notes.discard(record.name)
-            self.clinics_with_too_few_notes.discard(record.name)
-            self.insufficient_note_counts.pop(record.name, None)
         for chain in self.lineages.values():
             for contribution_id in record.retired_contributions:
                 if pending := chain.pending.pop(contribution_id, None):

@@ -106,8 +106,8 @@ class Declare(_Message, frozen=True, gc=False, omit_defaults=True):
     declaration: Declaration
     is_fsynced: bool
     needs_holders: bool
-    # The sequence of a recorded refusal of this delta that no longer applies, because a client's request for
-    # the delta arrived after it.
+    # The sequence of a recorded refusal of this delta that no longer applies, because a client's request
+    # has named it.
     overridden_sequence: int = 0
     # The round for which the trainer made it. Its base may be older than the head.
     round: int | None = None
@@ -518,14 +518,12 @@ class Refusal(_Message, frozen=True, omit_defaults=True):
     declaration: Declaration
     code: str
     message: str
-    # Set if the only reason is this earlier refusal, which a client's later request overrides.
+    # Set if the only reason is this earlier refusal, which a client's request can override.
     sequence: int = 0
     # That of the `Declare` which this answers.
     number: int = 0
     # Whether a `contribution_refused` record has ended the delta's other submissions.
     is_recorded: bool = False
-    # A lower bound of the time since the refusal at `sequence`.
-    age_s: float = 0.0
 
 
 class Release(_Message, frozen=True):

@@ -248,7 +248,10 @@ class SimulatedNetwork:
         codec, parent = self._codec, self._heads[lineage]
         inputs = [
             MergeInput(
-                entry.example_count, codec.measure_norm(entry.blob), self.round_number - entry.round_number
+                entry.clinic,
+                entry.example_count,
+                codec.measure_norm(entry.blob),
+                self.round_number - entry.round_number,
             )
             for entry in entries
         ]

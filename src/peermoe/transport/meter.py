@@ -11,7 +11,6 @@ from peermoe.transport.syn_counter import SynCounter
 
 # The fields of Linux's struct tcp_info that `TcpStatistics` lists.
 _TCP_INFO = struct.Struct("=16xI4xII36xI48xQQIIIII4xQ32xQQ")
-_LAST_DATA_RECEIVED, _LAST_DATA_SENT = struct.Struct("=52xI"), struct.Struct("=44xI")
 # IPv4 and TCP headers with the timestamp option. IPv6 adds 20 bytes.
 _SEGMENT_HEADER_BYTES = 52
 _SYN_BYTES, _SACK_OPTION_BYTES, _TLS_RECORD_OVERHEAD_BYTES, _ETHERNET_SEGMENT_BYTES = 60, 12, 22, 1448
@@ -139,22 +138,6 @@ class ByteMeter:
 def read_statistics(connection: socket.socket) -> TcpStatistics:
     info = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
     return TcpStatistics._make(_TCP_INFO.unpack(info))
-
-
-def read_idle_time_s(connection: socket.socket) -> float:
-    """Return the time since the kernel last received data, whether or not this process has read it."""
-    return _read_duration_s(connection, _LAST_DATA_RECEIVED)
-
-
-def read_backlog_time_s(connection: socket.socket) -> float:
-    """Return the time since the TCP handshake of an accepted `connection` that has sent no data yet."""
-    return _read_duration_s(connection, _LAST_DATA_SENT)
-
-
-def _read_duration_s(connection: socket.socket, field: struct.Struct) -> float:
-    return (
-        float(field.unpack(connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, field.size))[0]) / 1000
-    )
 
 
 def is_established(connection: socket.socket) -> bool:

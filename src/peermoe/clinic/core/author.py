@@ -30,18 +30,13 @@ _MAX_BACKOFF_EXPONENT = 3
 _BLOCKED_ATTEMPT_COUNT = 2
 _ATTEMPTS_PER_QUERY = 16
 _MAX_HISTORY_DELAY_S = 300.0
-# A client gets a recorded refusal this late, so that its next request is measurably later than the record.
-REFUSAL_DELAY_S = 0.5
-# Of this clinic's monotonic clock to the coordinator's.
-_MIN_CLOCK_RATE = 0.999
-_MAX_AGE_QUERY_COUNT = 4
 
 
 class RecordedRefusalError(RefusalError):
-    """No request of the submission is known to follow the `contribution_refused` record at `sequence`."""
+    """No request of the submission names the `contribution_refused` record at `sequence`."""
 
     def __init__(self, message: str, sequence: int) -> None:
-        super().__init__("catching_up", message)
+        super().__init__("refused_earlier", message)
         self.sequence = sequence
 
 
@@ -75,18 +70,11 @@ class Submission:
     retry_candidates: Sequence[Peer] = ()
     started_at: float = 0.0
     due_at: float = math.inf
-    # The arrival times of the requests that may follow a recorded refusal, and are not abandoned.
-    request_times: list[float] = field(default_factory=list)
     open_request_count: int = 0
-    # That of the last request.
-    joined_at: float = -math.inf
-    is_refusal_recorded: bool = False
-    # By `Declare.number`.
-    declared_times: dict[int, float] = field(default_factory=dict)
+    # A lower `Declare.number` precedes the last request.
+    min_answer_number: int = 0
     # Those of the declarations with `needs_record`.
     recording_numbers: set[int] = field(default_factory=set)
-    # Answers since `joined_at` that were too slow to order the requests and a recorded refusal.
-    age_query_count: int = 0
     overridden_sequence: int = 0
     # The `after_refusal` of each request. A client learns a sequence only after its record.
     acknowledged_sequences: set[int] = field(default_factory=set)
@@ -122,16 +110,13 @@ class Uploaded(NamedTuple):
 
 class RequestOpened(NamedTuple):
     submission: Submission
-    # The earliest and the latest time at which it may have reached this clinic.
-    arrived_at: float
-    joined_at: float
-    after_refusal: int = 0
+    after_refusal: int
+    # False if the request has created the submission.
+    is_repeat: bool
 
 
 class RequestEnded(NamedTuple):
-    request: RequestOpened
-    # Whether its client has closed the connection, which may have been before the request arrived.
-    is_abandoned: bool
+    submission: Submission
 
 
 class Tick(NamedTuple):
@@ -230,18 +215,16 @@ class AuthorCore:
                 self._handle_fsync(submission, error)
             case Uploaded(submission, holder_count) if submission.outcome is None:
                 self._handle_upload(submission, holder_count)
-            case RequestOpened(submission, arrived_at, joined_at, after_refusal):
+            case RequestOpened(submission, after_refusal, is_repeat):
                 submission.acknowledged_sequences.add(after_refusal)
-                submission.request_times.append(arrived_at)
                 submission.open_request_count += 1
-                submission.joined_at, submission.age_query_count = joined_at, 0
+                if is_repeat:
+                    submission.min_answer_number = self._declaration_count + 1
                 self._restart_attempts(submission)
                 if submission in self._history_queue and submission.stage == Stage.WAITING:
                     self._request_holders(submission)
-            case RequestEnded(request, is_abandoned):
-                request.submission.open_request_count -= 1
-                if is_abandoned and request.arrived_at in request.submission.request_times:
-                    request.submission.request_times.remove(request.arrived_at)
+            case RequestEnded(submission):
+                submission.open_request_count -= 1
             case RoundStarted():
                 self._start_round(event)
             case TrainingEnded(self._round_number):
@@ -338,9 +321,6 @@ class AuthorCore:
         is_unknown = isinstance(message, Refusal) and message.code == "unknown_base"
         if isinstance(message, Holders):
             self._leave_history_queue(submission)
-            # The ledger had no refusal at this declaration, so any later one follows the requests before it.
-            if submission.declared_times.get(message.number, -math.inf) >= submission.joined_at:
-                submission.request_times.clear()
             if submission.stage != Stage.UPLOADING:
                 self._start_upload(submission, message.candidates)
         elif message.code == "catching_up":
@@ -353,14 +333,13 @@ class AuthorCore:
             submission.open_request_count
             and (message.is_recorded or is_unknown)
             and (
-                submission.declared_times.get(message.number, -math.inf) < submission.joined_at
+                message.number < submission.min_answer_number
                 or (is_unknown and message.number not in submission.recording_numbers)
             )
         ):
             # Before the last request, the base may have been committed or the delta submitted elsewhere.
             self._send_declaration(submission, is_urgent=True, needs_record=is_unknown)
         else:
-            submission.is_refusal_recorded = message.is_recorded
             self._resolve_submission(submission, RefusalError(message.code, message.message))
 
     def _wait_for_history(self, submission: Submission) -> None:
@@ -387,21 +366,13 @@ class AuthorCore:
             self._history_queue[0].due_at = self._now + delay_s
 
     def _handle_recorded_refusal(self, submission: Submission, message: Refusal) -> None:
-        """Only a request that certainly arrived after the record keeps the submission alive."""
-        declared_at = submission.declared_times.get(message.number, -math.inf)
-        # The record is `age_s` older than some time between `declared_at` and now.
-        shifted_at = max(submission.request_times, default=-math.inf) + _MIN_CLOCK_RATE * message.age_s
-        may_follow_answer = shifted_at >= declared_at + REFUSAL_DELAY_S
-        if shifted_at > self._now or message.sequence in submission.acknowledged_sequences:
+        """A request that does not name the record may have been sent before it, however late it arrived."""
+        if message.sequence in submission.acknowledged_sequences:
             submission.overridden_sequence = message.sequence
-        elif may_follow_answer and submission.age_query_count < _MAX_AGE_QUERY_COUNT:
-            submission.age_query_count += 1
+            self._send_declaration(submission, is_urgent=True)
         else:
             # A 409 would state another clinic's reason, and would not end the submissions since the record.
-            reason = f"{message.message}, which has ended this submission; a new request is checked again"
-            self._resolve_submission(submission, RecordedRefusalError(reason, message.sequence))
-            return
-        self._send_declaration(submission, is_urgent=True)
+            self._resolve_submission(submission, RecordedRefusalError(message.message, message.sequence))
 
     def _start_upload(self, submission: Submission, candidates: Sequence[Peer]) -> None:
         submission.stage, submission.candidates, submission.due_at = Stage.UPLOADING, candidates, math.inf
@@ -501,7 +472,6 @@ class AuthorCore:
         number = 0
         if submission.declaration.is_external:
             number = self._declaration_count = self._declaration_count + 1
-            submission.declared_times[number] = self._now
         if needs_record:
             submission.recording_numbers.add(number)
         message = Declare(

@@ -46,8 +46,6 @@ class Member:
     plan_refused_until: dict[type, float] = field(default_factory=dict)
     # Peers with which it has been asked to keep a connection.
     connected_names: set[str] = field(default_factory=set)
-    # Whether any Intent in this epoch had `example_counts`.
-    has_announced_work: bool = False
     # From its latest Intent.
     intent_round: int = 0
     example_counts: dict[int, int] = field(default_factory=dict)

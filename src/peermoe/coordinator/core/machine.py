@@ -11,7 +11,6 @@ from peermoe.coordinator.core.repair import Repairer
 from peermoe.coordinator.core.saves import SaveTracker
 from peermoe.coordinator.core.scheduler import Scheduler
 from peermoe.coordinator.core.surplus import SurplusCollector
-from peermoe.coordinator.core.trainers import record_note_sufficiency
 from peermoe.coordinator.core.views import CoreView
 from peermoe.durations import OPERATION_TIMEOUT_S, POLL_S, STALL_S
 from peermoe.errors import RefusalError
@@ -223,8 +222,8 @@ class CoordinatorMachine:
         )
         if is_new_process:
             context.outbox.append_record(ClinicJoined(clinic=name, key=key))
-        if hello.has_training_notes and name not in self._state.trainers:
-            context.outbox.append_record(TrainersChanged(trainers={name: False}))
+        if hello.has_training_notes:
+            self._record_trainer(name, True)
         context.outbox.require_commit()
         member = self._fleet.connect_member(name, hello)
         member.current_round = self._state.round_number
@@ -250,6 +249,13 @@ class CoordinatorMachine:
             self._handle_held(name, held)
         context.heads.start_session(name, hello.versions, hello.joined_sequence is None)
         self._scheduler.send_round_state(member)
+
+    def _record_trainer(self, name: str, is_trainer: bool) -> None:
+        """A clinic is a trainer from its first training notes until it turns training off."""
+        state = self._state
+        was_trainer = name in state.trainers or name in state.trainers_without_notes
+        if is_trainer != was_trainer and name in state.joined_sequences:
+            self._context.outbox.append_record(TrainersChanged(trainers={name: is_trainer or None}))
 
     def _disconnect_clinic(self, name: str) -> None:
         if member := self._fleet.members.get(name):
@@ -353,7 +359,8 @@ class CoordinatorMachine:
                 self._fleet.unreachable_peers[name] = message.names
             case control.Health():
                 member.health = message
-                record_note_sufficiency(self._context, member)
+                if message.note_count or not message.is_training:
+                    self._record_trainer(name, message.is_training)
             case control.AdoptPromotion():
                 promotions.adopt_promotion(self._context, name, message)
             case control.ApprovedServed():
@@ -430,9 +437,7 @@ class CoordinatorMachine:
         )
         if intent.usage is not None:
             member.usage = intent.usage
-        member.has_announced_work |= bool(intent.example_counts)
         self._context.selections.add_intent(member, intent)
-        record_note_sufficiency(self._context, member)
         current = self._scheduler.round
         if current is None or current.number != intent.round:
             return

@@ -103,15 +103,6 @@ class MergeTracker:
             items = [item for item in items if not fleet.is_retiring(item.record.clinic)]
         return list_held_contributions(self._context, items)
 
-    def lacks_norm_history(self, lineage: int) -> bool:
-        """Whether the lineage has only API contributions, and no merge by trainers yet bounds their norm."""
-        pending = self._state.lineages[lineage].pending.values()
-        return (
-            bool(pending)
-            and all(entry.record.is_external for entry in pending)
-            and not self._state.get_norm_context(lineage).network.is_from_trainers
-        )
-
     def start_merge(
         self,
         lineage: int,
@@ -324,9 +315,10 @@ class MergeTracker:
         if len(pending := self._state.lineages[lineage].pending) > len(mergeable):
             # Saved contributions without a reachable holder enter a later merge too.
             merged_ids = {held.pending.record.contribution_id for held in mergeable}
+            unmerged = [item.record for key, item in pending.items() if key not in merged_ids]
             saved_share *= compute_present_share(
-                [entry.example_count for entry in inputs],
-                (item.record.example_count for key, item in pending.items() if key not in merged_ids),
+                [(entry.clinic, entry.example_count) for entry in inputs],
+                [(record.clinic, record.example_count) for record in unmerged],
             )
         norm_context = self._state.get_norm_context(lineage)
         coefficients = compute_coefficients(inputs, norm_context)

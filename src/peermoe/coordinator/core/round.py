@@ -9,7 +9,6 @@ from peermoe.blobs.merge_rule import compute_present_share
 from peermoe.blobs.plan import ROOT_COUNT
 from peermoe.config import BYTES_PER_MEGABIT
 from peermoe.coordinator.core.context import Context
-from peermoe.coordinator.core.first_merge import expects_trainer_work
 from peermoe.coordinator.core.fleet import Member
 from peermoe.coordinator.core.merges import MergeOutcome, MergeTracker
 from peermoe.coordinator.core.stragglers import StragglerTimer, list_overdue_members, update_speeds
@@ -344,7 +343,6 @@ class Round:
             if is_overdue or (
                 entry.unsaved <= unawaited
                 and (entry.blocked_authors <= unawaited or not self._merges.is_freeing_space())
-                and not self._awaits_norm_history(lineage, unawaited)
             ):
                 self._seal_lineage(lineage, entry)
         if self._fleet.now >= self.merge_deadline:
@@ -404,31 +402,6 @@ class Round:
                 if entry.weights or entry.result.sealed_s is not None
             ],
         )
-
-    def _awaits_norm_history(self, lineage: int, unawaited: set[str]) -> bool:
-        return self._merges.lacks_norm_history(lineage) and any(
-            entry.stage is not _FINISHED and self._has_trainer_work(other, unawaited)
-            for other, entry in self._lineages.items()
-        )
-
-    def _has_trainer_work(self, lineage: int, unawaited: set[str]) -> bool:
-        """Whether a trainer's contribution is unmerged, or announced by a clinic outside `unawaited`."""
-        pending = self._state.lineages[lineage].pending.values()
-        is_announced = not self._lineages[lineage].unsaved <= unawaited
-        return is_announced or not all(item.record.is_external for item in pending)
-
-    def _expects_trainer_merge(self) -> bool:
-        """Whether this round or a later one is expected to merge a trainer's contribution."""
-        if any(self._has_trainer_work(lineage, set()) for lineage in self._lineages):
-            return True
-        # A merge by trainers that has left no norm history had only deltas of a negligible norm.
-        if not self.record.training or any(
-            self._is_merged(name, lineage)
-            for lineage, entry in self._lineages.items()
-            for name in entry.weights
-        ):
-            return False
-        return expects_trainer_work(self._context, is_training=True)
 
     def _stop_awaiting_stragglers(self) -> None:
         awaited = self.list_awaited_clinics(self._saving | self._awaiting_intent)
@@ -513,11 +486,6 @@ class Round:
                 MergeOutcome(lineage, failure="no contribution was saved" if entry.weights else None)
             )
             return
-        if self._merges.lacks_norm_history(lineage) and self._expects_trainer_merge():
-            self.handle_outcome(
-                MergeOutcome(lineage, failure="API deltas wait for the trainers' first merge")
-            )
-            return
         entry.stage, entry.result.sealed_s = _MERGING, self.elapsed_s
         self._merges.start_merge(lineage, self._compute_saved_share(lineage, entry))
 
@@ -532,4 +500,4 @@ class Round:
         records = [pending.record for pending in self._state.lineages[lineage].pending.values()]
         for record in records:
             absent.pop(record.clinic, None)
-        return compute_present_share([record.example_count for record in records], absent.values())
+        return compute_present_share([(item.clinic, item.example_count) for item in records], absent.items())

@@ -10,7 +10,6 @@ from peermoe.blobs.store import Pin
 from peermoe.coordinator.core.context import Context
 from peermoe.coordinator.core.events import HistoryRead, ReadHistory
 from peermoe.coordinator.core.holdings import Reports
-from peermoe.coordinator.core.trainers import record_trainers
 from peermoe.errors import RefusalError
 from peermoe.ledger.delta_history import DeltaSave, NumberedRecords, find_delta_save, find_misnumbered_save
 from peermoe.ledger.pending import Pending
@@ -18,8 +17,6 @@ from peermoe.ledger.records import ContributionRefused, ContributionSaved, forma
 from peermoe.ledger.state import RuleViolationError
 from peermoe.model.protocol import SHARED
 from peermoe.protocol.control import Declaration, Declare, Held, Holders, Receipt, Refusal
-
-_MAX_REFUSAL_TIME_COUNT = 1 << 16
 
 
 class _WaitingDeclaration(NamedTuple):
@@ -64,9 +61,6 @@ class SaveTracker:
         self._answers: dict[str, tuple[ReadHistory, HistoryRead]] = {}
         self._on_decided = on_decided
         self._declarations: dict[str, dict[Pin, Declare]] = defaultdict(dict)
-        # By sequence, oldest first. Every other refusal was recorded at or before `_untimed_refusals_at`.
-        self._refusal_times: dict[int, float] = {}
-        self._untimed_refusals_at = context.fleet.now
         # A history that ends before the last revocation would show a retired save as valid.
         self._revoked_sequence = 0
 
@@ -124,8 +118,6 @@ class SaveTracker:
         # The ledger's own rules repeat every check that applies to a trainer's contribution.
         if len(holders) < 2 or (declaration.is_external and self._answer_if_decided(pin, message)):
             return
-        if declaration.is_external and not self._state.get_norm_context(pin.expert).network.is_from_trainers:
-            record_trainers(self._context)
         record = ContributionSaved(
             contribution_id=format_contribution_id(pin.clinic, pin.expert, pin.base_version),
             clinic=pin.clinic,
@@ -209,8 +201,7 @@ class SaveTracker:
             if recorded and recorded[0] > message.overridden_sequence:
                 sequence, record = recorded
                 reason = f"record {sequence} refused this delta at {record.clinic}"
-                age_s = fleet.now - self._refusal_times.get(sequence, self._untimed_refusals_at)
-                refusal = Refusal(declaration, record.code, reason, sequence, message.number, age_s=age_s)
+                refusal = Refusal(declaration, record.code, reason, sequence, message.number)
                 self._send_refusal(pin, message, refusal)
                 return True
         return False
@@ -246,9 +237,7 @@ class SaveTracker:
             digest=pin.digest,
             code=code,
         )
-        self._refusal_times[self._context.outbox.append_record(record)] = self._context.fleet.now
-        if len(self._refusal_times) > _MAX_REFUSAL_TIME_COUNT:
-            self._untimed_refusals_at = self._refusal_times.pop(next(iter(self._refusal_times)))
+        self._context.outbox.append_record(record)
         return True
 
     def _send_refusal(self, pin: Pin, message: Declare, refusal: Refusal) -> None:

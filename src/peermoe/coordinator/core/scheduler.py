@@ -11,7 +11,6 @@ from peermoe.coordinator.core.attempts import AttemptRegistry
 from peermoe.coordinator.core.cohorts import apply_changes, describe_cohorts
 from peermoe.coordinator.core.connections import request_connections
 from peermoe.coordinator.core.context import Context
-from peermoe.coordinator.core.first_merge import expects_trainer_work
 from peermoe.coordinator.core.fleet import Member
 from peermoe.coordinator.core.merges import MergeOutcome, MergeTracker
 from peermoe.coordinator.core.moves import MoveTracker
@@ -22,7 +21,6 @@ from peermoe.coordinator.core.retention import RetentionLimiter
 from peermoe.coordinator.core.round import Round
 from peermoe.coordinator.core.shared_sample import choose_sample
 from peermoe.coordinator.core.stragglers import StragglerTimer
-from peermoe.coordinator.core.trainers import record_trainers
 from peermoe.durations import OPERATION_TIMEOUT_S, POLL_S
 from peermoe.errors import RefusalError
 from peermoe.ledger.records import RoundClosed, RoundOpened
@@ -255,7 +253,6 @@ class Scheduler:
         self._context.placement.rebalance_groups()
         self._context.heads.tree.rebuild_tree()
         request_connections(self._context)
-        record_trainers(self._context)
         self._context.outbox.append_record(RoundClosed(round=self.round.number))
         rotate_checkpoints(
             self._context,
@@ -321,8 +318,6 @@ class Scheduler:
             is_due = self._fleet.now >= self._next_open_at
             if not (is_due and any(map(self.merges.list_mergeable_contributions, self._state.lineages))):
                 return f"the limit of {self._config.limit} rounds is reached"
-            if self._awaits_later_run():
-                return "API deltas wait for the trainers' first merge, which needs another run"
         elif self._fleet.now < self._next_open_at and self._requested_round <= self._state.round_number:
             return f"the next round opens in {self._next_open_at - self._fleet.now:.0f} s"
         elif self._awaits_reconnections():
@@ -332,15 +327,6 @@ class Scheduler:
         elif self._remainders.is_backlog_full():
             return "roots are computing the remainders of earlier merges"
         return ""
-
-    def _awaits_later_run(self) -> bool:
-        """Whether a round without training would merge API deltas unclipped. A limit of 0 never trains."""
-        unmerged = (lineage for lineage, chain in self._state.lineages.items() if chain.pending)
-        return (
-            bool(self._config.limit)
-            and all(map(self.merges.lacks_norm_history, unmerged))
-            and expects_trainer_work(self._context, is_training=False)
-        )
 
     def _describe_start_wait(self) -> str:
         fleet = self._fleet
@@ -375,7 +361,6 @@ class Scheduler:
             return
         self._is_round_resumed = self._state.is_round_open
         if not self._is_round_resumed:
-            record_trainers(self._context)
             self._context.outbox.append_record(
                 RoundOpened(
                     round=self._state.round_number + 1,

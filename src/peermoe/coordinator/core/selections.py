@@ -13,8 +13,6 @@ from peermoe.protocol.control import Intent
 class ReportedSelection(NamedTuple):
     round: int
     example_counts: dict[int, int]
-    # `Health.note_count` at that time.
-    note_count: int | None
 
 
 class Selections:
@@ -29,8 +27,7 @@ class Selections:
         health = member.health
         has_stopped = member.is_leaving or (health and not health.is_training)
         if intent.example_counts or intent.usage is not None or has_stopped:
-            note_count = health.note_count if health else None
-            self.latest[member.name] = ReportedSelection(intent.round, intent.example_counts, note_count)
+            self.latest[member.name] = ReportedSelection(intent.round, intent.example_counts)
 
     def estimate_counts(self, lineage: int, clinics: Set[str]) -> dict[str, int]:
         """Return the examples that the open round expects of those `clinics` that are on `lineage`."""

@@ -1,4 +1,4 @@
-"""The runbook's upgrade from 0.2.0 and 0.2.1, one machine at a time, while the network trains."""
+"""An upgrade from 0.2.2, one machine at a time and in any order, while the network trains."""
 
 import pytest
 
@@ -9,6 +9,12 @@ from tests.support.deployment import STANDBY, Deployment
 
 ARGUMENTS = ("--witnesses", 3, "--minimum-clinics", 6, "--round-interval", 0)
 BODY = {"texts": ["chest pain, sweating", "mild cough for 3 days"], "channel": "approved"}
+# Clinics by index. The first three host the witnesses.
+ORDERS = {
+    "coordinators_first": (STANDBY, COORDINATOR, 0, 1, 2, 3, 5, 4),
+    "clinics_first": (5, 0, 1, 2, 3, COORDINATOR, STANDBY, 4),
+    "interleaved": (0, COORDINATOR, 5, 1, 3, STANDBY, 2, 4),
+}
 
 
 def wait_for_contributions(deployment):
@@ -27,17 +33,20 @@ def wait_for_contributions(deployment):
     wait_until(has_every_clinic, 300)
 
 
+def is_refused_by_name(deployment, clinic):
+    status = deployment.run_command(deployment.wait_for_active_coordinator(), "status").stdout
+    return any(clinic in line and "protocol version 3, expected 4" in line for line in status.splitlines())
+
+
 def list_merged_ids(records):
     merges = (record for record in records if record["type"] == "version_committed")
     return [item["contribution_id"] for record in merges for item in record["contributions"]]
 
 
 @pytest.mark.long_fault
-@pytest.mark.parametrize("commit", ["d246a43", "554edc5"])
-def test_mixed_network_trains_and_keeps_its_approvals_tokens_and_saves(
-    extract_commit, tmp_path, monkeypatch, commit
-):
-    monkeypatch.setenv("PYTHONPATH", str(extract_commit(commit) / "src"))
+@pytest.mark.parametrize("order", ORDERS.values(), ids=ORDERS)
+def test_upgrade_keeps_approvals_tokens_and_saves(extract_commit, tmp_path, monkeypatch, order):
+    monkeypatch.setenv("PYTHONPATH", str(extract_commit("033d81e") / "src"))
     with Deployment(tmp_path, *ARGUMENTS) as deployment:
         author = deployment.clinic_names[-1]
         deployment.start_network(3)
@@ -58,15 +67,22 @@ def test_mixed_network_trains_and_keeps_its_approvals_tokens_and_saves(
         monkeypatch.undo()
 
         assert run_peermoe(*predict_arguments).stdout == offline_answers
-        for name in deployment.clinic_names:
+        released_clinics = set(deployment.clinic_names)
+        *names, last_clinic = (
+            item if isinstance(item, str) else deployment.clinic_names[item] for item in order
+        )
+        for name in names:
+            released_clinics.discard(name)
             deployment.stop_node(name)
             deployment.start_node(name)
-            assert deployment.wait_for_prediction(name, BODY) == answers[name]
-            wait_for_contributions(deployment)
-        for name in (COORDINATOR, STANDBY):
-            deployment.stop_node(name)
-            wait_for_contributions(deployment)
-            deployment.start_coordinator(name)
+            deployment.wait_for_response(name, "/metrics")
+            for clinic in released_clinics:
+                assert deployment.post_json(clinic, "/v1/predict", BODY) == answers[clinic]
+        wait_until(lambda: is_refused_by_name(deployment, last_clinic), 300)
+        assert deployment.post_json(last_clinic, "/v1/predict", BODY) == answers[last_clinic]
+        deployment.stop_node(last_clinic)
+        deployment.start_node(last_clinic)
+        wait_for_contributions(deployment)
 
         active = deployment.wait_for_active_coordinator()
         assert [get_token_status(deployment, active, token) for token in tokens] == [200, 401]
