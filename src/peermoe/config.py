@@ -61,6 +61,8 @@ class NoteFormat(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     text_columns: tuple[str, ...] = ("text",)
     label_column: str = "label"
     encoding: str = "utf-8"
+    # `NAME:number:UNIT` for each column whose numbers are in another unit than the network's.
+    columns: tuple[str, ...] = ()
 
 
 class RoundConfig(Section, frozen=True, kw_only=True):

@@ -81,7 +81,7 @@ def test_another_layout_is_refused_online_and_offline(cluster, tmp_path):
     )
     assert (response.status, b"records[1] has no column 'age'" in response.body) == (400, True)
     (path := tmp_path / "notes.csv").write_text("complaint,age\ncough,50\n")
-    for arguments, message in [((), "'arrival'"), (("--text-column", "complaint"), "this network's are")]:
+    for arguments, message in [((), "'arrival'"), (("--column", "glucose:number:mg/dL"), "this network's")]:
         command = ("predict", "--model-file", cluster.directory / "model", "--input", path, *arguments)
         result = run_peermoe(*command, expected_code=2)
         assert message in result.stderr

@@ -37,7 +37,7 @@ def write_export(network, name, scale):
 @pytest.fixture(scope="module")
 def network(tmp_path_factory):
     """`CLINIC` hosts no witness, and records its column in another unit. The standby serves HTTPS."""
-    options = ("--witnesses", 3, "--round-interval", 1, "--text-column", "text", "--text-column", "marker")
+    options = ("--witnesses", 3, "--round-interval", 1, "--column", "marker:number")
     with Deployment(tmp_path_factory.mktemp("network"), *options, clinic_count=4) as network:
         for name in network.clinic_names:
             write_export(network, name, 1000 if name == CLINIC else 1)

@@ -1,4 +1,4 @@
-"""Without notes a clinic keeps its columns' units, but no fit for other weights."""
+"""Without notes a clinic keeps no fit for other weights."""
 
 import asyncio
 import contextlib
@@ -23,7 +23,6 @@ from peermoe.runtime.tasks import TaskOwner
 from peermoe.serving.versions import ServedVersion
 from peermoe.storage.cache import CacheDirectory
 from tests.model.builtin.test_measurements import create_notes, train_network
-from tests.support.known_bugs import expect_known_bug, mark_known_bug
 
 # The network's values are 18 times as high, and none has these labels.
 NOTES = Notes(create_notes("marker", [36, 37, 39, 40] * 25), [4] * 100)
@@ -102,7 +101,6 @@ async def test_deleted_notes_do_not_personalise_new_weights(network, tmp_path):
         clinic.version += 1
         personal = await clinic.refresh_parts()
         assert not personal["offsets"].any()
-        assert personal[UNIT_NAME] == 0
 
 
 @pytest.mark.parametrize("errors", [(), ("cannot read the export directory",)])
@@ -118,37 +116,18 @@ async def test_stored_fit_expires_after_a_deletion_but_not_after_an_error(
         assert (await clinic.refresh_parts())["offsets"].any() == bool(errors)
 
 
-async def test_units_outlast_a_rotation_in_both_channels_until_new_values_replace_them(network, tmp_path):
-    async with start_clinic(network, tmp_path, NOTES) as clinic:
-        await clinic.load_notes(Notes(NOTES.texts[:3], [4] * 3))
-        assert (await clinic.refresh_parts())[UNIT_NAME] == 0
-        assert (await fit_manifest(network, clinic)).load_personal()[UNIT_NAME] == 0
-        await clinic.load_notes(Notes(create_notes("marker", [650, 660, 700, 720] * 25), [4] * 100))
-        assert (await clinic.refresh_parts())[UNIT_NAME] == 1
-
-
-async def test_units_outlast_a_rollback_without_notes(network, tmp_path):
-    async with start_clinic(network, tmp_path, NOTES) as clinic:
-        await clinic.load_notes(NO_NOTES)
-        clinic.rollback_count += 1
-        await clinic.model.start_personalisation()
+async def test_clinic_that_does_not_train_exports_its_incompatible_columns(network, tmp_path):
+    async with start_clinic(network, tmp_path, NOTES, is_training=False) as clinic:
         assert (await clinic.training.export_personal())[UNIT_NAME] == 0
 
 
-async def test_clinic_that_does_not_train_exports_and_stores_its_units(network, tmp_path):
-    for notes in (NOTES, NO_NOTES):
-        async with start_clinic(network, tmp_path, notes, is_training=False) as clinic:
-            assert (await clinic.training.export_personal())[UNIT_NAME] == 0
-
-
-@pytest.mark.parametrize("is_training", [True, False])
-async def test_offline_export_without_notes_has_the_stored_parts(network, tmp_path, monkeypatch, is_training):
-    async with start_clinic(network, tmp_path, NOTES, is_training) as clinic:
+async def test_offline_export_without_notes_has_the_stored_parts(network, tmp_path, monkeypatch):
+    async with start_clinic(network, tmp_path, NOTES) as clinic:
         expected = await clinic.refresh_parts()
     (tmp_path / "train.csv").write_text("text,marker,label\n")
     monkeypatch.setattr(offline_export, "load_genesis", lambda _: Mock(network="network"))
     monkeypatch.setattr(offline_export, "HOST_ENVIRONMENT", Mock())
-    config = Mock(state_directory=tmp_path, data_directory=tmp_path, notes=NoteFormat(), train=is_training)
+    config = Mock(state_directory=tmp_path, data_directory=tmp_path, notes=NoteFormat(), train=True)
     personal = offline_export._fit_personal_parts(config, Mock(definition=network.model), clinic.weights)
     assert personal[UNIT_NAME] == 0
     assert (personal["offsets"] == expected["offsets"]).all()
@@ -189,15 +168,8 @@ async def test_fit_outlasts_an_empty_mount_point_but_not_a_deletion(network, tmp
         assert not await has_fit_in_next_version()
 
 
-@pytest.mark.parametrize(
-    ("unit", "is_compatible"),
-    [
-        ("", True),
-        ("", False),
-        ("u/l", False),
-        pytest.param("u/l", True, marks=mark_known_bug("A refit cannot reproduce an emptied column's unit")),
-    ],
-)
+@pytest.mark.parametrize("unit", ["", "u/l"])
+@pytest.mark.parametrize("is_compatible", [True, False])
 async def test_empty_disk_reproduces_a_fit_with_an_earlier_unit_check(network, tmp_path, unit, is_compatible):
     notes = Notes(NOTES.texts[:3], [4] * 3)
     async with start_clinic(network, tmp_path / "lost", notes) as clinic:
@@ -205,8 +177,7 @@ async def test_empty_disk_reproduces_a_fit_with_an_earlier_unit_check(network, t
         expected = await fit_manifest(network, clinic)
     async with start_clinic(network, tmp_path / "empty", notes) as clinic:
         manifest = await fit_manifest(network, clinic, expected.compute_digest())
-    with expect_known_bug():
-        assert manifest.compute_digest() == expected.compute_digest()
+    assert manifest.compute_digest() == expected.compute_digest()
 
 
 @pytest.fixture

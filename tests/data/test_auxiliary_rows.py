@@ -107,21 +107,11 @@ def test_row_of_units_applies_to_every_spelling_of_a_number(tmp_path, column, un
 
 
 @pytest.mark.parametrize(
-    ("unit", "expected"),
-    [
-        ("Tage", "incompatible_unit"),
-        ("number", None),
-        ("n/a", None),
-        ("months or years", "incompatible_unit"),
-        ("months for infants", "incompatible_unit"),
-        ("at arrival", None),
-        ("int64", None),
-        ("#", None),
-    ],
+    "description", ["number", "n/a", "at arrival", "int64", "#", "e.g. 45", "age (0-120)"]
 )
-def test_unknown_unit_in_a_row_of_units_is_reported(tmp_path, unit, expected):
-    (path := tmp_path / "today.csv").write_text(f"text,age,weight\n,{unit},kg\nfever,20,4\n")
-    assert _read_rows([], path, NOTE_FORMAT)[0][1].cells[0].problem == expected
+def test_description_without_a_unit_changes_no_value(tmp_path, description):
+    (path := tmp_path / "today.csv").write_text(f"text,age,weight\n,{description},kg\nfever,20,4\n")
+    assert _read_rows([], path, NOTE_FORMAT)[0][1].cells[0].value == 20
 
 
 @pytest.mark.parametrize(("column", "unit"), [("glucose", "g/L"), ("glucose", "mg/dL"), ("age", "days")])
@@ -135,14 +125,6 @@ def test_repeated_header_needs_no_units_that_change_no_value(tmp_path, column, u
     assert read_last_cell(tmp_path, column, unit, "70", column, "80").value == 80
 
 
-@pytest.mark.parametrize("unit", ["Tage", "(jours)", "j", "\u0434\u043d\u0435\u0439", "months or years"])
-def test_row_of_unknown_units_is_no_visit(tmp_path, unit):
-    for records in read_with_both_readers(tmp_path, f"Nr,,{unit},,1-5\n1,fever,20,,2\n"):
-        assert [(record.text, record.cells[0].problem) for record in records] == [
-            ("fever", "incompatible_unit")
-        ]
-
-
 @pytest.mark.parametrize("caption", ["string", "NA", "Einheit"])
 def test_units_beside_an_unknown_caption_apply(tmp_path, caption):
     for records in read_with_both_readers(tmp_path, f",{caption},days,,\n1,fever,20,,2\n"):
@@ -153,7 +135,7 @@ def test_units_beside_an_unknown_caption_apply(tmp_path, caption):
     "row",
     [
         *(f",,{age},," for age in ("adult", "unk", "not stated", "NULL", "U", "#DIV/0!", "over 89", "???")),
-        *("7,,Greis,,", ",,Greis,70,", ",,Greis,,3", ",cough,Greis,,", ",cough,M,,", ",cough,,,"),
+        *("7,,Greis,,", ",,Greis,70,", ",,Greis,,3", ",cough,adult,,", ",cough,M,,", ",cough,,,"),
     ],
 )
 def test_first_visit_with_words_for_a_value_declares_no_units(tmp_path, row):

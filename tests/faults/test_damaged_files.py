@@ -272,7 +272,7 @@ class Coordinator(Node):
 @pytest.fixture
 def nodes(tmp_path):
     arguments = ("--model", "neural", "--expert-size", "600kB", "--witnesses", 3)
-    arguments += ("--text-column", "text", "--text-column", COLUMN)
+    arguments += ("--text-column", "text", "--column", f"{COLUMN}:number:mg/dL")
     with Deployment(tmp_path, *arguments, clinic_count=3) as deployment:
         for path in tmp_path.glob("data/*/*.csv"):
             add_column(path)

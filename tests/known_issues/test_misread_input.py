@@ -2,38 +2,8 @@
 
 import pytest
 
-from peermoe.cli.prediction import _read_rows
-from peermoe.config import NoteFormat
-from tests.model.builtin.test_measurements import (
-    add_clinic,
-    create_network,
-    create_notes,
-    run_rounds,
-    train_network,
-)
+from tests.model.builtin.test_measurements import create_network, run_rounds
 from tests.support.known_bugs import expect_known_bug, mark_known_bug
-
-
-@mark_known_bug("An unknown unit can be read as a title or a visit")
-@pytest.mark.parametrize("header", [",Tage\ntext,age", "text,age\nFreitext,Tage"])
-def test_unknown_unit_is_reported(tmp_path, header):
-    (path := tmp_path / "today.csv").write_text(f"{header}\nfever,20\n")
-    *_, (_, record) = _read_rows([], path, NoteFormat(("text", "age")))
-    with expect_known_bug():
-        assert record.cells[0].problem == "incompatible_unit"
-
-
-@pytest.mark.parametrize(
-    "value_count", [5, 4, pytest.param(0, marks=mark_known_bug("A new clinic can lack the unit check"))]
-)
-def test_value_in_another_unit_gets_no_mild_label(value_count):
-    """The network is in mg/dL, and 70 mmol/L is a severe hyperglycaemia."""
-    distribution = {"normal": (3.8, 7), "abnormal": (15, 30)}
-    network = train_network("glucose", [lambda value: round(value * 18)] * 4, **distribution)
-    add_clinic(network, 4, str, count=value_count, **distribution)
-    (row,) = network.answer_texts("c4", create_notes("glucose", [70])).format_rows("12345")
-    with expect_known_bug():
-        assert row["label"] != "4"
 
 
 @pytest.mark.parametrize(

@@ -6,13 +6,13 @@ import msgspec
 import pytest
 
 from peermoe.config import NoteFormat
-from peermoe.data.schema import join_records
+from peermoe.data.proposal import declare_columns
+from peermoe.data.schema import bind_columns, join_records
 from peermoe.matching import DEFAULT_STRATEGY, create_matcher
 from peermoe.model import registry
 from peermoe.model.prediction import compute_predictions
 from peermoe.simulation.network import SimulatedNetwork
 from peermoe.text import read_vocabulary
-from tests.support.known_bugs import expect_known_bug, mark_known_bug
 
 LABELS, COLUMNS = tuple("12345"), ("complaint", "priority", "anticoagulated", "seen by")
 ACUITIES = {"Orange": "2", "Green": "4", "White": "5", "09E01": "1", "06C01": "3", "26A05": "5"}
@@ -141,16 +141,17 @@ def test_no_spelling_of_an_urgent_flag_gets_a_mild_label(
     assert predict_labels(mild_spellings) == dict.fromkeys(mild_spellings, "4")
 
 
-def predict_new_phrase(column, phrase="applied ice"):
+def predict_new_phrase(column, phrase="applied ice", column_type=None):
     """Return the label of a mild visit whose cell in `column` is the untrained `phrase`."""
     columns = ("complaint", column)
-    spec = registry.create_spec("builtin", LABELS, columns=columns)
+    declared = declare_columns(columns, [f"{column}:{column_type}"], {}) if column_type else columns
+    spec = registry.create_spec("builtin", LABELS, columns=declared)
     network = SimulatedNetwork(
         registry.load_model(spec), registry.create_aggregator(spec), create_matcher(DEFAULT_STRATEGY, spec)
     )
     rows = [("ankle pain", "ice applied"), ("chest pain", "oxygen"), ("ankle pain", phrase)]
     mild, urgent, new = join_records(
-        [dict(zip(columns, row, strict=True)) for row in rows], NoteFormat(columns)
+        [dict(zip(columns, row, strict=True)) for row in rows], bind_columns(NoteFormat(), declared)
     )
     for name in "abcd":
         network.add_clinic(name, [mild, urgent] * 50, [3, 1] * 50)
@@ -177,9 +178,7 @@ def test_address_that_may_include_a_finding_counts_in_a_free_text_column(address
     assert predict_new_phrase("notes", f"ankle pain, ice applied, {address}") == expected
 
 
-@mark_known_bug("Short free text can be read as a category")
-@pytest.mark.parametrize("column", ["first aid", "treatment", "presentation"])
-def test_new_phrase_in_a_free_text_column_with_an_unlisted_name_gets_a_label(column):
-    label = predict_new_phrase(column)
-    with expect_known_bug():
-        assert label == "4"
+@pytest.mark.parametrize("column", ["first aid", "treatment", "presentation", "notes"])
+@pytest.mark.parametrize(("column_type", "expected"), [("text", "4"), ("category", None)])
+def test_declared_type_decides_whether_a_new_phrase_gets_a_label(column, column_type, expected):
+    assert predict_new_phrase(column, column_type=column_type) == expected

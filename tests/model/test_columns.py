@@ -25,8 +25,9 @@ def join_values(*values):
 def test_a_clinic_may_reorder_the_columns_and_rename_only_the_free_text():
     local = NoteFormat(("reason", "Seen_By", "PAIN", "pain score"))
     assert bind_columns(local, COLUMNS).text_columns == ("reason", *COLUMNS[1:])
-    assert bind_columns(local, ()) is local
-    for columns in (COLUMNS[:1], COLUMNS[:3], COLUMNS[::-1], (*COLUMNS, "age")):
+    assert bind_columns(local, ()).text_columns == local.text_columns
+    assert bind_columns(NoteFormat(("reason",)), COLUMNS).text_columns == ("reason", *COLUMNS[1:])
+    for columns in ((), COLUMNS[::-1], (*COLUMNS, "age")):
         with pytest.raises(InputError, match="this network's are"):
             bind_columns(NoteFormat(columns), COLUMNS)
 

@@ -70,7 +70,7 @@ async def test_large_chunked_bodies_are_read_one_at_a_time():
         return asyncio.ensure_future(api.answer_request(make_mocked_request("POST", "/", payload=stream)))
 
     model, select_model, padding = ParityModel(), AsyncMock(return_value=None), b" " * (3 << 20)
-    api = PredictionApi(Mock(columns=()), model._predictor, AsyncMock(), select_model)
+    api = PredictionApi(Mock(columns=(), get_columns=tuple), model._predictor, AsyncMock(), select_model)
     large = [send_chunked_body(b'{"texts": ["13"]}' + padding) for _ in range(2)]
     await asyncio.to_thread(model.is_waiting.wait)
     assert (await send_chunked_body(b'{"texts": ["2"]}')).status == 200

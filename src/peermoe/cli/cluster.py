@@ -45,6 +45,7 @@ def start_cluster(
     labels: options.LabelsOption = None,
     vocabulary: options.VocabularyOption = None,
     text_column: options.TextColumnOption = None,
+    column: options.ColumnOption = None,
     label_column: options.LabelColumnOption = "label",
     file_encoding: options.FileEncodingOption = "utf-8",
     matching: options.MatchingOption = None,
@@ -65,6 +66,8 @@ def start_cluster(
             model, model_options, labels, expert_size, encoding, seed, vocabulary
         ),
         note_format=options.create_note_format(text_column, label_column, file_encoding),
+        text_columns=text_column or (),
+        declarations=column or (),
         rounds=options.create_round_config(rounds, round_interval, round_deadline, matching),
         train=not no_train,
         disk_limit_mb=disk_limit_mb,

@@ -1,5 +1,6 @@
 """`peermoe data`: generate synthetic clinics, and check real exports."""
 
+import shlex
 from collections import Counter
 from collections.abc import Sequence
 from pathlib import Path
@@ -12,6 +13,17 @@ from peermoe.data.exports import check_export_file, check_exports, list_exports
 from peermoe.data.generate import SCENARIOS, generate_clinics, write_data_directory
 from peermoe.data.links import LINK_PROFILES, read_links
 from peermoe.data.notes import DEFAULT_LABELS, Notes
+from peermoe.data.proposal import (
+    Proposal,
+    Samples,
+    find_text_column,
+    is_usable_column,
+    propose_column,
+    propose_columns,
+    sample_columns,
+)
+from peermoe.data.schema import bind_columns
+from peermoe.model.columns.declaration import format_option
 
 app = typer.Typer(help="Generate synthetic notes, and check exports.", no_args_is_help=True)
 
@@ -40,27 +52,48 @@ def _describe_notes(notes: Notes, labels: Sequence[str]) -> str:
     return f"{len(notes.texts)} notes ({distribution}), {notes.skipped_row_count} rows skipped"
 
 
+def _list_clinic_directories(path: Path) -> list[Path]:
+    # A clinic's own directory may have subdirectories too, but a data directory has no exports of its own.
+    has_exports = any(file.name != "links.csv" and file.suffix != ".json" for file in list_exports(path))
+    return ([] if has_exports else sorted(child for child in path.glob("[!.]*") if child.is_dir())) or [path]
+
+
+def _print_proposals(named: Sequence[Proposal], samples: Samples) -> None:
+    """Without named structured columns, propose all that have values and identify nobody."""
+    proposals = named[1:] or [
+        propose_column(name, values) for name, values in samples.items() if is_usable_column(name, values)
+    ]
+    if proposals:
+        typer.echo("Proposed columns for `init` or `cluster up`. Omit any that is not known at triage:")
+        typer.echo(f"  --text-column {shlex.quote(named[0].column.name)}")
+    for column, is_certain in proposals:
+        typer.echo(
+            f"  {format_option(column.format_declaration())}{'' if is_certain else '  # a guess: confirm it'}"
+        )
+
+
 @app.command("check")
 def check_data(
     path: Annotated[Path, typer.Argument(help="An export file, a clinic's directory or a data directory.")],
     text_column: options.TextColumnOption = None,
+    column: options.ColumnOption = None,
     label_column: options.LabelColumnOption = "label",
     labels: options.LabelsOption = None,
     file_encoding: options.FileEncodingOption = "utf-8",
 ) -> None:
-    """Read exports as a clinic would, and print their counts. No note is printed."""
-    note_format = options.create_note_format(text_column, label_column, file_encoding)
+    """Read exports as a clinic would, print their counts, and propose their columns. No note is printed."""
     label_set = DEFAULT_LABELS if labels is None else options.parse_labels(labels)
-    if not path.is_dir():
+    directories = _list_clinic_directories(path) if path.is_dir() else []
+    paths = [file for directory in directories for file in list_exports(directory)] if directories else [path]
+    text_name = find_text_column(text_column or (), column or ())
+    note_format = options.create_note_format([text_name], label_column, file_encoding)
+    samples = sample_columns(paths, note_format)
+    proposals = propose_columns(text_column or (), column or (), samples)
+    note_format = bind_columns(note_format, [proposal.column for proposal in proposals])
+    if not directories:
         notes = check_export_file(path, label_set, note_format)
         typer.echo("\n".join([_describe_notes(notes, label_set), *notes.problems]))
-        return
-    # A clinic's own directory may have subdirectories too, but a data directory has no exports of its own.
-    has_exports = any(file.name != "links.csv" and file.suffix != ".json" for file in list_exports(path))
-    clinic_directories = (
-        [] if has_exports else sorted(child for child in path.glob("[!.]*") if child.is_dir())
-    )
-    for directory in clinic_directories or [path]:
+    for directory in directories:
         snapshot = check_exports(directory, label_set, note_format)
         typer.echo(f"{directory} train: {_describe_notes(snapshot.train, label_set)}")
         if snapshot.test:
@@ -70,3 +103,4 @@ def check_data(
     if (links_path := path / "links.csv").exists():
         links = read_links(links_path).values()
         typer.echo(f"{links_path}: {len(links)} clinics, {sum(link.inbound for link in links)} inbound")
+    _print_proposals(proposals, samples)

@@ -132,7 +132,7 @@ def _check_model(config: ClinicConfig) -> str:
 
 def _check_exports(config: ClinicConfig, data_directory: Path) -> str:
     spec = load_genesis(config.genesis_file).model
-    snapshot = check_exports(data_directory, spec.labels, bind_columns(config.notes, spec.columns or ()))
+    snapshot = check_exports(data_directory, spec.labels, bind_columns(config.notes, spec.get_columns()))
     summary = f"{len(snapshot.train.texts)} training notes, {snapshot.train.skipped_row_count} rows skipped"
     spec = load_clinic_model(spec, config).spec
     kept_share = TextFilter(spec.vocabulary or Vocabulary()).measure_kept_share(
@@ -188,7 +188,7 @@ def _check_columns(config: ClinicConfig) -> str:
     if names := create_api(config).request_json("GET", "/v1/status").get("incompatible_columns"):
         raise InputError(
             f"the values of {', '.join(map(repr, names))} are incompatible with the network's scale, and are "
-            "not used; convert them, or write their unit in each cell"
+            "not used; declare their unit in `columns` under [notes], or convert them"
         )
     return "none is refused as incompatible"
 

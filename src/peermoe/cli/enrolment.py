@@ -25,6 +25,7 @@ from peermoe.config import (
     load_config,
     split_address,
 )
+from peermoe.data.proposal import declare_columns
 from peermoe.data.table import iterate_rows
 from peermoe.enrolment.authority import check_clinic_name, load_authority
 from peermoe.enrolment.client import NoCoordinatorError
@@ -113,6 +114,7 @@ def create_network(
     model_options: options.ModelOptionsOption = None,
     labels: options.LabelsOption = None,
     text_column: options.TextColumnOption = None,
+    column: options.ColumnOption = None,
     vocabulary: options.VocabularyOption = None,
     expert_size: options.ExpertSizeOption = None,
     encoding: options.EncodingOption = None,
@@ -140,14 +142,15 @@ def create_network(
         **options.parse_model_overrides(
             model, model_options, labels, expert_size, encoding, seed, vocabulary
         ),
-        columns=tuple(text_column or ()),
+        columns=declare_columns(text_column or (), column or (), {}),
     )
     if from_export and any(
-        value is not None for value in (labels, expert_size, seed, model_options or None, text_column or None)
+        value is not None
+        for value in (labels, expert_size, seed, model_options or None, text_column or column or None)
     ):
         raise InputError(
-            "--from-export fixes the model; omit --labels, --expert-size, --seed, --text-column and "
-            "--model-option"
+            "--from-export fixes the model; omit --labels, --expert-size, --seed, --text-column, "
+            "--column and --model-option"
         )
 
     def check_genesis(genesis: NetworkCreated) -> None:
@@ -341,6 +344,7 @@ def join_as_clinic(
     encoder: options.EncoderOption = None,
     labels: Annotated[str | None, typer.Option(help="Refuse a network with other labels.")] = None,
     text_column: options.TextColumnOption = None,
+    column: options.LocalColumnOption = None,
     label_column: options.LabelColumnOption = "label",
     file_encoding: options.FileEncodingOption = "utf-8",
     from_export: Annotated[
@@ -357,7 +361,7 @@ def join_as_clinic(
     site = SiteOptions(
         api_port=api_port,
         link=LinkConfig(uplink_mbps=uplink_mbps, downlink_mbps=downlink_mbps, enforce=cap_bandwidth),
-        notes=options.create_note_format(text_column, label_column, file_encoding),
+        notes=options.create_note_format(text_column, label_column, file_encoding, column),
         has_explicit_columns=bool(text_column),
         data_directory=data.absolute() if data else None,
         listen_address=listen,
@@ -373,6 +377,14 @@ def join_as_clinic(
     result = join_network(directory.absolute(), token, site)
     witness = f" and {result.invitation.witness}" if result.invitation.witness else ""
     typer.echo(f"Enrolled {result.invitation.clinic}{witness}.")
+    config = load_config(result.config_file, ClinicConfig)
+    for declared in (
+        load_genesis(config.genesis_file).model.apply_local_units(config.notes.columns).get_columns()
+    ):
+        if declared.input_unit:
+            typer.echo(
+                f"Column {declared.name!r} is read in {declared.input_unit}; see `columns` under [notes]."
+            )
     if result.was_enrolled:
         typer.echo(f"The settings in {result.config_file} were kept. Restart the node.")
     else:

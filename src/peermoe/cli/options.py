@@ -81,8 +81,19 @@ SeedOption = Annotated[
 TextColumnOption = Annotated[
     list[str] | None,
     typer.Option(
-        help="The free text's column; repeat for structured ones.", show_default="the network's, or text"
+        help="The free text's column; repeat for structured ones whose type and unit are unambiguous.",
+        show_default="the network's, or text",
     ),
+]
+ColumnOption = Annotated[
+    list[str] | None,
+    typer.Option(
+        metavar="NAME:TYPE[:UNIT]", help="A structured column: number, category, code or text. Repeatable."
+    ),
+]
+LocalColumnOption = Annotated[
+    list[str] | None,
+    typer.Option(metavar="NAME:number:UNIT", help="A unit that differs from the network's. Repeatable."),
 ]
 LabelColumnOption = Annotated[str, typer.Option(help="The column that holds the label.")]
 FileEncodingOption = Annotated[str, typer.Option(help="The exports' character encoding.")]
@@ -193,8 +204,10 @@ def parse_model_overrides(
     return {name: value for name, value in fields.items() if value is not None}
 
 
-def create_note_format(text_columns: Sequence[str] | None, label_column: str, encoding: str) -> NoteFormat:
-    return NoteFormat(tuple(text_columns or ["text"]), label_column, encoding)
+def create_note_format(
+    text_columns: Sequence[str] | None, label_column: str, encoding: str, columns: Sequence[str] | None = None
+) -> NoteFormat:
+    return NoteFormat(tuple(text_columns or ["text"]), label_column, encoding, columns=tuple(columns or ()))
 
 
 def create_round_config(

@@ -25,9 +25,11 @@ from peermoe.cli.predictor import (
     open_predictor,
 )
 from peermoe.config import NoteFormat
-from peermoe.data.auxiliary_rows import apply_units_row, is_totals_row
+from peermoe.data.auxiliary_rows import is_totals_row
+from peermoe.data.bound_format import get_declarations
 from peermoe.data.notes import join_cells
 from peermoe.data.table import parse_valid_table
+from peermoe.data.units_row import UnitsRow
 from peermoe.data.workbook import read_table_text
 from peermoe.errors import InputError
 from peermoe.model.columns import Note
@@ -51,7 +53,7 @@ def _read_rows(
             input_file, read_table_text(input_file, note_format.encoding, columns), columns
         )
         notes = []
-        for row in apply_units_row(input_file, columns, rows):
+        for row in UnitsRow(input_file, get_declarations(note_format), text_index=0).apply_units(rows):
             if is_totals_row(row, row.values[0]):
                 typer.echo(f"{input_file}, row {row.number}: skipped as a totals row", err=True)
             else:

@@ -5,14 +5,16 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Annotated, Any, Final
 
+import msgspec
 import typer
 
 from peermoe.cli.node_api import ClinicOption, ClusterOption, ConfigOption, find_clinic
-from peermoe.cli.options import EncoderOption
+from peermoe.cli.options import EncoderOption, LocalColumnOption
 from peermoe.config import NoteFormat
 from peermoe.data.schema import bind_columns, expand_explicit_columns
 from peermoe.errors import InputError
-from peermoe.model.columns import Note, Record, get_text
+from peermoe.model.columns import Column, Note, Record, get_text
+from peermoe.model.columns.migration import resolve_column
 from peermoe.model.export import OfflineModel
 from peermoe.model.registry import resolve_factory
 from peermoe.protocol.answers import Channel
@@ -41,6 +43,7 @@ class ModelSource:
         Path | None,
         typer.Option(metavar="FILE|none", help="With --model-file, the clinics' `vocabulary` setting."),
     ] = None
+    column: LocalColumnOption = None
     config: ConfigOption = None
     cluster: ClusterOption = None
     clinic: ClinicOption = None
@@ -53,7 +56,7 @@ class ModelSource:
 class Predictor:
     labels: Sequence[str]
     # The network's columns, or none if it reads free text.
-    columns: Sequence[str]
+    columns: Sequence[Column | str]
     # How the clinic reads its own exports.
     note_format: NoteFormat
     predict_batch: Callable[[Sequence[Note]], list[Row]]
@@ -62,11 +65,12 @@ class Predictor:
         self, text_columns: Sequence[str] | None, label_column: str | None, encoding: str | None
     ) -> NoteFormat:
         """Raises InputError if `text_columns` differ from the network's."""
-        default = self.note_format
+        default, names = self.note_format, [resolve_column(column).name for column in self.columns]
         note_format = NoteFormat(
-            expand_explicit_columns(text_columns, self.columns) if text_columns else default.text_columns,
+            expand_explicit_columns(text_columns, names) if text_columns else default.text_columns,
             label_column or default.label_column,
             encoding or default.encoding,
+            columns=default.columns,
         )
         return bind_columns(note_format, self.columns)
 
@@ -102,11 +106,12 @@ def open_predictor(source: ModelSource) -> Predictor:
             source.factory and resolve_factory(source.factory, Path.cwd()),
             source.encoder,
             source.vocabulary,
+            local_columns=source.column or (),
         )
         labels = model.spec.labels
         return Predictor(
             labels,
-            model.spec.columns or (),
+            model.spec.get_columns(),
             NoteFormat(),
             lambda texts: model.predict_texts(texts).format_rows(labels),
         )
@@ -114,8 +119,13 @@ def open_predictor(source: ModelSource) -> Predictor:
     schema = api.request_json("GET", "/v1/schema")
     return Predictor(
         schema["labels"],
-        schema["columns"],
-        NoteFormat(tuple(schema["text_columns"]), schema["label_column"], schema["encoding"]),
+        msgspec.convert(schema["declarations"], list[Column]) if schema["columns"] else (),
+        NoteFormat(
+            tuple(schema["text_columns"]),
+            schema["label_column"],
+            schema["encoding"],
+            columns=tuple(source.column or ()),
+        ),
         lambda texts: api.request_json(
             "POST", "/v1/predict", _create_request_body(texts) | {"channel": source.channel}
         )["predictions"],

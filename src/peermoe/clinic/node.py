@@ -154,7 +154,7 @@ class ClinicNode:
             else ExportDirectory(
                 config.data_directory,
                 genesis.model.labels,
-                bind_columns(config.notes, genesis.model.columns or ()),
+                bind_columns(config.notes, genesis.model.get_columns()),
             )
         )
         self._reachability = ReachabilityReporter(self.endpoint, link, tasks)

@@ -127,7 +127,7 @@ def _fit_personal_parts(config: ClinicConfig, storage: ModelStorage, tensors: di
     if config.data_directory is None:
         return {}
     spec = storage.definition.spec
-    note_format = bind_columns(config.notes, spec.columns or ())
+    note_format = bind_columns(config.notes, spec.get_columns())
     notes = check_exports(config.data_directory, spec.labels, note_format).train
     directory = _ReadOnlyDirectory(config.state_directory / PERSONAL_DIRECTORY_NAME)
     network = load_genesis(config.genesis_file).network

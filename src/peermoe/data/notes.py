@@ -19,12 +19,14 @@ import numpy as np
 from blake3 import blake3
 
 from peermoe.config import NoteFormat
-from peermoe.data.auxiliary_rows import UnitsRow, is_totals_row
+from peermoe.data.auxiliary_rows import is_totals_row
+from peermoe.data.bound_format import get_declarations
 from peermoe.data.chronology import AmbiguousOrderError, DateColumns, Timestamps
 from peermoe.data.duplicates import Keys
 from peermoe.data.note_store import LazySequence, NoteStore
 from peermoe.data.row import Row
 from peermoe.data.table import TableParser
+from peermoe.data.units_row import UnitsRow
 from peermoe.data.visits import IdentifierColumns
 from peermoe.data.workbook import WORKBOOK_SUFFIXES, read_table_text
 from peermoe.errors import InputError
@@ -133,7 +135,7 @@ def join_cells(note_format: NoteFormat, values: Sequence[str]) -> Note:
     """Return a row's note: a record if it has further columns, and an empty string if it has no value."""
     if len(values) == 1:
         return "" if is_missing(values[0]) else normalise_text(values[0])
-    record = create_record(note_format.text_columns, values)
+    record = create_record(get_declarations(note_format), values)
     has_value = any(cell.text not in ("", DESTROYED_TEXT) for cell in record.cells)
     return record if has_value or record.text not in ("", DESTROYED_TEXT) else ""
 
@@ -172,7 +174,7 @@ class _NoteParser:
         self._table = TableParser(
             path, columns, lambda values: parse_label(values[0]) not in (None, -1), text_index=1
         )
-        self._units_row = UnitsRow(path, columns, text_index=1)
+        self._units_row = UnitsRow(path, get_declarations(note_format), text_index=1)
         self._date_columns = DateColumns(path, columns[:2])
         self._identifier_columns = IdentifierColumns()
         self._notes = NoteStore()

@@ -19,6 +19,7 @@ class Row(NamedTuple):
     # If `is_after_header`: the values and the cells of the last non-empty row above that header.
     title_values: Sequence[str] = ()
     title_cells: Sequence[str] = ()
+    title_number: int = 0
     # The row's source if that is one line, and its number of cells before padding.
     line: str = ""
     field_count: int = 0

@@ -1,15 +1,18 @@
 """Matches a clinic's columns, and the records of a request, to the columns of the network."""
 
 from collections.abc import Iterable, Iterator, Mapping, Sequence
-from typing import Annotated
+from typing import Annotated, Any
 
 import msgspec
 
 from peermoe.config import NoteFormat
+from peermoe.data.bound_format import BoundFormat
 from peermoe.data.notes import join_cells
 from peermoe.data.table import normalise_name
 from peermoe.errors import InputError
-from peermoe.model.columns import Note
+from peermoe.model.columns import Column, Note
+from peermoe.model.columns.declaration import apply_local_declarations
+from peermoe.model.columns.migration import resolve_column
 
 JsonText = Annotated[str, msgspec.Meta(max_length=100_000)]
 JsonValue = JsonText | int | float | bool | None
@@ -30,21 +33,27 @@ def check_columns(columns: Sequence[str]) -> None:
         raise InputError(f"the columns are {list(columns)}; expected printable names that are not empty")
 
 
-def bind_columns(note_format: NoteFormat, columns: Sequence[str] | None) -> NoteFormat:
-    """Return the format that reads the network's `columns`, or `note_format` if the network has none.
+def bind_columns(note_format: NoteFormat, columns: Sequence[Column | str]) -> BoundFormat:
+    """Return the format that reads the network's `columns`, or those of `note_format` if it has none.
 
-    The default `text_columns` mean the network's. Others must name the same structured columns, in any
-    order; only the free text's column, which is first, may have another name.
+    The default `text_columns` mean the network's. Otherwise the first is the free text, which may have
+    another name, and any further ones must be among the structured columns. All of those are read.
     """
-    if not columns:
-        return note_format
-    local = columns if note_format.text_columns == NoteFormat().text_columns else note_format.text_columns
-    if sorted(map(normalise_name, local[1:])) != sorted(map(normalise_name, columns[1:])) or not local:
-        raise InputError(
-            f"the text columns are {list(local)}, but this network's are {list(columns)}; "
-            "omit --text-column and text_columns to use the network's, which were fixed at its creation"
-        )
-    return msgspec.structs.replace(note_format, text_columns=(local[0], *columns[1:]))
+    local = note_format.text_columns
+    declarations = list(map(resolve_column, columns or local))
+    names = [column.name for column in declarations]
+    if columns and local != NoteFormat().text_columns:
+        if not local or not set(map(normalise_name, local[1:])) <= set(map(normalise_name, names[1:])):
+            raise InputError(
+                f"the text columns are {list(local)}, but this network's are {names}; "
+                "omit --text-column and text_columns to use the network's, which were fixed at its creation"
+            )
+        names[0] = local[0]
+    fields: dict[str, Any] = msgspec.structs.asdict(note_format) | {
+        "text_columns": tuple(names),
+        "declarations": apply_local_declarations(declarations, note_format.columns),
+    }
+    return BoundFormat(**fields)
 
 
 def expand_explicit_columns(text_columns: Sequence[str], columns: Sequence[str]) -> tuple[str, ...]:
@@ -54,7 +63,7 @@ def expand_explicit_columns(text_columns: Sequence[str], columns: Sequence[str])
     """
     if tuple(text_columns) != NoteFormat().text_columns or not columns or columns[0] == text_columns[0]:
         return tuple(text_columns)
-    return (text_columns[0].capitalize(), *columns[1:])
+    return (text_columns[0].capitalize(),)
 
 
 def _match_keys(keys: Sequence[str], columns: Sequence[str]) -> list[list[str]]:

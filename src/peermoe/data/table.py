@@ -83,14 +83,19 @@ def find_header(
     )
 
 
-def _read_title_lines(content: io.StringIO, header_number: int, header: list[str]) -> tuple[list[str], str]:
-    """Return the non-empty lines above the header, and the header's last line."""
+def _read_title_lines(
+    content: io.StringIO, header_number: int, header: list[str]
+) -> tuple[list[str], int, str]:
+    """Return the non-empty lines above the header, the number of the last, and the header's last line."""
     end = content.tell()
     content.seek(0)
     lines = [content.readline()[: csv.field_size_limit()] for _ in range(header_number)]
     content.seek(end)
     header_line_count = len(re.split(r"\r\n?|\n", ",".join(header)))
-    return [line for line in lines[:-header_line_count] if line.strip(f"{_DELIMITERS} \r\n")], lines[-1]
+    titles = {
+        n: line for n, line in enumerate(lines[:-header_line_count], 1) if line.strip(f"{_DELIMITERS} \r\n")
+    }
+    return list(titles.values()), max(titles, default=0), lines[-1]
 
 
 @dataclass(frozen=True)
@@ -298,6 +303,7 @@ class TableParser:
         self._last_values: Sequence[str] = ()
         self._title_cells: Sequence[str] = ()
         self._last_cells: Sequence[str] = ()
+        self._title_number = self._last_number = 0
         self._line_number = 1
         self._is_after_header = True
         self._pending_parts: list[str] = []
@@ -314,11 +320,13 @@ class TableParser:
             if not self._row_parser.is_header(row):
                 if self._row_parser.is_content(row):
                     self._last_values, self._last_cells = tuple(row.values), row.cells
+                    self._last_number = row.number
                     yield from self._detector.add_row(
                         row._replace(
                             is_after_header=True,
                             title_values=self._title_values,
                             title_cells=self._title_cells,
+                            title_number=self._title_number,
                         )
                         if self._is_after_header
                         else row
@@ -329,7 +337,7 @@ class TableParser:
             elif self._row_parser.has_same_columns(row):
                 yield from self._detector.flush_rows(is_before_header=True)
                 self._is_after_header, self._title_values = True, self._last_values
-                self._title_cells = self._last_cells
+                self._title_cells, self._title_number = self._last_cells, self._last_number
             else:
                 raise InputError(
                     f"{self._path}, row {row.number}: a second header has other columns or another order; "
@@ -371,7 +379,7 @@ class TableParser:
         # A delimiter at the end of the header opens no column; a value below it has been shifted there.
         column_count = max(index for index, name in enumerate(names) if name) + 1
         self._line_number = header_number + 1
-        titles, header_line = _read_title_lines(lines, header_number, header)
+        titles, self._title_number, header_line = _read_title_lines(lines, header_number, header)
         title_cells = _split_header(titles[-1:] or [""], delimiter, is_final=True)[0] + [""] * len(header)
         self._title_values = [title_cells[index].strip() for index in indices]
         self._title_cells = title_cells

@@ -34,7 +34,8 @@ _COMMENTS: Final = {
     "api": "Plain HTTP on 127.0.0.1. Requests need 'Authorization: Bearer <content of token_file>'.\n"
     "# Other machines need an [api.tls] table with listen_address, certificate_file and key_file.",
     "link": "The rates guide the placement of replicas. With enforce = true they are also a bandwidth cap.",
-    "notes": "The exports' columns and character encoding. The first text column is the free text.",
+    "notes": "The exports' columns and character encoding. The first text column is the free text.\n"
+    '# `columns` declares units that differ from the network\'s, such as ["glucose:number:mmol/L"].',
     "rounds": "A round opens every interval_s, once minimum_clinics are connected.",
     "enrolment": "The HTTPS listener for `peermoe join` and certificate renewal.",
 }

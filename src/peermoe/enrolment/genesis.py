@@ -13,6 +13,8 @@ from peermoe.data.notes import DEFAULT_LABELS, index_labels
 from peermoe.data.schema import check_columns
 from peermoe.errors import InputError
 from peermoe.ledger.records import NetworkCreated, format_expert
+from peermoe.model.columns import Column
+from peermoe.model.columns.migration import resolve_column
 from peermoe.model.layout import Layout, ModelLayout
 from peermoe.model.protocol import FROZEN, SHARED, ModelSpec
 from peermoe.model.registry import BUILTIN_MODEL, PACKAGED_MODELS, create_aggregator, create_spec, load_model
@@ -31,7 +33,8 @@ class ModelSettings(msgspec.Struct, frozen=True, kw_only=True):
     options: dict[str, float | int | str | bool] = {}
     encoding: str = DEFAULT_ENCODING
     vocabulary: Vocabulary | None = None
-    columns: tuple[str, ...] = ()
+    # The free text first. A local cluster from before 0.3.0 has stored only names.
+    columns: tuple[Column | str, ...] = ()
 
     @property
     def factory(self) -> str | None:
@@ -40,7 +43,7 @@ class ModelSettings(msgspec.Struct, frozen=True, kw_only=True):
     def create_spec(self) -> ModelSpec:
         """Raises InputError for any invalid setting."""
         index_labels(self.labels)
-        check_columns(self.columns)
+        check_columns([resolve_column(column).name for column in self.columns])
         get_encoding(self.encoding)
         spec = create_spec(self.model, self.labels, self.expert_bytes, self.seed, self.options, self.columns)
         return msgspec.structs.replace(spec, vocabulary=self.vocabulary or spec.vocabulary)

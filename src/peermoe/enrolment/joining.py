@@ -89,7 +89,7 @@ def _check_site(site: SiteOptions, config: ClinicConfig, spec: ModelSpec) -> Non
     if site.model in PACKAGED_MODELS and site.model != spec.name:
         raise InputError(f"the model is {site.model!r}, but this network's is {spec.name!r}")
     load_clinic_model(spec, config)
-    note_format = bind_columns(config.notes, spec.columns or ())
+    note_format = bind_columns(config.notes, spec.get_columns())
     if config.data_directory:
         check_exports(config.data_directory, spec.labels, note_format)
 

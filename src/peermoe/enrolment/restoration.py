@@ -39,7 +39,12 @@ def create_restored_genesis(network: str, export_file: Path, settings: ModelSett
         raise InputError(f"{export_file} holds the model {spec.name!r}, not {settings.factory!r}")
     vocabulary = _restore_vocabulary(export_file, file.spec.vocabulary or Vocabulary(), settings.vocabulary)
     spec = msgspec.structs.replace(
-        spec, seeded=False, is_restored=True, vocabulary=vocabulary, columns=file.spec.columns
+        spec,
+        seeded=False,
+        is_restored=True,
+        vocabulary=vocabulary,
+        columns=file.spec.columns,
+        declarations=file.read_declared_spec().remove_local_units().declarations,
     )
     digests = _compute_digests(file, spec)
     return NetworkCreated(

@@ -11,14 +11,18 @@ import msgspec
 import numpy as np
 
 from peermoe.errors import InputError
+from peermoe.model.builtin.column_statistics import get_medians
 from peermoe.model.columns import Note
+from peermoe.model.columns.migration import declare_fitted_unit
 from peermoe.model.frozen import format_frozen_name, inline_frozen_shapes, select_frozen
 from peermoe.model.prediction import Predictions, compute_predictions, concatenate_predictions
 from peermoe.model.protocol import FROZEN, SHARED, ModelSpec, Shapes, Tensors, Vector
 from peermoe.model.registry import PACKAGED_MODELS, add_column_names, load_model
 from peermoe.model.tensor_file import FileContent, TensorFile, stream_tensor_file
 
-FORMAT_VERSION: Final = 1
+FORMAT_VERSION: Final = 2
+# It has no column declarations, which a reader of this version would ignore.
+_UNDECLARED_FORMAT_VERSION: Final = 1
 _BATCH_LENGTH: Final = 4096
 _PERSONAL_PREFIX: Final = "personal."
 
@@ -55,8 +59,10 @@ def stream_model_file(
         for prefix, group in groups.items()
         for name in group
     }
+    # Another site's numbers are in the network's units, or in those that it declares.
+    spec = spec.remove_local_units() if personal is None else spec
     metadata = {
-        "peermoe_format_version": str(FORMAT_VERSION),
+        "peermoe_format_version": str(FORMAT_VERSION if spec.declarations else _UNDECLARED_FORMAT_VERSION),
         "spec": msgspec.json.encode(inline_frozen_shapes(spec)).decode(),
         "versions": msgspec.json.encode(versions).decode(),
     }
@@ -85,10 +91,11 @@ class ModelFile:
         with self._convert_errors():
             self._file = TensorFile(path)
             metadata = self._file.metadata
-            if (format_version := metadata.get("peermoe_format_version")) != str(FORMAT_VERSION):
+            format_version = metadata.get("peermoe_format_version")
+            if format_version not in (str(_UNDECLARED_FORMAT_VERSION), str(FORMAT_VERSION)):
                 raise InputError(
-                    f"{path} is not a peermoe export of format version {FORMAT_VERSION} "
-                    f"(its peermoe_format_version is {format_version or 'absent'})"
+                    f"{path} is not a peermoe export of format version {_UNDECLARED_FORMAT_VERSION} "
+                    f"or {FORMAT_VERSION} (its peermoe_format_version is {format_version or 'absent'})"
                 )
             self._file.verify_header()
             self.spec = msgspec.json.decode(metadata.get("spec", ""), type=ModelSpec)
@@ -98,6 +105,18 @@ class ModelFile:
             self.promotion: tuple[str, int] | None = None
             if "promotion" in metadata:
                 self.promotion = msgspec.json.decode(metadata["promotion"], type=tuple[str, int])
+
+    def read_declared_spec(self) -> ModelSpec:
+        """Return `spec`, with the fitted units of a network from before 0.3.0 as its declared ones."""
+        columns = self.spec.get_columns()[1:]
+        if (
+            not columns
+            or "column_counts" not in self.spec.shared_shapes
+            or self.spec.name not in PACKAGED_MODELS
+        ):
+            return self.spec
+        declarations = map(declare_fitted_unit, columns, get_medians(self.read_weights(SHARED)))
+        return msgspec.structs.replace(self.spec, declarations=tuple(declarations))
 
     def verify_tensors(self) -> None:
         """Read the whole file. One without digests can show damage only in its shapes or values."""
@@ -168,11 +187,13 @@ class OfflineModel:
         encoder_directory: Path | None = None,
         vocabulary: Path | None = None,
         column_names: Sequence[str] = (),
+        local_columns: Sequence[str] = (),
     ) -> None:
-        """`vocabulary` and `column_names` extend the file's vocabulary, as a clinic's settings do."""
+        """As in a clinic's settings, `vocabulary` and `column_names` add words, and `local_columns` units."""
         self._file = file = ModelFile(path)
         file.verify_tensors()
-        self.spec, self.versions, self.promotion = file.spec, file.versions, file.promotion
+        self.spec = file.read_declared_spec().apply_local_units(local_columns)
+        self.versions, self.promotion = file.versions, file.promotion
         self.initial_experts = file.initial_experts
         spec = self.spec
         if vocabulary and spec.vocabulary and not spec.vocabulary.is_closed and spec.vocabulary.network:

@@ -8,10 +8,11 @@ from typing import Any, Final, NamedTuple, cast
 import msgspec
 
 from peermoe.model.acuity import find_urgent_indices
-from peermoe.model.columns import Cell, Note, Record, count_characters, format_note
-from peermoe.model.columns.categories import is_capitalised_throughout, is_category, is_identifying_column
-from peermoe.model.columns.cells import DESTROYED_TEXT
+from peermoe.model.columns import Cell, Column, Note, Record, count_characters, format_note
+from peermoe.model.columns.categories import is_capitalised_throughout, is_identifying_column
+from peermoe.model.columns.cells import DESTROYED_TEXT, format_in_declared_unit
 from peermoe.model.columns.mentions import MentionReader
+from peermoe.model.columns.migration import resolve_column
 from peermoe.model.emergency_list import search_emergency_terms
 from peermoe.model.personalisation import copy_trainer
 from peermoe.model.protocol import ExpertLoader, Model, ModelSpec, RoutedBatch, Tensors, Trainer, Vector
@@ -64,7 +65,7 @@ class FilteredTrainer:
         self,
         trainer: Trainer,
         text_filter: TextFilter,
-        columns: Sequence[str] = (),
+        columns: Sequence[Column | str] = (),
         is_restored: bool = False,
         reads_records: bool = False,
         urgent_indices: Sequence[int] = (),
@@ -72,7 +73,8 @@ class FilteredTrainer:
         self.is_restored = is_restored
         self.urgent_indices = urgent_indices
         self._trainer = trainer
-        self.text_field = columns[0] if columns else TEXT_FIELD
+        self._declarations = {column.name: column for column in map(resolve_column, columns)}
+        self.text_field = next(iter(self._declarations), TEXT_FIELD)
         self._mention_reader = MentionReader(columns[1:]) if columns[1:] else None
         self._reads_records = reads_records and bool(columns[1:])
         self._text_filter = text_filter
@@ -103,6 +105,8 @@ class FilteredTrainer:
         cells = [
             self._filter_cell(cell, removals) if cell.words or cell.problem else cell for cell in note.cells
         ]
+        if self._mention_reader and not self._reads_records:
+            cells = [format_in_declared_unit(cell, self._declarations[cell.column]) for cell in cells]
         record = Record(self._filter_field(note.text, None, removals), tuple(cells))
         return record if self._reads_records else format_note(record, bool(self._mention_reader))
 
@@ -120,13 +124,13 @@ class FilteredTrainer:
             is_ambiguous = result.unknown_words or result.readability is Readability.PARTIAL
             if cell and (is_identifying_column(cell.column) or not is_ambiguous):
                 may_hide_finding = False
-            may_hide_finding |= bool(cell and is_category(cell))
+            may_hide_finding |= bool(cell and cell.is_category)
             field = cell.column if cell else self.text_field
             removals.append(Removal(field, cell is not None, result, may_hide_finding))
         return result.text
 
     def _filter_cell(self, cell: Cell, removals: list[Removal] | None) -> Cell:
-        if is_category(cell) and is_capitalised_throughout(cell.words):
+        if cell.is_category and is_capitalised_throughout(cell.words):
             # `Orange` and `True` are also surnames.
             lower_case = cell.words.lower()
             if self._text_filter.filter_text(lower_case) == lower_case:
@@ -134,7 +138,9 @@ class FilteredTrainer:
         prose = cell.text if cell.problem else cell.words
         words = self._filter_field(prose, cell, None if cell.problem else removals)
         text = (cell.text.removesuffix(prose) + words).rstrip()
-        return msgspec.structs.replace(cell, text=text, words=cell.words and words)
+        # A category's code is its text, and so must not outlast a removal.
+        codes = cell.codes if cell.is_prose or words == prose else ()
+        return msgspec.structs.replace(cell, text=text, words=cell.words and words, codes=codes)
 
     def set_notes(self, texts: Sequence[Note], label_indices: Sequence[int]) -> None:
         self.prepare_notes(texts, label_indices).adopt_notes()
@@ -227,7 +233,7 @@ class FilteredModel:
             FilteredTrainer(
                 self._model.create_trainer(clinic),
                 self._text_filter,
-                self.spec.columns or (),
+                self.spec.get_columns(),
                 bool(self.spec.is_restored),
                 getattr(self._model, "reads_records", False),
                 find_urgent_indices(self.spec.labels),

@@ -8,6 +8,8 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from peermoe.model.columns.declaration import Column, apply_local_declarations
+from peermoe.model.columns.migration import resolve_column
 from peermoe.model.factors import Factors
 from peermoe.model.fingerprint import Fingerprint
 from peermoe.text import Vocabulary
@@ -49,6 +51,8 @@ class ModelSpec(msgspec.Struct, frozen=True, kw_only=True):
     # The free text's column, then the structured ones; see `peermoe.model.columns`. Unset, a clinic's
     # further columns are appended to the free text. `create_genesis` always sets it.
     columns: tuple[str, ...] | msgspec.UnsetType = msgspec.UNSET
+    # The type and unit of each of `columns[1:]`. Unset before 0.3.0.
+    declarations: tuple[Column, ...] | msgspec.UnsetType = msgspec.UNSET
     # True if version 0 is the export of an earlier network, and therefore trained.
     is_restored: bool | msgspec.UnsetType = msgspec.UNSET
     # Set by the PyTorch adapter. Two models with fingerprints must compute the same function.
@@ -58,6 +62,23 @@ class ModelSpec(msgspec.Struct, frozen=True, kw_only=True):
     seed: int = 0
     experts_per_round: int = 8
     options: dict[str, float | int | str | bool] = {}
+
+    def get_columns(self) -> tuple[Column, ...]:
+        """Return `columns` with their declarations."""
+        if not self.columns:
+            return ()
+        return Column(self.columns[0], "text"), *(self.declarations or map(resolve_column, self.columns[1:]))
+
+    def apply_local_units(self, declarations: Sequence[str]) -> "ModelSpec":
+        """`declarations` are a site's own, as `NAME:TYPE[:UNIT]`. Raises InputError."""
+        if not (declarations and self.columns):
+            return self
+        columns = apply_local_declarations(self.get_columns(), declarations)
+        return msgspec.structs.replace(self, declarations=columns[1:])
+
+    def remove_local_units(self) -> "ModelSpec":
+        columns = tuple(msgspec.structs.replace(c, local_unit="") for c in self.declarations or ())
+        return msgspec.structs.replace(self, declarations=columns or msgspec.UNSET)
 
 
 class Signature(msgspec.Struct, frozen=True, array_like=True):

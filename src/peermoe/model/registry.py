@@ -14,6 +14,8 @@ import msgspec
 from peermoe.config import ClinicConfig
 from peermoe.errors import InputError
 from peermoe.model import builtin, neural, synthetic
+from peermoe.model.columns.declaration import Column
+from peermoe.model.columns.migration import resolve_column
 from peermoe.model.filtering import FilteredModel
 from peermoe.model.fingerprint import describe_code_mismatch
 from peermoe.model.frozen import InlineModel, inline_frozen_shapes
@@ -43,12 +45,27 @@ def create_spec(
     expert_bytes: int | None = None,
     seed: int = 0,
     options: Mapping[str, object] | None = None,
-    columns: Sequence[str] = (),
+    columns: Sequence[Column | str] = (),
 ) -> ModelSpec:
     """`model` is a packaged model's name, `package.module:function` or `file.py:function`.
 
-    Such a factory function takes the labels and returns a `Model`.
+    Such a factory function takes the labels and returns a `Model`. `columns` start with the free text's.
     """
+    names = [column if isinstance(column, str) else column.name for column in columns]
+    spec = _create_undeclared_spec(model, labels, expert_bytes, seed, options, names)
+    if all(isinstance(column, str) for column in columns[1:]):
+        return spec
+    return msgspec.structs.replace(spec, declarations=tuple(map(resolve_column, columns[1:])))
+
+
+def _create_undeclared_spec(
+    model: str,
+    labels: Sequence[str],
+    expert_bytes: int | None,
+    seed: int,
+    options: Mapping[str, object] | None,
+    columns: Sequence[str],
+) -> ModelSpec:
     if model == BUILTIN_MODEL:
         return builtin.create_spec(labels, expert_bytes, seed, options, columns)
     if model == neural.MODEL_NAME:
@@ -97,6 +114,7 @@ def load_clinic_model(spec: ModelSpec, config: ClinicConfig) -> Model:
     if vocabulary != network or not vocabulary.is_closed:
         # A network that starts from this clinic's export must tell the clinic's setting from the network's.
         spec = msgspec.structs.replace(spec, vocabulary=msgspec.structs.replace(vocabulary, network=network))
+    spec = spec.apply_local_units(config.notes.columns)
     cache_directory = config.state_directory / "embeddings"
     return load_model(spec, config.model_factory, None, config.encoder_directory, cache_directory)
 
@@ -145,7 +163,10 @@ def describe_spec_mismatch(expected: ModelSpec, actual: ModelSpec) -> str | None
         actual = msgspec.structs.replace(actual, is_restored=True, seeded=expected.seeded)
     # A clinic may override the vocabulary, and a custom model need not declare the network's columns.
     actual = msgspec.structs.replace(
-        actual, vocabulary=expected.vocabulary, columns=actual.columns or expected.columns
+        actual,
+        vocabulary=expected.vocabulary,
+        columns=actual.columns or expected.columns,
+        declarations=expected.declarations,
     )
     code_mismatch = None
     if expected.fingerprint and actual.fingerprint:

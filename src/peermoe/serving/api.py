@@ -146,7 +146,7 @@ class PredictionApi:
         # Returns another process's answer to a body for which this one lacks a part of the model.
         self.delegate_request: Callable[[web.Request, bytearray], Awaitable[bytes]] | None = None
         self._spec = spec
-        self._note_format = bind_columns(note_format or NoteFormat(), spec.columns or ())
+        self._note_format = bind_columns(note_format or NoteFormat(), spec.get_columns())
         self._wait_until_readable = wait_until_readable
         self._select_model = select_model
         self._large_request_lock = asyncio.Lock()
@@ -209,7 +209,9 @@ class PredictionApi:
             if body.text_columns:
                 check_columns(body.text_columns)
                 text_columns = expand_explicit_columns(body.text_columns, columns)
-                note_format = bind_columns(NoteFormat(text_columns), columns)
+                note_format = bind_columns(
+                    msgspec.structs.replace(note_format, text_columns=text_columns), self._spec.get_columns()
+                )
             notes = join_records(_decode_records(body.records), note_format)
             for record, note in zip(body.records, notes, strict=True):
                 texts.append(note)
@@ -225,4 +227,4 @@ class PredictionApi:
     )
     async def _get_schema(self, _: web.Request) -> web.Response:
         schema = {"labels": self._spec.labels, "columns": self._spec.columns or ()}
-        return create_json_response(schema | msgspec.structs.asdict(self._note_format))
+        return create_json_response(msgspec.structs.asdict(self._note_format) | schema)

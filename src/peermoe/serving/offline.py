@@ -52,7 +52,14 @@ class OfflineServer:
         self._note_format = note_format
         self._record_versions: Callable[[], None] = lambda: None
         column_names = note_format.text_columns[1:] if note_format else ()
-        self._model = model = OfflineModel(model_file, factory, encoder_directory, vocabulary, column_names)
+        self._model = model = OfflineModel(
+            model_file,
+            factory,
+            encoder_directory,
+            vocabulary,
+            column_names,
+            note_format.columns if note_format else (),
+        )
         self._versions = {
             expert: ServedVersion(
                 expert, model.versions.get(expert, UNCONFIRMED), "", bytes, model.load_weights(expert)

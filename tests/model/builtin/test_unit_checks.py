@@ -2,7 +2,7 @@
 
 import pytest
 
-from peermoe.model.personalisation import fit_personal_parts, iterate_unit_variants
+from peermoe.model.personalisation import fit_personal_parts
 from peermoe.model.protocol import SHARED
 from tests.model.builtin.test_measurements import (
     create_notes,
@@ -28,8 +28,6 @@ def test_bare_number_is_incompatible_if_the_notes_write_another_unit():
         copy.route_texts(create_notes("glucose", [5.5]), network.shared).trainer_batch.ignored_cells
         == expected
     )
-    # After a disk loss, a refit must reproduce the parts that 0.2.1 approved.
-    assert set(personal) - {"column.mmol/l\nglucose"} in map(set, iterate_unit_variants(source, personal))
 
 
 def test_bare_number_is_used_if_the_notes_write_the_unit_of_the_network():

@@ -1,6 +1,7 @@
 """Fits each numeric column's network-wide quantiles from masked sums. See journal/structured-columns.md.
 
-Clinics first vote on a column's magnitude, and those that agree with the median vote then send quantiles.
+A sum has no median, so clinics first vote on a column's magnitude, and those near the median vote then send
+quantiles. One clinic with wrong numbers therefore cannot shift the others'.
 Each column has its own tensors, because a sum of fewer than three non-zero terms is never unmasked. A
 non-zero tensor has a constant norm, because norms travel in clear.
 """
@@ -32,6 +33,11 @@ _PADDED_NORM: Final = 15.9
 _FULL_WEIGHT_VALUE_COUNT: Final = 100
 # Moves each quantile outwards by more than its rounding error, so that an equal value never passes it.
 _MARGINS: Final = np.where(np.array(QUANTILES) < 0.5, -1e-3, 1e-3)
+
+
+def get_medians(shared: Tensors) -> list[float]:
+    """Return each column's median, which is 0 before its first vote."""
+    return list(np.sinh(shared["column_quantiles"][:, MEDIAN_INDEX].astype(np.float64)).tolist())
 
 
 def get_update_shapes(shared: Tensors) -> Shapes:

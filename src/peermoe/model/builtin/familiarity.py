@@ -28,7 +28,7 @@ from peermoe.model.builtin.features import (
 )
 from peermoe.model.builtin.spec import GENERAL_EXPERT, Options
 from peermoe.model.columns import Cell, Note, join_words
-from peermoe.model.columns.categories import AFFIRMATIONS, DENIALS, is_category, is_prose_column, parse_flag
+from peermoe.model.columns.categories import AFFIRMATIONS, DENIALS, parse_flag
 from peermoe.model.columns.cells import is_unrecorded
 from peermoe.model.ignored import UntrainedWords
 from peermoe.model.protocol import Tensors, Vector
@@ -180,7 +180,7 @@ class FamiliarityTest:
         if cell.value is not None and quantiles is not None:
             # Some databases export true as -1.
             return cell.value == -1 and -0.01 < quantiles.min() <= quantiles.max() < 1.01
-        if is_unrecorded(cell.text):
+        if is_unrecorded(cell.text) or (cell.codes and cell.is_prose):
             return False
         affirmed, denied = (
             self._sum_flag_frequencies(cell.column, words) for words in (AFFIRMATIONS, DENIALS)
@@ -195,12 +195,9 @@ class FamiliarityTest:
             return affirmed + denied > 0 or bool(
                 abs(cell.value) == 1 and self.select_trained_words([cell.column])
             )
-        is_coded = (is_category(cell) or denied > 0) and not is_prose_column(cell.column)
+        is_coded = (cell.is_category or denied > 0) and not cell.is_prose
         if not (
-            flag
-            or affirmed
-            or is_coded
-            or (not is_prose_column(cell.column) and re.match(r"(?i)y(?:es)?\b", cell.text))
+            flag or affirmed or is_coded or (not cell.is_prose and re.match(r"(?i)y(?:es)?\b", cell.text))
         ):
             return False
         if flag or affirmed + denied > 0:

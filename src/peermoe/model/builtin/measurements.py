@@ -1,9 +1,10 @@
-"""Terms for the numeric columns of a note, such as vital signs.
+"""Terms for the numbers and codes of a note's columns.
 
 A value has one term for each network-wide quantile that lies between it and the median, and one for each
 clinical threshold that it has passed. A typical value has none, and an extreme one shares the terms of milder
 ones, so few notes suffice to learn a U-shaped effect. A note with any critical vital sign has one more term,
-which all columns share, so that a rare kind of abnormality is learned from the others too.
+which all columns share, so that a rare kind of abnormality is learned from the others too. A code has one
+term, which no other code shares.
 """
 
 import functools
@@ -21,9 +22,11 @@ from peermoe.model.builtin import column_statistics
 from peermoe.model.builtin.column_statistics import FITTED, LOCATED, MEDIAN_INDEX, REFITTING, UNFITTED
 from peermoe.model.builtin.features import HashRows, combine_hashes, compute_offsets
 from peermoe.model.builtin.spec import QUANTILES
-from peermoe.model.columns import Cell, Note
+from peermoe.model.columns import Cell, Column, Note
+from peermoe.model.columns.categories import parse_flag
 from peermoe.model.columns.cells import count_abnormal_levels, find_written_unit, is_critical_cell
-from peermoe.model.columns.quantities import AGE, PAIN, identify_column
+from peermoe.model.columns.migration import declare_fitted_unit, resolve_column
+from peermoe.model.columns.quantities import AGE, PAIN, Unit, identify_column
 from peermoe.model.columns.record import INCOMPATIBLE_UNIT, UNFITTED_COLUMN, UNREADABLE_VALUE
 from peermoe.model.protocol import Tensors, Vector
 
@@ -42,9 +45,9 @@ _CRITICAL_HASH: Final = zlib.crc32(b"critical vital sign")
 
 
 class LocalColumn(NamedTuple):
-    """How a clinic's own notes fill a column whose cells do not determine their unit."""
+    """Whether a clinic's numbers without a unit are on the network's scale. If not, they are refused."""
 
-    # For a known quantity, it is set only if the notes write another unit than the network's.
+    # In a column without a declared unit: the one that the notes write, unless it is the fitted one.
     unit: str
     is_compatible: bool
 
@@ -57,11 +60,12 @@ def _hash_terms(kind: bytes, start: int, count: int) -> list[int]:
 class _Scale:
     """One column under one version of its statistics. Bounds are in the base unit of its quantity."""
 
-    def __init__(self, index: int, name: str, state: float, quantiles: Vector) -> None:
-        column, bounds = identify_column(name), np.sinh(quantiles.astype(np.float64)).tolist()
+    def __init__(self, index: int, column: Column, state: float, quantiles: Vector) -> None:
+        bounds = np.sinh(quantiles.astype(np.float64)).tolist()
+        self.column = column = declare_fitted_unit(column, bounds[MEDIAN_INDEX])
         self.index, self.state, self.quantity = index, state, column.quantity
         self.is_fitted = state not in (UNFITTED, LOCATED)
-        self.unit = column.infer_unit(bounds[MEDIAN_INDEX])
+        self.unit = self.quantity.units[column.unit] if self.quantity and column.unit else Unit()
         self._bounds = list(map(self.unit.convert_to_base, bounds))
         *self._hashes, self.empty_hash = _hash_terms(b"column", index * (len(bounds) + 1), len(bounds) + 1)
         quantity = self.quantity if state in (REFITTING, FITTED) else None
@@ -78,8 +82,9 @@ class _Scale:
             for level, position in enumerate(positions[: len(hashes)]):
                 hashes[level], self._hashes[position] = self._hashes[position], 0
 
-    def is_converted(self, cell: Cell) -> bool:
-        return bool(self.quantity and cell.unit)
+    def list_code_terms(self, cell: Cell) -> list[int]:
+        hashes = np.array([zlib.crc32(code.encode(errors="replace")) for code in cell.codes], np.uint32)
+        return list(combine_hashes(hashes, np.uint32(self.empty_hash)).tolist())
 
     def convert_value(self, cell: Cell) -> float:
         """A number without a unit is in the network's."""
@@ -126,19 +131,19 @@ def _overlap_only_at_zero(first: list[float], second: list[float]) -> bool:
 
 
 @functools.lru_cache(maxsize=8)
-def _create_scales(columns: tuple[str, ...], states: bytes, quantiles: bytes) -> dict[str, _Scale]:
+def _create_scales(columns: tuple[Column, ...], states: bytes, quantiles: bytes) -> dict[str, _Scale]:
     rows = np.frombuffer(quantiles, np.float32).reshape(len(columns), -1)
     return {
-        name: _Scale(index, name, state, rows[index])
-        for index, (name, state) in enumerate(zip(columns, memoryview(states).cast("f"), strict=True))
+        column.name: _Scale(index, column, state, rows[index])
+        for index, (column, state) in enumerate(zip(columns, memoryview(states).cast("f"), strict=True))
     }
 
 
 class Measurements:
     """The cells of some notes. Each distinct cell is converted once."""
 
-    def __init__(self, notes: Sequence[Note], columns: Sequence[str]) -> None:
-        self._columns = tuple(columns[1:])
+    def __init__(self, notes: Sequence[Note], columns: Sequence[Column | str]) -> None:
+        self._columns = tuple(map(resolve_column, columns[1:]))
         self.is_measured = np.zeros(len(notes), bool)
         self._cells: list[Cell] = []
         self._checked: tuple[dict[str, _Scale], dict[str, LocalColumn]] = {}, {}
@@ -151,7 +156,9 @@ class Measurements:
         )
         self._offsets = compute_offsets(np.fromiter(map(len, rows), np.intp, len(rows)))
         self._cells = list(indices)
-        self.is_measured = self._sum_by_note([cell.value is not None for cell in self._cells]) > 0
+        self.is_measured = (
+            self._sum_by_note([cell.value is not None or bool(cell.codes) for cell in self._cells]) > 0
+        )
 
     def add_terms(
         self, terms: HashRows, shared: Tensors, local_columns: Mapping[str, LocalColumn]
@@ -166,6 +173,8 @@ class Measurements:
                 hashes.append(scale.empty_hash)
             elif reason := _find_problem(cell, scale, local_columns.get(cell.column)):
                 reasons[index] = cell.column, reason
+            elif cell.codes:
+                hashes += scale.list_code_terms(cell)
             elif cell.value is not None:
                 hashes += scale.list_terms(value := scale.convert_value(cell))
                 is_critical[index] = scale.is_critical(value)
@@ -182,11 +191,13 @@ class Measurements:
             compute_offsets(terms.lengths + counts),
         ), self._group_by_note(reasons)
 
-    def find_critical_cells(self, shared: Tensors) -> dict[Cell, list[int]]:
-        """Return the terms of each value that is critical or past two clinical thresholds."""
+    def find_decisive_cells(self, shared: Tensors) -> dict[Cell, list[int]]:
+        """Return the terms of each code, and of each value that is critical or past two thresholds."""
         scales, terms = self._get_scales(shared), {}
         for cell in self._cells:
             scale, converted = scales[cell.column], cell
+            if cell.codes and not (cell.is_category and parse_flag(cell) is False):
+                terms[cell] = scale.list_code_terms(cell)
             if cell.value is None or scale.quantity is None or scale.quantity is AGE:
                 continue
             value = scale.convert_value(cell)
@@ -206,58 +217,47 @@ class Measurements:
         return [(c, quantiles[c.column]) for c in self._cells if c.text and c.column in quantiles]
 
     def check_columns(self, shared: Tensors) -> dict[str, LocalColumn]:
-        """Compare the values whose unit is not known with the network's, column by column."""
+        """Compare the values whose unit is only assumed with the network's, column by column."""
         scales, checked = self._get_scales(shared), self._checked
         if not self._cells or checked[0] is scales:
             return checked[1]
         local_columns = {}
         for name, scale in scales.items():
-            counts = {c: count for c, count in self._value_counts[name].items() if not scale.is_converted(c)}
+            counts = {c: count for c, count in self._value_counts[name].items() if c.has_assumed_unit}
             if sum(counts.values()) >= _MIN_VALUE_COUNT:
                 units = Counter[str]()
                 for cell, count in counts.items():
                     units[cell.unit] += count * bool(cell.unit)
-                unit = units.most_common(1)[0][0]
-                counts = {cell: count for cell, count in counts.items() if cell.unit in ("", unit)}
+                unit = "" if scale.column.unit else units.most_common(1)[0][0]
+                counts = {c: count for c, count in counts.items() if not unit or c.unit in ("", unit)}
                 local_columns[name] = LocalColumn(
                     unit, scale.is_compatible(_compute_quantiles(counts, scale))
                 )
+            elif unit := self._find_other_written_unit(scale):
+                local_columns[name] = LocalColumn(unit, True)
         for name in [name for name, local in local_columns.items() if not local.is_compatible]:
             logger.warning(
                 "column %r is not used, because its values are on another scale than the network's "
-                "(median %.3g); convert them, or write their unit in each cell",
+                "(median %.3g); declare their unit in `columns` under [notes], or convert them",
                 name,
                 np.sinh(shared["column_quantiles"][scales[name].index, MEDIAN_INDEX]),
             )
         self._checked = scales, local_columns
         return local_columns
 
-    def check_written_units(self, shared: Tensors) -> dict[str, LocalColumn]:
-        """Return the columns in which a number without a unit may have the notes' unit or the network's."""
-        return {
-            name: LocalColumn(unit, True)
-            for name, scale in self._get_scales(shared).items()
-            if scale.quantity
-            and (unit := self._written_units.get(name))
-            and scale.quantity.units[unit] != scale.unit
-        }
-
-    def check_sparse_columns(self, shared: Tensors) -> dict[str, LocalColumn]:
-        """A few values may be outliers, so they must also be typical of another unit of their quantity."""
-        columns = {}
-        for name, scale in self._get_scales(shared).items() if self._cells else ():
-            if self.has_enough_values(name) or not scale.is_fitted:
-                continue
-            if counts := {cell: count for cell, count in self._value_counts[name].items() if not cell.unit}:
-                quantiles = _compute_quantiles(counts, scale)
-                unit = identify_column(name).infer_unit(scale.unit.convert_from_base(quantiles[MEDIAN_INDEX]))
-                if quantiles[MEDIAN_INDEX] > 0 and unit != scale.unit and not scale.is_compatible(quantiles):
-                    columns[name] = LocalColumn("", False)
-        return columns
-
-    def has_enough_values(self, column: str) -> bool:
-        """Return whether these notes can show how the clinic fills `column`."""
-        return bool(self._cells) and self._value_totals.get(column, 0) >= _MIN_VALUE_COUNT
+    def _find_other_written_unit(self, scale: _Scale) -> str:
+        """Nobody has declared a migrated column's unit, so a bare number may be in that of the notes."""
+        column, quantity, counts = scale.column, scale.quantity, Counter[str]()
+        if (
+            not (column.is_migrated and quantity and quantity.is_ambiguous)
+            or identify_column(column.name).unit
+            or column.local_unit
+        ):
+            return ""
+        for cell, count in self._value_counts[column.name].items():
+            counts[find_written_unit(cell, quantity)] += count
+        unit = counts.most_common(1)[0][0] if counts.total() >= _MIN_VALUE_COUNT else ""
+        return unit if unit and quantity.units[unit] != scale.unit else ""
 
     def build_statistics(self, shared: Tensors) -> dict[str, Vector]:
         """Return this clinic's terms of the sums that `column_statistics` fits."""
@@ -271,11 +271,14 @@ class Measurements:
             counts = {
                 c: n for c, n in self._value_counts[name].items() if not _has_other_unit(c, scale, local)
             }
+            is_compatible = not local or local.is_compatible
+            # Numbers that contradict a declared unit never move the quantiles, even at most clinics.
+            if scale.column.unit and scale.is_fitted and not is_compatible:
+                continue
             if (value_count := sum(counts.values())) >= _MIN_VALUE_COUNT:
                 quantiles = np.array(
                     list(map(scale.unit.convert_from_base, _compute_quantiles(counts, scale)))
                 )
-                is_compatible = not local or local.is_compatible
                 if scale.state == UNFITTED:
                     # A vital sign's unit is always known, so its fit does not wait for a vote.
                     is_compatible = scale.quantity is not None and scale.quantity.has_known_scale
@@ -286,28 +289,12 @@ class Measurements:
 
     @functools.cached_property
     def _value_counts(self) -> dict[str, dict[Cell, int]]:
-        counts: dict[str, dict[Cell, int]] = {name: {} for name in self._columns}
+        counts: dict[str, dict[Cell, int]] = {column.name: {} for column in self._columns}
         totals = np.bincount(self._cell_indices).tolist()
         for cell, count in zip(self._cells, totals, strict=True):
             if cell.value is not None:
                 counts[cell.column][cell] = count
         return counts
-
-    @functools.cached_property
-    def _written_units(self) -> dict[str, str]:
-        written_units = {}
-        for name in filter(self.has_enough_values, self._columns):
-            quantity, declared_unit = identify_column(name)
-            if quantity and quantity.is_ambiguous and not declared_unit:
-                counts = Counter[str]()
-                for cell, count in self._value_counts[name].items():
-                    counts[find_written_unit(cell, quantity)] += count
-                written_units[name] = counts.most_common(1)[0][0]
-        return written_units
-
-    @functools.cached_property
-    def _value_totals(self) -> dict[str, int]:
-        return {name: sum(counts.values()) for name, counts in self._value_counts.items()}
 
     def _get_scales(self, shared: Tensors) -> dict[str, _Scale]:
         if not self._columns:
@@ -346,10 +333,6 @@ def _find_problem(cell: Cell, scale: _Scale, local: LocalColumn | None) -> str |
         # Words are a category, unless they stand for a measurement. Pain is often rated in words.
         is_measurement = scale.quantity not in (None, PAIN) or any(map(str.isdigit, cell.words))
         return cell.problem or (UNREADABLE_VALUE if scale.is_fitted and is_measurement else None)
-    if (
-        local
-        and not scale.is_converted(cell)
-        and (not local.is_compatible or _has_other_unit(cell, scale, local))
-    ):
+    if local and cell.has_assumed_unit and (not local.is_compatible or _has_other_unit(cell, scale, local)):
         return INCOMPATIBLE_UNIT
     return None if scale.is_fitted else UNFITTED_COLUMN

@@ -14,7 +14,7 @@ from peermoe.model.builtin import gate
 from peermoe.model.builtin.features import Features, HashRows, Indices, extract_features
 from peermoe.model.builtin.measurements import IgnoredCells, LocalColumn, Measurements
 from peermoe.model.builtin.spec import EXPERT_COUNT, GENERAL_EXPERT, Options
-from peermoe.model.columns import Note, get_text, join_words
+from peermoe.model.columns import Column, Note, get_text, join_words
 from peermoe.model.protocol import Tensors
 from peermoe.model.sampling import NoteSample
 
@@ -35,7 +35,7 @@ class RoutedNotes:
     """Notes under one version of the gate and of the columns' quantiles."""
 
     features: Features
-    # Whether each note has a numeric value.
+    # Whether each note has a number or a code.
     is_measured: NDArray[np.bool_]
     ignored_cells: IgnoredCells
     # The terms of the text and of the measurements.
@@ -57,7 +57,7 @@ class Texts:
     def __init__(
         self,
         texts: Sequence[Note],
-        columns: Sequence[str],
+        columns: Sequence[Column | str],
         options: Options,
         features: Features | None = None,
     ) -> None:
@@ -84,7 +84,7 @@ class Notes(Texts):
     """A row is an index into the sample. Counts of routes estimate those of all the clinic's notes."""
 
     def __init__(
-        self, sample: NoteSample, columns: Sequence[str], options: Options, features: Features
+        self, sample: NoteSample, columns: Sequence[Column | str], options: Options, features: Features
     ) -> None:
         super().__init__(sample.texts, columns, options, features)
         self.labels = sample.labels

@@ -30,7 +30,6 @@ from peermoe.model.builtin.statistics import (
     measure_calibration,
 )
 from peermoe.model.columns import Note, join_words
-from peermoe.model.columns.quantities import identify_column
 from peermoe.model.columns.record import INCOMPATIBLE_UNIT, UNTRAINED_VALUE
 from peermoe.model.factors import Factors
 from peermoe.model.ignored import UNTRAINED_WORDS, ScoredReading, UntrainedWords
@@ -56,7 +55,6 @@ _UNINFORMATIVE_LABEL_WEIGHT: Final = 0.03
 _MIN_SIGNATURE_BATCH_LENGTH: Final = 1500
 # A personal tensor is named this, then the unit, a line break and the column. It holds `is_compatible`.
 _COLUMN_PREFIX: Final = "column."
-_INCOMPATIBLE_COLUMN: Final = LocalColumn("", False)
 
 
 class _Solution(NamedTuple):
@@ -71,7 +69,7 @@ class BuiltinTrainer(SamplingTrainer):
     def __init__(self, spec: ModelSpec, clinic: str, options: Options | None = None) -> None:
         self._spec = spec
         self._options = options or read_options(spec)
-        self._columns = spec.columns or ()
+        self._columns = spec.get_columns()
         self._clinic = clinic
         self._offsets = np.zeros((EXPERT_COUNT, len(spec.labels)), np.float32)
         self._term_weights: Vector | None = None
@@ -245,8 +243,8 @@ class BuiltinTrainer(SamplingTrainer):
             for cell, quantiles in batch.measurements.list_cell_quantiles(shared)
             if familiarity.is_untrained_flag(cell, quantiles)
         }
-        for cell, terms in batch.measurements.find_critical_cells(shared).items():
-            if familiarity.is_rare_measurement(terms):
+        for cell, terms in batch.measurements.find_decisive_cells(shared).items():
+            if cell not in untrained_cells and familiarity.is_rare_measurement(terms):
                 untrained_cells[cell] = UNTRAINED_VALUE
         for row, note in enumerate(texts if untrained_cells else ()):
             for cell in () if isinstance(note, str) else note.cells:
@@ -255,18 +253,9 @@ class BuiltinTrainer(SamplingTrainer):
         return replace(routed, ignored_cells=ignored)
 
     def _update_local_columns(self, shared: Tensors) -> Mapping[str, LocalColumn]:
-        """A column keeps its earlier check while the notes have too few values, as after a rotation."""
-        measurements = self._notes.measurements
-        kept = {
-            name: c for name, c in self._local_columns.items() if not measurements.has_enough_values(name)
-        }
-        self._local_columns = columns = (
-            measurements.check_sparse_columns(shared)
-            | kept
-            | measurements.check_written_units(shared)
-            | measurements.check_columns(shared)
-        )
-        return columns
+        if self._notes.count:
+            self._local_columns = self._notes.measurements.check_columns(shared)
+        return self._local_columns
 
     def predict_batch(self, batch: RoutedBatch, shared: Tensors, experts: Mapping[int, Tensors]) -> Vector:
         assert isinstance(batch, RoutedNotes)
@@ -358,31 +347,6 @@ class BuiltinTrainer(SamplingTrainer):
         columns = _encode_columns(self._local_columns)
         terms = {} if self._term_weights is None else {"terms": self._term_weights}
         return {"offsets": self._offsets, **terms, **columns}
-
-    def select_column_units(self, personal: Tensors) -> Tensors:
-        return {name: tensor for name, tensor in personal.items() if name.startswith(_COLUMN_PREFIX)}
-
-    def import_column_units(self, personal: Tensors) -> None:
-        """Import only what can change an answer, so that a refit without `personal` can reproduce it."""
-        self.import_personal(self.select_column_units(personal))
-        self._local_columns = {
-            name: column if column.is_compatible else _INCOMPATIBLE_COLUMN
-            for name, column in self._local_columns.items()
-            if column.unit or not column.is_compatible
-        }
-
-    def create_incompatible_units(self) -> Tensors:
-        """Return the personal tensors that would mark each unchecked column incompatible."""
-        checked = set(filter(self._notes.measurements.has_enough_values, self._local_columns))
-        names = [name for name in self._columns[1:] if name not in checked]
-        return _encode_columns(dict.fromkeys(names, _INCOMPATIBLE_COLUMN))
-
-    def omit_written_units(self, personal: Tensors) -> Tensors:
-        """Return `personal` as releases up to 0.2.1 fitted it, without written units and sparse checks."""
-        omitted = self.create_incompatible_units().keys() | _encode_columns(
-            {name: c for name, c in self._local_columns.items() if c.unit and identify_column(name).quantity}
-        )
-        return {name: tensor for name, tensor in personal.items() if name not in omitted}
 
     def import_personal(self, tensors: Tensors) -> None:
         shapes, columns = {}, {}

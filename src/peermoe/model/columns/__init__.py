@@ -1,6 +1,7 @@
-"""Typed records: a note's free text with its parsed structured columns. See docs/data.md."""
+"""Typed records: a note's free text with its parsed structured columns. See docs/columns.md."""
 
 from peermoe.model.columns.cells import create_record, is_missing, parse_cell
+from peermoe.model.columns.declaration import Column
 from peermoe.model.columns.record import (
     Cell,
     Note,
@@ -13,6 +14,7 @@ from peermoe.model.columns.record import (
 
 __all__ = [
     "Cell",
+    "Column",
     "Note",
     "Record",
     "count_characters",

@@ -11,7 +11,6 @@ AFFIRMATIONS: Final = ("true", "yes", "t", "y", "x", "checked", "present", "posi
 DENIALS: Final = ("false", "no", "f", "n", "unchecked", "absent", "negative", "neg", "off", "nil", "denies")
 # `0 - No` and `1=Yes` are coded answers.
 _ANSWER_PATTERN: Final = re.compile(r"\d?\W*+([a-z]+)\W*+\d?\W*+")
-_MAX_CATEGORY_WORD_COUNT: Final = 4
 # Matches the end of a column's name, in lower case with one space between words.
 _IDENTIFYING_COLUMN_PATTERN: Final = re.compile(
     r"""(?:
@@ -42,13 +41,8 @@ def is_identifying_column(column: str) -> bool:
 
 
 def is_prose_column(column: str) -> bool:
-    """Whether the name `column` announces free text, in which a new phrase is no new category."""
+    """Whether the name `column` announces free text."""
     return bool(_PROSE_COLUMN_PATTERN.search(column))
-
-
-def is_category(cell: Cell) -> bool:
-    is_short = cell.words.count(" ") < _MAX_CATEGORY_WORD_COUNT
-    return cell.value is None and not cell.problem and is_short and not is_identifying_column(cell.column)
 
 
 def split_prose(note: Note) -> tuple[str, str]:
@@ -57,7 +51,7 @@ def split_prose(note: Note) -> tuple[str, str]:
         return note, ""
     prose, categories = list[Cell](), list[Cell]()
     for cell in note.cells:
-        is_prose = " " in cell.words and (is_prose_column(cell.column) or not is_category(cell))
+        is_prose = " " in cell.words and (cell.is_prose or not cell.is_category)
         (prose if is_prose else categories).append(cell)
     return join_words(Record(note.text, tuple(prose))), join_words(Record("", tuple(categories)))
 

@@ -7,9 +7,15 @@ from collections.abc import Iterable, Sequence
 from pathlib import Path
 from typing import Final
 
+import msgspec
+
 from peermoe.model.columns import quantities
+from peermoe.model.columns.categories import is_identifying_column
+from peermoe.model.columns.declaration import Column
+from peermoe.model.columns.migration import resolve_column
 from peermoe.model.columns.quantities import Quantity, Unit, identify_column
 from peermoe.model.columns.record import IMPLAUSIBLE_VALUE, INCOMPATIBLE_UNIT, UNREADABLE_VALUE, Cell, Record
+from peermoe.model.columns.units import CONCENTRATION, convert_number, get_related_units, normalise_unit
 from peermoe.text import normalise_text
 
 _CACHED_CELL_COUNT: Final = 1 << 15
@@ -17,6 +23,8 @@ _CACHED_CELL_COUNT: Final = 1 << 15
 _MAX_MEASUREMENT_LENGTH: Final = 80
 # In a column of no known quantity, a larger number is an identifier.
 _MAX_UNKNOWN_VALUE: Final = 999_999
+# In a column of numbers, more words are prose, and fewer a result such as `negative`.
+_MAX_CATEGORY_WORD_COUNT: Final = 4
 # The rounding of a value that is repeated in another unit.
 _CONVERSION_TOLERANCE: Final = 0.015
 
@@ -85,9 +93,14 @@ _SEX_PATTERN: Final = re.compile(r" ?(m|f|male|female)", re.I)
 _MAX_AGE_IN_MONTHS: Final = 36
 # `12/8` is 120/80.
 _MAX_PRESSURE_IN_CMHG: Final = 25
-_ANY_UNIT_PATTERN: Final = re.compile(
-    rf" ?{DEGREES}? ?(?P<unit>(?:[mnpu\u03bc]?(?:g|mol|eq|i?u))/[dm]?l\b|{ANY_UNIT})", re.I
+_ANY_UNIT_PATTERN: Final = re.compile(rf" ?{DEGREES}? ?(?P<unit>{CONCENTRATION}|{ANY_UNIT})", re.I)
+# A code such as `R07.9`, `780.39`, `29857009` or `09E01`. A data frame appends `.0` to a long one.
+CODE_PATTERN: Final = re.compile(
+    r"(?<![^\s,;|(\['\"])(?:(\d{6,18})\.0+|(?=[\w.-]{2})([a-z]{0,3}\d(?:\.?[a-z\d]){0,17}(?:-\w{1,2})?))"
+    r"[.*+\u2020]?(?![^\s,;|:)\]'\"])",
+    re.I | re.A,
 )
+_ROUNDED_CODE_PATTERN: Final = re.compile(r"\d[.,]\d+e\+\d+", re.I)
 # Flags, sites and conditions of a measurement that leave its meaning unchanged.
 QUALIFIER: Final = (
     r"(?:[hl]{1,2}|hi|lo|high|low|a|abn|abnormal|crit|critical|n|normal|wnl|(?:on )?(?:r/?a|room air|air)"
@@ -121,6 +134,12 @@ def _compile_unit_pattern(quantity: Quantity) -> re.Pattern[str]:
     return re.compile(rf"[ (\[-]{{0,2}}{DEGREES}? ?({join_spellings(quantity.units)})", re.I | re.A)
 
 
+@functools.lru_cache(maxsize=1024)
+def _compile_declared_unit_pattern(column: Column) -> re.Pattern[str]:
+    spellings = join_spellings([column.unit, column.input_unit, *get_related_units(column.unit)])
+    return re.compile(rf"[ (\[]{{0,2}}{DEGREES}? ?({CONCENTRATION}|{spellings})", re.I)
+
+
 @functools.cache
 def _compile_label_pattern(quantity: Quantity) -> re.Pattern[str]:
     return re.compile(rf"^(?:{quantity.names}|bp|ra)[ :=]*(?=\d)", re.I)
@@ -147,8 +166,8 @@ def is_unrecorded(value: str) -> bool:
     return bool(_NOT_MEASURED_PATTERN.fullmatch(value))
 
 
-def create_record(columns: Sequence[str], values: Sequence[str]) -> Record:
-    """`columns[0]` names the free text."""
+def create_record(columns: Sequence[Column | str], values: Sequence[str]) -> Record:
+    """`columns[0]` is the free text."""
     text = "" if is_missing(values[0]) else normalise_text(values[0])
     if columns[1:] and _DESTROYED_TEXT_PATTERN.fullmatch(values[0]):
         text = DESTROYED_TEXT
@@ -188,28 +207,65 @@ def find_written_unit(cell: Cell, quantity: Quantity) -> str:
     return next((name for name in quantity.implicit_units if quantity.units[name] == unit), "")
 
 
-def parse_cell(column: str, value: str) -> Cell:
+def parse_cell(column: Column | str, value: str) -> Cell:
     if len(value) <= _MAX_MEASUREMENT_LENGTH:
         return _parse_short_cell(column, value)
-    return _create_text_cell(column, normalise_text(value))
+    return _parse_words(resolve_column(column), normalise_text(value))
 
 
 @functools.lru_cache(maxsize=_CACHED_CELL_COUNT)
-def _parse_short_cell(column: str, value: str) -> Cell:
-    text, (quantity, declared_unit) = normalise_text(value), identify_column(column)
+def _parse_short_cell(column: Column | str, value: str) -> Cell:
+    column, text = resolve_column(column), normalise_text(value)
     if _DESTROYED_TEXT_PATTERN.fullmatch(text):
-        return Cell(column, DESTROYED_TEXT, problem=UNREADABLE_VALUE)
-    if is_missing(text) or (quantity and is_unrecorded(text)):
-        return Cell(column, "")
+        return Cell(column.name, DESTROYED_TEXT, problem=UNREADABLE_VALUE)
+    quantity = column.quantity
+    if is_missing(text) or ((quantity or column.type == "code") and is_unrecorded(text)):
+        return Cell(column.name, "")
+    if not column.has_numbers:
+        return _parse_words(column, text)
+    # `Cell.text` must mean the same at a site with another unit. A temperature's size shows its unit.
+    if column.local_unit and not (quantity and quantity.implicit_units and not quantity.is_ambiguous):
+        text = insert_unit(column.name, text, column.local_unit)
+    return _parse_measurement(column, text)
+
+
+def _parse_words(column: Column, text: str) -> Cell:
+    codes, words = tuple[str, ...](), text
+    if column.type == "code":
+        if _ROUNDED_CODE_PATTERN.fullmatch(text) or _is_date(text):
+            return Cell(column.name, text, problem=UNREADABLE_VALUE)
+        if spellings := ["".join(groups).upper() for groups in CODE_PATTERN.findall(text)]:
+            # Exports write ICD codes with and without the dot.
+            codes = tuple(dict.fromkeys(spelling.replace(".", "") for spelling in spellings))
+            words = " ".join(re.findall(r"[^\W\d_][\w']*", CODE_PATTERN.sub(" ", text)))
+            return Cell(
+                column.name, " ".join([*spellings, words]).rstrip(), words=words, is_prose=True, codes=codes
+            )
+    is_category = column.type in ("category", "code")
+    if is_category:
+        # A data frame writes the integers of a column that has empty cells as `2.0`.
+        text = words = re.sub(r"^(-?\d+)[.,]0+$", r"\1", text)
+        codes = (text.upper(),) if any(map(str.isdigit, text)) else ()
+    elif column.has_numbers:
+        is_category = words.count(" ") < _MAX_CATEGORY_WORD_COUNT
+    is_category &= not is_identifying_column(column.name)
+    return Cell(
+        column.name, text, words=words, is_category=is_category, is_prose=column.type == "text", codes=codes
+    )
+
+
+def _parse_measurement(column: Column, text: str) -> Cell:
+    name, quantity = column.name, column.quantity
     if _is_date(text):
-        return Cell(column, text, problem=UNREADABLE_VALUE) if quantity else _create_text_cell(column, text)
+        is_unreadable = quantity or column.unit
+        return Cell(name, text, problem=UNREADABLE_VALUE) if is_unreadable else _parse_words(column, text)
     match = _START_PATTERN.match(_compile_label_pattern(quantity).sub("", text) if quantity else text)
     if not match:
-        return _create_text_cell(column, text)
+        return _parse_words(column, text)
     spelling, suffix = match["number"], match.string[match.end() :]
     number = _parse_number(spelling, quantity)
-    if not quantity and (abs(number) > _MAX_UNKNOWN_VALUE or _CODE_PATTERN.match(match.string)):
-        return _create_text_cell(column, text)
+    if not (quantity or column.unit) and (abs(number) > _MAX_UNKNOWN_VALUE or _CODE_PATTERN.match(text)):
+        return _parse_words(column, text)
     # A custom model reads the spelling, so `82.0` must equal `82`. `12.10.2020` is no number.
     if re.search(r"[eE.,]", spelling) and not re.match(r"[.,]\d", suffix):
         text = f"{match.string[: match.start('number')]}{number:g}{suffix}"
@@ -219,18 +275,42 @@ def _parse_short_cell(column: str, value: str) -> Cell:
         # A rate is an integer, so `>130` reaches a threshold of 131.
         if quantity in (quantities.HEART_RATE, quantities.RESPIRATORY_RATE) and re.match(r"> ?\d", text):
             number += number + 1 in quantity.high_thresholds
-        return _parse_range(Cell(column, text), number, suffix, quantity, declared_unit)
+        named_unit = identify_column(name).unit
+        column_unit = quantity.units.get(column.input_unit, named_unit)
+        cell = _parse_range(Cell(name, text), number, suffix, quantity, column_unit)
+        is_assumed = cell.has_assumed_unit and not (named_unit or column.local_unit)
+        return msgspec.structs.replace(cell, has_assumed_unit=is_assumed)
+    if column.unit:
+        return _convert_to_declared_unit(column, text, number, suffix)
     unit_match = _ANY_UNIT_PATTERN.match(suffix)
     unit = unit_match["unit"].lower() if unit_match and _find_remark(suffix) else ""
     remark = _find_remark(suffix[unit_match.end() if unit_match else 0 :])
     # Durations come in any unit, which the terms of prose keep with the number.
     if unit in quantities.TIME_UNITS or (remark and not (unit or _PROSE_PATTERN.fullmatch(remark))):
-        return _create_text_cell(column, text)
-    return Cell(column, text, number, unit, remark)
+        return _parse_words(column, text)
+    return Cell(name, text, number, unit, remark, is_prose=column.type == "text", has_assumed_unit=True)
 
 
-def _create_text_cell(column: str, text: str) -> Cell:
-    return Cell(column, text, words=text)
+def _convert_to_declared_unit(column: Column, text: str, number: float, suffix: str) -> Cell:
+    """For a column of no known quantity. A word directly after the number may be an unknown unit."""
+    match = _compile_declared_unit_pattern(column).match(suffix)
+    remark = _find_remark(suffix[match.end() if match else 0 :])
+    value = convert_number(number, normalise_unit(match[1]) if match else column.input_unit, column.unit)
+    if any(map(str.isdigit, remark)):
+        return Cell(column.name, text, problem=UNREADABLE_VALUE)
+    if value is None or (remark and not match):
+        return Cell(column.name, text, problem=INCOMPATIBLE_UNIT)
+    return Cell(column.name, text, value, column.unit, remark, has_assumed_unit=not match)
+
+
+def format_in_declared_unit(cell: Cell, column: Column) -> Cell:
+    """Return `cell` with the text that a site would write whose numbers are in the network's unit."""
+    if cell.value is None or column.is_migrated or not (column.unit or column.local_unit):
+        return cell
+    if (quantity := column.quantity) is quantities.BLOOD_PRESSURE:
+        return cell
+    value = convert_number(cell.value, cell.unit, column.unit or cell.unit, quantity)
+    return msgspec.structs.replace(cell, text=f"{value:g} {cell.words}".rstrip())
 
 
 def _parse_number(spelling: str, quantity: Quantity | None) -> float:
@@ -311,17 +391,18 @@ def _parse_quantity(cell: Cell, number: float, suffix: str, quantity: Quantity, 
     # A pair is also kept as words, in which the filter takes a separate `Hg` for a name.
     text = re.sub(r"(?i)mm(?:[ /]hg|\[hg\])", "mmHg", text) if is_pair else text
     words = text if is_pair else remark
+    has_assumed_unit = value is None and quantity.is_ambiguous
     if value is None:
         units = [quantity.units[name] for name in quantity.implicit_units]
         units = [unit, *([] if quantity.is_ambiguous else units)] if unit else units or [Unit()]
         value = max((unit.convert_to_base(number) for unit in units), key=quantity.is_plausible)
         if quantity.is_ambiguous and not unit and quantity.is_plausible(value):
-            return Cell(column, text, number, "", words)
+            return Cell(column, text, number, "", words, has_assumed_unit=True)
     if not quantity.is_plausible(value):
         return Cell(column, text, problem=IMPLAUSIBLE_VALUE)
     if not _is_critical(value, quantity) and _has_later_reading(remark, quantity):
         return Cell(column, text, problem=UNREADABLE_VALUE)
-    return Cell(column, text, value, quantity.base_unit, words)
+    return Cell(column, text, value, quantity.base_unit, words, has_assumed_unit=has_assumed_unit)
 
 
 def _has_later_reading(remark: str, quantity: Quantity) -> bool:

@@ -6,6 +6,8 @@ from typing import Final
 
 from peermoe.model.columns import quantities
 from peermoe.model.columns.cells import ANY_UNIT, DEGREES, count_abnormal_levels, is_critical_cell, parse_cell
+from peermoe.model.columns.declaration import Column
+from peermoe.model.columns.migration import resolve_column
 from peermoe.model.columns.quantities import identify_column
 from peermoe.model.columns.record import IMPLAUSIBLE_VALUE, Cell, Note, Record
 from peermoe.text import normalise_text
@@ -123,9 +125,9 @@ _DIGIT_PATTERN: Final = re.compile(r"\d")
 
 
 class MentionReader:
-    def __init__(self, columns: Sequence[str]) -> None:
-        """`columns` are the structured columns of the network."""
-        self._columns = columns
+    def __init__(self, structured_columns: Sequence[Column | str]) -> None:
+        self._declarations = {column.name: column for column in map(resolve_column, structured_columns)}
+        self._columns = columns = [name for name, column in self._declarations.items() if column.has_numbers]
         by_quantity: dict[quantities.Quantity | None, list[str]] = {}
         for column in columns:
             by_quantity.setdefault(identify_column(column).quantity, [column])
@@ -162,7 +164,7 @@ class MentionReader:
         self._header_pattern = re.compile(
             rf"(?:{heading}(?: ?\([^()]{{1,8}}\))?{_TABLE_SEPARATOR}){{2,12}}+", re.I
         )
-        self._max_label_length = _MAX_LABEL_LENGTH + max(map(len, columns))
+        self._max_label_length = _MAX_LABEL_LENGTH + max(map(len, columns), default=0)
 
     def read_note(self, note: Note, unread_columns: list[str] | None = None) -> Record:
         """A mention fills an empty cell, or replaces a less abnormal value. Others stay in the text.
@@ -171,7 +173,7 @@ class MentionReader:
         """
         record = Record(normalise_text(note), ()) if isinstance(note, str) else note
         text = record.text
-        if not _DIGIT_PATTERN.search(text):
+        if not (self._columns and _DIGIT_PATTERN.search(text)):
             return record
         if unread_columns is not None:
             unread_columns += self._list_critical_columns(_iterate_slashed_pairs(text))
@@ -188,6 +190,7 @@ class MentionReader:
             if not (mentioned or match["mean"]) and _is_next_reading(match, previous_end):
                 columns = [cell.column for cell in previous_cells]
                 start, mentioned = previous_end, _parse_values(columns, match["value"])
+            mentioned = list(map(self._apply_declared_unit, mentioned))
             if mentioned:
                 previous_end, previous_cells = match.end(), mentioned
             elif unread_columns is not None:
@@ -200,7 +203,10 @@ class MentionReader:
         if not parts:
             return record
         text = "".join([*parts, text[kept_start:]]).lstrip(" ,;.").rstrip(" ,")
-        return Record(text, tuple(cells[column] for column in self._columns if column in cells))
+        return Record(text, tuple(cells[column] for column in self._declarations if column in cells))
+
+    def _apply_declared_unit(self, cell: Cell) -> Cell:
+        return parse_cell(self._declarations[cell.column], cell.text) if cell.has_assumed_unit else cell
 
     def _transpose_tables(self, text: str, unread_columns: list[str] | None) -> str:
         """Rewrite `HR | RR. 170 | 30`, a row of values below its header, as `HR 170, RR 30`."""

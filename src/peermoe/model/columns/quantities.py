@@ -31,7 +31,7 @@ class Quantity:
     plausible_range: tuple[float, float]
     # The units that a number without one can have, if there are several.
     implicit_units: tuple[str, ...] = ()
-    # A typical median, which identifies the implicit unit of a column.
+    # A typical median.
     typical_value: float = 1.0
     # True if one number can be plausible in several implicit units.
     is_ambiguous: bool = False
@@ -52,6 +52,17 @@ class Quantity:
 
     def is_plausible(self, value: float) -> bool:
         return self.plausible_range[0] <= value <= self.plausible_range[1]
+
+    def get_unit_name(self, unit: Unit | None) -> str:
+        return next((name for name, candidate in self.units.items() if candidate == unit), "")
+
+    def find_typical_unit(self, median: float) -> Unit | None:
+        """Return the one of `implicit_units` in which the positive `median` is most typical."""
+        return min(
+            (self.units[name] for name in self.implicit_units),
+            key=lambda unit: abs(math.log(unit.convert_from_base(self.typical_value) / median)),
+            default=None,
+        )
 
 
 def _define_units(definitions: Mapping[str, float | Unit]) -> dict[str, Unit]:
@@ -197,31 +208,21 @@ _MODIFIERS: Final = (
 )
 
 
-class Column(NamedTuple):
+class NamedQuantity(NamedTuple):
     quantity: Quantity | None
     # The unit that the name declares, as `weight_lb` does.
     unit: Unit | None
 
-    def infer_unit(self, median: float) -> Unit:
-        """Return the unit of this column's numbers, if their median is `median`."""
-        quantity = self.quantity
-        if self.unit or not quantity or not quantity.implicit_units or median <= 0:
-            return self.unit or Unit()
-        return min(
-            (quantity.units[name] for name in quantity.implicit_units),
-            key=lambda unit: abs(math.log(unit.convert_from_base(quantity.typical_value) / median)),
-        )
 
-
-def _remove_separators(name: str) -> str:
+def remove_separators(name: str) -> str:
     return re.sub(r"[\W_]", "", name.casefold().replace("\u2082", "2"))
 
 
 @functools.lru_cache(maxsize=1024)
-def identify_column(name: str) -> Column:
+def identify_column(name: str) -> NamedQuantity:
     for quantity in (*QUANTITIES, _DURATION):
-        units = {_remove_separators(spelling): unit for spelling, unit in quantity.units.items()}
+        units = {remove_separators(spelling): unit for spelling, unit in quantity.units.items()}
         pattern = f"{_MODIFIERS}(?:{quantity.names}){_MODIFIERS}?({'|'.join(units)})?{_MODIFIERS}"
-        if match := re.fullmatch(pattern, _remove_separators(name)):
-            return Column(quantity, units[match[1]] if match[1] else None)
-    return Column(None, None)
+        if match := re.fullmatch(pattern, remove_separators(name)):
+            return NamedQuantity(quantity, units[match[1]] if match[1] else None)
+    return NamedQuantity(None, None)

@@ -22,12 +22,20 @@ class Cell(msgspec.Struct, frozen=True, gc=False, cache_hash=True):
     # The normalised spelling, which parses to this cell again. Empty if no value was recorded.
     text: str
     value: float | None = None
-    # The unit of `value`: its quantity's base unit, or as written in a column of no known quantity. Empty if
-    # neither the cell nor the column's name determines it.
+    # The unit of `value`: its quantity's base unit, or in a column of no known quantity the declared or
+    # written one. Empty if nothing determines it.
     unit: str = ""
     # The suffix of `text` that is read as prose: a category, or a remark after the value.
     words: str = ""
     problem: str | None = None
+    # Whether `words` are one of a set of values, in which capitals mark no name.
+    is_category: bool = False
+    # Whether the column has the type `text`, in which a new phrase is no new category.
+    is_prose: bool = False
+    # Whether `value` is right only if this site's numbers are on the network's scale.
+    has_assumed_unit: bool = False
+    # Identifiers that a model must compare exactly: those of a column of codes, or a category with a digit.
+    codes: tuple[str, ...] = ()
 
 
 class Record(msgspec.Struct, frozen=True, gc=False):

@@ -8,11 +8,14 @@ from typing import Literal
 import msgspec
 
 from peermoe.config import Credentials
+from peermoe.data.exports import list_exports
+from peermoe.data.proposal import declare_columns, find_text_column, sample_columns
 from peermoe.enrolment.authority import AUTHORITY_LIFETIME_DAYS, create_authority
 from peermoe.enrolment.founding import write_api_token
 from peermoe.enrolment.genesis import ModelSettings, create_genesis, list_witness_names, write_genesis
 from peermoe.errors import InputError
 from peermoe.ledger.records import load_genesis
+from peermoe.model.columns import Column
 from peermoe.model.registry import describe_spec_mismatch
 from peermoe.storage.files import replace_file
 from peermoe.storage.json_files import encode_json_file, read_json_file
@@ -89,6 +92,17 @@ def write_vocabulary_override(files: NetworkFiles, settings: ModelSettings) -> P
     return files.vocabulary_file
 
 
+def declare_cluster_columns(options: ClusterOptions) -> tuple[Column, ...]:
+    """The clinics' exports resolve a `--text-column` whose name leaves its type or unit open."""
+    directories = [clinic.data_directory for clinic in options.clinics if clinic.data_directory]
+    text_column = find_text_column(options.text_columns, options.declarations)
+    note_format = msgspec.structs.replace(options.note_format, text_columns=(text_column,))
+    samples = sample_columns(
+        [path for directory in directories for path in list_exports(directory)], note_format
+    )
+    return declare_columns(options.text_columns, options.declarations, samples)
+
+
 def create_network(files: NetworkFiles, settings: ModelSettings, options: ClusterOptions) -> StoredNetwork:
     """The network exists only once `store_network` has run; until then a new start replaces these files."""
     authority = create_authority(files.ca_file, files.ca_key_file)
@@ -123,6 +137,11 @@ def check_resumption(
             spec = msgspec.structs.replace(spec, options=model_options)
         difference = describe_spec_mismatch(genesis.model, spec)
         mismatch = difference and f"the model's {difference}"
+    for column in genesis.model.apply_local_units(options.declarations).get_columns():
+        if column.local_unit not in ("", column.unit):
+            mismatch = (
+                f"{column.name!r} is in {column.local_unit!r}, expected {column.format_declaration()!r}"
+            )
     if mismatch:
         raise InputError(
             f"cannot resume {options.state_directory}: {mismatch}; omit the option or use a new --state"

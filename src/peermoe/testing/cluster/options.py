@@ -49,6 +49,9 @@ class ClusterOptions:
     # The fields of ModelSettings that the user gave. The others keep their default, or their stored value.
     model_overrides: Mapping[str, Any] = field(default_factory=dict)
     note_format: NoteFormat = field(default_factory=NoteFormat)
+    # The options `--text-column` and `--column`.
+    text_columns: Sequence[str] = ()
+    declarations: Sequence[str] = ()
     rounds: RoundConfig = field(default_factory=lambda: RoundConfig(interval_s=0))
     train: bool = True
     standby_count: int = 0
@@ -115,7 +118,7 @@ def check_clinics(options: ClusterOptions, spec: ModelSpec) -> None:
             f"{MIN_INBOUND_CLINICS} inbound clinics to start, and {FAULT_TOLERANT_INBOUND_COUNT} to make "
             "progress through a failure"
         )
-    note_format = bind_columns(options.note_format, spec.columns or ())
+    note_format = bind_columns(options.note_format, spec.get_columns())
     for clinic in options.clinics:
         check_clinic_name(clinic.name)
         if clinic.name in options.standby_names:

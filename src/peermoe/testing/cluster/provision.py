@@ -12,7 +12,7 @@ from typing import Any, Final
 
 import msgspec
 
-from peermoe.config import ApiConfig, ClinicConfig, CoordinatorConfig, LinkConfig, NoteFormat, RoundConfig
+from peermoe.config import ApiConfig, ClinicConfig, CoordinatorConfig, LinkConfig, RoundConfig
 from peermoe.data.links import Link
 from peermoe.enrolment.authority import AUTHORITY_LIFETIME_DAYS, COORDINATOR_NAME, load_authority
 from peermoe.enrolment.config_file import write_config
@@ -174,8 +174,8 @@ def provision_cluster(options: ClusterOptions, resources: ExitStack) -> Provisio
     )
     if stored:
         network.check_resumption(files, stored, settings, options)
-    elif options.note_format.text_columns != NoteFormat().text_columns:
-        settings = msgspec.structs.replace(settings, columns=options.note_format.text_columns)
+    elif options.text_columns or options.declarations:
+        settings = msgspec.structs.replace(settings, columns=network.declare_cluster_columns(options))
     spec = load_genesis(files.genesis_file).model if stored else settings.create_spec()
     if options.rounds.matching is not None:
         create_matcher(options.rounds.matching, spec)

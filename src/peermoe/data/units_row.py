@@ -1,0 +1,222 @@
+"""Checks the row of units beside a header against the columns' declarations, and applies it."""
+
+import re
+from collections.abc import Iterator, Sequence
+from pathlib import Path
+from typing import Final
+
+from peermoe.data.auxiliary_rows import is_totals_row
+from peermoe.data.row import Row
+from peermoe.errors import InputError
+from peermoe.model.columns import Column
+from peermoe.model.columns.cells import (
+    ANY_UNIT,
+    QUALIFIER,
+    insert_unit,
+    is_missing,
+    is_unrecorded,
+    parse_cell,
+)
+from peermoe.model.columns.declaration import format_option
+from peermoe.model.columns.quantities import TIME_UNITS
+from peermoe.model.columns.units import CONCENTRATION, convert_number, get_related_units, normalise_unit
+from peermoe.text import normalise_text
+from peermoe.text.vocabulary import find_word_kind
+
+_UNIT_PATTERN: Final = re.compile(rf"{ANY_UNIT}|{CONCENTRATION}")
+# What a row of units has in a column without one.
+_PLACEHOLDER_PATTERN: Final = re.compile(
+    r"-*|[01]-\d+|units?:?|(?:free.?)?text|y(?:es)?/no?|true/false|0/1|m/f"
+)
+# The words of a description that no dictionary has.
+_DATA_TYPE_PATTERN: Final = re.compile(
+    r"u?int|(?:big|small|tiny)int|n?varchar|dbl|chr|str|num|nullable|poct?"
+)
+# With one of these, a unit applies to only some rows.
+_RESTRICTIONS: Final = frozenset(["or", "for", "under", "over", "unless", "except", "else", "per", "x"])
+_PERIOD_CAPTION_PATTERN: Final = re.compile(r"(?:Year|Month|Week|Day|Hour|YEAR|MONTH|WEEK|DAY|HOUR|:)$")
+_TIME_FORMAT_PATTERN: Final = re.compile(r"(?:(?:yy|mmm?|dd|hh|ss)[-:. ]?)++|date|time")
+# `10^9/L` is a unit.
+_NUMBER_START_PATTERN: Final = re.compile(r"[<>~]? ?(?!10[*^e]|1/\D)\d")
+# What a visit has in place of a measurement.
+_VERBAL_VALUE_PATTERN: Final = re.compile(rf"{QUALIFIER}|x+|u|ut[ao]|tb[cd]|#.*|\W*|.*(?<![/\d])\d.*")
+_MAX_DESCRIPTION_LENGTH: Final = 200
+
+
+def _normalise_cell(cell: str) -> str:
+    return normalise_unit(cell[:_MAX_DESCRIPTION_LENGTH]).removeprefix("in ").strip("()[]<>")
+
+
+def _is_unit_cell(cell: str) -> bool:
+    spelling = _normalise_cell(cell)
+    return bool(_UNIT_PATTERN.fullmatch(spelling) or _PLACEHOLDER_PATTERN.fullmatch(spelling))
+
+
+def _is_english(text: str) -> bool:
+    words = re.findall(r"[^\W\d_]+", text.lower())
+    return all(
+        (len(w) > 1 and find_word_kind(w)) or w == "s" or _DATA_TYPE_PATTERN.fullmatch(w) for w in words
+    )
+
+
+def _requires_unit(column: Column) -> bool:
+    """Whether a number in `column` does not reveal its unit."""
+    return not column.quantity.has_known_scale if column.quantity else bool(column.unit)
+
+
+def _parse_unit(column: Column, cell: str) -> str | None:
+    """Return the unit in a cell such as `age in completed years`: empty if it names none, None if unclear."""
+    spelling, quantity = _normalise_cell(cell), column.quantity
+    if not column.has_numbers or is_missing(spelling) or _PLACEHOLDER_PATTERN.fullmatch(spelling):
+        return ""
+    if spelling == "mm" and quantity and "mmol/l" in quantity.units:
+        return "mmol/l"
+    if spelling == column.unit or _UNIT_PATTERN.fullmatch(spelling):
+        return spelling
+    known_units = quantity.units if quantity else get_related_units(column.unit).keys() | {column.unit}
+    words = [
+        normalise_unit(word) for word in re.findall(r"[^\s()\[\]<>,;:_]+", re.sub(r"e\.g\.?", "", spelling))
+    ]
+    # `in` precedes a unit more often than it is one.
+    units = {word for word in words if word in known_units and word != "in"}
+    others = [
+        word for word in words if word not in units and not (quantity and re.fullmatch(quantity.names, word))
+    ]
+    has_foreign_unit = any("/" in word or (word != "in" and _UNIT_PATTERN.fullmatch(word)) for word in others)
+    if (
+        len(units) < 2
+        and _RESTRICTIONS.isdisjoint(others)
+        and not has_foreign_unit
+        and _is_english(" ".join(others))
+    ):
+        return "".join(units)
+    return None if _requires_unit(column) else ""
+
+
+def _has_unknown_unit(column: Column, cell: str) -> bool:
+    spelling = _normalise_cell(cell)
+    is_value = is_unrecorded(spelling) or _VERBAL_VALUE_PATTERN.fullmatch(spelling)
+    return not is_value and _parse_unit(column, cell) is None
+
+
+def _has_number(cells: Sequence[str]) -> bool:
+    return any(_NUMBER_START_PATTERN.match(cell.strip()) and not _is_unit_cell(cell) for cell in cells)
+
+
+class UnitsRow:
+    """Applies the units in the row before or after a header to the numbers below, and drops the latter."""
+
+    def __init__(self, path: Path, columns: Sequence[Column], text_index: int) -> None:
+        """`columns[0]` is the free text, which a row's values have at `text_index`."""
+        self._path, self._text_index = path, text_index
+        self._columns = dict(enumerate(columns[1:], text_index + 1))
+        self._units: dict[int, str] = {}
+        # Whether the last header had no row of units. It may start another page, or another export.
+        self._are_units_inherited = False
+
+    def apply_units(self, rows: Iterator[Row]) -> Iterator[Row]:
+        """`rows` follow those of the previous call. Raises InputError."""
+        for row in rows:
+            if row.is_after_header:
+                units, is_units_row = dict[int, str](), self._is_units_row(row)
+                if has_title_units := self._has_title_units(row):
+                    units |= self._read_units(row.title_number, row.title_values)
+                # Beside a caption such as `string`, which may be a note, the row is kept.
+                if has_row_units := is_units_row or self._has_captioned_units(row):
+                    units |= self._read_units(row.number, row.values)
+                self._are_units_inherited = not (has_title_units or has_row_units)
+                self._units = self._units if self._are_units_inherited else units
+                if is_units_row:
+                    continue
+            for index, unit in self._units.items() if row.values else ():
+                row.values[index] = self._add_unit(row, index, unit)
+            yield row
+
+    def _is_units_row(self, row: Row) -> bool:
+        """A visit may have only an identifier, or only a word such as `adult`."""
+        if not row.values or len(row.cells) < 2 or _has_number(row.values):
+            return False
+        has_identifier = row.first_cell not in row.values and any(map(str.isdigit, row.first_cell))
+        if has_identifier or not _PLACEHOLDER_PATTERN.fullmatch(
+            _normalise_cell(row.values[self._text_index])
+        ):
+            return False
+        # A single letter may be a flag or a sex.
+        units = [_parse_unit(column, row.values[index]) or "" for index, column in self._columns.items()]
+        return all(map(_is_unit_cell, row.values)) or any(len(unit) > 1 or unit == "%" for unit in units)
+
+    def _has_captioned_units(self, row: Row) -> bool:
+        """Whether a column that requires a unit has one, or an unknown word in a row without any number."""
+        if not row.values or _has_number(row.values):
+            return False
+        return any(
+            len(_parse_unit(column, row.values[index]) or "") > 1
+            or (_has_unknown_unit(column, row.values[index]) and not _has_number(row.cells))
+            for index, column in self._columns.items()
+            if _requires_unit(column)
+        )
+
+    def _has_title_units(self, row: Row) -> bool:
+        """A title may have any word, so a cell must be its column's unit, or unknown and lack a caption."""
+        values, cells = row.title_values, list(map(_normalise_cell, row.title_cells))
+        if not any(values[self._text_index + 1 :]) or _has_number(values[self._text_index + 1 :]):
+            return False
+        has_other_words = any(
+            not ("/" in cell or _is_unit_cell(cell) or _TIME_FORMAT_PATTERN.fullmatch(cell))
+            for cell in cells[1:]
+        )
+        for index, column in self._columns.items():
+            spelling = _normalise_cell(value := values[index])
+            # A caption precedes its value, as in `Days,7`, and `C` may be a column's letter.
+            is_caption = has_other_words and (value.lower() in TIME_UNITS or spelling in ("c", "f", "g", "k"))
+            if is_caption or _PERIOD_CAPTION_PATTERN.search(value):
+                continue
+            if column.quantity and spelling in column.quantity.units:
+                return True
+            if column.unit and _UNIT_PATTERN.fullmatch(spelling):
+                return True
+            if _has_unknown_unit(column, value) and not _has_number(cells):
+                position = cells.index(spelling)
+                caption = cells[position - 1] if position else ""
+                if position and (
+                    _is_unit_cell(caption) or not (caption.endswith(":") or _is_english(caption))
+                ):
+                    return True
+        return False
+
+    def _read_units(self, row_number: int, values: Sequence[str]) -> dict[int, str]:
+        """Return the units that no declaration covers. An unknown cell may be a note, and is not quoted."""
+        units = {}
+        for index, column in self._columns.items():
+            if (unit := _parse_unit(column, values[index])) == "":
+                continue
+            location, quantity = f"{self._path}, row {row_number}: column {column.name!r}", column.quantity
+            if unit is None or (_requires_unit(column) and quantity and unit not in quantity.units):
+                example = column.input_unit or (quantity.base_unit if quantity else "")
+                raise InputError(
+                    f"{location} has an unknown unit beside its name; write one such as {example!r}, "
+                    "or delete the row if it has no units"
+                )
+            if not column.input_unit:
+                # A custom model reads the unit as it is written.
+                written = normalise_text(values[index]).replace(" / ", "/").strip("()[]")
+                units[index] = written if _UNIT_PATTERN.fullmatch(written.lower()) else unit
+            elif convert_number(1, unit, column.input_unit, quantity) != 1:
+                raise InputError(
+                    f"{location} is in {unit!r}, but is declared in {column.input_unit!r}; correct the row, "
+                    f"or declare this site's unit with {format_option(column.name, 'number', unit)} "
+                    "(`columns` under [notes] in a clinic's configuration)"
+                )
+        return units
+
+    def _add_unit(self, row: Row, index: int, unit: str) -> str:
+        column, value = self._columns[index], row.values[index]
+        result = f"{value} {unit}" if value.isdecimal() else insert_unit(column.name, value, unit)
+        if self._are_units_inherited and not is_totals_row(row, row.values[self._text_index]):
+            plain, converted = parse_cell(column, value), parse_cell(column, result)
+            if plain.value != converted.value or (_requires_unit(column) and plain.unit != converted.unit):
+                raise InputError(
+                    f"{self._path}, row {row.number}: column {column.name!r} may not be in {unit}, because "
+                    "the repeated header has no row of units; add one, or delete that header"
+                )
+        return result
