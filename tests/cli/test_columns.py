@@ -2,6 +2,7 @@
 
 import csv
 import json
+import random
 
 import openpyxl
 import pytest
@@ -143,3 +144,66 @@ def test_join_reads_the_column_text_if_it_is_named(tmp_path):
         deployment.join_clinic(name, token, "--text-column", "text")
         notes = load_config(deployment.get_config_file(name), ClinicConfig).notes
     assert [column.lower() for column in bind_columns(notes, ["complaint"]).text_columns] == ["text"]
+
+
+def write_glucose_export(directory, factor):
+    """Each visit is mild, unless its glucose is high or its code is that of convulsions."""
+    rows = [
+        ("weak", f"{value * factor:g}", code, 2 if value > 250 or code == "780.39" else 4)
+        for value in (*range(72, 126, 3), *range(270, 540, 45))
+        for code in ("780.39", "780.52", "780.52", "R53.83", "R53.83", "R53.83")
+    ]
+    directory.mkdir(parents=True, exist_ok=True)
+    with (directory / "train.csv").open("w", newline="") as file:
+        csv.writer(file).writerows(
+            [("text", "glucose", "dx", "label"), *random.Random(0).sample(rows, len(rows))]
+        )
+
+
+def test_clinic_declares_its_own_unit_for_training_predictions_and_exports(tmp_path):
+    options = (
+        "--witnesses",
+        3,
+        "--round-interval",
+        0,
+        "--column",
+        "glucose:number:mg/dL",
+        "--column",
+        "dx:code",
+    )
+    cells = [(5.5, "780.52"), (5.5, "78039"), (72, "780.52"), ("72 mg/dL", "780.52")]
+    body, expected = (
+        {"records": [{"text": "weak", "glucose": a, "dx": b} for a, b in cells]},
+        ["4", "2", "2", "4"],
+    )
+    (input_file := tmp_path / "today.csv").write_text(
+        "text,glucose,dx\n" + "".join(f"weak,{a},{b}\n" for a, b in cells)
+    )
+
+    def predict_file(*arguments):
+        lines = run_peermoe("predict", "--input", input_file, *arguments).stdout.splitlines()
+        return [json.loads(line)["label"] for line in lines]
+
+    with Deployment(tmp_path, *options, clinic_count=4) as network:
+        *_, name = network.clinic_names
+        for other in network.clinic_names:
+            (tmp_path / "data" / other / "test.csv").unlink()
+            write_glucose_export(tmp_path / "data" / other, 1 / 18 if other == name else 1)
+        network.start_founders(3)
+        local_option = ("--column", "glucose:number:mmol/L")
+        assert (
+            "read in mmol/l"
+            in network.join_clinic(name, network.invite_clinics(name)[name], *local_option).stdout
+        )
+        network.start_node(name)
+        network.wait_for_round(12)
+        network.run_command("coordinator", "pause")
+        assert [row["label"] for row in network.wait_for_prediction(name, body)["predictions"]] == expected
+        config_option = ("--config", network.get_config_file(name))
+        assert predict_file(*config_option) == expected
+        assert predict_file(*config_option, "--column", "glucose:number:mg/dL")[2:] == ["4", "4"]
+        network.run_command(name, "export", "--personal", "--output", tmp_path / "personal")
+        network.run_command(name, "export", "--output", tmp_path / "shared")
+        assert predict_file("--model-file", tmp_path / "personal") == expected
+        assert predict_file("--model-file", tmp_path / "shared", *local_option) == expected
+        assert predict_file("--model-file", tmp_path / "shared")[2:] == ["4", "4"]

@@ -144,6 +144,8 @@ def check_both_readers_raise(path, note_format, message):
         ("Report\nEinheit,Tage\n\ntext,age,label", 2),
         ("text,age,label\nFreitext,Tage,", 2),
         ("text,age,label\n,kg,", 2),
+        ("text,age,label\n,lunar cycles,", 2),
+        ("text,age,label\nstring,decades,", 2),
         *(
             (f"text,age,label\n,{unit},1-5", 2)
             for unit in ("(jours)", "j", "\u0434\u043d\u0435\u0439", "months or years", "months for infants")
@@ -156,7 +158,16 @@ def test_unknown_unit_is_an_error_with_its_row(tmp_path, note_format, header, ro
 
 
 @pytest.mark.parametrize(
-    "title", ["Site,Nordstadt", "Klinik:,Nordstadt", ",Demographics", "Month,March", "Tage"]
+    "title",
+    [
+        "Site,Nordstadt",
+        "Klinik:,Nordstadt",
+        ",Demographics",
+        ",St Mary's A&E",
+        "A,B,C",
+        "Month,March",
+        "Tage",
+    ],
 )
 def test_title_above_a_column_of_numbers_is_no_unit(tmp_path, title):
     (path := tmp_path / "today.csv").write_text(f"{title}\ntext,age,label\nfever,20,2\n")

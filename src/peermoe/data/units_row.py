@@ -28,23 +28,38 @@ _UNIT_PATTERN: Final = re.compile(rf"{ANY_UNIT}|{CONCENTRATION}")
 _PLACEHOLDER_PATTERN: Final = re.compile(
     r"-*|[01]-\d+|units?:?|(?:free.?)?text|y(?:es)?/no?|true/false|0/1|m/f"
 )
-# The words of a description that no dictionary has.
-_DATA_TYPE_PATTERN: Final = re.compile(
-    r"u?int|(?:big|small|tiny)int|n?varchar|dbl|chr|str|num|nullable|poct?"
+# Words that neither name a unit nor restrict it to some rows, as `months for infants` does.
+_NEUTRAL_PATTERN: Final = re.compile(
+    r"num(?:ber|eric(?:al)?)?|u?int(?:eger)?\d*|(?:big|small|tiny)int|float\d*|decimals?|double|dbl|real|long"
+    r"|n?(?:var)?char|chr|str(?:ing)?|object|continuous|optional|required|mandatory|not|null(?:able)?"
+    r"|completed?|whole|full|rounded|down|nearest|approx(?:imate)?|estimated|measured|recorded|reported"
+    r"|stated|calculated|if|when|known|available|done|taken|leave|blank|unknown|arrival|admission|triage|visit"
+    r"|presentation|attendance|encounter|registration|time|ed|first|initial|last|birthday|since|birth|from|dob"
+    r"|current|old|patient(?:'?s)?|pt|body|blood|serum|plasma|capillary|venous|random|fasting|bedside|poct?"
+    r"|finger|(?:finger)?(?:stick|prick)|lab|value|level|result|reading|units?|in|at|on|of|to|the|as|e\.?g\.?"
+    r"|[\d.#*-]+"
 )
-# With one of these, a unit applies to only some rows.
-_RESTRICTIONS: Final = frozenset(["or", "for", "under", "over", "unless", "except", "else", "per", "x"])
+# English words that are units without a conversion. `Tag` is a German day.
+_UNSUPPORTED_UNIT_PATTERN: Final = re.compile(
+    r"(?:decade|quarter|fortnight|sec(?:ond)?|(?:per)?centile|tag)s?"
+)
 _PERIOD_CAPTION_PATTERN: Final = re.compile(r"(?:Year|Month|Week|Day|Hour|YEAR|MONTH|WEEK|DAY|HOUR|:)$")
 _TIME_FORMAT_PATTERN: Final = re.compile(r"(?:(?:yy|mmm?|dd|hh|ss)[-:. ]?)++|date|time")
 # `10^9/L` is a unit.
 _NUMBER_START_PATTERN: Final = re.compile(r"[<>~]? ?(?!10[*^e]|1/\D)\d")
 # What a visit has in place of a measurement.
-_VERBAL_VALUE_PATTERN: Final = re.compile(rf"{QUALIFIER}|x+|u|ut[ao]|tb[cd]|#.*|\W*|.*(?<![/\d])\d.*")
+_VERBAL_VALUE_PATTERN: Final = re.compile(
+    r"\b(?:adult|child|infant|newborn|neonate|baby|toddler|teen(?:ager)?|adolescent|elderly|senior|pa?ediatric"
+    r"|unknown|refused|declined|unable|ut[ao]|pending|error|redacted|not?|nil|tb[cd]|unavailable|unspecified)\b"
+    rf"|^(?:{QUALIFIER}|x+|u|#.*|\W*)$|(?<![/\d])\d"
+)
 _MAX_DESCRIPTION_LENGTH: Final = 200
 
 
 def _normalise_cell(cell: str) -> str:
-    return normalise_unit(cell[:_MAX_DESCRIPTION_LENGTH]).removeprefix("in ").strip("()[]<>")
+    return normalise_unit(
+        re.sub(r"^[(\[<](.*)[)\]>]$", r"\1", cell.strip()[:_MAX_DESCRIPTION_LENGTH])
+    ).removeprefix("in ")
 
 
 def _is_unit_cell(cell: str) -> bool:
@@ -53,10 +68,8 @@ def _is_unit_cell(cell: str) -> bool:
 
 
 def _is_english(text: str) -> bool:
-    words = re.findall(r"[^\W\d_]+", text.lower())
-    return all(
-        (len(w) > 1 and find_word_kind(w)) or w == "s" or _DATA_TYPE_PATTERN.fullmatch(w) for w in words
-    )
+    words = re.findall(r"[^\W\d_]+", text.lower().replace("'s", ""))
+    return all(len(w) > 1 and find_word_kind(w) and not _UNSUPPORTED_UNIT_PATTERN.fullmatch(w) for w in words)
 
 
 def _requires_unit(column: Column) -> bool:
@@ -74,28 +87,19 @@ def _parse_unit(column: Column, cell: str) -> str | None:
     if spelling == column.unit or _UNIT_PATTERN.fullmatch(spelling):
         return spelling
     known_units = quantity.units if quantity else get_related_units(column.unit).keys() | {column.unit}
-    words = [
-        normalise_unit(word) for word in re.findall(r"[^\s()\[\]<>,;:_]+", re.sub(r"e\.g\.?", "", spelling))
-    ]
-    # `in` precedes a unit more often than it is one.
-    units = {word for word in words if word in known_units and word != "in"}
-    others = [
-        word for word in words if word not in units and not (quantity and re.fullmatch(quantity.names, word))
-    ]
-    has_foreign_unit = any("/" in word or (word != "in" and _UNIT_PATTERN.fullmatch(word)) for word in others)
-    if (
-        len(units) < 2
-        and _RESTRICTIONS.isdisjoint(others)
-        and not has_foreign_unit
-        and _is_english(" ".join(others))
-    ):
+    description = (
+        re.sub(rf"\b(?:{quantity.names})\b", " ", spelling.replace("_", " ")) if quantity else spelling
+    )
+    words = re.findall(r"[^\s()\[\]<>,;:_]+", description)
+    units = {normalise_unit(word) for word in words if not _NEUTRAL_PATTERN.fullmatch(word)}
+    if len(units) < 2 and units.issubset(known_units):
         return "".join(units)
     return None if _requires_unit(column) else ""
 
 
 def _has_unknown_unit(column: Column, cell: str) -> bool:
     spelling = _normalise_cell(cell)
-    is_value = is_unrecorded(spelling) or _VERBAL_VALUE_PATTERN.fullmatch(spelling)
+    is_value = is_unrecorded(spelling) or _VERBAL_VALUE_PATTERN.search(spelling)
     return not is_value and _parse_unit(column, cell) is None
 
 
@@ -143,7 +147,10 @@ class UnitsRow:
             return False
         # A single letter may be a flag or a sex.
         units = [_parse_unit(column, row.values[index]) or "" for index, column in self._columns.items()]
-        return all(map(_is_unit_cell, row.values)) or any(len(unit) > 1 or unit == "%" for unit in units)
+        if all(map(_is_unit_cell, row.values)) or any(len(unit) > 1 or unit == "%" for unit in units):
+            return True
+        values = {column: row.values[index] for index, column in self._columns.items()}
+        return not _has_number(row.cells) and any(map(_has_unknown_unit, values, values.values()))
 
     def _has_captioned_units(self, row: Row) -> bool:
         """Whether a column that requires a unit has one, or an unknown word in a row without any number."""
@@ -151,7 +158,10 @@ class UnitsRow:
             return False
         return any(
             len(_parse_unit(column, row.values[index]) or "") > 1
-            or (_has_unknown_unit(column, row.values[index]) and not _has_number(row.cells))
+            or (
+                _has_unknown_unit(column, row.values[index])
+                and not (_is_english(row.values[index]) or _has_number(row.cells))
+            )
             for index, column in self._columns.items()
             if _requires_unit(column)
         )
@@ -175,7 +185,10 @@ class UnitsRow:
                 return True
             if column.unit and _UNIT_PATTERN.fullmatch(spelling):
                 return True
-            if _has_unknown_unit(column, value) and not _has_number(cells):
+            is_foreign_word = spelling.replace("/", "").isalpha() and not (
+                _is_english(value) or re.fullmatch("[A-Z]", value)
+            )
+            if is_foreign_word and _has_unknown_unit(column, value) and not _has_number(cells):
                 position = cells.index(spelling)
                 caption = cells[position - 1] if position else ""
                 if position and (
@@ -200,7 +213,11 @@ class UnitsRow:
             if not column.input_unit:
                 # A custom model reads the unit as it is written.
                 written = normalise_text(values[index]).replace(" / ", "/").strip("()[]")
-                units[index] = written if _UNIT_PATTERN.fullmatch(written.lower()) else unit
+                units[index] = (
+                    written
+                    if re.sub("\u00b0 ?", "", written.lower()).replace("\u03bc", "u") == unit
+                    else unit
+                )
             elif convert_number(1, unit, column.input_unit, quantity) != 1:
                 raise InputError(
                     f"{location} is in {unit!r}, but is declared in {column.input_unit!r}; correct the row, "

@@ -12,7 +12,7 @@ _CONCENTRATION_PATTERN: Final = re.compile(r"([mnpu]?)(g|mol|eq|i?u)/([dm]?)l")
 _PREFIX_FACTORS: Final = {"": 1, "d": 1e-1, "m": 1e-3, "u": 1e-6, "n": 1e-9, "p": 1e-12}
 # Applied in order, to reduce `milligrams per decilitre` to `mg/dl`.
 _ABBREVIATIONS: Final = {
-    r"\(s\)|\u00b0 ?|\bdeg(?:rees?)?\b\.? ?|(?<=[a-z])\.$": "",
+    r"\(s\)|\u00b0 ?|\bdeg(?:rees?)?(?:\b\.? ?|(?=[cf]$))|(?<=[a-z])\.$": "",
     r" ?/ ?|(?<=\S) per ": "/",
     r"^1/": "/",
     r"\u03bc|micro|\bmc(?=[gm])": "u",
@@ -26,7 +26,7 @@ _ABBREVIATIONS: Final = {
     r"lit(?:re|er)s?\b": "l",
     r"(?<=g)(?: ?%|/100 ?ml)": "/dl",
     "^pound$": "lb",
-    r"^(?:ans?|ann[e\u00e9]es?|jahren?|a[n\u00f1]os|anni|jaar|\u00e5r|lata?)$": "years",
+    r"^(?:a|ans?|ann[e\u00e9]es?|jahren?|a[n\u00f1]os|anni|jaar|\u00e5r|lata?)$": "years",
 }
 
 
