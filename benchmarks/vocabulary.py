@@ -16,6 +16,7 @@ TEMPLATES = (
     ("Mrs {1} fell", str),
     ("{0} {1} c/o chest pain", str),
     ("{1}, {0} chest pain", str.upper),
+    ("fell at home with {0} {1} and hit head", str.upper),
     ("pt {0} {1} c/o chest pain", str.lower),
     ("fell, {1} came along", str),
     ("fell, {1} came along", str.lower),

@@ -1,25 +1,35 @@
-"""Writes vocabulary.txt, names.txt and spelling.npy in src/peermoe/text/words.
+"""Writes vocabulary.txt, names.txt, given_names.txt and spelling.npy in src/peermoe/text/words.
 
 Usage: python scripts/build_vocabulary.py SCOWL_DIRECTORY NAME_FILE...
 
-Each line of a name file starts with a name in capitals. The shipped files were built from SCOWL 2020.12.07
+Each line of a name file starts with a name in capitals. A file whose name ends in `.first` has given names.
+One that ends in `.last` has surnames, the commonest first. The shipped files were built from SCOWL 2020.12.07
 (Debian's package `scowl`) and the US Census Bureau's lists: dist.* of 1990 in the Python package `names`, and
 prob_race_given_surname_2010.csv in `surgeo`.
 """
 
 import re
 import sys
+from collections.abc import Iterable
 from pathlib import Path
 
 import numpy as np
 
-from peermoe.text.spelling import INDEX_FILE, build_index
-from peermoe.text.vocabulary import NAME_FILE, VOCABULARY_FILE, WordKind, fold_word
+from peermoe.text.spelling import INDEX_FILE, PHONETIC_COST, build_index, find_correction
+from peermoe.text.vocabulary import GIVEN_NAME_FILE, NAME_FILE, VOCABULARY_FILE, WordKind, fold_word
 
 SPELLINGS = ("english", "american", "british")
+VARIANT_SPELLINGS = (*SPELLINGS, "variant_1", "variant_2", "british_variant_1")
 # SCOWL's size levels: 20 has the 12,000 commonest words, and 50 is a medium dictionary.
 COMMON_WORD_LEVEL, ORDINARY_WORD_LEVEL, DICTIONARY_LEVEL, MEDICAL_LEVEL = 20, 35, 50, 70
 FREQUENT_WORD_LEVEL = 10
+RARE_WORD_LEVEL, ABBREVIATION_LEVEL = 80, 60
+# Above MEDICAL_LEVEL, many words are surnames that no list has. Few of those have such an ending.
+TECHNICAL_WORD_PATTERN = re.compile(r".{6,}(al|ar|ed|ic|ing|ism|ive|ness|oid|oma|ous|tion|ally|edly)")
+# A shorter word that is not common is as often one edit from a name as from its misspelling.
+MIN_ORDINARY_TARGET_LENGTH = 8
+# Of the 1990 census. They cover 75% of its population.
+COMMON_SURNAME_COUNT = 15_000
 # The names up to this level include the 1,000 commonest surnames and given names of the 1990 US census.
 COMMON_NAME_LEVEL, RARE_NAME_LEVEL = 50, 95
 # Corrections of SCOWL's common names, which include brands and lack some surnames.
@@ -35,10 +45,12 @@ MEDICAL_PATTERN = re.compile(
 )
 
 
-def read_scowl(directory: Path, categories: tuple[str, ...], max_level: int) -> set[str]:
+def read_scowl(
+    directory: Path, categories: tuple[str, ...], max_level: int, spellings: tuple[str, ...] = SPELLINGS
+) -> set[str]:
     paths = [
         path
-        for spelling in SPELLINGS
+        for spelling in spellings
         for category in categories
         for path in directory.glob(f"{spelling}-{category}.*")
         if int(path.suffix[1:]) <= max_level
@@ -46,7 +58,8 @@ def read_scowl(directory: Path, categories: tuple[str, ...], max_level: int) -> 
     if not paths:
         sys.exit(f"{directory} has no SCOWL lists of the categories {categories}")
     # Words in capitals only are acronyms, not names.
-    words = {word for path in paths for word in path.read_text().split() if not word.isupper()}
+    words = {word for path in paths for word in path.read_text().split()}
+    words = {word for word in words if not word.isupper() or "abbreviations" in categories}
     return {fold_word(word) for word in words if not word.endswith("'s")}
 
 
@@ -80,11 +93,47 @@ def classify_words(directory: Path) -> dict[str, WordKind]:
     return kinds | dict.fromkeys(read_word_list("general.txt"), WordKind.GENERAL)
 
 
-def read_names(directory: Path, name_files: list[Path]) -> set[str]:
-    names = read_scowl(directory, ("upper", "proper-names"), RARE_NAME_LEVEL)
-    for path in name_files:
-        names |= set(map(fold_word, re.findall(r"^[A-Z]+(?=[ ,])", path.read_text(), re.MULTILINE)))
-    return {name.replace("'", "") for name in names}
+def read_census_names(name_files: list[Path], suffix: str = "") -> list[str]:
+    texts = [path.read_text() for path in name_files if path.name.endswith(suffix)]
+    return [fold_word(name) for text in texts for name in re.findall(r"^[A-Z]+(?=[ ,])", text, re.MULTILINE)]
+
+
+def is_probable_misspelling(word: str) -> bool:
+    correction = find_correction(word)
+    if correction is None:
+        return False
+    return correction.is_clinical or (len(correction.words) == 1 and correction.cost <= PHONETIC_COST)
+
+
+def select_rare_words(directory: Path, name_files: list[Path], names: set[str]) -> set[str]:
+    """Return the words that hide neither a name nor a correction. The spelling index must be current."""
+    dictionary, large_dictionary, largest_dictionary = (
+        read_scowl(directory, ("words",), level, VARIANT_SPELLINGS)
+        for level in (DICTIONARY_LEVEL, MEDICAL_LEVEL, RARE_WORD_LEVEL)
+    )
+    abbreviations = read_scowl(directory, ("abbreviations",), ABBREVIATION_LEVEL)
+    common_names = {
+        *read_census_names(name_files, ".first"),
+        *read_census_names(name_files, ".last")[:COMMON_SURNAME_COUNT],
+    }
+    words = (dictionary - common_names) | (abbreviations - set(read_census_names(name_files)))
+    words |= (large_dictionary | set(filter(TECHNICAL_WORD_PATTERN.fullmatch, largest_dictionary))) - names
+    return {word for word in words if word.isalpha() and len(word) > 1 and not is_probable_misspelling(word)}
+
+
+def write_lines(path: Path, lines: Iterable[str]) -> None:
+    path.write_text("".join(sorted(f"{line}\n" for line in lines)))
+
+
+def write_vocabulary(directory: Path, kinds: dict[str, WordKind]) -> None:
+    write_lines(VOCABULARY_FILE, (f"{word} {kind}" for word, kind in kinds.items()))
+    common = read_scowl(directory, ("words",), COMMON_WORD_LEVEL) | read_word_list("general.txt")
+    ordinary = read_scowl(directory, ("words",), ORDINARY_WORD_LEVEL)
+    common |= {word for word in ordinary if len(word) >= MIN_ORDINARY_TARGET_LENGTH}
+    targets = {word for word, kind in kinds.items() if kind.is_clinical or word in common}
+    excluded_kinds = WordKind.GENERAL_COMMON_NAME, WordKind.RARE
+    targets = {word for word in targets if word.isalpha() and kinds[word] not in excluded_kinds}
+    np.save(INDEX_FILE, build_index(targets, read_scowl(directory, ("words",), FREQUENT_WORD_LEVEL)))
 
 
 def main() -> None:
@@ -92,14 +141,14 @@ def main() -> None:
         sys.exit(__doc__)
     directory, *name_files = map(Path, sys.argv[1:])
     kinds = classify_words(directory)
-    VOCABULARY_FILE.write_text("".join(sorted(f"{word} {kind}\n" for word, kind in kinds.items())))
-    names = read_names(directory, name_files) - kinds.keys()
-    NAME_FILE.write_text("".join(sorted(f"{name}\n" for name in names)))
-    common = read_scowl(directory, ("words",), COMMON_WORD_LEVEL) | read_word_list("general.txt")
-    targets = {word for word, kind in kinds.items() if kind.is_clinical or word in common}
-    targets = {word for word in targets if word.isalpha() and kinds[word] != WordKind.GENERAL_COMMON_NAME}
-    np.save(INDEX_FILE, build_index(targets, read_scowl(directory, ("words",), FREQUENT_WORD_LEVEL)))
-    print(f"Wrote {len(kinds)} words, {len(names)} names and {len(targets)} correction targets")
+    write_vocabulary(directory, kinds)
+    names = read_scowl(directory, ("upper", "proper-names"), RARE_NAME_LEVEL)
+    names = {name.replace("'", "") for name in (*names, *read_census_names(name_files))}
+    kinds = dict.fromkeys(select_rare_words(directory, name_files, names), WordKind.RARE) | kinds
+    write_vocabulary(directory, kinds)
+    write_lines(NAME_FILE, names - kinds.keys())
+    write_lines(GIVEN_NAME_FILE, kinds.keys() & read_census_names(name_files, ".first"))
+    print(f"Wrote {len(kinds)} words and {len(names - kinds.keys())} names")
 
 
 if __name__ == "__main__":

@@ -145,3 +145,33 @@ def test_unusable_vocabulary_file_is_refused(tmp_path):
     (tmp_path / "large.txt").write_text("a" * 300_000)
     with pytest.raises(InputError, match="expected at most 262144"):
         read_vocabulary(tmp_path / "large.txt")
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "14MOF FELL OFF ATV AT 20MPH, 3 WOM PTA",
+        "UNHELMETED RIDER HYPEREXTENDED PT'S KNEE ANTERIORLY",
+        "SWALLOWED A SMALL BALL, KICKED BY ANOTHER PLAYER",
+        "HIS HEAD WAS STRUCK AND HE MAY HAVE FAINTED",
+        "baseline mentation, reinjured thenar eminence",
+    ],
+)
+def test_shorthand_and_text_in_capitals_are_unchanged(text):
+    assert filter_text(text) == text
+
+
+@pytest.mark.parametrize(
+    ("text", "expected"),
+    [("FELL HTTING HEAD", "FELL HITTING HEAD"), ("FELL XQZV HEAD FIRST", "FELL HEAD FIRST")],
+)
+def test_clinical_word_in_capitals_is_kept_beside_an_unknown_word(text, expected):
+    assert filter_text(text) == expected
+
+
+@pytest.mark.parametrize(
+    "name",
+    ["JOHN HEAD", "MARK STONE", "STONE, MARK", "APRIL BROWN", "HELEN MAY", "XQZV BIRD", "TOM HAWTHORN"],
+)
+def test_name_inside_a_sentence_in_capitals_is_removed(name):
+    assert filter_text(f"FELL AT HOME WITH {name} AND HIT HEAD") == "FELL AT HOME WITH AND HIT HEAD"

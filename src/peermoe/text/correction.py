@@ -8,12 +8,9 @@ from peermoe.text import spelling
 from peermoe.text.spans import find_candidate_spans, is_after_label, is_before_identifier, is_before_verb
 from peermoe.text.spelling import Correction
 from peermoe.text.tokenised_text import Replacement, TokenisedText
+from peermoe.text.tokens import MAX_NAME_LENGTH, UNCORRECTED_CLASSES
 from peermoe.text.vocabulary import FUNCTION_WORDS, WordKind, find_word_kind, fold_word, is_listed_name
 
-# Until it is corrected, a word is unknown.
-UNCORRECTED_CLASSES: Final = str.maketrans("cC", "uN")
-# A longer near miss of a clinical word is no name, even beside one.
-_MAX_NAME_LENGTH: Final = 9
 # With a clinical word before it, one of these forms a phrase: "chest pain".
 _PHRASE_HEADS: Final = frozenset(
     [
@@ -78,7 +75,7 @@ def _resembles_name(note: TokenisedText, index: int, correction: Correction) -> 
 
 
 def _is_common_error(word: str, correction: Correction) -> bool:
-    is_near = correction.is_clinical and correction.cost <= spelling.OMISSION_COST
+    is_near = (correction.is_clinical or not word.istitle()) and correction.cost <= spelling.OMISSION_COST
     return is_near and not is_listed_name(fold_word(word))
 
 
@@ -133,7 +130,7 @@ def _correct_words(note: TokenisedText) -> Iterator[Replacement]:
         for index, word in words.items():
             correction = spelling.find_correction(word)
             assert correction
-            if len(word) > _MAX_NAME_LENGTH and correction.is_clinical and len(correction.words) == 1:
+            if len(word) > MAX_NAME_LENGTH and correction.is_clinical and len(correction.words) == 1:
                 is_corrected = not is_listed_name(fold_word(word))
             else:
                 is_corrected = not is_beside_name and (

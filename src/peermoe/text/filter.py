@@ -8,10 +8,11 @@ from collections.abc import Iterator, Sequence
 from typing import Final, NamedTuple
 
 from peermoe.text.attached_words import has_split_after_cue, list_splits
-from peermoe.text.correction import UNCORRECTED_CLASSES, join_prefixes, list_corrections
+from peermoe.text.correction import join_prefixes, list_corrections
 from peermoe.text.normalisation import normalise_text
 from peermoe.text.spans import find_candidate_spans, is_after_label, is_before_verb, is_removed
 from peermoe.text.tokenised_text import ChunkClasses, Replacement, TokenisedText
+from peermoe.text.tokens import UNCORRECTED_CLASSES
 from peermoe.text.unknown_words import (
     Readability,
     assess_readability,

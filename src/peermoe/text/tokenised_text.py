@@ -7,6 +7,7 @@ from collections.abc import Iterable, Iterator
 from itertools import accumulate
 from typing import Final, NamedTuple
 
+from peermoe.text.capitals import find_ordinary_words, is_in_capitals
 from peermoe.text.identifiers import BREATHING_PATTERN, find_identifiers
 from peermoe.text.tokens import classify_tokens, list_tokens
 from peermoe.text.vocabulary import WordKind, find_word_kind, fold_word
@@ -69,6 +70,10 @@ class TokenisedText:
             self._classify_doctors()
         if "D" in self.classes or "X" in self.classes:
             self._classify_long_values()
+        if ("A" in self.classes or "B" in self.classes or "i" in self.classes) and is_in_capitals(
+            self._chunks
+        ):
+            self._classify_capitals()
 
     def get_token(self, index: int) -> str:
         """Return an empty string for an index outside the text."""
@@ -129,6 +134,12 @@ class TokenisedText:
                 if end - len(token) in positions and not _DAY_PATTERN.match(self.classes, index):
                     classes[index] = "X"
             self.classes = "".join(classes)
+
+    def _classify_capitals(self) -> None:
+        classes = list(self.classes)
+        for index in find_ordinary_words(self.classes, self.get_tokens(0, len(classes))):
+            classes[index] = "w"
+        self.classes = "".join(classes)
 
     def _classify_complaints(self) -> None:
         if ends := {match.end() for match in BREATHING_PATTERN.finditer(self.text)}:

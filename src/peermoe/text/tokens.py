@@ -18,9 +18,14 @@ import re
 from collections.abc import Set
 from typing import Final
 
+from peermoe.text.derivation import is_derived_word
 from peermoe.text.spelling import find_correction
 from peermoe.text.vocabulary import LETTER, WORD_PATTERN, WordKind, find_word_kind, fold_word
 
+# Until it is corrected, a word is unknown.
+UNCORRECTED_CLASSES: Final = str.maketrans("cC", "uN")
+# A longer word that is near or in the vocabulary is no name, even beside one.
+MAX_NAME_LENGTH: Final = 9
 _CLASS_WORDS: Final = {
     "f": "no not denies denied without neg negative nil never",
     "V": "c/o p/w is was has had presents presented presenting reports states complains arrived arrives aged",
@@ -48,6 +53,7 @@ _CASE_CLASSES: Final = {
     WordKind.GENERAL: "wAw",
     WordKind.GENERAL_RARE_NAME: "wNA",
     WordKind.GENERAL_COMMON_NAME: "bNB",
+    WordKind.RARE: "bNA",
     None: "uNN",
 }
 _ALPHANUMERIC: Final = rf"(?:{LETTER}|\d)"
@@ -94,6 +100,10 @@ def _classify_word(word: str, additions: Set[str]) -> str:
         kind = _find_kind(folded.removesuffix("'s"), additions)
     if kind is None and find_correction(word):
         return "C" if word[0].isupper() else "c"
+    if kind is None and is_derived_word(folded):
+        kind = WordKind.RARE
+    if kind == WordKind.RARE and len(folded) > MAX_NAME_LENGTH:
+        kind = WordKind.GENERAL
     return _CASE_CLASSES[kind][0 if word == word.lower() else 2 if word.isupper() else 1]
 
 

@@ -15,6 +15,8 @@ import msgspec
 VOCABULARY_FILE: Final = Path(__file__).with_name("words") / "vocabulary.txt"
 # Sorted lines of given names and surnames that the vocabulary lacks, written by the same script.
 NAME_FILE: Final = VOCABULARY_FILE.with_name("names.txt")
+# Sorted lines of the vocabulary's words that are also given names.
+GIVEN_NAME_FILE: Final = VOCABULARY_FILE.with_name("given_names.txt")
 # Any English text has these words, so they say nothing about its topic.
 FUNCTION_WORDS: Final = frozenset(
     """a about after all am an and any are as at back be been before but by can could did do does for from get
@@ -37,6 +39,8 @@ class WordKind(StrEnum):
     GENERAL = "g"
     GENERAL_RARE_NAME = "gr"
     GENERAL_COMMON_NAME = "gc"
+    # A word or an abbreviation from a larger dictionary, which does not say whether it is clinical.
+    RARE = "r"
 
     @property
     def is_clinical(self) -> bool:
@@ -100,6 +104,10 @@ def find_word_kind(folded_word: str) -> WordKind | None:
 def is_possible_name(folded_word: str) -> bool:
     kind = find_word_kind(folded_word)
     return kind not in (WordKind.CLINICAL, WordKind.GENERAL) if kind else is_listed_name(folded_word)
+
+
+def is_given_name(folded_word: str) -> bool:
+    return _find_line(GIVEN_NAME_FILE, folded_word.encode() + b"\n") is not None
 
 
 def is_listed_name(folded_word: str) -> bool:
