@@ -1,10 +1,6 @@
-from unittest import mock
-
 import pytest
 
-from peermoe.coordinator.admission import HostAdmission
 from peermoe.coordinator.byte_bucket import ByteBucket
-from peermoe.environment import HOST_ENVIRONMENT
 from peermoe.errors import RefusalError
 from peermoe.protocol.byte_limits import compute_byte_limits
 from peermoe.protocol.reconnects import ReconnectRateLimiter
@@ -56,35 +52,6 @@ def test_first_tokens_use_their_own_reserve_once_in_each_refill(bucket):
         bucket.close_round(0.0)
 
 
-def create_admission(directory, round_interval_s=3600):
-    """Its limiter has a burst of 10,000 bytes. Also return the mock that receives the blocked hosts."""
-    limiter = ReconnectRateLimiter(125_000, round_interval_s, HOST_ENVIRONMENT.get_precise_time)
-    block_hosts = mock.Mock()
-    return HostAdmission(limiter, block_hosts, directory, HOST_ENVIRONMENT), block_hosts
-
-
-async def test_nodes_behind_one_address_pool_their_bursts(tmp_path):
-    admission, block_hosts = create_admission(tmp_path)
-    admission.hosts = {"a": "shared", "b": "shared", "c": "single"}
-    for name in "ac":
-        admission.add_bytes(name, 15_000)
-    await admission.apply_limits()
-    block_hosts.assert_called_with({"single"})
-    admission.add_bytes("a", 10_000)
-    await admission.apply_limits()
-    block_hosts.assert_called_with({"shared", "single"})
-
-
-@pytest.mark.parametrize(("old_interval_s", "new_interval_s"), [(86_400, 3600), (3600, 86_400)])
-async def test_restart_with_another_period_blocks_the_same_hosts(tmp_path, old_interval_s, new_interval_s):
-    admission, _ = create_admission(tmp_path, old_interval_s)
-    admission.hosts = {"a": "below_limit", "b": "above_limit"}
-    admission.add_bytes("a", 5000)
-    admission.add_bytes("b", 15_000)
-    await admission.apply_limits()
-    create_admission(tmp_path, new_interval_s)[1].assert_called_once_with({"above_limit"})
-
-
 @pytest.mark.parametrize("period_s", [60, 86_400])
 def test_reset_with_another_period_preserves_the_counts_of_other_keys(period_s):
     limiter = ReconnectRateLimiter(125_000, 3600, lambda: 100)
@@ -92,20 +59,6 @@ def test_reset_with_another_period_preserves_the_counts_of_other_keys(period_s):
     limiter.add_bytes("b", 15_000)
     limiter.reset_keys(["c"], period_s)
     assert [limiter.compute_delay([key]) for key in "ab"] == [0, pytest.approx(period_s / 2)]
-
-
-async def test_block_survives_a_restart_and_a_damaged_file_blocks_no_other_host(tmp_path):
-    admission, _ = create_admission(tmp_path)
-    admission.hosts["a"] = "192.0.2.1"
-    admission.add_bytes("a", 15_000)
-    await admission.apply_limits()
-    create_admission(tmp_path)[1].assert_called_once_with({"192.0.2.1"})
-
-    (path,) = tmp_path.glob("*/*")
-    content = path.read_bytes()
-    for index in range(8 * len(content)):
-        path.write_bytes((int.from_bytes(content) ^ 1 << index).to_bytes(len(content)))
-        assert create_admission(tmp_path)[1].call_args in (None, mock.call({"192.0.2.1"}))
 
 
 @pytest.mark.parametrize("is_inherited", [False, True])

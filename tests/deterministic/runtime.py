@@ -92,7 +92,6 @@ class Process(asyncio.AbstractEventLoop):
         self.cpu_s = 0.0
         self.ready = deque()
         self.streams = {}
-        self.blocked_hosts = set()
         self.accept_stream = self.identity = None
         self._tasks = {}
 
@@ -190,9 +189,7 @@ class Process(asyncio.AbstractEventLoop):
             and address not in world.refused_addresses
         ):
             directions = [(self.node, server.node), (server.node, self.node)]
-            if self.node in server.blocked_hosts:
-                world.count_bytes((self.node, server.node), _REFUSAL_BYTES // 2)
-            elif all(world.blocked_until.get(direction, 0) <= world.now for direction in directions):
+            if all(world.blocked_until.get(direction, 0) <= world.now for direction in directions):
                 stream.peer = Stream(server, server.identity)
                 stream.peer.peer = stream
                 stream.deliver_event(server.accept_stream, stream.peer)

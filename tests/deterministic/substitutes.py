@@ -140,9 +140,6 @@ class _Network:
         while True:
             yield (stream := await accepted.get()), stream.peer.process.node
 
-    def block_hosts(self, address, hosts):
-        self._process.blocked_hosts = hosts
-
 
 class SimulatedEnvironment(Environment):
     file_check_period_s = None

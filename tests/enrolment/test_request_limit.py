@@ -9,53 +9,11 @@ import typer
 from peermoe.cli.doctor import diagnose_node
 from peermoe.cli.node_api import load_node_config
 from peermoe.config import split_address
-from peermoe.coordinator.byte_bucket import ByteBucket
-from peermoe.coordinator.enrolment_limit import EnrolmentLimit
 from peermoe.enrolment.client import EnrolmentClient, connect_coordinator, create_node_context
 from peermoe.enrolment.messages import IssuedCertificate
 from peermoe.errors import RefusalError
-from tests.coordinator.test_traffic_control import LIMITS
 from tests.support.cluster import COORDINATOR
 from tests.support.deployment import SMALL_MODEL, Deployment
-
-
-def count_admitted_requests(limit, host, path, is_diagnostic=False):
-    admitted_count = 0
-    for _ in range(50):
-        limit.count_connection(host)
-        try:
-            limit.admit_request(host, "clinic", path, is_diagnostic=is_diagnostic)
-        except RefusalError:
-            continue
-        admitted_count += 1
-    return admitted_count
-
-
-def test_host_that_ignores_refusals_is_blocked_until_the_refill():
-    bucket = ByteBucket(lambda: LIMITS, 0, 0.0, used_bytes=LIMITS.allowance_bytes)
-    limit = EnrolmentLimit(lambda: bucket, 3600, lambda: 0)
-    limit.operator_hosts.add("operator")
-    assert count_admitted_requests(limit, "host", "/v1/network", is_diagnostic=True) == 0
-    assert count_admitted_requests(limit, "operator", "/v1/network") == 6
-    assert limit.list_blocked_hosts() == {"host"}
-    bucket.open_round()
-    bucket.close_round(0.0)
-    assert not limit.list_blocked_hosts()
-    assert count_admitted_requests(limit, "host", "/v1/network", is_diagnostic=True) > 2
-
-
-def test_coordinator_without_the_ledger_limits_requests_in_each_interval():
-    now = 0
-    limit = EnrolmentLimit(lambda: None, 3600, lambda: now)
-    for _ in range(2):
-        assert count_admitted_requests(limit, "host", "/v1/probes", is_diagnostic=True) == 6
-        assert not limit.list_blocked_hosts()
-        now += 3601
-
-
-def test_coordinator_without_the_ledger_admits_every_join():
-    limit = EnrolmentLimit(lambda: None, 3600, lambda: 0)
-    assert count_admitted_requests(limit, "host", "/v1/enrolments") == 50
 
 
 @pytest.mark.long_fault
@@ -90,9 +48,7 @@ def test_repeated_doctor_runs_leave_room_for_a_join_a_renewal_and_a_restart(tmp_
         for name in founders * 40:
             with suppress(typer.Exit):
                 diagnose_node(deployment.get_config_file(name))
-        output, cause = capsys.readouterr().out, "not tested, because the coordinator's byte allowance"
-        assert f"FAIL  peer port: {cause}" in output
-        assert [line for line in output.splitlines() if line.startswith("FAIL") and cause not in line] == []
+        assert "FAIL" not in capsys.readouterr().out
         config = load_node_config(deployment.get_config_file(founders[0]))
         context = create_node_context(config.credentials)
         client = EnrolmentClient(config.enrolment_addresses, context)

@@ -9,13 +9,11 @@ from unittest import mock
 
 import pytest
 
-from peermoe.config import split_address
 from peermoe.transport.meter import ByteMeter, read_statistics
-from peermoe.transport.network import TLS_NETWORK
 from tests.transport.nodes import find_free_address, open_network
 
 SO_ATTACH_FILTER, BPF_RETURN = 26, 0x06
-HEADER_BYTES, SYN_BYTES = 52, 60
+HEADER_BYTES = 52
 
 
 def drop_received_packets(connection):
@@ -79,21 +77,3 @@ async def test_closing_a_retransmitting_connection_resets_it(tmp_path):
         connection.abort()
         await read_meter_until(meter, accepted.closed.done)
         assert not accepted.lease.has_expired
-
-
-@pytest.mark.parametrize(("is_blocked", "packet_count"), [(False, 2), (True, 1)])
-@mock.patch("peermoe.transport.meter._MAX_SCAN_INTERVAL_S", 0.0)
-async def test_meter_includes_connection_attempts_without_a_socket(tmp_path, is_blocked, packet_count):
-    attempt_count = 100
-    async with open_metered_connection(tmp_path) as (meter, address, *_):
-        TLS_NETWORK.block_hosts(address, {"127.0.0.1"} if is_blocked else set())
-        expected_bytes = meter.count_bytes() + attempt_count * packet_count * SYN_BYTES
-        # A closed port would answer a repeated SYN-ACK with a RST, which no partition does.
-        with contextlib.ExitStack() as attempts:
-            for _ in range(attempt_count):
-                attempt = attempts.enter_context(
-                    socket.socket(type=socket.SOCK_STREAM | socket.SOCK_NONBLOCK)
-                )
-                drop_received_packets(attempt)
-                attempt.connect_ex(split_address(address))
-            await read_meter_until(meter, lambda: meter.count_bytes() >= expected_bytes)

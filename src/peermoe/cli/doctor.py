@@ -8,7 +8,7 @@ import ssl
 import tempfile
 import time
 from collections.abc import Callable, Iterator
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack
 from functools import partial
 from pathlib import Path
 from typing import Annotated, Final
@@ -37,14 +37,11 @@ from peermoe.ledger.records import load_genesis
 from peermoe.model.columns import get_text
 from peermoe.model.layout import ModelLayout
 from peermoe.model.registry import describe_spec_mismatch, load_clinic_model
-from peermoe.storage.files import replace_file
 from peermoe.text import TextFilter, Vocabulary
 from peermoe.transport.dial import create_listener, resolve_host
 
 _TIMEOUT_S = 5
 _MAX_CLOCK_OFFSET_S: Final = 60.0
-# Of the round interval: the time without requests after the coordinator has refused one.
-_RETRY_SHARE: Final = 1 / 6
 
 # A check returns what it found, or raises an error that says what to do.
 Check = Callable[[], str]
@@ -218,11 +215,10 @@ def _find_dial_error(config: ClinicConfig, address: str) -> str | None:
 
 
 class _CoordinatorQuery:
-    """One request, whose admission decides whether the checks that cost the coordinator bytes are run."""
+    """One request, whose answer several checks share."""
 
     def __init__(self, config: ClinicConfig) -> None:
         self._config = config
-        self._refusal_file = config.state_directory / "reconnects" / "doctor-refused"
         self._result: NetworkDescription | RefusalError | None = None
         self.answered_at = 0.0
 
@@ -235,31 +231,6 @@ class _CoordinatorQuery:
         if isinstance(self._result, RefusalError):
             raise self._result
         return self._result
-
-    def run_check(self, check: Check) -> str:
-        retry_s = _RETRY_SHARE * self._config.round_interval_s
-        message = "not tested, because the coordinator's byte allowance limits `doctor`; retry in {:.0f} s"
-        with suppress(OSError):
-            if 0 <= (age_s := time.time() - self._refusal_file.stat().st_mtime) < retry_s:
-                raise RefusalError("allowance_used", message.format(retry_s - age_s))
-        try:
-            self._check_admission()
-            return check()
-        except RefusalError as error:
-            if error.code != "allowance_used":
-                raise
-        # A directory that another user creates here would not be writable for the node.
-        with suppress(OSError, InputError):
-            if self._refusal_file.parent.is_dir():
-                replace_file(self._refusal_file, b"", 0o644)
-        raise RefusalError("allowance_used", message.format(retry_s))
-
-    def _check_admission(self) -> None:
-        try:
-            self.fetch_network()
-        except RefusalError as error:
-            if error.code == "allowance_used":
-                raise
 
 
 def _check_coordinator_port(config: ClinicConfig) -> str:
@@ -338,11 +309,6 @@ def _list_checks(config: ClinicConfig | CoordinatorConfig) -> Iterator[tuple[str
         yield "exports", partial(_check_exports, config, config.data_directory)
         yield "columns", partial(_check_columns, config)
     query = _CoordinatorQuery(config)
-    for name, check in _list_remote_checks(config, query):
-        yield name, partial(query.run_check, check)
-
-
-def _list_remote_checks(config: ClinicConfig, query: _CoordinatorQuery) -> Iterator[tuple[str, Check]]:
     yield "coordinator port", partial(_check_coordinator_port, config)
     if config.enrolment_addresses:
         yield "enrolment", partial(_check_membership, config, query)

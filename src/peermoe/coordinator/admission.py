@@ -1,18 +1,14 @@
-"""Blocks the hosts whose reconnections exceed both the token bucket and the back-off."""
+"""Counts each node's reconnections."""
 
 import contextlib
-import logging
 import operator
 import zlib
-from collections.abc import Callable, Set
 from pathlib import Path
 
 import msgspec
 
 from peermoe.environment import Environment
 from peermoe.protocol.reconnects import ReconnectRateLimiter
-
-logger = logging.getLogger(__name__)
 
 _FILE_NAME = "hosts.v2"
 _REFUSED_PREFIX = "refused node "
@@ -37,20 +33,15 @@ class HostAdmission:
     def __init__(
         self,
         limiter: ReconnectRateLimiter,
-        block_hosts: Callable[[Set[str]], None],
         directory: Path,
         environment: Environment,
     ) -> None:
         self.limiter = limiter
-        # Only a commit resets a count, so a refused node must not block a witness at its address meanwhile.
-        self.lacks_witnesses: Callable[[], bool] = lambda: True
-        self._block_hosts = block_hosts
         self._environment = environment
         self._cache = environment.open_cache(directory / "reconnects")
         self._worker = environment.create_worker("reconnects")
         # node name -> its last IP address
         self.hosts: dict[str, str] = {}
-        self._blocked_hosts: set[str] = set()
         self._stored_times: dict[str, float] = {}
         with contextlib.suppress(OSError, zlib.error, msgspec.DecodeError):
             content = zlib.decompress(self._cache.read_file(_FILE_NAME))
@@ -58,7 +49,6 @@ class HostAdmission:
                 content, type=tuple[dict[str, str], float, dict[str, float]]
             )
             limiter.restore_used_bursts(used_bursts, environment.get_wall_time() - stored_at)
-        self.update_filter()
 
     def add_bytes(self, name: str, byte_count: int) -> None:
         # The scan of all nodes would be quadratic in a fleet's start, and matters only above the limit.
@@ -68,7 +58,6 @@ class HostAdmission:
 
     async def apply_limits(self) -> None:
         self.limiter.remove_refilled_keys()
-        self.update_filter()
         if self.limiter.refill_times != self._stored_times:
             self._stored_times = dict(self.limiter.refill_times)
             self.hosts = {
@@ -81,20 +70,3 @@ class HostAdmission:
             content = msgspec.msgpack.encode((self.hosts, self._environment.get_wall_time(), used_bursts))
             with contextlib.suppress(OSError):
                 await self._worker.run_function(self._cache.write_file, _FILE_NAME, zlib.compress(content))
-
-    def update_filter(self) -> None:
-        limiter, exempt_prefixes = self.limiter, (_REFUSED_PREFIX,) if self.lacks_witnesses() else ()
-        names_by_host: dict[str, list[str]] = {
-            self.hosts[name]: []
-            for name in limiter.refill_times
-            if limiter.compute_delay([name]) and not name.startswith(exempt_prefixes)
-        }
-        for name, host in self.hosts.items() if names_by_host else ():
-            if not name.startswith(exempt_prefixes):
-                names_by_host.get(host, []).append(name)
-        hosts = {host for host, names in names_by_host.items() if limiter.compute_delay(names)}
-        for host in sorted(hosts - self._blocked_hosts):
-            logger.warning("%s has used up its byte allowance for reconnections, and is blocked", host)
-        if hosts != self._blocked_hosts:
-            self._blocked_hosts = hosts
-            self._block_hosts(hosts)

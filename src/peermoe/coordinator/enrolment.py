@@ -16,12 +16,11 @@ from aiohttp.typedefs import Handler
 from cryptography import x509
 from cryptography.hazmat.primitives.asymmetric.ec import EllipticCurvePublicKey
 
-from peermoe.config import format_address, split_address
+from peermoe.config import format_address
 from peermoe.coordinator.core.events import EnrolmentDecided
-from peermoe.coordinator.enrolment_limit import EnrolmentLimit
 from peermoe.coordinator.service import CoordinatorService
 from peermoe.coordinator.standby_feed import ReadClaims
-from peermoe.durations import HTTP_TIMEOUT_S, MAX_SLEEP_S, OPERATION_TIMEOUT_S, POLL_S, STALL_S
+from peermoe.durations import HTTP_TIMEOUT_S, MAX_SLEEP_S, OPERATION_TIMEOUT_S, POLL_S
 from peermoe.enrolment import authority, messages
 from peermoe.enrolment.client import EnrolmentClient, create_node_context
 from peermoe.enrolment.registrar import Registrar
@@ -33,10 +32,10 @@ from peermoe.ledger.state import LedgerState
 from peermoe.protocol.byte_limits import compute_deadline
 from peermoe.runtime.tasks import TaskOwner
 from peermoe.runtime.timeouts import limit_running_time
-from peermoe.transport import syn_filter, tls
+from peermoe.transport import tls
 from peermoe.transport.connection import PROTOCOL_VERSION
 from peermoe.transport.connection_limit import ConnectionLimit
-from peermoe.transport.dial import connect_socket, create_listener, resolve_host
+from peermoe.transport.dial import connect_socket, create_listener
 from peermoe.transport.liveness import TICK_S
 
 logger = logging.getLogger(__name__)
@@ -49,7 +48,6 @@ _CLAIMS_PATH: Final = "/v1/claims"
 _STATUS_BY_CODE: Final = {
     "bad_request": 400,
     "request_too_large": 413,
-    "allowance_used": 429,
     "ledger_unavailable": 503,
     "catching_up": 503,
     "standby": 503,
@@ -124,10 +122,6 @@ class EnrolmentListener:
         self._ledger.on_epoch_start = self._registrar.apply_local_changes
         self._context = self._create_context()
         self._connections = ConnectionLimit(_MAX_CONNECTION_COUNT)
-        self._limit = EnrolmentLimit(service.find_bucket, self._round_interval_s, time.monotonic)
-        # `revoke` connects from a coordinator's machine, perhaps as this process's first operator request.
-        addresses = [self._config.listen_address, *self._config.enrolment_addresses]
-        self._limit.operator_hosts |= {"127.0.0.1", *(split_address(address)[0] for address in addresses)}
         try:
             self._renew_own_certificate()
         except InputError:
@@ -151,8 +145,6 @@ class EnrolmentListener:
         except OSError as error:
             raise InputError(f"cannot listen on {self._config.listen_address}: {error}") from error
         listener.setblocking(False)
-        self._meter.track_listener(listener)
-        tasks.start_service(self._block_refused_hosts(listener))
         tasks.start_service(self._accept_connections(listener, runner, tasks))
         tasks.start_service(self._keep_own_certificate_renewed())
         tasks.start_service(self._registrar.resolve_claims())
@@ -262,24 +254,6 @@ class EnrolmentListener:
                 sleep_s = MAX_SLEEP_S
             await asyncio.sleep(min(max(1, sleep_s), MAX_SLEEP_S))
 
-    async def _block_refused_hosts(self, listener: socket.socket) -> None:
-        blocked_hosts: set[str] = set()
-        while True:
-            if self._limit.list_blocked_hosts() - blocked_hosts:
-                await asyncio.gather(*map(self._resolve_operator_host, self._config.enrolment_addresses))
-            if (hosts := self._limit.list_blocked_hosts()) != blocked_hosts:
-                for host in sorted(hosts - blocked_hosts):
-                    logger.warning("the byte allowance blocks %s on the enrolment port for this round", host)
-                syn_filter.block_hosts(listener, blocked_hosts := hosts)
-            await asyncio.sleep(2 * TICK_S)
-
-    async def _resolve_operator_host(self, address: str) -> None:
-        """A block is by IP address, and `address` may have a DNS name."""
-        with contextlib.suppress(OSError, UnicodeError):
-            async with limit_running_time(STALL_S):
-                entries = await resolve_host(*split_address(address))
-            self._limit.operator_hosts.update(str(entry[4][0]) for entry in entries)
-
     async def _accept_connections(
         self, listener: socket.socket, runner: web.AppRunner, tasks: TaskOwner
     ) -> None:
@@ -300,7 +274,6 @@ class EnrolmentListener:
 
     async def _serve_socket(self, accepted: socket.socket, host: str, runner: web.AppRunner) -> None:
         assert runner.server
-        self._limit.count_connection(host.removeprefix("::ffff:"))
         with contextlib.suppress(OSError), contextlib.ExitStack() as cleanup:
             cleanup.enter_context(self._connections.track_connection(host))
             # The transport closes `accepted`; a duplicate keeps its byte counters readable.
@@ -332,16 +305,10 @@ class EnrolmentListener:
     def _authenticate_coordinator(self, request: web.Request) -> None:
         if self._authenticate_node(request)[0].role != tls.COORDINATOR_ROLE:
             raise RefusalError("forbidden", f"{request.path} needs a coordinator's certificate")
-        self._limit.operator_hosts.add(_get_remote_host(request))
-
-    def _admit_request(self, request: web.Request, name: str, *, is_diagnostic: bool = False) -> None:
-        self._limit.admit_request(_get_remote_host(request), name, request.path, is_diagnostic=is_diagnostic)
 
     async def _withdraw_invitations(self, request: web.Request) -> web.Response:
         self._authenticate_coordinator(request)
         body = await decode_body(request, messages.WithdrawalRequest, _MAX_OPERATOR_BYTES)
-        if not body.is_revocation:
-            self._admit_request(request, min(body.local_cutoffs_ms, default=""))
         return create_json_response(await self._registrar.withdraw_invitations(body))
 
     async def _commit_offline_changes(self, request: web.Request) -> web.Response:
@@ -358,9 +325,9 @@ class EnrolmentListener:
     async def _describe_network(self, request: web.Request) -> web.Response:
         query = await decode_body(request, messages.NetworkQuery)
         if query.token is None:
-            self._admit_request(request, self._authenticate_node(request)[0].name, is_diagnostic=True)
+            self._authenticate_node(request)
         else:
-            self._admit_request(request, self._registrar.verify_invitation(query.token).clinic)
+            self._registrar.verify_invitation(query.token)
         if query.protocol_version != PROTOCOL_VERSION:
             message = (
                 f"the protocol version is {query.protocol_version}, but this network's is {PROTOCOL_VERSION}"
@@ -379,19 +346,16 @@ class EnrolmentListener:
 
     async def _enrol_clinic(self, request: web.Request) -> web.Response:
         body = await decode_body(request, messages.EnrolmentRequest)
-        self._admit_request(request, self._registrar.verify_invitation(body.token).clinic)
         return create_json_response(await self._registrar.enrol_clinic(body))
 
     async def _renew_certificate(self, request: web.Request) -> web.Response:
         identity, key = self._authenticate_node(request)
-        # A retry that is refused for lack of the ledger must not count.
         certificate = self._registrar.renew_certificate(identity, key)
-        self._admit_request(request, identity.name)
         return create_json_response(certificate)
 
     async def _probe_port(self, request: web.Request) -> web.Response:
         """Only the caller's own IP address is dialled, so that a member cannot scan other hosts."""
-        self._admit_request(request, self._authenticate_node(request)[0].name, is_diagnostic=True)
+        self._authenticate_node(request)
         port = (await decode_body(request, messages.ProbeRequest)).port
         try:
             async with limit_running_time(OPERATION_TIMEOUT_S / 2):

@@ -162,12 +162,6 @@ class LedgerDriver:
         """Return the active coordinator's address if this one is its standby."""
         return None if self._machine else self._votes.find_leader()
 
-    def lacks_witnesses(self) -> bool:
-        """Whether this coordinator may need another witness's connection to commit, or to take over."""
-        has_role = isinstance(self._machine, Replication) or self.find_leader()
-        voter_count = len(self.connections.keys() - self._non_voters)
-        return not has_role or voter_count < count_majority(len(self._witnesses))
-
     def get_followed_round(self) -> RoundOpened | None:
         """Return the last round that a standby knows of."""
         return self._replica.state.round if self._replica and self.find_leader() else None

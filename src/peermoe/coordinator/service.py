@@ -118,7 +118,6 @@ class CoordinatorService:
         )
         self.meter, self.ledger.limit_append = self._traffic.meter, self._traffic.limit_append
         self.ledger.count_spare_bytes = self._traffic.count_spare_bytes
-        self._traffic.admission.lacks_witnesses = self.ledger.lacks_witnesses
         self._clinic_links = ClinicLinks(self.ledger.describe_wait, self._traffic)
         self._outage = OutageWatch(self._traffic.admission.limiter)
         self._shared_cache = SharedWeightsCache(config.state_directory, environment, tasks)
@@ -154,9 +153,6 @@ class CoordinatorService:
                 "standby" if self.ledger.find_leader() else "catching_up", self.ledger.describe_wait()
             )
         return self._epoch[0]
-
-    def find_bucket(self) -> ByteBucket | None:
-        return self._traffic.bucket
 
     def get_connections(self) -> dict[str, Connection]:
         return dict(self._epoch[1].connections) if self._epoch else {}

@@ -2,7 +2,7 @@
 
 import asyncio
 import logging
-from collections.abc import Callable, Iterable, Set
+from collections.abc import Callable, Iterable
 from functools import partial
 
 import msgspec
@@ -85,9 +85,6 @@ class TrafficControl:
             lacks_ledger,
             is_standby,
         )
-        self._set_filter = partial(environment.network.block_hosts, config.listen_address)
-        self._is_listening = False
-        self._blocked_hosts: Set[str] = set()
         self.start_delay = StartDelay(config.state_directory, environment)
         if not self.start_delay.delay_s:
             self._start_listening()
@@ -95,7 +92,7 @@ class TrafficControl:
         limiter = ReconnectRateLimiter(
             self._clinic_allowance, config.rounds.interval_s, environment.get_precise_time
         )
-        self.admission = HostAdmission(limiter, self._block_hosts, config.state_directory, environment)
+        self.admission = HostAdmission(limiter, config.state_directory, environment)
 
     async def apply_limits(self, on_reading: Callable[[], None]) -> None:
         """Run until cancelled. `on_reading` follows each update of the bucket."""
@@ -127,7 +124,6 @@ class TrafficControl:
                 self.bucket.record_reading(self.meter.count_bytes(), asyncio.get_running_loop().time())
                 self.start_delay.record_level(self.bucket.is_low(), self.bucket.get_limits().period_s)
                 on_reading()
-            self.admission.update_filter()
 
     def add_reconnect_bytes(self, name: str, byte_count: int, unmetered_bytes: int = 0) -> None:
         """`unmetered_bytes` went to another coordinator or process, so the meter will not show them."""
@@ -211,15 +207,7 @@ class TrafficControl:
 
     def _start_listening(self) -> None:
         self._open_listener()
-        self._is_listening = True
         self.start_delay.record_listening()
-        if self._blocked_hosts:
-            self._set_filter(self._blocked_hosts)
-
-    def _block_hosts(self, hosts: Set[str]) -> None:
-        self._blocked_hosts = hosts
-        if self._is_listening:
-            self._set_filter(hosts)
 
     def _record_handshake(self, host: str, name: str | None, is_refused: bool) -> None:
         name = name or format_unknown_name(host)

@@ -62,8 +62,6 @@ def connect_coordinator(
     except OSError as error:
         connection.close()
         advice = "check that the coordinator runs and that no firewall blocks the port"
-        if isinstance(error, TimeoutError):
-            advice = f"the coordinator logs whether its byte allowance blocks this address; if not, {advice}"
         raise ConnectionError(f"{error}; {advice}") from error
     # Every clinic has a certificate of the same authority, and must not receive another's token.
     if (identity := tls.parse_peer_identity(certificate)).role != tls.COORDINATOR_ROLE:

@@ -7,21 +7,17 @@ import time
 from collections import deque
 from typing import NamedTuple
 
-from peermoe.transport.syn_counter import SynCounter
-
 # The fields of Linux's struct tcp_info that `TcpStatistics` lists.
 _TCP_INFO = struct.Struct("=16xI4xII36xI48xQQIIIII4xQ32xQQ")
 _LAST_DATA_RECEIVED, _LAST_DATA_SENT = struct.Struct("=52xI"), struct.Struct("=44xI")
 # IPv4 and TCP headers with the timestamp option. IPv6 adds 20 bytes.
 _SEGMENT_HEADER_BYTES = 52
-_SYN_BYTES, _SACK_OPTION_BYTES, _TLS_RECORD_OVERHEAD_BYTES, _ETHERNET_SEGMENT_BYTES = 60, 12, 22, 1448
+_SACK_OPTION_BYTES, _TLS_RECORD_OVERHEAD_BYTES, _ETHERNET_SEGMENT_BYTES = 12, 22, 1448
 # The SYN-ACK, the FIN and its acknowledgement.
 _UNCOUNTED_SEGMENTS = 3
 _TCP_ESTABLISHED = 1
 # Without acknowledgements, a Linux peer sends new data for about this long, and at most this many segments.
 _SENDING_S, _INITIAL_WINDOW_SEGMENTS = 0.3, 10
-# The kernel scans its whole connection table for half-open connections, and keeps each for a minute.
-_MIN_SCAN_INTERVAL_S, _MAX_SCAN_INTERVAL_S, _MAX_SCAN_CPU_SHARE = 1.0, 30.0, 0.001
 
 
 class TcpStatistics(NamedTuple):
@@ -112,12 +108,7 @@ class ByteMeter:
 
     def __init__(self) -> None:
         self._sockets: dict[socket.socket, SocketMeter] = {}
-        self._syn_counters: list[SynCounter] = []
-        self._syn_count_due_at = 0.0
         self._closed_bytes = 0
-
-    def track_listener(self, listener: socket.socket) -> None:
-        self._syn_counters.append(SynCounter(listener))
 
     def track_socket(self, connection: socket.socket) -> SocketMeter:
         return self._sockets.setdefault(connection, SocketMeter(connection))
@@ -128,11 +119,6 @@ class ByteMeter:
         self._closed_bytes += socket_meter.count_final_bytes()
 
     def count_bytes(self) -> int:
-        if self._syn_counters and (now := time.monotonic()) >= self._syn_count_due_at:
-            started_cpu_s = time.thread_time()
-            self._closed_bytes += _SYN_BYTES * sum(map(SynCounter.count_new_packets, self._syn_counters))
-            interval_s = (time.thread_time() - started_cpu_s) / _MAX_SCAN_CPU_SHARE
-            self._syn_count_due_at = now + min(max(interval_s, _MIN_SCAN_INTERVAL_S), _MAX_SCAN_INTERVAL_S)
         return self._closed_bytes + sum(map(SocketMeter.count_bytes, self._sockets.values()))
 
 

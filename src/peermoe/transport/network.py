@@ -7,12 +7,12 @@ import logging
 import socket
 import ssl
 import time
-from collections.abc import AsyncIterator, Callable, Set
+from collections.abc import AsyncIterator, Callable
 from typing import Any, Protocol
 
 from peermoe.config import Credentials, split_address
 from peermoe.errors import InputError
-from peermoe.transport import syn_filter, tls
+from peermoe.transport import tls
 from peermoe.transport.dial import connect_socket, create_listener
 from peermoe.transport.liveness import TICK_S
 from peermoe.transport.meter import ByteMeter, is_established
@@ -55,14 +55,8 @@ class Network(Protocol):
     ) -> AsyncIterator[tuple[TlsStream, str]]:
         """Listen at once, and yield each stream with its remote host. Raises InputError if that fails."""
 
-    def block_hosts(self, address: str, hosts: Set[str]) -> None:
-        """Replace the hosts whose connection attempts the listener on `address` ignores."""
-
 
 class TlsNetwork:
-    def __init__(self) -> None:
-        self._listeners: dict[str, socket.socket] = {}
-
     def load_identity(self, credentials: Credentials) -> tls.Identity:
         return tls.load_identity(credentials.certificate_file)
 
@@ -97,13 +91,7 @@ class TlsNetwork:
         except OSError as error:
             raise InputError(f"cannot listen on {address}: {error}") from error
         listener.setblocking(False)
-        self._listeners[address] = listener
-        if meter:
-            meter.track_listener(listener)
         return _accept_streams(listener, credentials, meter, postpones_early, is_standby)
-
-    def block_hosts(self, address: str, hosts: Set[str]) -> None:
-        syn_filter.block_hosts(self._listeners[address], hosts)
 
 
 TLS_NETWORK = TlsNetwork()
