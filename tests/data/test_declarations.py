@@ -62,6 +62,7 @@ def test_ambiguous_or_invalid_option_is_refused(text_columns, declarations, mess
         ("dispatch_code", ["09E01", "10D04"], "code"),
         ("glucose", ["5.5"], None),
         ("finding", ["29857009", "386661006"], None),
+        ("finding", ["780.39", "786.50"], None),
         ("treatment", ["ice applied", "oxygen"], None),
     ],
 )
@@ -127,6 +128,25 @@ def test_number_is_converted_from_its_written_or_declared_unit(declaration, loca
 def test_site_declares_only_a_convertible_unit(declaration, local_declaration, message):
     with pytest.raises(InputError, match=message):
         create_format(declaration, (local_declaration,))
+
+
+@pytest.mark.parametrize(
+    ("value", "codes", "words"),
+    [
+        ("R07.9 - Chest pain; no fever", "R079", "Chest pain; no fever"),
+        ("Chest pain (r07.9)", "R079", "Chest pain"),
+        ("780.39, R56.9", "78039 R569", ""),
+        ("780,39", "78039", ""),
+        ("ICD-10: R07.9/I10", "R079 I10", ""),
+        ("SCT:29857009 |Chest pain|", "29857009", "Chest pain"),
+        ("['S72.001A', 'V89.2XXA']", "S72001A V892XXA", ""),
+    ],
+)
+def test_cell_of_codes_is_split_into_codes_and_words(value, codes, words):
+    column = create_format("dx:code").declarations[1]
+    cell = parse_cell(column, value)
+    assert (cell.codes, cell.words, cell.value) == (tuple(codes.split()), words, None)
+    assert parse_cell(column, cell.text) == cell
 
 
 def check_both_readers_raise(path, note_format, message):

@@ -33,11 +33,11 @@ _MIN_SHARE: Final = 0.8
 _MAX_CATEGORY_WORD_COUNT: Final = 4
 # These match a name in lower case, with one space between words.
 _CODE_SYSTEM_PATTERN: Final = re.compile(
-    r"\b(?:icd|snomed|sct|cpt|loinc|icpc|hcpcs)(?!.*(?:title|desc|term|name|version))"
+    r"\b(?:icd|snomed|sct|cpt|loinc|icpc|hcpcs|(?:diagnosis|dx) code)(?!.*(?:title|desc|term|name|version))"
 )
 _CODE_NAME_PATTERN: Final = re.compile(r"code|diagnos|\bdx|concept")
 _CATEGORY_NAME_PATTERN: Final = re.compile(
-    r"\b(?:sex|gender|race|ethnicity|language|insurance|mode|transport|priority|avpu|category|type|status|area)\b"
+    r"\b(?:sex|gender|race|ethnicity|language|insurance|mode|transport|priority|avpu|category|type|status)\b"
     r"|^arrival$"
 )
 
@@ -102,14 +102,14 @@ def propose_column(name: str, values: Sequence[str] = ()) -> Proposal:
         return Proposal(Column(name, "code"), True)
     if is_identifying_column(name):
         return Proposal(Column(name, "text"), True)
+    is_repeated = len(set(values)) <= max(2, (1 - _MIN_SHARE) * len(values))
     is_flag = _is_usual(parse_flag(cell) is not None or cell.text == "1" for cell in cells)
     if not is_flag and _is_usual(map(CODE_PATTERN.match, values)):
         if _CODE_NAME_PATTERN.search(words) and not re.search("zip|post", words):
             return Proposal(Column(name, "code"), True)
-        # ICD-10 has a letter and two digits, and SNOMED at least six digits.
-        if _is_usual(re.match(r"[A-Z]\d\d|\d{6}|\d{3}\.\d", value) for value in values) and any(
-            re.match(r"[A-Z]\d\d|\d{6}", value) for value in values
-        ):
+        # ICD-10 has a letter and two digits, SNOMED at least six digits, and ICD-9 three before its dot.
+        pattern = r"[A-Z]\d\d|\d{6}" + r"|\d{3}\.\d" * is_repeated
+        if _is_usual(re.match(pattern, value) for value in values):
             return Proposal(Column(name, "code"), False)
     if _CATEGORY_NAME_PATTERN.search(words) or (is_flag and any(cell.value is None for cell in cells)):
         return Proposal(Column(name, "category"), True)
@@ -117,12 +117,11 @@ def propose_column(name: str, values: Sequence[str] = ()) -> Proposal:
         units = Counter(cell.unit for cell in cells if cell.unit)
         unit = normalise_unit(units.most_common(1)[0][0]) if units else ""
         return Proposal(Column(name, "number", unit), not _CODE_NAME_PATTERN.search(words) or is_flag)
-    if is_prose_column(name) and (values or not _CODE_NAME_PATTERN.search(words)):
+    if is_prose_column(name) and "code" not in words and (values or not _CODE_NAME_PATTERN.search(words)):
         return Proposal(Column(name, "text"), True)
     word_counts = [len(value.split()) for value in values]
     if _is_usual(count > _MAX_CATEGORY_WORD_COUNT for count in word_counts):
         return Proposal(Column(name, "text"), True)
-    is_repeated = len(set(values)) <= max(2, (1 - _MIN_SHARE) * len(values))
     is_certain = is_repeated and _is_usual(count == 1 for count in word_counts)
     return Proposal(Column(name, "category" if is_repeated else "text"), is_certain)
 

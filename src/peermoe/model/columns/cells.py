@@ -100,6 +100,11 @@ CODE_PATTERN: Final = re.compile(
     r"[.*+\u2020]?(?![^\s,;|:)\]'\"])",
     re.I | re.A,
 )
+# The name of a code system, or a separator that could also be part of a date or a dose.
+_CODE_SEPARATOR_PATTERN: Final = re.compile(
+    r"\b(?:icd[ -]?(?:9|10|11)?(?:-?cm)?|snomed(?:[ -]?ct)?|sct(?:id)?)\b[ :=]*|(?<=\d)[/+](?=[a-z]\d)", re.I
+)
+_DECIMAL_COMMA_PATTERN: Final = re.compile(r"^([a-z\d]\d\d),(\d\d?)$", re.I)
 _ROUNDED_CODE_PATTERN: Final = re.compile(r"\d[.,]\d+e\+\d+", re.I)
 # Flags, sites and conditions of a measurement that leave its meaning unchanged.
 QUALIFIER: Final = (
@@ -234,10 +239,11 @@ def _parse_words(column: Column, text: str) -> Cell:
     if column.type == "code":
         if _ROUNDED_CODE_PATTERN.fullmatch(text) or _is_date(text):
             return Cell(column.name, text, problem=UNREADABLE_VALUE)
-        if spellings := ["".join(groups).upper() for groups in CODE_PATTERN.findall(text)]:
+        content = _CODE_SEPARATOR_PATTERN.sub(" ", _DECIMAL_COMMA_PATTERN.sub(r"\1.\2", text))
+        if spellings := ["".join(groups).upper() for groups in CODE_PATTERN.findall(content)]:
             # Exports write ICD codes with and without the dot.
             codes = tuple(dict.fromkeys(spelling.replace(".", "") for spelling in spellings))
-            words = " ".join(re.findall(r"[^\W\d_][\w']*", CODE_PATTERN.sub(" ", text)))
+            words = " ".join(CODE_PATTERN.sub(" ", content).split()).strip(" ,;:|()[]'\"-")
             return Cell(
                 column.name, " ".join([*spellings, words]).rstrip(), words=words, is_prose=True, codes=codes
             )
