@@ -1,145 +1,112 @@
-"""Predictions wait for personal parts: those of a new fit or, if it fails or hangs, of the last process."""
+"""After a start, predictions wait for a fit to the heads: a new one, or the last process's."""
 
 import asyncio
-import contextlib
-import threading
-from types import SimpleNamespace
-from unittest.mock import AsyncMock, Mock
+from unittest.mock import Mock
 
-import numpy as np
+import msgspec
 import pytest
 
 from peermoe.clinic.ingestion import LoadedNotes
-from peermoe.clinic.training import Training
-from peermoe.environment import HOST_ENVIRONMENT
 from peermoe.errors import RefusalError
-from peermoe.runtime.tasks import TaskOwner
-from peermoe.serving.versions import ServedVersion, VersionId
-
-STORED_FIT = {0: VersionId(0, 1, "digest")}, {"bias": np.full(2, 5, np.float32)}
+from tests.serving.chains import Chains
+from tests.support.latest import BiasTrainer, open_clinic
 
 
-class BiasTrainer:
-    """Its fit raises, or blocks, until `is_released` is set."""
+@pytest.fixture
+def chains():
+    chains = Chains(4096)
+    chains.commit_version(0)
+    return chains
 
-    has_stateless_fit = True
 
-    def __init__(self, problem_code=None):
-        self.is_released = threading.Event()
-        self.bias = np.zeros(2, np.float32)
-        self._problem_code = problem_code
+@pytest.fixture(params=["fails", "hangs"])
+def broken_trainer(request):
+    trainer = BiasTrainer()
+    if request.param == "hangs":
+        trainer.block_fits()
+    else:
+        trainer.error = ValueError("the fit diverged")
+    return trainer
 
-    def export_personal(self):
-        return {"bias": self.bias}
 
-    def import_personal(self, tensors):
-        self.bias = tensors["bias"]
+async def store_bundle(directory, chains, trainer=None):
+    async with open_clinic(directory, chains, trainer) as clinic:
+        await clinic.join_network()
+        return await clinic.latest.refresh_bundle()
+
+
+async def test_stored_fit_answers_for_its_weights_while_a_new_one_fails_or_hangs(
+    tmp_path, chains, broken_trainer
+):
+    await store_bundle(tmp_path, chains)
+    async with open_clinic(tmp_path, chains, broken_trainer) as clinic:
+        await clinic.join_network()
+        await clinic.wait_until(broken_trainer.is_fitting.is_set)
+        assert await clinic.predict_weight() == (1, True)
+
+
+async def test_stored_fit_answers_while_another_job_is_overdue(tmp_path, chains):
+    await store_bundle(tmp_path, chains)
+    async with open_clinic(tmp_path, chains) as clinic:
+        clinic.trainer.block_fits()
+        clinic.training.watchdog.start_round(1, deadline_s=0.05)
+        job = asyncio.ensure_future(clinic.training.run_trainer(clinic.trainer.is_released.wait))
+        await clinic.join_network()
+        await clinic.wait_until(lambda: clinic.latest.bundle and clinic.training.watchdog.is_overdue)
+        assert (await clinic.predict_weight(), job.done()) == ((1, True), False)
+
+
+@pytest.mark.parametrize("stored_fit", ["absent", "outdated", "withdrawn"])
+async def test_predictions_are_refused_until_the_heads_are_fitted(
+    tmp_path, chains, broken_trainer, stored_fit
+):
+    if stored_fit != "absent":
+        await store_bundle(tmp_path, chains)
+    rollback_version = 2 * (stored_fit == "withdrawn")
+    chains.heads[0] = msgspec.structs.replace(chains.commit_version(0), rollback_version=rollback_version)
+    async with open_clinic(tmp_path, chains, broken_trainer) as clinic:
+        await clinic.join_network()
+        await clinic.wait_until(broken_trainer.is_fitting.is_set)
+        with pytest.raises(RefusalError, match="not fitted"):
+            await clinic.predict_weight()
+        assert bool(broken_trainer.error) == ("trainer_failed" in clinic.list_problem_codes())
+        broken_trainer.error = None
+        broken_trainer.is_released.set()
+        await clinic.wait_until(lambda: clinic.latest.bundle)
+        assert await clinic.predict_weight() == (2, True)
+
+
+class CountingTrainer(BiasTrainer):
+    """Each pass adds 1."""
+
+    has_stateless_fit = False
 
     def personalise_model(self, round_number, shared, load_expert):
-        if self._problem_code == "trainer_overdue":
-            self.is_released.wait()
-        elif self._problem_code and not self.is_released.is_set():
-            raise ValueError("the fit diverged")
-        self.bias = np.ones(2, np.float32)
+        load_expert(0)
+        self.bias = self.bias + 1
 
 
-@contextlib.asynccontextmanager
-async def open_training(trainer, stored_fit=None, is_rolled_back=False):
-    """Yield it with its model and a queue of the reported problem codes."""
-    tasks, codes = TaskOwner(), asyncio.Queue()
-    link = SimpleNamespace(report_problem=lambda code, _: codes.put_nowait(code))
-    context = SimpleNamespace(tasks=tasks, link=link, environment=HOST_ENVIRONMENT)
-    model = SimpleNamespace(
-        experts=[0],
-        get_version=lambda _: 1,
-        load_version=lambda expert: ServedVersion(expert, 1, "digest", bytes, {}),
-        get_rollback_count=lambda: 0,
-        is_rolled_back=lambda _: is_rolled_back,
-        wait_until_readable=AsyncMock(),
-        on_rollback_change=Mock(),
-    )
-    training = Training(context, model, trainer, Mock(), True, None, Mock(read_fit=lambda: stored_fit))
-    await training.enable_personalisation()
-    await training.adopt_notes(LoadedNotes(Mock(), None))
-    try:
-        async with asyncio.timeout(60):
-            yield training, model, codes
-    finally:
-        trainer.is_released.set()
-        await tasks.cancel_tasks()
+@pytest.mark.parametrize(("event", "expected_bias"), [("restart", 8), ("merge", 9), ("rollback", 8)])
+async def test_stateful_fit_advances_only_with_a_merge(tmp_path, chains, event, expected_bias):
+    assert (await store_bundle(tmp_path, chains, CountingTrainer())).personal["bias"] == 8
+    if event != "restart":
+        rollback_version = 2 * (event == "rollback")
+        chains.heads[0] = msgspec.structs.replace(chains.commit_version(0), rollback_version=rollback_version)
+    assert (await store_bundle(tmp_path, chains, CountingTrainer())).personal["bias"] == expected_bias
 
 
-@pytest.fixture(params=["trainer_failed", "trainer_overdue"])
-def problem_code(request, monkeypatch):
-    if request.param == "trainer_overdue":
-        monkeypatch.setattr("peermoe.clinic.training._INITIAL_FIT_TIMEOUT_S", 0.05)
-    return request.param
+@pytest.mark.parametrize("is_restored", [True, msgspec.UNSET])
+async def test_version_0_is_fitted_only_in_a_network_from_an_export(tmp_path, is_restored):
+    chains = Chains(4096)
+    spec = msgspec.structs.replace(chains.genesis.model, is_restored=is_restored)
+    chains.genesis = msgspec.structs.replace(chains.genesis, model=spec)
+    assert (await store_bundle(tmp_path, chains)).personal["bias"].any() == bool(is_restored)
 
 
-async def test_stored_fit_stands_in_for_one_that_fails_or_hangs(problem_code):
-    trainer = BiasTrainer(problem_code)
-    async with open_training(trainer, STORED_FIT) as (_, model, codes):
-        await model.start_personalisation()
-        assert (await codes.get(), trainer.bias.tolist()) == (problem_code, [5, 5])
-
-
-async def test_stored_fit_stands_in_while_another_job_is_overdue():
-    trainer = BiasTrainer()
-    async with open_training(trainer, STORED_FIT) as (training, model, codes):
-        training.watchdog.start_round(1, deadline_s=0.05)
-        job = asyncio.ensure_future(training.run_trainer(trainer.is_released.wait))
-        await asyncio.wait_for(model.start_personalisation(), 20)
-        assert (await codes.get(), trainer.bias.tolist(), job.done()) == ("trainer_overdue", [5, 5], False)
-
-
-@pytest.mark.parametrize("stored_fit", [None, STORED_FIT], ids=["absent", "withdrawn"])
-async def test_predictions_wait_for_the_fit_without_valid_stored_parts(problem_code, stored_fit):
-    trainer = BiasTrainer(problem_code)
-    async with open_training(trainer, stored_fit, is_rolled_back=True) as (_, model, codes):
-        wait = model.start_personalisation()
-        assert await codes.get() == problem_code
-        await asyncio.wait([wait], timeout=1.5)
-        assert not wait.done()
-        trainer.is_released.set()
-        await wait
-        assert trainer.bias.tolist() == [1, 1]
-
-
-async def test_wait_ends_without_a_fit_and_the_clinic_is_unfitted_until_one_succeeds(
-    problem_code, monkeypatch
-):
-    for name in ("_FAILED_FIT_TIMEOUT_S", "_SLOW_FIT_TIMEOUT_S"):
-        monkeypatch.setattr(f"peermoe.clinic.training.{name}", 0.05)
-    trainer, is_published = BiasTrainer(problem_code), asyncio.Event()
-    async with open_training(trainer) as (training, model, _):
-        model.on_rollback_change = is_published.set
-        await model.start_personalisation()
-        with pytest.raises(RefusalError, match="not fitted"):
-            await training.export_personal()
-        trainer.is_released.set()
-        await is_published.wait()
-        assert (await training.export_personal())["bias"].tolist() == [1, 1]
-
-
-@pytest.mark.parametrize(("stored_version", "expected_bias"), [(1, [5, 5]), (0, [1, 1])])
-async def test_restart_keeps_a_stateful_fit_only_for_the_same_weights(stored_version, expected_bias):
-    trainer, stored_fit = BiasTrainer(), ({0: VersionId(0, stored_version, "digest")}, STORED_FIT[1])
-    trainer.has_stateless_fit = False
-    async with open_training(trainer, stored_fit) as (_, model, _):
-        await model.start_personalisation()
-        assert trainer.bias.tolist() == expected_bias
-
-
-async def test_export_that_the_last_expert_wakes_has_the_fitted_parts():
-    async with open_training(BiasTrainer()) as (training, model, _):
-        _, personal = await asyncio.gather(model.start_personalisation(), training.export_personal())
-        assert personal["bias"].tolist() == [1, 1]
-
-
-async def test_notes_are_adopted_again_after_a_trainer_error():
-    async with open_training(BiasTrainer()) as (training, _, _):
+async def test_notes_are_adopted_again_after_a_trainer_error(tmp_path, chains):
+    async with open_clinic(tmp_path, chains) as clinic:
         notes = LoadedNotes(Mock(adopt_notes=Mock(side_effect=[MemoryError, None])), None)
         with pytest.raises(RefusalError, match="MemoryError"):
-            await training.adopt_notes(notes)
-        await training.adopt_notes(notes)
+            await clinic.training.adopt_notes(notes)
+        await clinic.training.adopt_notes(notes)
         assert notes.train.adopt_notes.call_count == 2

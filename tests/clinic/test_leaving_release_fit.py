@@ -1,23 +1,20 @@
-from types import SimpleNamespace
 from unittest.mock import AsyncMock, Mock
 
 import pytest
 
 from peermoe.clinic.release_loader import ReleaseLoader
-from peermoe.environment import HOST_ENVIRONMENT
-from tests.clinic.test_initial_personalisation import BiasTrainer, open_training
+from tests.serving.chains import Chains
+from tests.support.latest import BiasTrainer, open_clinic
 
 
-@pytest.mark.parametrize(("is_training", "expected_bias"), [(True, [1, 1]), (False, [0, 0])])
-async def test_leaving_clinic_fits_a_release_as_configured(tmp_path, is_training, expected_bias):
-    context = SimpleNamespace(name="north", environment=HOST_ENVIRONMENT)
-    config = SimpleNamespace(state_directory=tmp_path, expert_memory_mb=1, train=is_training)
-    trainer = BiasTrainer()
-    async with open_training(BiasTrainer()) as (training, _, _):
-        training.ingestion = Mock(train_notes=None, prepare_notes=AsyncMock(return_value=Mock()))
-        loader = ReleaseLoader(context, config, Mock(create_trainer=lambda _: trainer), training)
-        loader._open_weights = Mock()
+@pytest.mark.parametrize("is_training", [True, False])
+async def test_leaving_clinic_fits_a_release_as_configured(tmp_path, is_training):
+    async with open_clinic(tmp_path, Chains(4096), is_training=is_training) as clinic:
+        await clinic.join_network()
+        storage = Mock(definition=Mock(create_trainer=lambda _: BiasTrainer()))
+        storage.open_release().open_versions = clinic.store.list_versions
+        clinic.ingestion.prepare_notes = AsyncMock(return_value=Mock())
+        loader = ReleaseLoader(clinic.context, clinic.config, storage, clinic.training)
         # As `POST /v1/leave` does.
-        training.is_enabled = False
-        await loader.fit_manifest({})
-    assert trainer.bias.tolist() == expected_bias
+        clinic.training.is_enabled = False
+        assert (await loader.fit_manifest({})).load_personal()["bias"].any() == is_training

@@ -1,11 +1,8 @@
-"""The ledger shows a clinic with an empty disk that it has had notes."""
+"""Only `train = false` lets a clinic adopt a release without notes, whatever its disk and its past."""
 
 import pytest
 
-from peermoe.coordinator.core import promotions, releases
 from peermoe.errors import RefusalError
-from peermoe.protocol.control import Health
-from tests.coordinator.test_machine import Driver
 from tests.support.approval import ApprovalHarness
 
 
@@ -27,40 +24,30 @@ async def test_clinic_with_an_empty_disk_adopts_no_fit_without_notes(tmp_path, r
     assert await clinic.promote_release(release) == b"notes"
 
 
+async def test_clinic_without_any_record_of_its_notes_waits_for_them(tmp_path):
+    """As after `invite --replace`, or if the notes went missing before the ledger listed trainers."""
+    clinic = ApprovalHarness(tmp_path, None)
+    with pytest.raises(RefusalError, match="train = false"):
+        await clinic.promote_release("r1")
+    clinic.train_notes = b"notes"
+    assert await clinic.promote_release("r1") == b"notes"
+
+
 @pytest.mark.parametrize("release", ["r1", "r2"])
-async def test_wiped_clinic_that_never_had_notes_adopts_a_release(tmp_path, release):
-    clinic = await create_wiped_clinic(tmp_path, None)
+async def test_wiped_clinic_that_no_longer_trains_adopts_a_release(tmp_path, release):
+    clinic = await create_wiped_clinic(tmp_path, b"notes")
+    clinic.training.is_personalised = False
     assert await clinic.promote_release(release) == b""
 
 
-async def test_only_the_ledgers_trainers_count_if_the_adopted_release_was_deleted(tmp_path):
-    clinic = await create_wiped_clinic(tmp_path, None)
-    clinic.channel._loader.query_blobs.return_value = None
-    # A coordinator of 0.2.0 omits the field.
-    for has_had_notes in (None, True):
-        clinic.has_had_notes = has_had_notes
-        with pytest.raises(RefusalError, match="cannot be fitted"):
-            await clinic.promote_release("r2")
-    clinic.has_had_notes = False
-    assert await clinic.promote_release("r2") == b""
-
-
-async def test_wiped_clinic_that_no_longer_trains_adopts_a_release(tmp_path):
-    clinic = await create_wiped_clinic(tmp_path, b"notes")
-    clinic.training.is_personalised = False
-    assert await clinic.promote_release("r1") == b""
-
-
-async def test_former_trainer_adopts_no_first_promotion_without_notes(tmp_path):
-    driver = Driver()
-    for note_count in (10, 0):
-        driver.send_messages("a", Health("0.2.0", note_count=note_count, is_training=True))
-        driver.send_messages("b", Health("0.2.0", note_count=0, is_training=True))
-    driver.restart_coordinator(driver.replay_records(), "abcd")
-    releases.create_release(driver.machine._context, "r1", 0.0)
-    promotions.promote_release(driver.machine._context, "r1", [])
-    assert not promotions.describe_approval(driver.view.state, "b").has_had_notes
+@pytest.mark.parametrize("is_wiped", [False, True])
+async def test_adoption_without_notes_stays_served_but_is_not_repeated(tmp_path, is_wiped):
+    """Release 0.2.1 made such adoptions for clinics that train."""
     clinic = ApprovalHarness(tmp_path, None)
-    clinic.has_had_notes = promotions.describe_approval(driver.view.state, "a").has_had_notes
+    clinic.training.is_personalised = False
+    await clinic.promote_release("r1")
+    clinic = ApprovalHarness(tmp_path / "empty" if is_wiped else tmp_path, None, clinic.adoption)
+    await clinic.apply_approval(clinic.adoption.promotion)
+    assert clinic.channel.served_promotion == clinic.adoption.promotion
     with pytest.raises(RefusalError, match="cannot be fitted"):
         await clinic.promote_release("r1")

@@ -47,7 +47,6 @@ async def test_equal_fit_of_another_release_does_not_replace_the_served_one(tmp_
 async def test_upgrade_binds_stored_fits_to_the_releases_that_exist_at_the_join(tmp_path):
     for release in ("kept", "recreated", "deleted"):
         write_undated_manifest(tmp_path, release, b"scored")
-    await ApprovalHarness(tmp_path, b"later").join_network()
     await ApprovalHarness(tmp_path, b"later", None, {"kept": 1.0, "recreated": 2.0}).join_network()
     clinic = ApprovalHarness(tmp_path, b"later", None, {"kept": 1.0, "recreated": 3.0, "deleted": 4.0})
     served = [await clinic.promote_release(release) for release in clinic.creation_times]
@@ -58,10 +57,3 @@ async def test_restored_undated_file_does_not_replace_a_later_fit(tmp_path):
     await ApprovalHarness(tmp_path, b"scored", None, {"r1": 1.0}).evaluate_release("r1")
     write_undated_manifest(tmp_path, "r1", b"earlier")
     assert await ApprovalHarness(tmp_path, b"later", None, {"r1": 1.0}).promote_release("r1") == b"scored"
-
-
-@pytest.mark.parametrize("creation_times", [{}, {"r1": 1.0}])
-async def test_last_scored_fit_is_served_across_coordinators_of_both_versions(tmp_path, creation_times):
-    await ApprovalHarness(tmp_path, b"first", None, {"r1": 1.0}).evaluate_release("r1")
-    await ApprovalHarness(tmp_path, b"second").evaluate_release("r1")
-    assert await ApprovalHarness(tmp_path, b"third", None, creation_times).promote_release("r1") == b"second"

@@ -81,7 +81,7 @@ def test_answers_survive_a_missed_rollback_and_a_restart_without_exports(tmp_pat
         assert export_tensors(cluster, name) == expected_tensors
 
         cluster.wipe_node(name)
-        wait_until(lambda: list(cluster.state_directory.glob(f"**/{name}/**/v1.fit")))
+        wait_until(lambda: list(cluster.state_directory.glob(f"**/{name}/**/v1.bundle")))
         cluster.kill_nodes(name)
         shutil.rmtree(path.parent)
         cluster.start_node(name, wait=False)

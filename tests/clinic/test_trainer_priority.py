@@ -10,10 +10,9 @@ from peermoe.runtime.tasks import TaskOwner
 
 async def test_urgent_job_has_a_higher_cpu_priority_but_never_overlaps_another_job():
     link = SimpleNamespace(report_problem=None)
-    context = SimpleNamespace(tasks=TaskOwner(), link=link, environment=HOST_ENVIRONMENT)
-    training = Training(
-        context, SimpleNamespace(experts=[]), None, None, True, None, SimpleNamespace(save_fit=None)
-    )
+    context = SimpleNamespace(tasks=TaskOwner(), link=link, environment=HOST_ENVIRONMENT, genesis=None)
+    config = SimpleNamespace(train=True, data_directory=None)
+    training = Training(context, SimpleNamespace(experts=[]), None, None, None, config, None)
     has_second_started = threading.Event()
 
     def run_first_job():

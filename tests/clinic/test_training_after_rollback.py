@@ -13,9 +13,9 @@ from tests.coordinator.test_machine import DECLARATION
 
 
 async def test_trainer_waits_for_the_restored_versions_of_all_used_experts():
-    context = SimpleNamespace(tasks=TaskOwner(), link=mock.Mock(), environment=HOST_ENVIRONMENT)
+    context = SimpleNamespace(tasks=TaskOwner(), link=mock.Mock(), environment=HOST_ENVIRONMENT, genesis=None)
     model = mock.AsyncMock(experts=[0, 1], has_all_experts=True, is_rolling_back=True)
-    training = Training(context, model, None, None, True, None, mock.Mock())
+    training = Training(context, model, None, None, None, mock.Mock(data_directory=None), None)
     await training.wait_for_inputs([0], lambda *_: False)
     model.wait_until_current.assert_awaited_once_with([0, 1])
 
@@ -29,7 +29,7 @@ async def test_declaration_names_the_shared_version_of_the_selection(monkeypatch
     training, author = mock.AsyncMock(train_experts=train_experts), mock.Mock()
     training.watchdog.run_job, author.core.untrained_experts = lambda job: job, {0}
     selection = Selection(shared=ServedVersion(-1, 7, "digest", bytes, {}))
-    await RoundDriver(mock.Mock(), mock.Mock(), training, author)._train_experts(
+    await RoundDriver(mock.Mock(), mock.Mock(), mock.Mock(), training, author)._train_experts(
         TrainExperts(1, selection, [0])
     )
     assert author.submit_contribution.call_args.args[0].shared_version == 7

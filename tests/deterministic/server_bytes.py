@@ -99,7 +99,7 @@ def reset_peers_and_retry(schedule):
 async def _retry_reads(model, expert, ends_at):
     while asyncio.get_running_loop().time() < ends_at:
         with contextlib.suppress(RefusalError):
-            await model.read_version(expert)
+            await model.wait_for_versions({expert: 0})
         await asyncio.sleep(0.05)
 
 

@@ -38,12 +38,11 @@ def read_version(network, name, min_version):
     async def retry_check():
         while True:
             with contextlib.suppress(RefusalError):
-                await model.wait_until_readable({0: min_version})
-                return model.load_version(0)
+                return (await latest.select_bundle({0: min_version})).versions[0]
             await asyncio.sleep(0.5)
 
     node = network.clinics[name]
-    model, task = node.service.model, node.process.run_function(node.tasks.start_task, retry_check())
+    latest, task = node.service.latest, node.process.run_function(node.tasks.start_task, retry_check())
     network.run_until(task.done, 20)
     return task.result()
 

@@ -65,9 +65,11 @@ def test_serve_refuses_an_outdated_export_and_an_offline_export_follows_a_rollba
     refusal = deployment.run_command(CLINIC, "serve", "--model-file", old_file, expected_code=2)
     assert "is behind what the clinic has served" in refusal.stderr
     assert read_bounds(checkpoints.parent).describe_regression(ModelFile(new_file).versions, None) is None
-    # As if the clinic had crashed before it stored the restored weights.
     shutil.rmtree(checkpoints)
     shutil.copytree(tmp_path / "withdrawn", checkpoints)
+    assert "missing or damaged" in deployment.run_command(CLINIC, *arguments, expected_code=1).stderr
+    # As if the clinic had crashed before it stored the restored weights.
+    (checkpoints.parent / "served" / "v1.bundle").unlink()
     assert "has withdrawn" in deployment.run_command(CLINIC, *arguments, expected_code=1).stderr
 
 
@@ -174,8 +176,8 @@ def test_rollback_that_cannot_be_recorded_still_withdraws_the_offline_export(
     deployment.run_command(COORDINATOR, "rollback", "--release", "v1")
     version = wait_for_shared_head(deployment)
     deployment.stop_node(CLINIC)
-    assert "has no valid index" in deployment.run_command(CLINIC, *arguments, expected_code=1).stderr
+    assert "has no valid record" in deployment.run_command(CLINIC, *arguments, expected_code=1).stderr
     deployment.start_node(CLINIC)
     wait_for_shared_head(deployment)
-    wait_until(lambda: list((deployment.directory / CLINIC / "state/checkpoints").glob("*.index")))
+    wait_until(lambda: list((deployment.directory / CLINIC / "state/served").glob("v1.bundle")))
     assert f"shared={version} " in deployment.run_command(CLINIC, *arguments).stdout

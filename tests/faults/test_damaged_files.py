@@ -29,15 +29,15 @@ pytestmark = pytest.mark.long_fault
 CLINIC = "clinic-0000"
 RELEASE = "2027.1"
 TEXTS = ["45yo F c/o chest pain. with diaphoresis. HR 120", "sore throat for two days", "ankle sprain"]
-# It has no known quantity, so the clinic stores the unit of its notes in `personal/v1.units`.
+# It has no known quantity, so the clinic's personal parts have its check.
 COLUMN = "marker"
 RECORDS = [*({"text": text, COLUMN: None} for text in TEXTS), {"text": TEXTS[1], COLUMN: "99 mmol/L"}]
 EXPERTS = ["shared", *range(64)]
 # The sweep fails if it finds no file in one of these entries of a state directory.
 STATE_ENTRIES = {
     CLINIC: {
-        *("blobs", "blobs.sqlite", "checkpoints", "embeddings", "owner.json", "personal/v*.fit"),
-        *("personal/v*.units", "reconnects", "releases", "served", "witness.sqlite"),
+        *("blobs", "blobs.sqlite", "checkpoints", "embeddings", "owner.json", "served/v*.bundle"),
+        *("reconnects", "releases", "served/v*.bounds", "witness.sqlite"),
     },
     COORDINATOR: {"checkpoint_setting", "dashboard.json", "ledger.sqlite", "reconnects", "shared"},
 }

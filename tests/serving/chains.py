@@ -23,11 +23,18 @@ EXPERT_COUNT = 4
 
 
 class Chains:
-    def __init__(self, expert_bytes=512 << 10, encoding="int2", model="synthetic"):
+    def __init__(self, expert_bytes=512 << 10, encoding="int2", model="synthetic", definition=None):
+        """`definition` is a model that replaces the one of `model`, and has as many experts."""
         options = {"expert_count": EXPERT_COUNT} if model == "synthetic" else {}
         settings = ModelSettings(model=model, expert_bytes=expert_bytes, encoding=encoding, options=options)
         self.genesis = create_genesis("test", settings, {})
-        self.layout, self._model = ModelLayout(self.genesis.model), load_model(self.genesis.model)
+        self._model = definition or load_model(self.genesis.model)
+        self.layout = ModelLayout(definition.spec if definition else self.genesis.model)
+        if definition:
+            digests = {
+                e: compute_digest(self.create_initial_weights(e)) for e in self.genesis.initial_digests
+            }
+            self.genesis = replace(self.genesis, model=definition.spec, initial_digests=digests)
         digests, self._codec = self.genesis.initial_digests, UpdateCodec(self.genesis.model, encoding)
         self.packages = PackageCodec(
             self._codec,
@@ -64,6 +71,13 @@ class Chains:
         if parent is None:
             self.heads[expert] = head
         return head
+
+    def commit_weights(self, expert, tensors):
+        """Return a head that has no step."""
+        weights = self.layout.get_layout(expert).build_file(tensors)
+        self.blobs[digest := compute_digest(weights)] = weights
+        self.heads[expert] = Head(expert, expert, next(self._numbers[expert]), digest, (), None, None, 0)
+        return self.heads[expert]
 
     def repeat_version(self, head):
         """Return the new head after a move or a rollback to `head`."""

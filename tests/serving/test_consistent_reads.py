@@ -1,4 +1,3 @@
-import asyncio
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from unittest.mock import AsyncMock, Mock
@@ -10,23 +9,6 @@ from peermoe.clinic import export
 from peermoe.errors import RefusalError
 from tests.serving.chains import Chains
 from tests.serving.test_local_model import open_model
-from tests.serving.test_predictor import ParityModel
-
-
-@pytest.mark.parametrize(
-    "fields", [{"step_digest": None}, {}, {"lineage": 70}], ids=["restored", "merged since", "moved since"]
-)
-async def test_rollback_holds_readers_until_its_versions_and_personal_parts_are_ready(tmp_path, fields):
-    chains, is_fitted = Chains(4096), asyncio.Event()
-    async with open_model(tmp_path, chains, 1e9) as (model, exchange):
-        await exchange.deliver_until(lambda: model.is_caught_up)
-        model.start_personalisation = lambda: asyncio.ensure_future(is_fitted.wait())
-        model.handle_heads([msgspec.structs.replace(chains.commit_version(0), rollback_version=1, **fields)])
-        await exchange.deliver_until(lambda: not model.has_stale_experts)
-        with pytest.raises(RefusalError, match="rollback"):
-            model.check_readable()
-        is_fitted.set()
-        await model.wait_until_readable({0: 1})
 
 
 async def test_empty_version_is_no_rollback(tmp_path):
@@ -37,18 +19,16 @@ async def test_empty_version_is_no_rollback(tmp_path):
         assert (model.heads[0].version, model.is_rolling_back) == (2, False)
 
 
-async def test_clinic_without_its_personal_parts_abstains():
-    model = ParityModel()
-    model._predictor.is_unfitted = lambda: True
-    (row,) = msgspec.json.decode(b"".join(await model._predictor.predict_texts(["1"])))["predictions"]
-    assert (row["label"], row["abstain_reason"]) == (None, "unfitted_model")
-
-
-async def test_prediction_that_spans_a_rollback_is_refused():
-    model = ParityModel()
-    model._predictor.get_rollback_count = Mock(side_effect=[0, 1])
-    with pytest.raises(RefusalError, match="rolled back"):
-        await model.predict_texts(["1"])
+async def test_other_weights_under_the_installed_number_are_downloaded(tmp_path):
+    """As after a recovery from stale witnesses, which numbers its versions again."""
+    chains = Chains(4096)
+    async with open_model(tmp_path, chains, 1e9) as (model, exchange):
+        initial = chains.heads[0]
+        for _ in range(2):
+            head = msgspec.structs.replace(chains.commit_version(0, initial), version=1)
+            model.handle_heads([head])
+            await exchange.deliver_until(lambda: not model.has_stale_experts)
+            assert model.load_version(0).digest == head.digest
 
 
 async def test_export_that_spans_a_rollback_is_assembled_again(monkeypatch):

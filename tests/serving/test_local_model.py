@@ -12,9 +12,6 @@ from peermoe.environment import HOST_ENVIRONMENT
 from peermoe.errors import RefusalError
 from peermoe.runtime.tasks import TaskOwner
 from peermoe.serving.local_model import LocalModel
-from peermoe.serving.served_index import read_index
-from peermoe.serving.weights import WeightStore
-from peermoe.storage.cache import CacheDirectory
 from tests.serving.chains import Chains
 
 
@@ -98,7 +95,7 @@ async def test_restarted_clinic_predicts_only_once_every_expert_has_reached_its_
             await model.wait_until_readable({})
         with pytest.raises(RefusalError, match="still fetching expert 3"):
             model.load_version(3)
-        await exchange.deliver_until(lambda: model.is_caught_up)
+        await exchange.deliver_until(lambda: model.is_readable)
         await model.wait_until_readable({3: 1})
 
 
@@ -106,7 +103,7 @@ async def test_restarted_clinic_predicts_only_once_every_expert_has_reached_its_
 async def test_small_experts_that_are_not_trained_wait_for_the_closing_or_a_request(tmp_path, is_requested):
     chains = Chains(4096)
     async with open_model(tmp_path, chains, 1e6, resident_count=100) as (model, exchange):
-        await exchange.deliver_until(lambda: model.is_caught_up)
+        await exchange.deliver_until(lambda: model.is_readable)
         model.set_priorities([0])
         model.handle_heads([chains.commit_version(expert) for expert in range(3)])
         assert await exchange.deliver_until(lambda: model.get_version(0) == 1) == 1
@@ -135,18 +132,6 @@ async def test_retries_wait_even_if_the_experts_have_failed_different_numbers_of
                 for _ in range(8):
                     await asyncio.sleep(0)
         assert failure_count == 2
-
-
-async def test_index_is_written_while_versions_keep_changing(tmp_path, monkeypatch):
-    monkeypatch.setattr("peermoe.serving.local_model.DEFERRAL_S", 0.001)
-    monkeypatch.setattr(WeightStore, "get_index", lambda _: {0: object()})
-    chains, directory = Chains(4096), CacheDirectory(tmp_path)
-    async with open_model(tmp_path, chains) as (model, exchange):
-        model.handle_heads([chains.commit_version(0)])
-        model.set_priorities([0])
-        await exchange.deliver_until(lambda: read_index(directory).get(0, ())[:2] == (0, 1))
-        (store := chains.open_store(tmp_path)).restore_versions()
-        assert store.get_served(0).digest == chains.heads[0].digest
 
 
 async def test_polling_for_many_missing_versions_asks_the_coordinator_once(tmp_path):

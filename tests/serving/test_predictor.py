@@ -12,6 +12,7 @@ from aiohttp.test_utils import make_mocked_request
 from peermoe.environment import HOST_ENVIRONMENT
 from peermoe.model.protocol import SHARED
 from peermoe.serving.api import PredictionApi
+from peermoe.serving.bundle import Bundle
 from peermoe.serving.prediction import Predictor
 from peermoe.serving.versions import ServedVersion
 
@@ -22,10 +23,11 @@ class ParityModel:
     def __init__(self):
         self.versions = {SHARED: 1, 0: 1}
         self.is_waiting, self.may_continue = threading.Event(), threading.Event()
-        self._predictor = Predictor(self.load_version, self, ["even", "odd"], HOST_ENVIRONMENT, {})
+        self._predictor = Predictor(["even", "odd"], HOST_ENVIRONMENT)
 
-    def load_version(self, expert):
-        return ServedVersion(expert, self.versions[expert], "", b"", {})
+    async def select_bundle(self, min_versions=()):
+        versions = {e: ServedVersion(e, version, "", bytes, {}) for e, version in self.versions.items()}
+        return Bundle(versions, self, {}, ())
 
     def route_texts(self, texts, shared):
         if "13" in texts:
@@ -37,7 +39,7 @@ class ParityModel:
         return np.eye(2)[batch.numbers % 2]
 
     async def predict_texts(self, texts):
-        return json.loads(b"".join(await self._predictor.predict_texts(texts)))
+        return json.loads(b"".join(await self._predictor.predict_texts(texts, await self.select_bundle())))
 
 
 async def test_large_request_lets_a_small_one_pass_and_keeps_its_versions():
@@ -70,7 +72,9 @@ async def test_large_chunked_bodies_are_read_one_at_a_time():
         return asyncio.ensure_future(api.answer_request(make_mocked_request("POST", "/", payload=stream)))
 
     model, select_model, padding = ParityModel(), AsyncMock(return_value=None), b" " * (3 << 20)
-    api = PredictionApi(Mock(columns=(), get_columns=tuple), model._predictor, AsyncMock(), select_model)
+    api = PredictionApi(
+        Mock(columns=(), get_columns=tuple), model._predictor, model.select_bundle, select_model
+    )
     large = [send_chunked_body(b'{"texts": ["13"]}' + padding) for _ in range(2)]
     await asyncio.to_thread(model.is_waiting.wait)
     assert (await send_chunked_body(b'{"texts": ["2"]}')).status == 200

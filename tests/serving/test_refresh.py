@@ -7,7 +7,7 @@ from peermoe.protocol.control import MAX_STEP_COUNT, Head, Heads, RequestHeads, 
 from peermoe.serving import refresh_events as events
 from peermoe.serving.refresh import MAX_FAILURE_COUNT, RefreshCore
 from peermoe.serving.updates import Update, choose_sources, get_package_id, plan_update
-from peermoe.serving.versions import VersionId
+from peermoe.serving.versions import ServedVersion
 from peermoe.transport.endpoint import Peer
 
 FILE_SIZE, STEP_SIZE = 20_000_000, 182_000
@@ -29,7 +29,7 @@ class Driver:
         self.handle_events(events.Welcomed(dict.fromkeys(self.served, min_version)))
 
     def get_served(self, expert):
-        return VersionId(expert, self.served[expert].version, self.served[expert].digest)
+        return ServedVersion(expert, self.served[expert].version, self.served[expert].digest, bytes, {})
 
     def list_packages(self, expert):
         return [get_package_id(self.served[expert])]

@@ -1,5 +1,6 @@
 import asyncio
 import threading
+from unittest.mock import Mock
 
 from peermoe.runtime.tasks import TaskOwner, Worker
 from peermoe.serving.version_bounds import BOUNDS_DIRECTORY_NAME, BoundsRecorder, read_bounds
@@ -7,20 +8,15 @@ from peermoe.storage.cache import CacheDirectory
 
 
 def create_recorder(state_directory, tasks):
-    """Its clinic serves version 3 of every expert."""
     directory = CacheDirectory(state_directory / BOUNDS_DIRECTORY_NAME)
-    return BoundsRecorder(directory, tasks, Worker("bounds"), lambda _: 3, lambda _: None)
+    return BoundsRecorder(directory, tasks, Worker("bounds"))
 
 
-async def test_heads_are_recorded_before_they_are_served_and_unserved_ones_are_dropped_at_exit(
-    tmp_path, monkeypatch
-):
+async def test_versions_are_recorded_before_they_are_served_and_never_lowered(tmp_path, monkeypatch):
     monkeypatch.setattr("peermoe.storage.cached_record._WRITE_TIMEOUT_S", 60)
-    tasks, stored = TaskOwner(), asyncio.Queue()
-    create_recorder(tmp_path, tasks).record_heads({0: 5}, lambda: stored.put_nowait(read_bounds(tmp_path)))
-    assert (await stored.get()).describe_regression({0: 3}, None) == "expert 0 is at version 3, below 5"
-    await tasks.cancel_tasks()
-    assert read_bounds(tmp_path).max_versions == {0: 3}
+    for version in (5, 4):
+        await create_recorder(tmp_path, TaskOwner()).record_versions({0: Mock(version=version)})
+        assert read_bounds(tmp_path).describe_regression({0: 3}, None) == "expert 0 is at version 3, below 5"
 
 
 async def test_hung_write_does_not_keep_a_version_from_being_served(tmp_path, monkeypatch):

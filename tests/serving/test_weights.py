@@ -1,6 +1,5 @@
 import tracemalloc
 from types import SimpleNamespace
-from unittest import mock
 
 import pytest
 from msgspec.structs import replace
@@ -8,7 +7,8 @@ from msgspec.structs import replace
 from peermoe.blobs.store import compute_digest
 from peermoe.errors import RefusalError
 from peermoe.serving.updates import plan_update
-from peermoe.storage.cache import CACHE_RESERVED_BYTES, CacheDirectory
+from peermoe.serving.versions import StoredVersion
+from peermoe.storage.cache import CACHE_RESERVED_BYTES
 from tests.serving.chains import EXPERT_COUNT, Chains
 from tests.support.damage import flip_bit
 
@@ -110,31 +110,34 @@ def test_restart_reuses_the_files_once_a_head_confirms_them(chains, tmp_path, re
     check_served(store, head)
 
 
+def save_versions(store):
+    with store.save_versions(versions := store.list_versions()):
+        return {expert: StoredVersion(*served[:3], served.blob_digest) for expert, served in versions.items()}
+
+
 @each_memory_limit
-def test_index_restores_the_served_version_and_not_the_newest_file(chains, tmp_path, resident_count):
+def test_saved_versions_restore_the_served_version_and_not_the_newest_file(chains, tmp_path, resident_count):
     store = chains.open_store(tmp_path, resident_count)
     previous, _ = (chains.advance_expert(store, 0) for _ in range(2))
     chains.install_head(store, head := chains.repeat_version(previous))
-    store.save_versions()
-    (store := chains.open_store(tmp_path, resident_count)).restore_versions()
+    saved = save_versions(store)
+    (store := chains.open_store(tmp_path, resident_count)).restore_versions(saved)
     check_served(store, head)
-
-    flip_bit(*tmp_path.glob("*.index"), 8)
-    (store := chains.open_store(tmp_path, resident_count)).restore_versions()
-    assert store.get_served(0) is None
 
 
 @each_memory_limit
-def test_crash_before_the_next_index_leaves_the_indexed_version(chains, tmp_path, resident_count):
+def test_crash_before_the_next_record_leaves_the_saved_version(chains, tmp_path, resident_count):
     store = chains.open_store(tmp_path, resident_count)
     head = chains.advance_expert(store, 0)
-    store.save_versions()
+    saved = save_versions(store)
     for _ in range(15):
         chains.advance_expert(store, 0)
         store.save_expert(0)
-    with mock.patch.object(CacheDirectory, "write_file", side_effect=SystemExit), pytest.raises(SystemExit):
-        store.save_versions()
-    (store := chains.open_store(tmp_path, resident_count)).restore_versions()
+    with pytest.raises(SystemExit), store.save_versions(store.list_versions()):
+        raise SystemExit
+    chains.advance_expert(store, 0)
+    store.save_expert(0)
+    (store := chains.open_store(tmp_path, resident_count)).restore_versions(saved)
     check_served(store, head)
 
 

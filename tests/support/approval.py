@@ -6,6 +6,7 @@ from peermoe.blobs.store import compute_digest
 from peermoe.clinic.approval import ApprovedChannel
 from peermoe.ledger.promotions import Adoption, Promotion
 from peermoe.protocol.control import Approval, ReleaseBlob
+from peermoe.serving.bundle import Bundle
 from peermoe.serving.release_store import Manifest, ReleaseStore
 from peermoe.storage.cache import CacheDirectory
 
@@ -15,12 +16,11 @@ BLOBS = {0: ReleaseBlob(0, compute_digest(b""), None, 0)}
 class ApprovalHarness:
     """A fit's personal parts are the bytes in `train_notes`. `adoption` is the ledger's record.
 
-    `creation_times` has the coordinator's releases. It is empty if that runs 0.2.0.
+    `creation_times` has the coordinator's releases.
     """
 
     def __init__(self, directory, train_notes, adoption=None, creation_times=()):
         self.adoption = adoption
-        self.has_had_notes = False
         self.train_notes = train_notes
         self.creation_times = dict(creation_times)
         self.ingestion = Mock(read_exports=AsyncMock(), train_notes=Mock(texts=train_notes))
@@ -30,15 +30,13 @@ class ApprovalHarness:
         self._context.tasks.start_task = lambda coroutine: coroutine.close()
         loader = AsyncMock(store=ReleaseStore(directory, CacheDirectory(directory)))
         loader.creation_times = self.creation_times
-        loader.query_creation_times.side_effect = lambda _: self.creation_times or None
-        loader.query_blobs.return_value = BLOBS
+        loader.query_creation_times.side_effect = lambda _: self.creation_times
         loader.worker.run_function.side_effect = lambda function, *arguments: function(*arguments)
         loader.fetch_release.return_value = loader.fetch_promotion.return_value = BLOBS
         loader.fit_manifest.side_effect = self._fit_manifest
         loader.score_manifest.side_effect = lambda manifest, *_: manifest.personal
-        self.training = training = Mock(
-            ingestion=self.ingestion, expects_notes=lambda: bool(self.train_notes)
-        )
+        loader.open_bundle.return_value = Bundle({}, None, {}, ())
+        self.training = training = Mock(ingestion=self.ingestion, is_personalised=True)
         bounds = Mock(record_approval=lambda _: AsyncMock())
         self.channel = ApprovedChannel(self._context, loader, training, bounds)
 
@@ -55,7 +53,7 @@ class ApprovalHarness:
         return await self.channel.evaluate_release(Mock(release=release))
 
     async def apply_approval(self, promotion):
-        self.channel.handle_approval(Approval(promotion, self.adoption, self.has_had_notes))
+        self.channel.handle_approval(Approval(promotion, self.adoption))
         await self.channel._update_channel()
 
     async def promote_release(self, release):
@@ -66,6 +64,6 @@ class ApprovalHarness:
         await self.apply_approval(promotion)
         return self.channel.served_manifest.personal
 
-    def _fit_manifest(self, blobs, expected_digest=None):
+    def _fit_manifest(self, blobs):
         notes = self.train_notes
         return Manifest(blobs, notes or b"", has_notes=bool(notes))

@@ -13,6 +13,9 @@ from benchmarks.faults.directed.operations import roll_back_model
 from peermoe.testing.checker.workload import TEXTS
 from tests.support.commands import wait_until
 
+# A clinic has stored its bundle this long after the last change.
+_STORE_DELAY_S = 6
+
 
 def find_predictions(network, clinic):
     return network.call_node(clinic, "POST", "/v1/predict", {"texts": TEXTS})[1].get("predictions")
@@ -60,10 +63,13 @@ def restart_with_slow_personalisation(network):
     network.wait_for_rounds(3)
     network.pause_training()
     expected = [read_first_predictions(network, name) for name in clinics]
+    time.sleep(_STORE_DELAY_S)
     for disks in (None, copies, dict.fromkeys(clinics)):
         network.replace_disks(disks) if disks else network.kill_nodes(*clinics)
         with start_with_blocked_personalisation(network, *clinics):
-            assert not any(find_predictions(network, name) for name in clinics), "an answer before the fit"
+            answers = [find_predictions(network, name) for name in clinics]
+            # Only a current disk has a fit of the heads.
+            assert (not any(answers)) if disks else answers == expected, "an answer without its fit"
         assert [read_first_predictions(network, name) for name in clinics] == expected
 
 
@@ -97,12 +103,12 @@ def block_initial_personalisation_past_timeout(network):
     network.wait_for_rounds(2)
     network.pause_training()
     expected = read_first_predictions(network, clinic)
+    time.sleep(_STORE_DELAY_S)
     network.kill_nodes(clinic)
     started_at = time.monotonic()
     with start_with_blocked_personalisation(network, clinic):
         assert read_first_predictions(network, clinic) == expected, "an answer without the stored fit"
         elapsed_s = time.monotonic() - started_at
-        assert elapsed_s >= 30, f"an answer from the stored fit after only {elapsed_s:.1f} s"
         wait_until(
             lambda: "not fitted after 30 s" in str(network.call_coordinator("GET", "/v1/fleet")["clinics"]),
             TIMEOUT_S,

@@ -12,10 +12,10 @@ from peermoe.blobs.update_codec import UpdateCodec
 from peermoe.clinic import merge_root
 from peermoe.clinic.author import Author
 from peermoe.clinic.holder import Holder
+from peermoe.clinic.latest import LatestChannel
 from peermoe.coordinator.sessions import Sessions
 from peermoe.ledger.records import VersionRolledBack
 from peermoe.ledger.state import LedgerState
-from peermoe.serving.local_model import LocalModel
 from peermoe.serving.versions import ServedVersion
 
 CHUNK_BYTES = 32 << 10
@@ -90,8 +90,8 @@ def inject_old_disk() -> None:
     """A restarted clinic serves the version on its disk, whatever its minimum version."""
 
     async def read_from_disk(self: Any, original: Any, expert: int, min_version: int = 0) -> Any:
-        cache, name = self._store._files[expert]._directory, f"served-{expert}"
-        if self.get_version(expert) < 0 and not min_version and name in cache.list_names():
+        cache, name = self._weights._files[expert]._directory, f"served-{expert}"
+        if expert not in self.versions and not min_version and name in cache.list_names():
             lineage, version, digest, weights = msgspec.msgpack.decode(cache.read_file(name))
             return ServedVersion(lineage, version, digest, lambda: weights, {})
         served = await original(self, expert, min_version)
@@ -99,7 +99,7 @@ def inject_old_disk() -> None:
             cache.write_file(name, msgspec.msgpack.encode((*served[:3], served.weights)))
         return served
 
-    wrap_method(LocalModel, "read_version", read_from_disk)
+    wrap_method(LatestChannel, "read_version", read_from_disk)
 
 
 def inject_accepted_fork() -> None:

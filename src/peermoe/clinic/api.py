@@ -25,9 +25,9 @@ from peermoe.protocol.answers import Channel, SavedContribution, ServedExpert, S
 from peermoe.protocol.control import Declaration, ExampleCount, Leave
 from peermoe.runtime.child import Child
 from peermoe.serving.api import PredictionApi, VersionNumber, parse_expert, send_parts, stream_parts
+from peermoe.serving.bundle import Bundle
 from peermoe.serving.prediction import Predictor
-from peermoe.serving.release_model import ApprovedModel
-from peermoe.serving.versions import ServedVersion, VersionId
+from peermoe.serving.versions import ServedVersion
 
 _LEAVE_TIMEOUT_S = 600.0
 
@@ -48,7 +48,7 @@ class _ExportQuery(msgspec.Struct):
     scope: Literal["shared", "personal"] = "shared"
 
 
-def _describe_version(expert: int, served: VersionId | ServedVersion) -> dict[str, object]:
+def _describe_version(expert: int, served: ServedVersion) -> dict[str, object]:
     return {
         "expert": format_expert(expert),
         "lineage": served.lineage,
@@ -72,21 +72,12 @@ class ClinicApi:
         """`child` becomes the prediction process."""
         self._node = node
         self._context = node.context
-        spec, model = node.context.genesis.model, node.model
-        self._predictor = Predictor(
-            model.load_version,
-            node.training.trainer,
-            spec.labels,
-            node.context.environment,
-            node.context.genesis.initial_digests,
-        )
-        self._predictor.is_inline = is_small_builtin_model(node.config, spec)
+        spec = node.context.genesis.model
+        is_inline = is_small_builtin_model(node.config, spec)
+        self._predictor = Predictor(spec.labels, node.context.environment, is_inline)
         prediction = PredictionApi(
-            spec, self._predictor, model.wait_until_readable, self._select_model, node.config.notes
+            spec, self._predictor, node.latest.select_bundle, self._select_approved, node.config.notes
         )
-        self._predictor.get_rollback_count = model.get_rollback_count
-        self._predictor.is_unfitted = lambda: node.training.is_unfitted
-        self._predictor.select_fitted_model = node.training.serving_fit.select_model
         revocations = TokenRevocations(node.context, node.config.api.token_file)
         self.server = ApiServer(node.config, node.endpoint, self._get_metrics, revocations.store)
         self._process = child and PredictionProcess(node, self.server, child)
@@ -108,22 +99,21 @@ class ClinicApi:
 
     def _check_ready(self) -> None:
         if not self._node.approved.check_ready():
-            self._node.model.check_readable()
-            self._node.training.check_fitted()
+            self._node.latest.get_bundle()
 
-    async def _select_model(self, channel: Channel | None) -> ApprovedModel | None:
+    async def _select_approved(self, channel: Channel | None) -> Bundle | None:
         if self._process:
             self._process.request_start()
-        return await self._node.approved.select_model(channel)
+        return await self._node.approved.select_bundle(channel)
 
     async def _get_metrics(self) -> dict[str, float]:
         note_count, self.server.child_api_bytes = self._process.read_counts() if self._process else (0, 0)
         node, context, model = self._node, self._context, self._node.model
-        is_behind = model.is_rolling_back or model.has_undelivered_experts or context.link.is_revoked
+        is_behind = model.has_undelivered_experts or context.link.is_revoked
         return {
             "round": node.rounds.round_number,
             "connected": int(context.link.is_welcomed),
-            "caught_up": int(model.is_caught_up and not (is_behind or node.training.is_unfitted)),
+            "caught_up": int(node.latest.bundle is not None and not is_behind),
             "served_expert_count": sum(
                 min(expert, node.model.get_version(expert)) >= 0 for expert in node.model.experts
             ),
@@ -142,7 +132,7 @@ class ClinicApi:
 
     async def _load_requested(self, request: web.Request) -> tuple[int, ServedVersion]:
         expert, query = self._parse_expert(request), decode_query(request, _ReadQuery)
-        return expert, await self._node.model.read_version(expert, query.min_version)
+        return expert, await self._node.latest.read_version(expert, query.min_version)
 
     @Operation("The clinic's state", (Scope.MONITOR,), is_polled=True)
     async def _get_status(self, _: web.Request) -> web.Response:
@@ -156,16 +146,16 @@ class ClinicApi:
             cause = mismatch or self._node.ingestion.progress.description or link.describe_wait()
             raise RefusalError(error.code, f"{error} ({cause})") from None
         # A small model catches up within this wait, so that a clinic that answers here also predicts.
-        if not self._node.model.is_rolling_back:
+        if not self._node.latest.is_caught_up:
             with contextlib.suppress(RefusalError):
-                await self._node.model.wait_until_readable({})
+                await self._node.latest.select_bundle({})
         health = self._node.training.reporter.health
-        approved = self._node.approved.served
+        promotion = self._node.approved.served_promotion
         status = {
             "name": self._context.name,
             "detail": "" if link.is_welcomed else mismatch or link.describe_wait(),
-            "served_release": approved.promotion.release if approved else None,
-            "served_version": approved.promotion.version if approved else None,
+            "served_release": promotion.release if promotion else None,
+            "served_version": promotion.version if promotion else None,
             "software_version": health.software_version,
             "version_mismatch": mismatch,
             "note_count": health.note_count or 0,
@@ -182,9 +172,10 @@ class ClinicApi:
         is_polled=True,
     )
     async def _list_experts(self, _: web.Request) -> web.Response:
-        version_ids = self._node.model.list_version_ids()
+        latest = self._node.latest
+        versions = latest.versions if latest.is_caught_up else latest.get_bundle().versions
         experts = [*range(self._context.genesis.model.expert_count), SHARED]
-        return create_json_response({"experts": [_describe_version(e, version_ids[e]) for e in experts]})
+        return create_json_response({"experts": [_describe_version(e, versions[e]) for e in experts]})
 
     @Operation(
         "One served version",

@@ -24,7 +24,7 @@ from peermoe.protocol.answers import Channel
 from peermoe.protocol.control import AdoptPromotion, Approval, ApprovedServed, EvaluateRelease, ReleaseBlob
 from peermoe.runtime.loops import run_on_loop
 from peermoe.runtime.tasks import Signal
-from peermoe.serving.release_model import ApprovedModel
+from peermoe.serving.bundle import Bundle
 from peermoe.serving.release_store import Manifest, compute_manifest_key, compute_release_key
 from peermoe.serving.version_bounds import BoundsRecorder
 
@@ -37,14 +37,16 @@ _SCRUB_PERIOD_COUNT = 5
 
 
 class ApprovedChannel:
-    """Only `select_model` may be called from another thread."""
+    """Only `select_bundle` may be called from another thread."""
 
     def __init__(
         self, context: ClinicContext, loader: ReleaseLoader, training: Training, bounds: BoundsRecorder
     ) -> None:
-        self.served: ApprovedModel | None = None
+        self.served: Bundle | None = None
         # Encloses each change of `served`.
-        self.guard_switch: Callable[[], AbstractContextManager[None]] = nullcontext
+        self.guard_switch: Callable[[Promotion, Manifest], AbstractContextManager[None]] = lambda *_: (
+            nullcontext()
+        )
         self._clinic = context.name
         self._link = context.link
         self._tasks = context.tasks
@@ -65,8 +67,6 @@ class ApprovedChannel:
         self._evaluated_blobs: Mapping[int, ReleaseBlob] = {}
         # An adoption, and the notes that have failed to reproduce its personal parts.
         self._failed_refit: tuple[Adoption, Notes | None] | None = None
-        # Of the last adoption whose manifest was missing. None if its release has been deleted.
-        self._adopted_blobs: dict[Adoption, dict[int, ReleaseBlob] | None] = {}
         self._migration: asyncio.Task[None] | None = None
         self._is_damaged = self._is_update_due = False
         # Serialises the writers of the store.
@@ -75,6 +75,10 @@ class ApprovedChannel:
         context.tasks.start_service(self._follow_approvals())
         if period_s := context.environment.file_check_period_s:
             context.tasks.start_service(self._scrub_served_release(_SCRUB_PERIOD_COUNT * period_s))
+
+    @property
+    def served_promotion(self) -> Promotion | None:
+        return self.served.promotion if self.served else None
 
     @property
     def is_default_determined(self) -> bool:
@@ -94,7 +98,7 @@ class ApprovedChannel:
         if self._store.has_undated_manifests and (self._migration is None or self._migration.done()):
             self._migration = self._tasks.start_task(self._migrate_manifests())
 
-    async def select_model(self, channel: Channel | None) -> ApprovedModel | None:
+    async def select_bundle(self, channel: Channel | None) -> Bundle | None:
         """Return None if the latest model is to answer. Raises RefusalError."""
         if channel == "latest":
             return None
@@ -144,8 +148,8 @@ class ApprovedChannel:
         return RefusalError("catching_up", f"this clinic is still fetching release {name}")
 
     def _report_version(self) -> None:
-        if self.served:
-            self._link.send_message(ApprovedServed(self.served.promotion))
+        if self.served_promotion:
+            self._link.send_message(ApprovedServed(self.served_promotion))
 
     def _request_update(self, is_damaged: bool = False) -> None:
         self._is_update_due, self._is_damaged = True, self._is_damaged or is_damaged
@@ -157,8 +161,8 @@ class ApprovedChannel:
     def _list_release_manifests(self, release: str) -> list[Manifest]:
         """Return the open manifests of the releases that have or had this name."""
         pairs = [self._prepared] if self._prepared else []
-        if self.served and self.served_manifest:
-            pairs.insert(0, (self.served.promotion, self.served_manifest))
+        if self.served_promotion and self.served_manifest:
+            pairs.insert(0, (self.served_promotion, self.served_manifest))
         return [manifest for promotion, manifest in pairs if promotion.release == release]
 
     def _is_in_use(self, release: str, manifest: Manifest) -> bool:
@@ -181,48 +185,21 @@ class ApprovedChannel:
         ]
         stored = await self._run_function(lambda: self._store.find_manifest(key=key, created_at=created_at))
         for manifest in filter(None, (*candidates[:1], stored)):
-            if not await self._is_missing_notes(release, manifest):
+            if manifest.has_notes or not self._training.is_personalised:
                 # Equal weights may be stored as different blobs.
                 return msgspec.structs.replace(manifest, blobs=blobs)
         return None
 
     async def _fit_manifest(self, release: str, blobs: dict[int, ReleaseBlob]) -> Manifest:
-        """An approved fit never changes, so it is not made while the notes are missing."""
+        """An approved fit never changes, so only a clinic that does not train makes one without notes."""
         manifest = await self._loader.fit_manifest(blobs)
-        if await self._is_missing_notes(release, manifest):
+        if self._training.is_personalised and not manifest.has_notes:
             raise RefusalError(
                 "bad_export",
-                "a release cannot be fitted while the exports have no training notes; restore them, or set "
-                "`train = false` to serve it without personal parts",
+                "a release cannot be fitted while the exports have no training notes; add or restore them, "
+                "or set `train = false` to serve it without personal parts",
             )
-        if (created_at := self._loader.creation_times.get(release)) is None:
-            # With a coordinator of 0.2.0, the fit must replace the one that `_find_manifest` selects.
-            key = compute_manifest_key(release, blobs)
-            stored = await self._run_function(lambda: self._store.find_manifest(key=key))
-            created_at = stored.created_at if stored else None
-        return msgspec.structs.replace(manifest, created_at=created_at)
-
-    async def _is_missing_notes(self, release: str, manifest: Manifest) -> bool:
-        """Return whether `manifest` was fitted without notes, although the clinic has or has had some."""
-        if manifest.has_notes or not self._training.is_personalised:
-            return False
-        if self._training.expects_notes() or (self._approval and self._approval.has_had_notes):
-            return True
-        # The disk may be empty or old, but the ledger's digest shows whether the adopted fit had no notes.
-        if not (adoption := self._approval.adoption if self._approval else None):
-            return False
-        digest = adoption.model_digest
-        if adopted := await self._run_function(lambda: self._store.find_manifest(digest=digest)):
-            return adopted.has_notes
-        if adoption not in self._adopted_blobs:
-            name = adoption.promotion.release
-            self._adopted_blobs = {
-                adoption: manifest.blobs if name == release else await self._loader.query_blobs(name)
-            }
-        if (blobs := self._adopted_blobs[adoption]) is None:
-            # A deleted release's digest cannot be computed, so only the ledger's trainers are evidence.
-            return self._approval is None or self._approval.has_had_notes is not False
-        return Manifest(blobs, manifest.personal).compute_digest() != digest
+        return msgspec.structs.replace(manifest, created_at=self._loader.creation_times.get(release))
 
     async def _migrate_manifests(self) -> None:
         """Query the creation times at once, because a name may be reused before the next evaluation."""
@@ -231,16 +208,15 @@ class ApprovedChannel:
                 async with self._lock:
                     names = [self._approval.promotion.release] if self._approval else []
                     names += await self._run_function(self._store.list_pinned_releases)
-                    if (creation_times := await self._loader.query_creation_times(names)) is not None:
-                        await self._assign_creation_times(creation_times)
+                    await self._assign_creation_times(await self._loader.query_creation_times(names))
                 return
             await asyncio.sleep(HTTP_TIMEOUT_S)
 
     async def _assign_creation_times(self, creation_times: Mapping[str, float]) -> None:
         if self._store.has_undated_manifests:
             await self._run_function(self._store.assign_creation_times, creation_times)
-        if self.served and self.served_manifest:
-            created_at = creation_times.get(self.served.promotion.release)
+        if self.served_promotion and self.served_manifest:
+            created_at = creation_times.get(self.served_promotion.release)
             self.served_manifest = self.served_manifest.assign_creation_time(created_at)
         if self._prepared:
             promotion, manifest = self._prepared
@@ -271,14 +247,14 @@ class ApprovedChannel:
         for index in itertools.count():
             await asyncio.sleep(period_s)
             async with self._lock:
-                manifest, served = self.served_manifest, self.served
+                manifest, promotion = self.served_manifest, self.served_promotion
                 # A write would create a state directory in the place of one that is only unmounted.
                 has_directory = await self._run_function(self._store.has_parent_directory)
-                if not (manifest and served and has_directory):
+                if not (manifest and promotion and has_directory):
                     continue
-                adoption = Adoption(served.promotion, manifest.compute_digest())
+                adoption = Adoption(promotion, manifest.compute_digest())
                 with suppress(RefusalError):
-                    await self._run_function(self._store.write_manifest, manifest, served.promotion.release)
+                    await self._run_function(self._store.write_manifest, manifest, promotion.release)
                     await self._run_function(self._store.write_adoption, adoption)
                 blob = list(manifest.blobs.values())[index % len(manifest.blobs)]
                 if await self._run_function(self._store.read_blob, blob.blob_digest) is None:
@@ -291,7 +267,7 @@ class ApprovedChannel:
     async def _update_channel(self) -> None:
         assert self._approval
         promotion, adoption = self._approval.promotion, self._approval.adoption
-        if adoption and (self._is_damaged or not self.served or self.served.promotion != adoption.promotion):
+        if adoption and (self._is_damaged or self.served_promotion != adoption.promotion):
             await self._serve_adoption(adoption, is_promoted=adoption.promotion == promotion)
         if adoption is None or adoption.promotion != promotion:
             await self._prepare_promotion(promotion)
@@ -315,12 +291,12 @@ class ApprovedChannel:
         digest = adoption.model_digest
         manifest = next((m for m in self._list_open_manifests() if m.compute_digest() == digest), None)
         manifest = manifest or await self._run_function(lambda: self._store.find_manifest(digest=digest))
-        model = manifest and await self._loader.open_model(manifest, handle_damage)
-        if not model and is_promoted:
+        bundle = manifest and await self._loader.open_bundle(manifest, handle_damage)
+        if not bundle and is_promoted:
             manifest = await self._repair_manifest(adoption, manifest)
-            if not (model := await self._loader.open_model(manifest, handle_damage)):
+            if not (bundle := await self._loader.open_bundle(manifest, handle_damage)):
                 raise RefusalError("corrupt_blob", "the disk has damaged a release that was just fetched")
-        if manifest and model:
+        if manifest and bundle:
             # Another release's manifest can have the same digest, but has another creation time.
             key = compute_manifest_key(adoption.promotion.release, manifest.blobs)
             stored = await self._run_function(lambda: self._store.find_manifest(key=key, digest=digest))
@@ -331,8 +307,8 @@ class ApprovedChannel:
             await self._run_function(self._store.write_manifest, manifest, adoption.promotion.release)
             await self._store_adoption(adoption)
             await self._bounds.record_approval(adoption.promotion.version).wait()
-            with self.guard_switch():
-                self.served, self.served_manifest = ApprovedModel(adoption.promotion, model), manifest
+            with self.guard_switch(adoption.promotion, manifest):
+                self.served, self.served_manifest = bundle._replace(promotion=adoption.promotion), manifest
             self._is_damaged = False
             logger.info("the channel `approved` serves %s", adoption.promotion)
             self._report_version()
@@ -358,7 +334,7 @@ class ApprovedChannel:
         await self._training.ingestion.read_exports()
         if (attempt := (adoption, self._training.ingestion.train_notes)) != self._failed_refit:
             blobs = await self._loader.fetch_promotion(promotion)
-            manifest = await self._loader.fit_manifest(blobs, adoption.model_digest)
+            manifest = await self._loader.fit_manifest(blobs)
             if manifest.compute_digest() == adoption.model_digest:
                 return manifest
             self._failed_refit = attempt
@@ -366,7 +342,7 @@ class ApprovedChannel:
 
     async def _delete_unused_files(self) -> None:
         # Until the promoted release is served, its blobs are not all known.
-        if self._approval is None or (self.served and self.served.promotion == self._approval.promotion):
+        if self._approval is None or self.served_promotion == self._approval.promotion:
             releases = [self._evaluated_blobs, *(manifest.blobs for manifest in self._list_open_manifests())]
             kept_digests = {blob.blob_digest for blobs in releases for blob in blobs.values()}
             await self._run_function(self._store.delete_other_blobs, kept_digests)

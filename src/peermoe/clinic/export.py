@@ -1,16 +1,17 @@
-"""Assembles a model file from the clinic's local experts."""
+"""Assembles a model file from the bundle of the channel `latest`."""
 
 import logging
 from typing import NamedTuple
 
 from peermoe.clinic.node import ClinicNode
 from peermoe.clinic.request_limit import HEAD_BYTES, MESSAGE_BYTES
-from peermoe.durations import STALL_S
+from peermoe.durations import HTTP_TIMEOUT_S, STALL_S
 from peermoe.errors import RefusalError
 from peermoe.model.tensor_file import FileContent
 from peermoe.protocol.control import ListSharedHeads, SharedHeads
 from peermoe.runtime.timeouts import limit_running_time
-from peermoe.serving.versions import ServedVersion, find_initial_experts, stream_dense_model
+from peermoe.serving.bundle import stream_dense_model
+from peermoe.serving.versions import ServedVersion
 
 logger = logging.getLogger(__name__)
 
@@ -26,37 +27,33 @@ class Export(NamedTuple):
 async def export_model(node: ClinicNode, is_personal: bool) -> Export:
     """The shared model takes each expert from its largest cohort.
 
-    Raises RefusalError if no peer delivers a version that is known to be committed.
+    Raises RefusalError if no peer delivers a version that is known to be committed, or if its fit is late.
     """
     while True:
         rollback_count = node.model.get_rollback_count()
         export = await _assemble_export(node, is_personal)
-        # Experts are read one at a time, so a concurrent rollback would mix two models.
+        # Other cohorts' heads are no part of the bundle, so a concurrent rollback would mix two models.
         if rollback_count == node.model.get_rollback_count():
             return export
 
 
 async def _assemble_export(node: ClinicNode, is_personal: bool) -> Export:
     model = node.model
-    served: dict[int, ServedVersion] = {}
+    other_versions: dict[int, ServedVersion] = {}
     await model.wait_for_versions(dict.fromkeys(model.experts, 0), is_urgent=False)
-    if answer := await _fetch_heads(node):
-        await model.wait_for_versions(answer.own_versions)
-        for head in () if is_personal else answer.heads:
-            if head.lineage != model.heads[head.expert].lineage:
-                served[head.expert] = await model.prefetch_head(head, is_urgent=True)
-    else:
-        await model.wait_until_current(model.experts)
-    for expert in sorted(set(model.experts) - served.keys()):
-        served[expert] = await model.read_version(expert)
-    personal = await node.training.export_personal() if is_personal else None
-    if is_personal and (fitted := await node.training.serving_fit.select_model()):
-        served, personal = served | fitted.snapshot, fitted.trainer.export_personal()
-    weights = {expert: (item.version, item.load_weights) for expert, item in served.items()}
-    digests = {expert: item.digest for expert, item in served.items()}
-    initial_experts = find_initial_experts(digests, node.context.genesis.initial_digests)
+    answer = await _fetch_heads(node)
+    min_versions = answer.own_versions if answer else {e: head.version for e, head in model.heads.items()}
+    await model.wait_for_versions(min_versions)
+    for head in answer.heads if answer and not is_personal else ():
+        if head.lineage != model.heads[head.expert].lineage:
+            other_versions[head.expert] = await model.prefetch_head(head, is_urgent=True)
+    bundle = await node.latest.wait_for_bundle(min_versions, HTTP_TIMEOUT_S)
     content = await node.context.worker.run_function(
-        stream_dense_model, node.spec, node.context.layout, weights, personal, initial_experts
+        stream_dense_model,
+        node.spec,
+        node.context.genesis.initial_digests,
+        {**bundle.versions, **other_versions},
+        bundle.personal if is_personal else None,
     )
     return Export(content, answer is not None, is_personal or answer is None or answer.are_sizes_known)
 

@@ -50,6 +50,7 @@ class LoadedNotes(NamedTuple):
     is_deleted: bool = False
     # True once that has lasted for `_DELETION_TIMEOUT_S`.
     is_deletion_confirmed: bool = False
+    is_empty: bool = False
 
 
 class IngestionProgress:
@@ -164,7 +165,9 @@ class NoteIngestion:
         if train:
             prepared = await self.prepare_notes(self._trainer, train, rotation, is_urgent)
             test = test and await self._run_job(partial(self._sample_test_notes, test))
-            self.loaded = LoadedNotes(prepared, test, is_urgent and not prepared.is_complete, is_deleted)
+            self.loaded = LoadedNotes(
+                prepared, test, is_urgent and not prepared.is_complete, is_deleted, is_empty=not train.texts
+            )
 
     def _confirm_deletion(self) -> None:
         is_due = time.monotonic() - self._deleted_at >= _DELETION_TIMEOUT_S

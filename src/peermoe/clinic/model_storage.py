@@ -1,9 +1,10 @@
 """What a clinic needs to read its stored weights, none of which needs a network."""
 
 import logging
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from pathlib import Path
 
+from peermoe.blobs.codec import Buffer
 from peermoe.blobs.package import InitialTensors, PackageCodec
 from peermoe.blobs.store import compute_digest
 from peermoe.blobs.update_codec import UpdateCodec
@@ -14,11 +15,18 @@ from peermoe.model.export import ModelFile
 from peermoe.model.layout import ModelLayout
 from peermoe.model.protocol import Tensors
 from peermoe.model.registry import load_clinic_model
+from peermoe.protocol.control import ReleaseBlob
+from peermoe.serving.bundle import Bundle, find_initial_experts
 from peermoe.serving.factored import create_factored_reader
+from peermoe.serving.prediction import redact_trainer_errors
+from peermoe.serving.release_store import Manifest, ReleaseStore
+from peermoe.serving.release_weights import ReleaseWeights
 from peermoe.serving.weights import WeightStore
 from peermoe.storage.cache import CacheDirectory
 
 logger = logging.getLogger(__name__)
+
+_CHANNEL_MEMORY_SHARE = 0.25
 
 
 class ModelStorage:
@@ -31,6 +39,9 @@ class ModelStorage:
             self._create_seeded_tensors,
         )
         self.initial_digests = genesis.initial_digests
+        # For the cached experts of a release, and of the prediction process's channel `latest`.
+        self.channel_bytes = _CHANNEL_MEMORY_SHARE * config.expert_memory_mb * 1e6
+        self._read_factored = create_factored_reader(self.definition, self.packages)
         self._config = config
         self._genesis = genesis
         self._verified_experts: set[int] = set()
@@ -44,8 +55,25 @@ class ModelStorage:
             bool(config.listen_address),
             self.packages,
             self.create_initial_weights,
-            create_factored_reader(self.definition, self.packages),
+            self._read_factored,
         )
+
+    def open_release(self, store: ReleaseStore, blobs: Mapping[int, ReleaseBlob]) -> ReleaseWeights:
+        return ReleaseWeights(store, self.layout, self.packages, self.read_tensors, blobs, self.channel_bytes)
+
+    def create_bundle(self, clinic: str, weights: ReleaseWeights, manifest: Manifest) -> Bundle:
+        """Return a release's bundle, without a promotion. Raises RefusalError."""
+        versions, personal = weights.open_versions(), manifest.load_personal()
+        with redact_trainer_errors():
+            trainer = self.definition.create_trainer(clinic)
+            if personal:
+                trainer.import_personal(personal)
+        return Bundle(versions, trainer, personal, find_initial_experts(versions, self.initial_digests))
+
+    def read_tensors(self, expert: int, package: Buffer) -> Tensors:
+        if self._read_factored and (tensors := self._read_factored(expert, package)):
+            return tensors
+        return self.layout.get_layout(expert).view_tensors(self.packages.materialise_weights(expert, package))
 
     def create_initial_weights(self, expert: int) -> memoryview | None:
         path = self._config.initial_model_file

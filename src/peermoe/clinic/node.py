@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import logging
 from collections.abc import Callable, Coroutine, Iterable
+from functools import partial
 from typing import Any
 
 import msgspec
@@ -20,9 +21,9 @@ from peermoe.clinic.coordinator_link import CoordinatorLink
 from peermoe.clinic.health import HealthReporter, compute_input_digests
 from peermoe.clinic.holder import Holder
 from peermoe.clinic.ingestion import NoteIngestion
+from peermoe.clinic.latest import LatestChannel
 from peermoe.clinic.merge_root import MergeRoot
 from peermoe.clinic.model_storage import ModelStorage
-from peermoe.clinic.personal_store import PERSONAL_DIRECTORY_NAME, PersonalStore
 from peermoe.clinic.precomputation import RoundPrecomputation
 from peermoe.clinic.reachability import ReachabilityReporter, probe_peers
 from peermoe.clinic.reconnect_record import ReconnectRecordFile
@@ -128,15 +129,10 @@ class ClinicNode:
         )
         self.weights = weights = storage.open_weights(environment.open_cache)
         store.free_cache_space = weights.free_disk_space
-        bounds = BoundsRecorder(
-            environment.open_cache(config.state_directory / BOUNDS_DIRECTORY_NAME),
-            tasks,
-            environment.create_worker("bounds"),
-            lambda expert: self.model.get_version(expert),
-            weights.withdraw_versions,
-        )
-        self.model: LocalModel = LocalModel(
-            weights, exchange, link, tasks, environment, config.link.downlink_mbps * BYTES_PER_MEGABIT, bounds
+        served_directory = environment.open_cache(config.state_directory / BOUNDS_DIRECTORY_NAME)
+        bounds = BoundsRecorder(served_directory, tasks, environment.create_worker("bounds"))
+        self.model = LocalModel(
+            weights, exchange, link, tasks, environment, config.link.downlink_mbps * BYTES_PER_MEGABIT
         )
         self.holder = Holder(context, bool(config.listen_address))
         self.author = Author(context, self.holder)
@@ -160,19 +156,15 @@ class ClinicNode:
         self._health = HealthReporter(context.link, witness_name, input_digests, is_training)
         trainer = storage.definition.create_trainer(name)
         self.ingestion = NoteIngestion(context, trainer, exports, config.train, self._health)
-        personal_store = PersonalStore(
-            environment.open_cache(config.state_directory / PERSONAL_DIRECTORY_NAME),
-            genesis.network,
-            tasks,
-            environment.create_worker("personal-store"),
-        )
+        create_trainer = partial(storage.definition.create_trainer, name)
         self.training = Training(
-            context, self.model, trainer, self.ingestion, config.train, self._health, personal_store
+            context, self.model, trainer, create_trainer, self.ingestion, config, self._health
         )
-        self._releases = ReleaseLoader(context, config, storage.definition, self.training)
+        self.latest = LatestChannel(context, self.model, weights, self.training, bounds, served_directory)
+        self._releases = ReleaseLoader(context, config, storage, self.training)
         self.approved = ApprovedChannel(context, self._releases, self.training, bounds)
         self._merge_root = MergeRoot(context, self.reducer, self.holder)
-        self.rounds = RoundDriver(context, self.model, self.training, self.author)
+        self.rounds = RoundDriver(context, self.model, self.latest, self.training, self.author)
         self.witness: WitnessLink | None = None
         if config.witness:
             self.witness = WitnessLink(
@@ -200,7 +192,7 @@ class ClinicNode:
         context = self.context
         match message:
             case control.Heads():
-                self.model.handle_heads(message.heads)
+                self.latest.handle_heads(message.heads)
             case control.Connect():
                 self._open_connections(message.peers)
             case control.Assignment():
@@ -297,7 +289,7 @@ class ClinicNode:
             await self._read_local_blob(context.genesis.initial_digests[SHARED])
         )
         if config.data_directory:
-            await self.training.enable_personalisation()
+            await self.latest.restore_fit()
             await self._wait_for_initial_notes()
         await self.holder.load_access_keys()
         if not self.adopt_state:

@@ -1,28 +1,28 @@
 """Assembles a clinic's own model from its state directory, without any process or network."""
 
 import time
-from collections.abc import Mapping
-from functools import partial
 
-from peermoe.blobs.codec import Buffer
+import safetensors.numpy
+
 from peermoe.clinic.model_storage import ModelStorage
-from peermoe.clinic.personal_store import PERSONAL_DIRECTORY_NAME, read_stored_fit, read_stored_units
 from peermoe.config import ClinicConfig
 from peermoe.data.exports import check_exports
 from peermoe.data.schema import bind_columns
 from peermoe.environment import HOST_ENVIRONMENT
 from peermoe.errors import InputError, RefusalError
 from peermoe.ledger.promotions import Adoption
-from peermoe.ledger.records import format_expert, load_genesis
+from peermoe.ledger.records import NetworkCreated, format_expert, load_genesis
+from peermoe.migrations.served_bundle import convert_served_files
 from peermoe.model.personalisation import fit_personal_parts
 from peermoe.model.protocol import FROZEN, SHARED, Tensors
 from peermoe.model.tensor_file import FileContent
 from peermoe.protocol.answers import Channel
+from peermoe.serving.bundle import stream_dense_model
 from peermoe.serving.prediction import redact_trainer_errors
 from peermoe.serving.release_store import RELEASE_DIRECTORY_NAME, ReleaseStore
-from peermoe.serving.version_bounds import read_bounds
-from peermoe.serving.versions import find_initial_experts, stream_dense_model
-from peermoe.serving.weights import WeightStore
+from peermoe.serving.stored_bundle import StoredBundle, read_stored_bundle
+from peermoe.serving.version_bounds import BOUNDS_DIRECTORY_NAME, read_bounds
+from peermoe.serving.versions import list_digests
 from peermoe.storage.cache import CacheDirectory
 
 # How long a running clinic may take to store the weights of a rollback.
@@ -41,7 +41,8 @@ class _ReadOnlyDirectory(CacheDirectory):
 
 def export_stored_model(config: ClinicConfig, channel: Channel | None) -> FileContent:
     """Raises InputError or RefusalError."""
-    storage = ModelStorage(config, load_genesis(config.genesis_file))
+    genesis = load_genesis(config.genesis_file)
+    storage = ModelStorage(config, genesis)
     path = config.state_directory / RELEASE_DIRECTORY_NAME
     releases = ReleaseStore(path, _ReadOnlyDirectory(path))
     bounds = read_bounds(config.state_directory)
@@ -56,67 +57,61 @@ def export_stored_model(config: ClinicConfig, channel: Channel | None) -> FileCo
             )
     if channel == "approved":
         raise InputError(f"{path} has no approved model")
-    return _export_latest_model(config, storage, _open_restored_weights(storage, bounds.min_versions))
-
-
-def _open_restored_weights(storage: ModelStorage, min_versions: Mapping[int, int]) -> WeightStore:
-    """Raises RefusalError if the disk has only versions that a rollback has withdrawn."""
-    deadline = time.monotonic() + _ROLLBACK_TIMEOUT_S
-    while True:
-        store = storage.open_weights(_ReadOnlyDirectory)
-        store.restore_versions()
-        withdrawn = [e for e, served, _ in store.list_replicas() if served.version < min_versions.get(e, 0)]
-        is_complete = len(store.list_replicas()) == len(store.get_stored_versions())
-        is_expired = time.monotonic() >= deadline
-        if not withdrawn and (is_complete or is_expired or not min_versions):
-            return store
-        if is_expired:
-            raise RefusalError(
-                "catching_up",
-                f"a rollback has withdrawn the stored version of expert {format_expert(withdrawn[0])}, "
-                "and the clinic has not stored the restored one yet",
-            )
-        time.sleep(_POLL_INTERVAL_S)
+    return _export_latest_model(config, storage, genesis, has_served=bool(bounds.max_versions))
 
 
 def _export_approved_model(storage: ModelStorage, releases: ReleaseStore, adoption: Adoption) -> FileContent:
-    name, version = adoption.promotion.release, adoption.promotion.version
     if (manifest := releases.find_manifest(digest=adoption.model_digest)) is None:
-        raise RefusalError("corrupt_blob", f"the personal parts of release {name} are missing or damaged")
-
-    def load_weights(expert: int) -> Buffer:
-        if (blob := releases.read_blob(manifest.blobs[expert].blob_digest)) is None:
+        message = f"the personal parts of release {adoption.promotion.release} are missing or damaged"
+        raise RefusalError("corrupt_blob", message)
+    for expert, blob in manifest.blobs.items():
+        if releases.read_blob(blob.blob_digest) is None:
             raise _create_damage_error(expert)
-        return storage.packages.materialise_weights(expert, blob)
-
-    weights = {e: (blob.version, partial(load_weights, e)) for e, blob in manifest.blobs.items()}
-    personal = manifest.load_personal()
-    digests = {expert: blob.digest for expert, blob in manifest.blobs.items()}
-    initial_experts = find_initial_experts(digests, storage.initial_digests)
+    versions = storage.open_release(releases, manifest.blobs).open_versions()
     return stream_dense_model(
-        storage.definition.spec, storage.layout, weights, personal, initial_experts, (name, version)
+        storage.definition.spec,
+        storage.initial_digests,
+        versions,
+        manifest.load_personal(),
+        adoption.promotion,
     )
 
 
-def _export_latest_model(config: ClinicConfig, storage: ModelStorage, store: WeightStore) -> FileContent:
-    if not store.get_saved_versions():
-        raise RefusalError(
-            "catching_up",
-            f"{config.state_directory} has no valid index of the served versions; run the clinic with this "
-            "release and with free disk space until it has joined",
-        )
-    served = {}
-    for expert in store.get_stored_versions():
+def _export_latest_model(
+    config: ClinicConfig, storage: ModelStorage, genesis: NetworkCreated, has_served: bool
+) -> FileContent:
+    """A running clinic deletes its stored bundle in a rollback, and replaces it after each merge."""
+    deadline = time.monotonic() + _ROLLBACK_TIMEOUT_S * has_served
+    while not (stored := _read_bundle(config, genesis)):
+        if time.monotonic() >= deadline:
+            raise RefusalError(
+                "catching_up",
+                f"{config.state_directory} has no valid record of the served versions, or a rollback has "
+                "withdrawn them; run the clinic with free disk space until it has caught up",
+            )
+        time.sleep(_POLL_INTERVAL_S)
+    store = storage.open_weights(_ReadOnlyDirectory)
+    store.restore_versions(stored.versions)
+    for expert in genesis.initial_digests:
         store.verify_expert(expert)
-        if (version := store.get_served(expert)) is None:
+        if store.get_served(expert) is None:
+            if _read_bundle(config, genesis) != stored:
+                return _export_latest_model(config, storage, genesis, has_served)
             raise _create_damage_error(expert)
-        served[expert] = version
-    personal = _fit_personal_parts(config, storage, {expert: item.tensors for expert, item in served.items()})
-    weights = {expert: (item.version, item.load_weights) for expert, item in served.items()}
-    initial_experts = find_initial_experts(
-        {e: item.digest for e, item in served.items()}, storage.initial_digests
+    versions = store.list_versions()
+    if stored.fitted_digests is not None and stored.fitted_digests.items() <= list_digests(versions).items():
+        personal: Tensors = safetensors.numpy.load(stored.personal)
+    else:
+        personal = _fit_personal_parts(config, storage, {e: item.tensors for e, item in versions.items()})
+    return stream_dense_model(storage.definition.spec, genesis.initial_digests, versions, personal)
+
+
+def _read_bundle(config: ClinicConfig, genesis: NetworkCreated) -> StoredBundle | None:
+    directory = CacheDirectory(config.state_directory / BOUNDS_DIRECTORY_NAME)
+    stored = read_stored_bundle(directory, genesis.network) or convert_served_files(
+        config.state_directory, genesis.network
     )
-    return stream_dense_model(storage.definition.spec, storage.layout, weights, personal, initial_experts)
+    return stored if stored and stored.versions else None
 
 
 def _create_damage_error(expert: int) -> RefusalError:
@@ -124,21 +119,14 @@ def _create_damage_error(expert: int) -> RefusalError:
 
 
 def _fit_personal_parts(config: ClinicConfig, storage: ModelStorage, tensors: dict[int, Tensors]) -> Tensors:
+    """Releases up to 0.2.1 stored the weights and the fit separately."""
     if config.data_directory is None:
         return {}
     spec = storage.definition.spec
     note_format = bind_columns(config.notes, spec.get_columns())
     notes = check_exports(config.data_directory, spec.labels, note_format).train
-    directory = _ReadOnlyDirectory(config.state_directory / PERSONAL_DIRECTORY_NAME)
-    network = load_genesis(config.genesis_file).network
-    if config.train and not notes.texts and (fit := read_stored_fit(directory, network)):
-        # The clinic last answered with this fit, which cannot be repeated.
-        return fit[1]
-    previous = read_stored_units(directory, network)
     name = HOST_ENVIRONMENT.network.load_identity(config.credentials).name
     inputs = tensors | {SHARED: {**tensors.get(FROZEN, {}), **tensors[SHARED]}}
     trainer = storage.definition.create_trainer(name)
     with redact_trainer_errors():
-        return fit_personal_parts(
-            trainer, notes.texts, notes.label_indices, inputs.__getitem__, config.train, previous=previous
-        )
+        return fit_personal_parts(trainer, notes.texts, notes.label_indices, inputs.__getitem__, config.train)

@@ -1,82 +1,104 @@
-"""Tracks the weights and the notes to which the trainer's personal parts were fitted."""
+"""Fits the trainer's personal parts, and tracks the weights and the notes that the fit has read."""
 
 import contextlib
-from collections.abc import Callable
-
-import numpy as np
+from collections.abc import Callable, Mapping
+from typing import NamedTuple
 
 from peermoe.clinic.ingestion import LoadedNotes
-from peermoe.clinic.personal_store import Fit
+from peermoe.ledger.records import NetworkCreated
 from peermoe.model.personalisation import (
     copy_personal_parts,
+    create_predictor,
     has_stateless_fit,
     personalise_until_converged,
-    select_column_units,
 )
 from peermoe.model.protocol import SHARED, Tensors, Trainer
-from peermoe.serving.local_model import LocalModel
-from peermoe.serving.prediction import Snapshot
-from peermoe.serving.versions import VersionId
+from peermoe.serving.bundle import find_initial_experts
+from peermoe.serving.versions import ServedVersion, Snapshot, list_digests
+
+
+class Fit(NamedTuple):
+    # Of the weights that it has read. It is valid for any version of the other experts.
+    digests: Mapping[int, str]
+    personal: Tensors
+    # Predicts with `personal`.
+    predictor: Trainer
+    has_notes: bool = False
+    # None also if an earlier process has made the fit.
+    notes: LoadedNotes | None = None
 
 
 class PersonalParts:
-    """Its methods run on the trainer's thread."""
+    """`restore_fit` and `update_fit` run on the trainer's thread."""
 
-    def __init__(self, trainer: Trainer, model: LocalModel, on_fit: Callable[[Fit], object]) -> None:
-        # None unless the trainer's parts were fitted by this process, or restored from an earlier one.
-        self.fit: Fit | None = None
-        self._trainer = trainer
-        self._model = model
-        self._on_fit = on_fit
-        # None until this process has fitted the parts.
-        self._fitted_notes: LoadedNotes | None = None
-        self._initial: Tensors = {}
+    def __init__(
+        self, trainer: Trainer, create_trainer: Callable[[], Trainer], genesis: NetworkCreated
+    ) -> None:
+        self.initial: Tensors = {}
         # A trainer that cannot export its personal parts still trains.
         with contextlib.suppress(Exception):
-            self._initial = copy_personal_parts(trainer)
-        self.is_present = bool(self._initial)
+            self.initial = copy_personal_parts(trainer)
+        self.fit: Fit | None = None
+        self._trainer = trainer
+        self._create_trainer = create_trainer
+        self._genesis = genesis
 
-    def is_initial(self, fit: Fit) -> bool:
-        return all(np.array_equal(tensor, self._initial.get(name, ())) for name, tensor in fit[1].items())
-
-    def restore_fit(self, fit: Fit) -> None:
-        self._trainer.import_personal({name: tensor.copy() for name, tensor in fit[1].items()})
-        self.fit = fit
-
-    def discard_fit(self) -> None:
-        self.fit = None
-        personal = {**self._initial, **select_column_units(self._trainer)}
-        self._trainer.import_personal({name: tensor.copy() for name, tensor in personal.items()})
-
-    def update_fit(self, notes: LoadedNotes, snapshot: Snapshot, round_number: int | None = None) -> None:
-        """Fit the parts to `snapshot`. Only a `round_number` advances a fit that depends on its past."""
-
-        def load_expert(expert: int) -> Tensors:
-            return snapshot[expert].tensors
-
-        model, trainer = self._model, self._trainer
-        versions = {e: VersionId(*snapshot[e][:3]) for e in model.experts if model.get_version(e) >= 0}
-        has_same_weights = self.fit is not None and versions.items() <= self.fit[0].items()
-        is_newly_confirmed = notes.is_deletion_confirmed and notes is not self._fitted_notes
-        if notes.is_deleted and self.fit and (is_newly_confirmed or not has_same_weights):
-            # Without notes, a trainer keeps its previous parts.
-            self.discard_fit()
-            is_current = False
-        elif has_stateless_fit(trainer):
-            is_current = has_same_weights and (notes is self._fitted_notes or notes.is_provisional)
+    def find_fit(self, versions: Mapping[int, ServedVersion], notes: LoadedNotes | None) -> Fit | None:
+        """Return the last fit if it belongs to `versions` and `notes`."""
+        fit = self.fit
+        if fit is None or not fit.digests.items() <= list_digests(versions).items():
+            return None
+        if notes is None or notes.is_empty:
+            is_current = not (fit.has_notes and notes and notes.is_deletion_confirmed)
+        elif fit.notes is None and fit.has_notes:
+            # A restart must not advance a fit that depends on its past, nor repeat one on a smaller sample.
+            is_current = notes.is_provisional or not has_stateless_fit(self._trainer)
         else:
-            is_current = bool(self.fit and self._fitted_notes) and (has_same_weights or round_number is None)
-        if is_current:
-            return
-        if self.fit and has_same_weights and not has_stateless_fit(trainer):
-            # A pass rebuilds whatever the trainer does not export, but must not advance the restored parts.
-            try:
-                trainer.personalise_model(1, load_expert(SHARED), load_expert)
-            finally:
-                self.restore_fit(self.fit)
-        elif self.fit and round_number is not None:
-            trainer.personalise_model(round_number, load_expert(SHARED), load_expert)
-        else:
-            personalise_until_converged(trainer, load_expert(SHARED), load_expert)
-        self.fit, self._fitted_notes = (versions, copy_personal_parts(trainer)), notes
-        self._on_fit(self.fit)
+            is_current = notes is fit.notes
+        return fit if is_current else None
+
+    def restore_fit(self, digests: Mapping[int, str], personal: Tensors, has_notes: bool) -> None:
+        self._import_parts(personal)
+        self.fit = Fit(digests, personal, self._create_predictor(personal), has_notes)
+
+    def update_fit(
+        self,
+        versions: Mapping[int, ServedVersion],
+        notes: LoadedNotes | None,
+        round_number: int | None,
+        is_personalised: bool,
+    ) -> Fit:
+        """With `round_number`, a fit that depends on its past takes one step. Otherwise it starts again."""
+        trainer, genesis, read_versions = self._trainer, self._genesis, Snapshot(versions.__getitem__)
+        shared, has_notes = (
+            read_versions[SHARED].tensors,
+            bool(is_personalised and notes and not notes.is_empty),
+        )
+        if has_stateless_fit(trainer) or not (has_notes and self.fit and self.fit.has_notes):
+            round_number = None
+        if round_number is None:
+            # With too few notes, a trainer would keep the parts of other weights.
+            self._import_parts(self.initial)
+        if len(genesis.model.columns or ()) > 1:
+            # Routing checks the clinic's columns against the shared parts, also without training.
+            trainer.route_texts([""], shared)
+        is_untrained = len(find_initial_experts(versions, genesis.initial_digests)) == len(versions)
+        if is_untrained and not genesis.model.is_restored:
+            read_versions.update(versions)
+            has_notes = False
+        elif is_personalised and round_number is not None:
+            trainer.personalise_model(round_number, shared, read_versions.load_tensors)
+        elif is_personalised and notes:
+            personalise_until_converged(trainer, shared, read_versions.load_tensors)
+        personal = copy_personal_parts(trainer)
+        self.fit = Fit(
+            list_digests(read_versions), personal, self._create_predictor(personal), has_notes, notes
+        )
+        return self.fit
+
+    def _import_parts(self, personal: Tensors) -> None:
+        if personal:
+            self._trainer.import_personal({name: tensor.copy() for name, tensor in personal.items()})
+
+    def _create_predictor(self, personal: Tensors) -> Trainer:
+        return create_predictor(self._trainer, self._create_trainer, personal)

@@ -49,12 +49,11 @@ class RoundPrecomputation:
         """Return False if a round opens first. It then trains on the previous notes."""
         steps = self._iterate_steps(notes, closed_round + 1)
         is_finished = not (
-            notes.train.precompute_round and self._training.is_enabled and self._model.is_caught_up
+            notes.train.precompute_round and self._training.is_enabled and self._model.has_all_experts
         )
         while self._is_idle() and self._get_round_number() == closed_round:
             if is_finished:
                 await self._training.adopt_notes(notes)
-                await self._training.refresh_personal_parts()
                 return True
             is_finished = bool(await self._training.run_trainer(partial(next, steps, True)))
         return False

@@ -63,7 +63,6 @@ class PredictionProcess:
     def __init__(self, node: ClinicNode, server: HttpServer, child: Child) -> None:
         self._node = node
         self._server = server
-        self._publisher = ModelPublisher(node)
         self._slots: SharedSlots | None = None
         self._counts = 0, 0
         self._loop = asyncio.get_running_loop()
@@ -74,7 +73,7 @@ class PredictionProcess:
         """Any thread may call it."""
         if (
             not self._is_needed.is_set()
-            and self._node.model.is_caught_up
+            and self._node.latest.is_caught_up
             and self._node.approved.is_default_determined
         ):
             self._loop.call_soon_threadsafe(self._is_needed.set)
@@ -87,7 +86,10 @@ class PredictionProcess:
     async def _supervise_child(self, child: Child | None) -> None:
         await self._is_needed.wait()
         config, context, delay_s = self._node.config, self._node.context, POLL_S
-        self._slots = slots = await self._publisher.publish_model()
+        publisher = ModelPublisher(self._node)
+        self._slots = slots = publisher.slots
+        if bundle := self._node.latest.bundle:
+            await publisher.stage_bundle(bundle)
         is_inline = is_small_builtin_model(config, context.genesis.model)
         settings = Settings(config, context.genesis, context.name, is_inline, os.getpid(), INSTALLATION_ID)
         slots.write_value(Slot.SETTINGS, settings)

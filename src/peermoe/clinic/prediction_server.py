@@ -65,14 +65,9 @@ def _create_server(
     config, spec, parent = settings.config, settings.genesis.model, ParentState(settings.parent_pid)
     model = MirroredModel(slots, storage or ModelStorage(config, settings.genesis), config, settings.name)
     proxy = ApiProxy(lambda pair_end: socket.send_fds(control, [_CONNECTION_MESSAGE], [pair_end.fileno()]))
-    predictor = Predictor(
-        model.load_version, model.trainer, spec.labels, HOST_ENVIRONMENT, settings.genesis.initial_digests
-    )
-    predictor.is_inline = settings.is_inline
-    prediction = PredictionApi(spec, predictor, model.check_versions, model.select_model, config.notes)
+    predictor = Predictor(spec.labels, HOST_ENVIRONMENT, settings.is_inline)
+    prediction = PredictionApi(spec, predictor, model.select_latest, model.select_approved, config.notes)
     prediction.delegate_request = proxy.fetch_content
-    predictor.get_rollback_count = model.get_rollback_count
-    predictor.select_fitted_model = model.select_fitted_model
 
     async def get_no_metrics() -> dict[str, float]:
         return {}

@@ -8,6 +8,7 @@ import msgspec
 from peermoe.blobs.messages import Priority, Sources
 from peermoe.blobs.store import compute_digest
 from peermoe.clinic.context import ClinicContext
+from peermoe.clinic.model_storage import ModelStorage
 from peermoe.clinic.training import Training
 from peermoe.config import ClinicConfig
 from peermoe.data.notes import Notes
@@ -15,21 +16,18 @@ from peermoe.durations import HTTP_TIMEOUT_S, OPERATION_TIMEOUT_S
 from peermoe.errors import RefusalError
 from peermoe.ledger.promotions import Promotion
 from peermoe.model.evaluation import OutcomeCounts, count_outcomes
-from peermoe.model.personalisation import fit_personal_parts, iterate_unit_variants, select_column_units
+from peermoe.model.personalisation import fit_personal_parts
 from peermoe.model.prediction import concatenate_predictions
-from peermoe.model.protocol import Model
 from peermoe.protocol.byte_limits import estimate_release_query_bytes
 from peermoe.protocol.control import DescribeRelease, ReleaseBlob, ReleaseContents
 from peermoe.protocol.link import CompressedFrame, decompress_frame
 from peermoe.runtime.timeouts import limit_running_time
-from peermoe.serving.factored import create_factored_reader
+from peermoe.serving.bundle import Bundle
 from peermoe.serving.prediction import redact_trainer_errors
-from peermoe.serving.release_model import ReleaseModel, ReleaseWeights
 from peermoe.serving.release_store import RELEASE_DIRECTORY_NAME, Manifest, ReleaseStore, create_manifest
+from peermoe.serving.versions import Snapshot
 from peermoe.transport.endpoint import Peer
 
-# A release's cached experts, as a share of `expert_memory_mb`.
-_MEMORY_SHARE = 0.25
 _EVALUATION_BATCH_LENGTH = 4096
 _CONTENTS_DECODER = msgspec.msgpack.Decoder(ReleaseContents)
 _MAX_CONTENTS_BYTES = 16 << 20
@@ -39,24 +37,23 @@ class ReleaseLoader:
     """Every coroutine raises RefusalError."""
 
     def __init__(
-        self, context: ClinicContext, config: ClinicConfig, definition: Model, training: Training
+        self, context: ClinicContext, config: ClinicConfig, storage: ModelStorage, training: Training
     ) -> None:
         path = config.state_directory / RELEASE_DIRECTORY_NAME
         self.store = ReleaseStore(path, context.environment.open_cache(path))
         self.worker = context.environment.create_worker("releases", 1, 10)
         self.relay_path: tuple[Peer, ...] = ()
         self._context = context
-        self._definition = definition
+        self._storage = storage
         self._training = training
         # `leave` turns off `training.is_enabled`, but the clinic still serves its releases.
         self._is_training = config.train
-        self._memory_bytes = _MEMORY_SHARE * config.expert_memory_mb * 1e6
         # Of the last promotion only.
         self._promoted_contents: dict[Promotion, ReleaseContents] = {}
         self._retry_count = 0
         # From the newest answer. The list in `_promoted_contents` may lack a release evaluated since.
         self._release_names: list[str] = []
-        # By release, from the same answer. Empty with a coordinator of 0.2.0.
+        # By release, from the same answer.
         self.creation_times: dict[str, float] = {}
 
     async def read_blob(self, digest: str) -> bytes | None:
@@ -84,20 +81,15 @@ class ReleaseLoader:
                     self._promoted_contents[promotion] = await self._query_contents(request)
         return await self._fetch_contents(promotion.release, self._promoted_contents[promotion])
 
-    async def query_blobs(self, name: str) -> dict[int, ReleaseBlob] | None:
-        """Download nothing. Return None if the release does not exist."""
-        try:
-            return (await self._query_contents(DescribeRelease(name))).blobs
-        except RefusalError as error:
-            if error.code != "unknown_release":
-                raise
-        return None
-
-    async def query_creation_times(self, names: Iterable[str]) -> dict[str, float] | None:
-        """Return those of all releases, or none if no release has one of `names`. 0.2.0 yields None."""
+    async def query_creation_times(self, names: Iterable[str]) -> dict[str, float]:
+        """Return those of all releases, or none if no release has one of `names`."""
         for name in names:
-            if await self.query_blobs(name):
-                return self.creation_times or None
+            try:
+                await self._query_contents(DescribeRelease(name))
+                return self.creation_times
+            except RefusalError as error:
+                if error.code != "unknown_release":
+                    raise
         return {}
 
     async def _query_contents(self, request: DescribeRelease, has_timeout: bool = True) -> ReleaseContents:
@@ -141,84 +133,51 @@ class ReleaseLoader:
         )
         await self.worker.run_function(self.store.write_blob, blob.blob_digest, content)
 
-    async def fit_manifest(
-        self, blobs: dict[int, ReleaseBlob], expected_digest: str | None = None
-    ) -> Manifest:
-        """Fit the personal parts on the current notes.
-
-        `expected_digest` identifies the unit checks that a lost manifest had kept from earlier notes.
-        """
-        weights, notes = self._open_weights(blobs), self._training.ingestion.train_notes
+    async def fit_manifest(self, blobs: dict[int, ReleaseBlob]) -> Manifest:
+        """Fit the personal parts on the current notes."""
+        weights, notes = self._storage.open_release(self.store, blobs), self._training.ingestion.train_notes
         texts, label_indices = (notes.texts, notes.label_indices) if notes else ((), ())
         trainer = await self._training.run_trainer(
-            lambda: self._definition.create_trainer(self._context.name)
+            lambda: self._storage.definition.create_trainer(self._context.name)
         )
         prepared = await self._training.ingestion.prepare_notes(trainer, Notes(texts, label_indices))
 
         def fit_parts() -> Manifest:
+            load_tensors = Snapshot(weights.open_versions().__getitem__).load_tensors
             personal = fit_personal_parts(
-                trainer,
-                texts,
-                label_indices,
-                weights.load_tensors,
-                self._is_training,
-                prepared.adopt_notes,
-                select_column_units(self._training.trainer),
+                trainer, texts, label_indices, load_tensors, self._is_training, prepared.adopt_notes
             )
             weights.evict_experts()
-            for variant in iterate_unit_variants(trainer, personal) if expected_digest else ():
-                if (
-                    manifest := create_manifest(blobs, variant, bool(texts))
-                ).compute_digest() == expected_digest:
-                    return manifest
             return create_manifest(blobs, personal, bool(texts))
 
         # A model's training code may use process-wide state, such as PyTorch's random generator.
         return await self._training.run_trainer(fit_parts)
 
-    async def open_model(self, manifest: Manifest, on_damage: Callable[[], object]) -> ReleaseModel | None:
+    async def open_bundle(self, manifest: Manifest, on_damage: Callable[[], object]) -> Bundle | None:
         """Return None unless every blob is intact."""
         for blob in manifest.blobs.values():
             if await self.read_blob(blob.blob_digest) is None:
                 return None
-        weights = self._open_weights(manifest.blobs)
+        weights = self._storage.open_release(self.store, manifest.blobs)
         weights.on_damage = on_damage
         await self.worker.run_function(weights.preload_experts)
-        return await self.worker.run_function(self._create_model, manifest, weights)
+        return await self.worker.run_function(
+            self._storage.create_bundle, self._context.name, weights, manifest
+        )
 
     async def score_manifest(
         self, manifest: Manifest, notes: Notes, urgent_indices: Sequence[int]
     ) -> OutcomeCounts:
         def score_notes() -> OutcomeCounts:
-            weights = self._open_weights(manifest.blobs)
-            model = self._create_model(manifest, weights)
+            weights = self._storage.open_release(self.store, manifest.blobs)
+            bundle = self._storage.create_bundle(self._context.name, weights, manifest)
             with redact_trainer_errors():
                 parts = [
-                    model.predict_notes(notes.texts[start : start + _EVALUATION_BATCH_LENGTH])[1]
+                    bundle.predict_notes(notes.texts[start : start + _EVALUATION_BATCH_LENGTH])[1]
                     for start in range(0, len(notes.texts), _EVALUATION_BATCH_LENGTH)
                 ]
             weights.evict_experts()
-            predictions = concatenate_predictions(parts, len(self._definition.spec.labels))
+            predictions = concatenate_predictions(parts, len(self._storage.definition.spec.labels))
             return count_outcomes(predictions, notes.label_indices, urgent_indices)
 
         return await self.worker.run_function(score_notes)
-
-    def _open_weights(self, blobs: dict[int, ReleaseBlob]) -> ReleaseWeights:
-        layout, packages = self._context.layout, self._context.packages
-        read_factored = create_factored_reader(self._definition, packages)
-        return ReleaseWeights(
-            self.store,
-            layout,
-            packages,
-            read_factored,
-            blobs,
-            self._memory_bytes,
-            self._context.genesis.initial_digests,
-        )
-
-    def _create_model(self, manifest: Manifest, weights: ReleaseWeights) -> ReleaseModel:
-        with redact_trainer_errors():
-            trainer = self._definition.create_trainer(self._context.name)
-            if personal := manifest.load_personal():
-                trainer.import_personal(personal)
-        return ReleaseModel(trainer, weights.load_tensors, weights.versions, weights.initial_experts)

@@ -13,6 +13,7 @@ from peermoe.clinic.author import Author
 from peermoe.clinic.context import ClinicContext
 from peermoe.clinic.core import round as core
 from peermoe.clinic.core.author import RoundStarted, Stage, TrainingEnded
+from peermoe.clinic.latest import LatestChannel
 from peermoe.clinic.shared_updates import SharedUpdates
 from peermoe.clinic.training import Training, Update
 from peermoe.errors import RefusalError
@@ -30,11 +31,19 @@ from peermoe.serving.local_model import LocalModel
 
 
 class RoundDriver:
-    def __init__(self, context: ClinicContext, model: LocalModel, training: Training, author: Author) -> None:
+    def __init__(
+        self,
+        context: ClinicContext,
+        model: LocalModel,
+        latest: LatestChannel,
+        training: Training,
+        author: Author,
+    ) -> None:
         self.shared_updates = SharedUpdates(context)
         self._core = core.RoundCore()
         self._context = context
         self._model = model
+        self._latest = latest
         self._training = training
         self._author = author
         self._tasks: dict[core.Job, asyncio.Task[None]] = {}
@@ -133,7 +142,7 @@ class RoundDriver:
             case core.OfferSharedUpdate():
                 return self._offer_shared_update(job)
             case core.ComputeReport():
-                report = training.finish_round(job.closing)
+                report = training.finish_round(job.closing, self._latest.refresh_bundle)
                 return training.watchdog.run_job(report) if job.is_late else report
             case core.FetchCandidates():
                 return self._fetch_candidates(job)
@@ -185,7 +194,7 @@ class RoundDriver:
             report.accuracy,
             upload_bytes - self._reported_upload_bytes,
             model.refresh_bytes,
-            round_number - (model.current_round or round_number),
+            round_number - (self._latest.current_round or round_number),
             exchange.peak_slot_count,
             report.match_report,
         )

@@ -1,10 +1,10 @@
-"""Runs the trainer on its own thread, against the served model."""
+"""Runs the trainer on its own thread, against the installed versions."""
 
 import asyncio
 import contextlib
 import logging
 import threading
-from collections.abc import Callable, Collection, Iterator, Sequence
+from collections.abc import Awaitable, Callable, Collection, Iterator, Mapping, Sequence
 from functools import partial
 from typing import TypeVar
 
@@ -16,19 +16,14 @@ from peermoe.clinic.context import ClinicContext
 from peermoe.clinic.core.round import Report, Selection
 from peermoe.clinic.health import HealthReporter
 from peermoe.clinic.ingestion import LoadedNotes, NoteIngestion
-from peermoe.clinic.personal_parts import PersonalParts
-from peermoe.clinic.personal_store import PersonalStore
-from peermoe.clinic.serving_fit import ServingFit
+from peermoe.clinic.personal_parts import Fit, PersonalParts
 from peermoe.clinic.watchdog import TrainerWatchdog
-from peermoe.durations import POLL_S
+from peermoe.config import ClinicConfig
 from peermoe.errors import RefusalError
 from peermoe.matching.profiles import create_signature_report
 from peermoe.matching.protocol import MatchReport
-from peermoe.model.personalisation import copy_personal_parts, select_column_units
-from peermoe.model.prediction import compute_predictions
 from peermoe.model.protocol import (
     SHARED,
-    ExpertLoader,
     ExpertUpdate,
     HeldOutScore,
     SharedUpdate,
@@ -36,10 +31,10 @@ from peermoe.model.protocol import (
     Trainer,
 )
 from peermoe.protocol.control import Declaration, RoundClosing
-from peermoe.runtime.timeouts import limit_running_time
+from peermoe.serving.bundle import Bundle
 from peermoe.serving.local_model import LocalModel
-from peermoe.serving.prediction import Snapshot, redact_trainer_errors
-from peermoe.serving.versions import ServedVersion
+from peermoe.serving.prediction import redact_trainer_errors
+from peermoe.serving.versions import ServedVersion, Snapshot
 
 logger = logging.getLogger(__name__)
 
@@ -51,12 +46,6 @@ _URGENT_NICENESS, _BACKGROUND_NICENESS = 0, 10
 _EVALUATION_BATCH = 1024
 # Updates below this size wait briefly for the next ones, to share a frame and an fsync.
 _BATCH_BYTES, _BATCH_DELAY_S = 96 << 10, 0.02
-# The watchdog has no deadline until a round opens, and a paused network opens none.
-_INITIAL_FIT_TIMEOUT_S = 30.0
-# Without valid personal parts, predictions get 503 for this long after a fit has failed or has timed out, and
-# then abstain.
-_FAILED_FIT_TIMEOUT_S, _SLOW_FIT_TIMEOUT_S = 10.0, 300.0
-_MAX_RETRY_DELAY_S = 60.0
 
 Update = tuple[Declaration, memoryview]
 
@@ -67,45 +56,33 @@ class Training:
         context: ClinicContext,
         model: LocalModel,
         trainer: Trainer,
+        create_trainer: Callable[[], Trainer],
         ingestion: NoteIngestion,
-        is_enabled: bool,
+        config: ClinicConfig,
         health: HealthReporter,
-        store: PersonalStore,
     ) -> None:
         self.trainer = trainer
-        self.is_enabled = is_enabled
+        self.is_enabled = config.train
         self.ingestion = ingestion
-        # True while the trainer's personal parts are absent or belong to withdrawn weights.
-        self.is_unfitted = False
-        # Runs on the trainer's thread.
-        self.on_job_done: Callable[[], None] = lambda: None
         self.watchdog = TrainerWatchdog(context.tasks, context.link.report_problem)
-        self.serving_fit = ServingFit(context, model)
         self._context = context
         self._model = model
         self.adopted: LoadedNotes | None = None
         self.reporter = health
         self._checked_shared: Tensors | None = None
-        # None if an earlier process has stored some.
-        self._saved_units: dict[str, bytes] | None = {}
         self._used_experts: Collection[int] = model.experts
         self._loop = asyncio.get_running_loop()
         self._worker = context.environment.create_worker("trainer", niceness=_BACKGROUND_NICENESS)
         self._urgent_worker = context.environment.create_worker("trainer", niceness=_URGENT_NICENESS)
         self._trainer_lock = asyncio.Lock()
-        self._store = store
-        self._personal = PersonalParts(
-            trainer,
-            model,
-            lambda fit: self._loop.call_soon_threadsafe(
-                store.save_fit, fit, self.expects_notes(), ingestion.directory_inode, ingestion.link_inodes
-            ),
-        )
-        self.is_personalised = self._has_had_notes = False
-        # The model's count when the personal parts were last discarded.
-        self._rollback_count = 0
-        self._fit_wait: asyncio.Task[None] | None = None
-        model.start_personalisation = self._start_personalisation
+        self._personal = PersonalParts(trainer, create_trainer, context.genesis)
+        self._has_exports = config.data_directory is not None
+        # The configuration declares it: neither the present notes nor earlier ones decide.
+        self.is_personalised = config.train and self._has_exports and bool(self._personal.initial)
+        self._checks_columns = self._has_exports and len(context.genesis.model.columns or ()) > 1
+        # For a clinic whose personal parts never change.
+        self._constant_fit = Fit({}, self._personal.initial, trainer)
+        self._is_fit_withdrawn = False
 
     async def run_trainer(self, function: Callable[[], T], *, is_urgent: bool = False) -> T:
         async def run_exclusively() -> T:
@@ -113,11 +90,8 @@ class Training:
                 return await (self._urgent_worker if is_urgent else self._worker).run_function(run_job)
 
         def run_job() -> T:
-            try:
-                with redact_trainer_errors():
-                    return function()
-            finally:
-                self.on_job_done()
+            with redact_trainer_errors():
+                return function()
 
         if self.watchdog.is_hung:
             raise RefusalError("trainer_overdue", "the trainer does not return; restart the clinic")
@@ -128,63 +102,69 @@ class Training:
         if notes is not self.adopted:
             await self.run_trainer(partial(self._adopt_notes, notes))
 
-    async def enable_personalisation(self) -> None:
-        """Call this before the clinic joins, if it has exports. It restores the last process's fit."""
-        self.is_personalised = self.is_enabled and self._personal.is_present
-        if self.is_personalised and (fit := self._store.read_fit()):
-            self._has_had_notes = self._store.has_had_notes() or not self._personal.is_initial(fit)
-            if (inode := self._store.read_directory_inode()) is not None:
-                self.ingestion.directory_inode = inode
-                self.ingestion.link_inodes = self._store.read_link_inodes()
+    async def restore_fit(self, digests: Mapping[int, str], personal: Tensors, has_notes: bool) -> None:
+        """Adopt the fit of an earlier process."""
+        if self.is_personalised:
             with self._report_failure():
-                await self.run_trainer(partial(self._personal.restore_fit, fit))
-        if units := select_column_units(self.trainer, self._store.read_units()):
-            self._saved_units = None
-            with self._report_failure():
-                await self.run_trainer(
-                    lambda: self.trainer.import_personal({**self.trainer.export_personal(), **units})
+                await self.run_trainer(partial(self._personal.restore_fit, digests, personal, has_notes))
+
+    def withdraw_fit(self) -> None:
+        """After a rollback, a fit that depends on its past must start again."""
+        self._is_fit_withdrawn = True
+
+    def find_fit(self, versions: Mapping[int, ServedVersion], checks_notes: bool = True) -> Fit | None:
+        """Return personal parts for `versions`, if they need no work."""
+        if not (self.is_personalised or self._checks_columns):
+            return self._constant_fit
+        if self._is_fit_withdrawn:
+            return None
+        fit = self._personal.find_fit(versions, self.adopted)
+        if fit or checks_notes:
+            return fit
+        fit = self._personal.find_fit(versions, None)
+        return fit if fit and fit.has_notes else None
+
+    async def fit_versions(
+        self,
+        list_versions: Callable[[], Mapping[int, ServedVersion]],
+        round_number: int,
+        requires_notes: bool,
+    ) -> tuple[Mapping[int, ServedVersion], Fit]:
+        """Fit the versions that `list_versions` returns once the trainer is free. Raises RefusalError.
+
+        With `requires_notes`, only a deletion of the exports yields a fit without notes.
+        """
+        is_withdrawn = self._is_fit_withdrawn
+
+        def run_fit() -> tuple[Mapping[int, ServedVersion], Fit]:
+            if self.adopted is None:
+                self._adopt_notes(self.ingestion.loaded)
+            notes, versions = self.adopted, list_versions()
+            if notes is None and (unprepared := self.ingestion.train_notes) and unprepared.texts:
+                raise RefusalError(
+                    "catching_up", "the personal parts cannot be fitted: the notes are not loaded"
                 )
+            if (
+                requires_notes
+                and self.is_personalised
+                and (notes is None or (notes.is_empty and not notes.is_deleted))
+            ):
+                raise RefusalError(
+                    "bad_export",
+                    "new versions are not served while the training notes are unavailable; restore the "
+                    "exports, or set `train = false` to serve them without personal parts",
+                )
+            step_number = None if is_withdrawn else round_number
+            fit = self._personal.update_fit(versions, notes, step_number, self.is_personalised)
+            self._check_columns(versions[SHARED].tensors)
+            return versions, fit
 
-    def expects_notes(self) -> bool:
-        """Return whether the clinic has personal parts, and has or has had the notes to fit them."""
-        return self.is_personalised and (self._has_had_notes or self.ingestion.has_had_notes)
-
-    async def refresh_personal_parts(self) -> None:
-        """Follow versions and notes that arrive between rounds, as the fit after a restart would."""
-        model = self._model
-        if (
-            self._needs_fit()
-            and model.is_caught_up
-            and not (model.has_stale_experts or model.is_rolling_back)
-        ):
-            await self.run_trainer(self._fit_personal_parts)
-        if model.is_caught_up and len(self._context.genesis.model.columns or ()) > 1:
-            await self.run_trainer(self._check_served_columns)
-
-    def check_fitted(self) -> None:
-        if self.is_unfitted:
-            raise RefusalError("catching_up", "this clinic has not fitted its personal parts; see its log")
-
-    async def export_personal(self) -> Tensors:
-        """While the trainer is busy, return the parts of its last fit. Raises RefusalError."""
-
-        def copy_parts() -> Tensors:
-            self._check_served_columns()
-            return copy_personal_parts(self.trainer)
-
-        if self._fit_wait:
-            await asyncio.wait([self._fit_wait], timeout=_INITIAL_FIT_TIMEOUT_S)
-        await self._model.wait_until_readable({})
-        self.check_fitted()
-        if self.watchdog.is_busy and not self._personal.is_present:
-            return {}
-        if self.watchdog.is_busy and (fit := self._personal.fit):
-            return fit[1]
-        return await self.run_trainer(copy_parts)
+        result = await self.run_trainer(run_fit, is_urgent=True)
+        self._is_fit_withdrawn = False
+        return result
 
     async def select_experts(self, round_number: int) -> Selection:
-        await self._model.wait_until_current(())
-        version = await self._model.read_version(SHARED)
+        version = await self._model.read_shared()
         shared = version.tensors
 
         def run_selection() -> Selection:
@@ -242,7 +222,7 @@ class Training:
 
         def run_training() -> None:
             bases = Snapshot(self._model.load_version)
-            for update in self.trainer.train_experts(round_number, shared, experts, _create_loader(bases)):
+            for update in self.trainer.train_experts(round_number, shared, experts, bases.load_tensors):
                 self._loop.call_soon_threadsafe(add_update, self._encode_update(update, bases))
 
         try:
@@ -252,7 +232,7 @@ class Training:
 
     async def train_shared(self, round_number: int, shared: Tensors) -> SharedUpdate | None:
         def run_training() -> SharedUpdate | None:
-            load_expert = _create_loader(Snapshot(self._model.load_version))
+            load_expert = Snapshot(self._model.load_version).load_tensors
             update = self.trainer.train_shared(round_number, shared, load_expert)
             return update if update and update.example_count >= 1 else None
 
@@ -261,8 +241,10 @@ class Training:
         await self._wait_for_used_experts()
         return await self.run_trainer(run_training)
 
-    async def finish_round(self, closing: RoundClosing) -> Report:
-        """Personalise on the round's merges. Return the accuracy, and the requested signatures."""
+    async def finish_round(
+        self, closing: RoundClosing, refresh_bundle: Callable[[], Awaitable[Bundle | None]]
+    ) -> Report:
+        """Return the accuracy and the requested signatures, once the round's merges are served."""
         model = self._model
         if closing.refreshes_all:
             # A failed download is reported by the model, and need not concern this clinic's notes.
@@ -271,20 +253,22 @@ class Training:
         else:
             await model.wait_for_short_refresh()
         if not self.is_enabled:
+            await refresh_bundle()
             return Report()
         await model.wait_until_current(())
         await self._wait_for_used_experts()
-        has_all_experts, is_superseded = model.has_all_experts, threading.Event()
+        with self._report_failure():
+            await self.adopt_notes(self.ingestion.loaded)
+        bundle, is_superseded = await refresh_bundle(), threading.Event()
 
         def compute_report() -> Report:
-            with self._report_failure(), redact_trainer_errors():
-                self._adopt_notes(self.ingestion.loaded)
-            snapshot = Snapshot(model.load_version)
-            shared, load_expert, report = snapshot[SHARED].tensors, _create_loader(snapshot), MatchReport()
+            snapshot = Snapshot(bundle.versions.__getitem__ if bundle else model.load_version)
+            shared, load_expert, report = snapshot[SHARED].tensors, snapshot.load_tensors, MatchReport()
             if not self.is_personalised:
                 self.trainer.personalise_model(closing.round, shared, load_expert)
-            elif self.adopted and model.is_caught_up:
-                self._update_fit(self.adopted, snapshot, closing.round)
+                # A custom trainer may have no personal parts until its first fit.
+                with contextlib.suppress(Exception):
+                    self.is_personalised = self._has_exports and bool(self.trainer.export_personal())
             self._check_columns(shared)
             if self.reporter.health.used_experts is None:
                 experts = list(map(int, self.trainer.count_usage(shared)))
@@ -296,7 +280,7 @@ class Training:
                 report = create_signature_report(
                     signatures, closing.signature_request, self._context.genesis.model
                 )
-            accuracy = self._evaluate_accuracy(snapshot, is_superseded) if has_all_experts else None
+            accuracy = self._evaluate_accuracy(bundle, is_superseded) if bundle else None
             return Report(accuracy, report)
 
         try:
@@ -331,96 +315,19 @@ class Training:
         except RefusalError as error:
             self._loop.call_soon_threadsafe(self._context.link.report_problem, error.code, str(error))
 
-    def _needs_fit(self) -> bool:
-        """Version 0 is untrained, unless the network was started from an export."""
-        return self.is_personalised and (
-            any(map(self._model.get_version, self._model.experts))
-            or bool(self._context.genesis.model.is_restored)
-        )
-
-    def _start_personalisation(self) -> asyncio.Task[None] | None:
-        """After a restart or a rollback, the personal parts do not belong to the served weights yet."""
-        if self._needs_fit():
-            self._fit_wait = self._context.tasks.start_task(self._wait_for_personal_parts())
-        return self._fit_wait
-
-    async def _wait_for_personal_parts(self) -> None:
-        """Only the last process's fit can stand in for one that fails or is overdue."""
-        stored, rollback_count = self._personal.fit, self._model.get_rollback_count()
-        is_withdrawn = rollback_count != self._rollback_count or bool(
-            stored and self._model.is_rolled_back(stored[0])
-        )
-        self.is_unfitted, has_failed = is_withdrawn or not stored, asyncio.Event()
-        fit = self._context.tasks.start_task(self._retry_fit(rollback_count, is_withdrawn, has_failed.set))
-        try:
-            async with limit_running_time(_INITIAL_FIT_TIMEOUT_S):
-                while not (fit.done() or has_failed.is_set() or self.watchdog.is_overdue):
-                    await asyncio.wait([fit], timeout=POLL_S)
-        except TimeoutError:
-            self._context.link.report_problem(
-                "trainer_overdue", f"the personal parts are not fitted after {_INITIAL_FIT_TIMEOUT_S:g} s"
-            )
-        if self.is_unfitted:
-            timeout_s = _FAILED_FIT_TIMEOUT_S if has_failed.is_set() else _SLOW_FIT_TIMEOUT_S
-            await asyncio.wait([fit], timeout=timeout_s)
-
-    async def _retry_fit(
-        self, rollback_count: int, is_withdrawn: bool, on_failure: Callable[[], None]
-    ) -> None:
-        """End after a successful fit, or once a further rollback has superseded it."""
-
-        def run_fit() -> None:
-            if is_withdrawn:
-                self._personal.discard_fit()
-            self._fit_personal_parts()
-
-        delay_s = POLL_S
-        while rollback_count == self._model.get_rollback_count():
-            with self._report_failure():
-                await self.run_trainer(run_fit, is_urgent=True)
-                if rollback_count == self._model.get_rollback_count():
-                    self._rollback_count, self.is_unfitted = rollback_count, False
-                    self._model.on_rollback_change()
-                return
-            on_failure()
-            await asyncio.sleep(delay_s)
-            delay_s = min(2 * delay_s, _MAX_RETRY_DELAY_S)
-
     # On the trainer's thread
-
-    def _fit_personal_parts(self) -> None:
-        if self.adopted is None:
-            self._adopt_notes(self.ingestion.loaded)
-        if self.adopted is None:
-            raise RefusalError("catching_up", "the personal parts cannot be fitted: the notes are not loaded")
-        self._update_fit(self.adopted, Snapshot(self._model.load_version))
-
-    def _update_fit(self, notes: LoadedNotes, snapshot: Snapshot, round_number: int | None = None) -> None:
-        self._personal.update_fit(notes, snapshot, round_number)
-        assert self._personal.fit
-        self.serving_fit.adopt_trainer(
-            self.trainer, {e: item.digest for e, item in self._personal.fit[0].items()}
-        )
 
     def _check_columns(self, shared: Tensors) -> None:
         if list_columns := getattr(self.trainer, "list_incompatible_columns", None):
             self._checked_shared = shared
             self._loop.call_soon_threadsafe(self.reporter.set_incompatible_columns, list_columns(shared))
-            units = select_column_units(self.trainer)
-            if (encoded := {name: tensor.tobytes() for name, tensor in units.items()}) != self._saved_units:
-                self._saved_units = encoded
-                self._loop.call_soon_threadsafe(self._store.save_units, units)
-
-    def _check_served_columns(self) -> None:
-        self._check_columns(self._model.load_version(SHARED).tensors)
 
     def _adopt_notes(self, notes: LoadedNotes | None) -> None:
         if notes and notes is not self.adopted:
             notes.train.adopt_notes()
             self.adopted = notes
-            if self.is_personalised and self._personal.fit is None:
-                # The first merges are served before their round's closing fits the parts.
-                self.serving_fit.adopt_trainer(self.trainer, {})
+            # The channel `latest` then fits them.
+            self._loop.call_soon_threadsafe(self._model.changed.notify_waiters)
             if self._checked_shared is not None:
                 self._check_columns(self._checked_shared)
 
@@ -432,23 +339,14 @@ class Training:
         base, count = bases[update.expert], min(max(int(update.example_count), 1), MAX_EXAMPLE_COUNT)
         return Declaration(int(update.expert), base.version, base.digest, compute_digest(data), count), data
 
-    def _evaluate_accuracy(self, snapshot: Snapshot, is_superseded: threading.Event) -> float | None:
-        notes, shared, correct_count = self.adopted and self.adopted.test, snapshot[SHARED].tensors, 0
+    def _evaluate_accuracy(self, bundle: Bundle, is_superseded: threading.Event) -> float | None:
+        notes, correct_count = self.adopted and self.adopted.test, 0
         if not notes or not notes.texts:
             return None
         for start in range(0, len(notes.texts), _EVALUATION_BATCH):
             if is_superseded.is_set():
                 return None
             rows = slice(start, start + _EVALUATION_BATCH)
-            batch = self.trainer.route_texts(notes.texts[rows], shared)
-            experts = {expert: snapshot[expert].tensors for expert in set[int]().union(*batch.experts)}
-            initial_experts = snapshot.find_initial_experts(self._context.genesis.initial_digests)
-            predictions = compute_predictions(
-                self.trainer, notes.texts[rows], batch, shared, experts, initial_experts
-            )
+            predictions = bundle.predict_notes(notes.texts[rows])[1]
             correct_count += int((predictions.label_indices == np.asarray(notes.label_indices[rows])).sum())
         return correct_count / len(notes.texts)
-
-
-def _create_loader(snapshot: Snapshot) -> ExpertLoader:
-    return lambda expert: snapshot[expert].tensors

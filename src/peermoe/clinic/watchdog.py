@@ -22,7 +22,7 @@ class TrainerWatchdog:
         self._tasks = tasks
         self._report_problem = report_problem
         self._round_number = self._started_round = 0
-        self._deadline_s: float | None = None
+        self.deadline_s: float | None = None
         self._job_count = 0
         self._timer: Timer | None = None
 
@@ -36,7 +36,7 @@ class TrainerWatchdog:
         return self.is_overdue and self._round_number - self._started_round > MAX_STALENESS
 
     def start_round(self, round_number: int, deadline_s: float) -> None:
-        self._round_number, self._deadline_s = round_number, deadline_s
+        self._round_number, self.deadline_s = round_number, deadline_s
         if self.is_overdue:
             self._report_overdue()
         elif self._job_count and self._timer is None:
@@ -68,8 +68,8 @@ class TrainerWatchdog:
 
     def _start_timer(self) -> None:
         self._started_round = self._round_number
-        if self._deadline_s is not None:
-            self._timer = Timer(self._deadline_s, self._report_overdue)
+        if self.deadline_s is not None:
+            self._timer = Timer(self.deadline_s, self._report_overdue)
 
     def _report_overdue(self) -> None:
         self.is_overdue = True
@@ -82,5 +82,5 @@ class TrainerWatchdog:
         self._report_problem(
             "trainer_overdue",
             f"the trainer has been busy since round {self._started_round}, "
-            f"for longer than the deadline of {self._deadline_s:g} s; {consequence}",
+            f"for longer than the deadline of {self.deadline_s:g} s; {consequence}",
         )

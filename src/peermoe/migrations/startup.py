@@ -4,6 +4,7 @@ from collections.abc import Callable
 
 from peermoe.config import ClinicConfig, CoordinatorConfig
 from peermoe.ledger.records import NetworkCreated
+from peermoe.migrations.served_bundle import migrate_served_files
 from peermoe.migrations.unowned_state import mark_unowned_state
 
 
@@ -15,6 +16,7 @@ def _delete_dial_counts(config: ClinicConfig, _: NetworkCreated) -> None:
 _CLINIC_MIGRATIONS: list[Callable[[ClinicConfig, NetworkCreated], None]] = [
     mark_unowned_state,
     _delete_dial_counts,
+    migrate_served_files,
 ]
 
 _COORDINATOR_MIGRATIONS: list[Callable[[CoordinatorConfig, NetworkCreated], None]] = []

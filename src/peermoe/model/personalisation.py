@@ -1,15 +1,14 @@
 """Fits personal parts as a function of the weights and the notes alone, so that a fit can be repeated."""
 
-from collections.abc import Callable, Iterator, Sequence
-from itertools import chain, combinations, islice
+from collections.abc import Callable, Sequence
 
 import numpy as np
 
+from peermoe.model.layout import Layout
 from peermoe.model.protocol import SHARED, ExpertLoader, Tensors, Trainer, TrainerInput
 
 # A model that trains its personal parts by gradient steps makes this many passes over its notes.
 MAX_PASS_COUNT = 8
-_MAX_UNIT_VARIANT_COUNT = 1024
 
 
 def fit_personal_parts(
@@ -19,15 +18,11 @@ def fit_personal_parts(
     load_tensors: ExpertLoader,
     is_training: bool = True,
     adopt_notes: Callable[[], None] | None = None,
-    previous: Tensors | None = None,
 ) -> Tensors:
     """`trainer` must be new. `load_tensors(SHARED)` includes the frozen tensors.
 
-    `adopt_notes` replaces `set_notes`, if the caller has prepared the notes. `previous` personal parts supply
-    only the units of the columns that have too few values in the notes.
+    `adopt_notes` replaces `set_notes`, if the caller has prepared the notes.
     """
-    if previous and (import_units := getattr(trainer, "import_column_units", None)):
-        import_units(previous)
     if adopt_notes:
         adopt_notes()
     else:
@@ -59,28 +54,24 @@ def has_stateless_fit(trainer: Trainer) -> bool:
     return getattr(trainer, "has_stateless_fit", False)
 
 
-def select_column_units(trainer: Trainer, personal: Tensors | None = None) -> Tensors:
-    """Return the parts of `personal`, by default the trainer's, that stay valid for other weights."""
-    select_units = getattr(trainer, "select_column_units", None)
-    return select_units(trainer.export_personal() if personal is None else personal) if select_units else {}
-
-
 def copy_trainer(trainer: Trainer) -> Trainer | None:
-    """Return a trainer that shares the notes and can be fitted concurrently, if the model supports that."""
+    """Return a trainer that predicts as `trainer` does now, whatever that fits or imports later, or None."""
     create_copy = getattr(trainer, "copy_trainer", None)
     return create_copy() if create_copy else None
 
 
-def iterate_unit_variants(trainer: Trainer, personal: Tensors) -> Iterator[Tensors]:
-    """Yield `personal` with each subset of its unchecked columns marked incompatible, smallest first."""
-    units: Tensors = getattr(trainer, "create_incompatible_units", dict)()
-    earlier: Tensors = getattr(trainer, "omit_written_units", dict)(personal)
-    subsets = chain.from_iterable(combinations(units.items(), size) for size in range(len(units) + 1))
-    for subset in islice(subsets, _MAX_UNIT_VARIANT_COUNT):
-        yield {**personal, **dict(subset)}
-        # An earlier release may have fitted the approved parts.
-        if len(earlier) < len(personal):
-            yield {**earlier, **dict(subset)}
+def create_predictor(trainer: Trainer, create_trainer: Callable[[], Trainer], personal: Tensors) -> Trainer:
+    """Return a trainer that predicts with `personal`, and leave `trainer` unchanged."""
+    if not personal:
+        return trainer
+    predictor = copy_trainer(trainer) or create_trainer()
+    predictor.import_personal({name: tensor.copy() for name, tensor in personal.items()})
+    return predictor
+
+
+def encode_personal_parts(personal: Tensors) -> bytes:
+    """Return a safetensors file whose bytes depend only on `personal`."""
+    return bytes(Layout({name: tensor.shape for name, tensor in personal.items()}).build_file(personal))
 
 
 def copy_personal_parts(trainer: Trainer) -> Tensors:

@@ -20,7 +20,6 @@ UNTRAINED_MODEL: Final = "untrained_model"
 UNFAMILIAR_TEXT: Final = "unfamiliar_text"
 UNREADABLE_INPUT: Final = "unreadable_input"
 INVALID_OUTPUT: Final = "invalid_output"
-UNFITTED_MODEL: Final = "unfitted_model"
 # The label index of an abstention. It equals no label, so an abstention counts as wrong.
 ABSTAINED: Final = -1
 

@@ -161,7 +161,7 @@ class Trainer(Protocol):
         """Return an update of the shared parts. Called after `train_experts`, on sampled clinics only."""
 
     def personalise_model(self, round_number: int, shared: Tensors, load_expert: ExpertLoader) -> None:
-        """Refit the personal parts after a round's merges, or after a restart."""
+        """Refit the personal parts before new versions are served, which can be between any other calls."""
 
     def compute_signatures(self, shared: Tensors, load_expert: ExpertLoader) -> dict[int, Signature]:
         """Return the matching signature of each expert with enough notes."""

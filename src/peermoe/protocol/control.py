@@ -316,9 +316,6 @@ class Approval(_Message, frozen=True):
     promotion: Promotion
     # It is that of an earlier promotion until the clinic has the whole release.
     adoption: Adoption | None
-    # Whether the ledger lists the clinic as a current or former trainer. The clinic's own disk may be empty.
-    # None from a coordinator of 0.2.0.
-    has_had_notes: bool | None = None
 
 
 class ReleaseBlob(msgspec.Struct, BlobDigestMixin, frozen=True, array_like=True, gc=False):

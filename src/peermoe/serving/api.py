@@ -27,8 +27,8 @@ from peermoe.model.protocol import SHARED, ModelSpec
 from peermoe.protocol.answers import Channel, Predictions
 from peermoe.runtime.loops import run_on_loop
 from peermoe.runtime.timeouts import limit_running_time
+from peermoe.serving.bundle import Bundle
 from peermoe.serving.prediction import Predictor
-from peermoe.serving.release_model import ApprovedModel
 from peermoe.serving.request_size import exceeds_element_count
 
 _MAX_PREDICT_BYTES = 32 << 20
@@ -134,21 +134,21 @@ class PredictionApi:
         self,
         spec: ModelSpec,
         predictor: Predictor,
-        wait_until_readable: Callable[[Mapping[int, int]], Awaitable[None]],
-        select_model: Callable[[Channel | None], Awaitable[ApprovedModel | None]],
+        select_latest: Callable[[Mapping[int, int]], Awaitable[Bundle]],
+        select_approved: Callable[[Channel | None], Awaitable[Bundle | None]],
         note_format: NoteFormat | None = None,
     ) -> None:
-        """`wait_until_readable` raises RefusalError unless the model is at the given minimum versions.
+        """`select_latest` raises RefusalError unless its bundle is at the given minimum versions.
 
-        `select_model` returns None for the channel `latest`.
+        `select_approved` returns None for the channel `latest`.
         """
         self.predictor = predictor
         # Returns another process's answer to a body for which this one lacks a part of the model.
         self.delegate_request: Callable[[web.Request, bytearray], Awaitable[bytes]] | None = None
         self._spec = spec
         self._note_format = bind_columns(note_format or NoteFormat(), spec.get_columns())
-        self._wait_until_readable = wait_until_readable
-        self._select_model = select_model
+        self._select_latest = select_latest
+        self._select_approved = select_approved
         self._large_request_lock = asyncio.Lock()
 
     def list_routes(self) -> list[web.RouteDef]:
@@ -181,21 +181,23 @@ class PredictionApi:
         body = decode_json(content, _LazyPredictBody)
         texts = await self._collect_texts(body)
         try:
-            return await self.predictor.predict_texts(texts, await self._wait_for_model(body))
+            return await self.predictor.predict_texts(texts, await self._select_bundle(body))
         except RefusalError as error:
             if not (self.delegate_request and error.code == "catching_up"):
                 raise
         return [await self.delegate_request(request, content)]
 
-    async def _wait_for_model(self, body: _PredictFields) -> ApprovedModel | None:
+    async def _select_bundle(self, body: _PredictFields) -> Bundle:
         min_versions = {parse_expert(self._spec, key): version for key, version in body.min_versions.items()}
-        approved = await self._select_model(body.channel)
+        approved = await self._select_approved(body.channel)
         if body.min_versions_channel == ("latest" if approved else "approved"):
             min_versions = {}
-        if approved:
-            approved.check_versions(min_versions)
-        else:
-            await self._wait_until_readable(min_versions)
+        if approved is None:
+            return await self._select_latest(min_versions)
+        version, min_version = approved.get_version(SHARED), max(min_versions.values(), default=0)
+        if version < min_version:
+            message = f"the approved model is at version {version} here, below {min_version}"
+            raise RefusalError("catching_up", message)
         return approved
 
     async def _collect_texts(self, body: _LazyPredictBody) -> Sequence[Note]:

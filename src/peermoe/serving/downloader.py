@@ -28,9 +28,7 @@ class Downloader:
         choose_worker: Callable[[Update], Worker],
         tasks: TaskOwner,
         on_finished: Callable[[Update, ServedVersion | RefusalError], None],
-        record_update: Callable[[Update, Callable[[], None]], None],
     ) -> None:
-        """An update is installed once `record_update` has called its second argument."""
         self.relays = Relays((), False)
         # A relay's recent steps of small experts, by digest and in order of arrival.
         self._cached_steps: dict[str, Buffer] = {}
@@ -46,7 +44,6 @@ class Downloader:
         self._choose_worker = choose_worker
         self._tasks = tasks
         self._on_finished = on_finished
-        self._record_update = record_update
 
     def hold_steps(self, update: Update) -> None:
         held = self._held_steps.setdefault(update.head.expert, {})
@@ -62,12 +59,6 @@ class Downloader:
             remaining_count -= 1
             if remaining_count:
                 return
-            if any(transfer.error for transfer in transfers):
-                queue_update()
-            else:
-                self._record_update(update, queue_update)
-
-        def queue_update() -> None:
             if not self._downloaded:
                 self._loop.call_soon(self._install_downloaded)
             self._downloaded.append((update, transfers))

@@ -28,6 +28,8 @@ class Package:
     entry: Entry | None = None
     # False once it is known to have no factored form.
     is_factored: bool = True
+    # Set once a read has failed. A download of the same content creates another object.
+    damage: RefusalError | None = None
 
     @property
     def factored_key(self) -> str:
@@ -136,6 +138,8 @@ class PackageLoader:
         expert = package.expert
         if entry := self.cache.find_entry((expert, digest)):
             return entry
+        if package.damage:
+            raise RefusalError("catching_up", f"{package.damage}; it is being downloaded again")
         with self._read_locks[expert]:
             entry = self.cache.find_entry((expert, digest))
             # A concurrent write may replace the files that the first attempt has listed.
@@ -151,5 +155,6 @@ class PackageLoader:
                 self.cache_entry(expert, digest, entry)
                 return entry
         with self.locks[expert]:
+            package.damage = error
             self._on_damage(package, error)
         raise RefusalError("catching_up", f"{error}; it is being downloaded again")

@@ -1,7 +1,6 @@
-"""Keeps every expert at its head: drives the refresh core, and gives readers the served versions."""
+"""Keeps every expert at its head: drives the refresh core, and gives the trainer the installed versions."""
 
 import asyncio
-import itertools
 import math
 from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
 from typing import Protocol
@@ -14,21 +13,17 @@ from peermoe.environment import Environment
 from peermoe.errors import RefusalError
 from peermoe.ledger.records import MAX_STALENESS, format_expert
 from peermoe.model.protocol import FROZEN, SHARED
-from peermoe.protocol.control import ClinicMessage, Head, Heads, Relays, RequestHeads
-from peermoe.runtime.loops import run_on_loop
+from peermoe.protocol.control import ClinicMessage, Head, Heads, Relays, RequestHeads, Served
 from peermoe.runtime.tasks import Signal, TaskOwner
 from peermoe.serving import refresh_events as events
 from peermoe.serving.downloader import Downloader
 from peermoe.serving.refresh import MAX_FAILURE_COUNT, RefreshCore, is_rollback
 from peermoe.serving.updates import Update
-from peermoe.serving.version_bounds import BoundsRecorder
-from peermoe.serving.versions import ServedVersion, VersionId
+from peermoe.serving.versions import ServedVersion, StoredVersion
 from peermoe.serving.weights import WeightStore
 
 _WORKER_NICENESS, _BACKGROUND_NICENESS = 2, 10
-# In periods of DEFERRAL_S. It bounds the age of the weights that a crash leaves for `export --offline`.
-_MAX_INDEX_AGE = 3
-# How long a reader waits for the downloads and the fit that follow a rollback.
+# How long a reader waits for the downloads that follow a rollback.
 _ROLLBACK_TIMEOUT_S = 10.0
 _MAX_REQUESTED_VERSION_COUNT = 4096
 
@@ -42,7 +37,7 @@ class ControlLink(Protocol):
 
 
 class LocalModel:
-    """Only `get_version`, `wait_until_readable` and `load_version` may be called from other threads."""
+    """Only `get_version`, `load_version` and `add_frozen_tensors` may be called from other threads."""
 
     def __init__(
         self,
@@ -52,26 +47,24 @@ class LocalModel:
         tasks: TaskOwner,
         environment: Environment,
         downlink_bytes_per_s: float,
-        bounds: BoundsRecorder | None = None,
     ) -> None:
         self.has_small_experts = store.has_small_experts
         self.experts = list(store.get_stored_versions())
         # Whether every expert has reached a head.
         self.has_all_experts = False
-        # Called then, and once the versions of a rollback are served. Predictions wait for its task.
-        self.start_personalisation: Callable[[], asyncio.Task[None] | None] = lambda: None
-        self._personalisation: asyncio.Task[None] | None = None
-        # The versions for which that call waits, if it is due.
-        self._awaited_versions: dict[int, int] | None = dict.fromkeys(self.experts, 0)
-        # The clinic predicts once it has caught up, except while it carries out a rollback.
-        self.is_caught_up = self.is_rolling_back = False
-        self.on_rollback_change: Callable[[], None] = lambda: None
+        # The versions that a start or a rollback still needs.
+        self._awaited_versions = dict.fromkeys(self.experts, 0)
+        # For the coordinator, which gets it through `send_report` once its versions are served.
+        self.report: Served | None = None
+        self.has_urgent_report = False
+        # Those whose merges the open round expects this clinic to serve.
+        self.round_experts: Sequence[int] = ()
+        self.changed = Signal()
         # Bytes of background downloads.
         self.refresh_bytes = 0
         self.on_failure: Callable[[int], None] = lambda _: None
         self.is_uploading: Callable[[], bool] = lambda: False
         self._store = store
-        self._bounds = bounds
         self._link = link
         self._tasks = tasks
         self._loop = asyncio.get_running_loop()
@@ -83,7 +76,6 @@ class LocalModel:
             lambda update: self._worker if update.is_urgent else self._background,
             tasks,
             self._finish_update,
-            self._record_update,
         )
         sizes = {expert: store.layout.get_layout(expert).file_size for expert in self.experts}
         self._core = RefreshCore(sizes, store, downlink_bytes_per_s)
@@ -97,15 +89,13 @@ class LocalModel:
         # (expert, version) -> the time of its next request to the coordinator, and the delay after that
         self._version_requests: dict[tuple[int, int], tuple[float, float]] = {}
         self._version_requested_at = -math.inf
-        self._is_flush_scheduled = self._is_save_due = False
+        self._is_flush_scheduled = False
         # Whether the last `wait_for_bases` was cancelled by the next round, or left out an expert.
         self._were_bases_missing = False
         self._timer: asyncio.TimerHandle | None = None
         self._verification: asyncio.Task[None] | None = None
         self._disk_reported_at = -math.inf
-        self._changed = Signal()
         store.on_problem = lambda *problem: self._loop.call_soon_threadsafe(self._handle_problem, *problem)
-        tasks.start_service(self._save_experts())
 
     # The coordinator's messages
 
@@ -118,17 +108,10 @@ class LocalModel:
         self._handle_event(events.Welcomed(min_versions))
 
     def handle_heads(self, heads: Iterable[Head]) -> None:
-        rollback_count, is_first = self.get_rollback_count(), not self.heads
+        rollback_count = self.get_rollback_count()
         self._handle_event(message := Heads(list(heads)))
         if rollback_count != self.get_rollback_count():
             self._awaited_versions = dict.fromkeys(self.experts, 0) | self._core.list_head_versions()
-            self.is_rolling_back = True
-            self.on_rollback_change()
-        # A new process learns of a rollback by comparing the heads with its disk.
-        is_disk_withdrawn = is_first and self.is_rolled_back(self._store.get_saved_versions())
-        if self._bounds and (is_disk_withdrawn or rollback_count != self.get_rollback_count()):
-            self._bounds.record_rollback(self._core.list_head_versions())
-            self._is_save_due = True
         self._timed_out -= {head.expert for head in message.heads if self.heads.get(head.expert) is head}
 
     def set_relays(self, relays: Relays) -> None:
@@ -138,12 +121,12 @@ class LocalModel:
 
     @property
     def current_round(self) -> int:
-        """The last closed round whose heads are all served."""
+        """The last closed round whose heads are all installed."""
         return self._core.current_round
 
     def set_priorities(self, experts: Sequence[int], upcoming: Collection[int] = ()) -> None:
         """Download `experts` first and in this order. The next round will train `upcoming`."""
-        self._store.cache.hot_experts = frozenset(experts)
+        self._store.cache.hot_experts, self.round_experts = frozenset(experts), experts
         self._handle_event(events.RoundStarted(experts, upcoming))
 
     def list_unavailable_experts(self) -> list[int]:
@@ -158,6 +141,12 @@ class LocalModel:
         self._handle_event(events.RoundClosed(round_number))
         self._flush_core()
 
+    def send_report(self, report: Served) -> None:
+        """`report` is the present or an earlier value of the attribute."""
+        self._link.send_message(report, 0.0 if self.has_urgent_report else POLL_S)
+        if report is self.report:
+            self.report, self.has_urgent_report = None, False
+
     async def wait_until_current(self, experts: Collection[int], *, is_urgent: bool = True) -> None:
         """Wait for the heads of `experts`, and of the shared parts, that are known now."""
         versions = {
@@ -170,7 +159,7 @@ class LocalModel:
         """Wait at most POLL_S for a small model's deferred refresh, which would delay the next round."""
         core = self._core
         if self.has_small_experts:
-            await self._changed.wait_until(lambda: core.stale.keys() <= core.failure_counts.keys(), POLL_S)
+            await self.changed.wait_until(lambda: core.stale.keys() <= core.failure_counts.keys(), POLL_S)
 
     async def wait_for_bases(
         self, experts: Collection[int], is_used: Callable[[int, int], bool]
@@ -203,7 +192,7 @@ class LocalModel:
             awaited = {head.expert: head.version for head in near[:1] if len(updates) == len(experts)}
         self._were_bases_missing = True
         await self.wait_until_current(())
-        await self._changed.wait_until(
+        await self.changed.wait_until(
             lambda: all(
                 core.failure_counts[e] >= MAX_FAILURE_COUNT for e in self._list_missing_experts(awaited)
             )
@@ -234,7 +223,7 @@ class LocalModel:
             if unknown := await self._wait_for_missing_versions(list_unknown):
                 self._request_versions(min_versions)
                 raise self._create_missing_error(unknown[0], min_versions[unknown[0]])
-            await self._changed.wait_until(lambda: not list_missing() or find_failed() is not None)
+            await self.changed.wait_until(lambda: not list_missing() or find_failed() is not None)
             if (expert := find_failed()) is not None:
                 subject = f"version {self.heads[expert].version} of expert {format_expert(expert)}"
                 raise RefusalError("catching_up", f"no peer delivers {subject}")
@@ -261,6 +250,15 @@ class LocalModel:
         return self._core.min_versions is not None
 
     @property
+    def is_readable(self) -> bool:
+        """Whether the installed versions are a whole model."""
+        return not self._awaited_versions
+
+    @property
+    def is_rolling_back(self) -> bool:
+        return self.get_rollback_count() > 0 and not self.is_readable
+
+    @property
     def has_stale_experts(self) -> bool:
         return bool(self._core.stale)
 
@@ -272,7 +270,7 @@ class LocalModel:
         """If it changes while a reader loads several experts, they may belong to two models."""
         return self._core.rollback_count
 
-    def is_rolled_back(self, versions: Mapping[int, VersionId]) -> bool:
+    def is_rolled_back(self, versions: Mapping[int, StoredVersion]) -> bool:
         return any(
             e in self.heads and is_rollback(self.heads[e], item.version, item.digest)
             for e, item in versions.items()
@@ -284,59 +282,55 @@ class LocalModel:
                 "catching_up", f"this clinic has not joined yet ({self._link.describe_wait()})"
             )
 
-    def check_caught_up(self) -> None:
-        self.check_joined()
-        experts = () if self.is_caught_up else self.experts
-        if missing := [format_expert(expert) for expert in experts if self.get_version(expert) < 0]:
-            raise RefusalError("catching_up", f"this clinic is still fetching the experts {missing}")
-        if not self.is_caught_up:
-            raise RefusalError("catching_up", "this clinic is still fitting its personal parts")
-
     def check_readable(self) -> None:
-        self.check_caught_up()
+        self.check_joined()
         if self.is_rolling_back:
             raise RefusalError("catching_up", "this clinic is still restoring the model of a rollback")
+        if missing := list(map(format_expert, self._list_missing_experts(self._awaited_versions))):
+            raise RefusalError("catching_up", f"this clinic is still fetching the experts {missing}")
 
     async def wait_until_readable(self, min_versions: Mapping[int, int]) -> None:
-        """For a prediction, on any event loop. Raises RefusalError if a version is missing after POLL_S."""
+        """Raises RefusalError if a version is not installed after POLL_S."""
 
         def list_missing() -> list[int]:
-            required = dict.fromkeys(() if self.is_caught_up else self.experts, 0) | dict(min_versions)
-            return self._list_missing_experts(required)
+            return self._list_missing_experts(self._awaited_versions | dict(min_versions))
 
-        async def wait_for_missing() -> None:
-            self.check_joined()
-            self._handle_event(events.ReaderWaiting(()))
-            await self._changed.wait_until(lambda: not self.is_rolling_back, _ROLLBACK_TIMEOUT_S)
-            missing = await self._wait_for_missing_versions(list_missing)
-            if not missing:
-                await self._changed.wait_until(lambda: self.is_caught_up, POLL_S)
-            self.check_readable()
-            if missing:
-                self._request_versions(min_versions)
-                raise self._create_missing_error(missing[0], min_versions.get(missing[0], 0))
-
-        if not self.is_caught_up or self.is_rolling_back or list_missing():
-            await run_on_loop(self._loop, wait_for_missing())
-
-    def list_version_ids(self) -> dict[int, VersionId]:
-        self.check_caught_up()
-        return {expert: VersionId(*self._get_served(expert)[:3]) for expert in self.experts}
+        if self.is_readable and not list_missing():
+            return
+        self.check_joined()
+        self._handle_event(events.ReaderWaiting(()))
+        await self.changed.wait_until(lambda: not self.is_rolling_back, _ROLLBACK_TIMEOUT_S)
+        missing = await self._wait_for_missing_versions(list_missing)
+        self.check_readable()
+        if missing:
+            self._request_versions(min_versions)
+            raise self._create_missing_error(missing[0], min_versions.get(missing[0], 0))
 
     def load_version(self, expert: int) -> ServedVersion:
-        """Return the served version. The shared parts include the frozen tensors.
+        """Return the installed version. The shared parts include the frozen tensors.
 
         It may wait for the disk, but never for the network.
         """
-        served = self._get_served(expert)
-        return self._add_frozen_tensors(served) if expert == SHARED and FROZEN in self._common else served
+        if expert == SHARED:
+            return self.add_frozen_tensors({e: self._get_served(e) for e in self._common})[SHARED]
+        return self._get_served(expert)
 
-    async def read_version(self, expert: int, min_version: int = 0) -> ServedVersion:
-        """Return the served version, once it is at `min_version` or above. Raises RefusalError."""
-        await self.wait_for_versions(dict.fromkeys(self._common * (expert < 0), 0) | {expert: min_version})
-        if expert == SHARED and FROZEN in self._common:
-            return await self._worker.run_function(self.load_version, expert)
-        return self.load_version(expert)
+    async def read_shared(self) -> ServedVersion:
+        """Return the installed shared parts, once they are at their head. Raises RefusalError."""
+        await self.wait_until_current(())
+        if FROZEN in self._common:
+            return await self._worker.run_function(self.load_version, SHARED)
+        return self.load_version(SHARED)
+
+    def add_frozen_tensors(self, versions: Mapping[int, ServedVersion]) -> Mapping[int, ServedVersion]:
+        """Trainers use the identity of the shared tensors as a cache key, so the result is kept."""
+        if FROZEN not in versions:
+            return versions
+        shared, known = versions[SHARED], self._shared_with_frozen
+        if not (known and known.digest == shared.digest):
+            tensors = {**versions[FROZEN].tensors, **shared.tensors}
+            self._shared_with_frozen = known = shared._replace(tensors=tensors)
+        return {**versions, SHARED: shared._replace(tensors=known.tensors)}
 
     def get_shared_digest(self) -> str | None:
         served = self._store.get_served(SHARED)
@@ -358,7 +352,7 @@ class LocalModel:
     async def _wait_for_missing_versions(self, list_missing: Callable[[], list[int]]) -> list[int]:
         if self._timed_out.isdisjoint(list_missing()):
             # A client that names a version has seen it elsewhere, so its head is about to arrive here too.
-            await self._changed.wait_until(lambda: not list_missing(), POLL_S)
+            await self.changed.wait_until(lambda: not list_missing(), POLL_S)
         self._timed_out.update(missing := list_missing())
         return missing
 
@@ -392,15 +386,6 @@ class LocalModel:
             return RefusalError("catching_up", f"this clinic is still fetching {subject}")
         return RefusalError("catching_up", f"{subject} is at version {version} here, below {min_version}")
 
-    def _add_frozen_tensors(self, shared: ServedVersion) -> ServedVersion:
-        """Trainers use the identity of the tensors as a cache key, so the result is kept."""
-        known = self._shared_with_frozen
-        if known and known.digest == shared.digest:
-            return shared._replace(tensors=known.tensors)
-        tensors = {**self.load_version(FROZEN).tensors, **shared.tensors}
-        self._shared_with_frozen = known = shared._replace(tensors=tensors)
-        return known
-
     # The core's driver
 
     def _handle_event(self, event: events.Event) -> None:
@@ -419,26 +404,8 @@ class LocalModel:
         if (wake_at := self._core.wake_at) < math.inf:
             self._timer = self._loop.call_at(wake_at, self._flush_core, wake_at)
         if self._awaited_versions and not self._list_missing_experts(self._awaited_versions):
-            if self._personalisation:
-                self._personalisation.cancel()
-            self.has_all_experts, self._awaited_versions = True, None
-            if self._is_save_due:
-                # `export --offline` waits for the restored weights.
-                self._is_save_due = False
-                self._tasks.start_task(self._background.run_function(self._store.save_versions))
-            self._personalisation = self.start_personalisation()
-            if self._personalisation:
-                self._personalisation.add_done_callback(lambda _: self._update_readiness())
-        self._update_readiness()
-
-    def _update_readiness(self) -> None:
-        is_personalising = self._personalisation and not self._personalisation.done()
-        if not (self._awaited_versions or is_personalising):
-            self.is_caught_up = True
-            if self.is_rolling_back:
-                self.is_rolling_back = False
-                self.on_rollback_change()
-        self._changed.notify_waiters()
+            self.has_all_experts, self._awaited_versions = True, {}
+        self.changed.notify_waiters()
 
     def _run_effects(self, effects: Iterable[events.Effect]) -> None:
         for effect in effects:
@@ -449,6 +416,12 @@ class LocalModel:
                     self._downloader.raise_priority(effect.update)
                 case events.HoldSteps():
                     self._downloader.hold_steps(effect.update)
+                case events.SendMessage(Served() as report, delay_s):
+                    held = self.report or report
+                    self.report = Served(
+                        held.versions | report.versions, report.current_round or held.current_round
+                    )
+                    self.has_urgent_report |= not delay_s
                 case events.SendMessage():
                     self._link.send_message(*effect)
                 case events.ReportProblem():
@@ -458,14 +431,6 @@ class LocalModel:
                 case events.LoadTensors() if not self.has_small_experts:
                     self._store.cache.hot_experts = effect.experts
                     self._tasks.start_task(self._run_for_experts(self._store.load_tensors, effect.experts))
-
-    def _record_update(self, update: Update, on_recorded: Callable[[], None]) -> None:
-        bounds, head = self._bounds, update.head
-        if bounds is None or update.is_prefetch or bounds.is_recorded(head.expert, head.version):
-            on_recorded()
-        else:
-            # One write then covers the other downloads too.
-            bounds.record_heads(self._core.list_head_versions(), on_recorded)
 
     def _finish_update(self, update: Update, result: ServedVersion | RefusalError) -> None:
         error = result if isinstance(result, RefusalError) else None
@@ -490,18 +455,3 @@ class LocalModel:
     async def _run_for_experts(self, function: Callable[[int], None], experts: Iterable[int]) -> None:
         for expert in experts:
             await self._background.run_function(function, expert)
-
-    async def _save_experts(self) -> None:
-        """Write one expert at a time while versions change, and all periodically, after that and at exit."""
-        store = self._store
-        try:
-            for period in itertools.count(1):
-                index = store.get_index()
-                await asyncio.sleep(DEFERRAL_S)
-                if period % _MAX_INDEX_AGE and index != store.get_index():
-                    await self._run_for_experts(store.save_expert, list(store.unsaved_experts)[:1])
-                elif not store.is_saved:
-                    await self._background.run_function(store.save_versions)
-        except asyncio.CancelledError:
-            store.save_versions()
-            raise

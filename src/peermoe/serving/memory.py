@@ -49,6 +49,10 @@ class MemoryCache:
             while keys and used_bytes > limit_bytes:
                 used_bytes -= entries.pop(keys.pop(0)).size
 
+    def retain_entries(self, keys: Collection[tuple[int, str]]) -> None:
+        with self._lock:
+            self._entries = {key: entry for key, entry in self._entries.items() if key in keys}
+
     def discard_entry(self, key: tuple[int, str]) -> None:
         with self._lock:
             self._entries.pop(key, None)

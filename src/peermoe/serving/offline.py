@@ -23,8 +23,8 @@ from peermoe.protocol.answers import Channel
 from peermoe.runtime.process import run_process
 from peermoe.runtime.tasks import TaskOwner
 from peermoe.serving.api import PredictionApi
+from peermoe.serving.bundle import Bundle
 from peermoe.serving.prediction import Predictor
-from peermoe.serving.release_model import ApprovedModel, ReleaseModel
 from peermoe.serving.release_store import RELEASE_DIRECTORY_NAME, ReleaseStore, create_manifest
 from peermoe.serving.version_bounds import (
     read_bounds,
@@ -70,11 +70,7 @@ class OfflineServer:
         with model_file.open("rb") as file:
             self._sha256 = hashlib.file_digest(file, "sha256").hexdigest()
         self._path = model_file.absolute()
-        # An export's versions have the empty digest.
-        initial_digests = dict.fromkeys(model.initial_experts, "")
-        self._predictor = Predictor(
-            self._versions.__getitem__, model.trainer, model.spec.labels, HOST_ENVIRONMENT, initial_digests
-        )
+        self._predictor = Predictor(model.spec.labels, HOST_ENVIRONMENT)
 
     def adopt_renumbered_promotion(self, state_directory: Path) -> None:
         """A promotion for another clinic gives this clinic's unchanged model a higher version."""
@@ -123,7 +119,11 @@ class OfflineServer:
         async def start_server(tasks: TaskOwner) -> None:
             server = HttpServer(config, self._get_metrics)
             prediction = PredictionApi(
-                self._model.spec, self._predictor, self._check_versions, self._select_model, self._note_format
+                self._model.spec,
+                self._predictor,
+                self._select_latest,
+                self._select_approved,
+                self._note_format,
             )
             server.application.add_routes(
                 [*prediction.list_routes(), web.get("/v1/status", self._get_status)]
@@ -138,19 +138,19 @@ class OfflineServer:
 
         run_process(start_server)
 
-    async def _select_model(self, channel: Channel | None) -> ApprovedModel | None:
+    async def _select_approved(self, channel: Channel | None) -> Bundle | None:
         model = self._model
         if channel not in (None, "approved" if model.promotion else "latest"):
             code = "not_promoted" if channel == "approved" else "approved_only"
             raise RefusalError(code, f"{self._path.name} is not an export of the channel `{channel}`")
-        if model.promotion is None:
-            return None
-        return ApprovedModel(
-            Promotion(*model.promotion),
-            ReleaseModel(model.trainer, model.load_weights, model.versions, model.initial_experts),
-        )
+        return self._create_bundle() if model.promotion else None
 
-    async def _check_versions(self, min_versions: Mapping[int, int]) -> None:
+    def _create_bundle(self) -> Bundle:
+        model = self._model
+        promotion = Promotion(*model.promotion) if model.promotion else None
+        return Bundle(self._versions, model.trainer, model.personal, model.initial_experts, promotion)
+
+    async def _select_latest(self, min_versions: Mapping[int, int]) -> Bundle:
         for expert, min_version in min_versions.items():
             if (version := self._versions[expert].version) < min_version:
                 raise RefusalError(
@@ -158,6 +158,7 @@ class OfflineServer:
                     f"expert {format_expert(expert)} is at version {version} in {self._path.name}, "
                     f"below {min_version}",
                 )
+        return self._create_bundle()
 
     async def _get_metrics(self) -> dict[str, float]:
         return {

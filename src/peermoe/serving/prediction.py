@@ -1,23 +1,19 @@
-"""Answers prediction requests on threads of their own, from weights that are already local."""
+"""Answers prediction requests on threads of their own, each from one bundle."""
 
 import contextlib
 import logging
 import traceback
 from bisect import bisect_left
-from collections.abc import Awaitable, Callable, Iterator, Mapping, Sequence
-from dataclasses import replace
+from collections.abc import Iterator, Sequence
 from functools import partial
-from typing import NamedTuple
 
 import msgspec
 
 from peermoe.environment import Environment
 from peermoe.errors import RefusalError
 from peermoe.model.columns import Note, count_characters
-from peermoe.model.prediction import UNFITTED_MODEL, Predictions, compute_predictions
-from peermoe.model.protocol import SHARED, RoutedBatch, Trainer
-from peermoe.serving.release_model import ApprovedModel
-from peermoe.serving.versions import ServedVersion, find_initial_experts
+from peermoe.model.protocol import SHARED
+from peermoe.serving.bundle import Bundle
 
 logger = logging.getLogger(__name__)
 
@@ -46,48 +42,12 @@ def redact_trainer_errors() -> Iterator[None]:
         ) from None
 
 
-class Snapshot(dict[int, ServedVersion]):
-    """Loads each expert on first use, so that one request or job reads one version of it."""
-
-    def __init__(self, load_version: Callable[[int], ServedVersion]) -> None:
-        self._load_version = load_version
-
-    def __missing__(self, expert: int) -> ServedVersion:
-        served = self[expert] = self._load_version(int(expert))
-        return served
-
-    def find_initial_experts(self, initial_digests: Mapping[int, str]) -> set[int]:
-        return find_initial_experts({expert: item.digest for expert, item in self.items()}, initial_digests)
-
-
-class FittedModel(NamedTuple):
-    """Weights, and a trainer whose personal parts were fitted to them."""
-
-    trainer: Trainer
-    snapshot: Snapshot
-
-
 class Predictor:
-    def __init__(
-        self,
-        load_version: Callable[[int], ServedVersion],
-        trainer: Trainer,
-        labels: Sequence[str],
-        environment: Environment,
-        initial_digests: Mapping[int, str],
-    ) -> None:
+    def __init__(self, labels: Sequence[str], environment: Environment, is_inline: bool = False) -> None:
+        """With `is_inline`, small requests run on the event loop, so the model must never wait."""
         self.note_count = 0
-        # Whether small requests skip the hand-off to a thread. Only for a model and weights that never wait.
-        self.is_inline = False
-        self.get_rollback_count: Callable[[], int] = lambda: 0
-        # Whether the trainer lacks the personal parts of the channel `latest`.
-        self.is_unfitted: Callable[[], bool] = lambda: False
-        # Without a result, `trainer` answers with the versions that `load_version` returns.
-        self.select_fitted_model: Callable[[], Awaitable[FittedModel | None]] | None = None
-        self._load_version = load_version
-        self._trainer = trainer
         self._labels = labels
-        self._initial_digests = initial_digests
+        self._is_inline = is_inline
         self._workers = [
             environment.create_worker("predictor", _INTERACTIVE_THREAD_COUNT),
             *(
@@ -96,60 +56,33 @@ class Predictor:
             ),
         ]
 
-    async def predict_texts(
-        self, texts: Sequence[Note], approved: ApprovedModel | None = None
-    ) -> list[bytes]:
+    async def predict_texts(self, texts: Sequence[Note], bundle: Bundle) -> list[bytes]:
         """Return the JSON answer in parts."""
-        rollback_count, parts = self.get_rollback_count(), [b'{"predictions":[']
-        fitted = await self.select_fitted_model() if self.select_fitted_model and not approved else None
-        trainer, snapshot = fitted or (self._trainer, Snapshot(self._load_version))
+        parts = [b'{"predictions":[']
         for batch, cost in _split_batches(texts):
             worker = self._workers[bisect_left(_COST_LIMITS, cost) if len(batch) == len(texts) else -1]
-            is_interactive = worker is self._workers[0]
-            predict = partial(self._predict_batch, batch, trainer, snapshot)
-            if approved:
-                predict = partial(self._predict_approved_batch, batch, approved)
-            rows = predict() if is_interactive and self.is_inline else await worker.run_function(predict)
+            is_inline = worker is self._workers[0] and self._is_inline
+            predict = partial(self._predict_batch, batch, bundle)
+            rows = predict() if is_inline else await worker.run_function(predict)
             parts += [b",", rows] if len(parts) > 1 else [rows]
             self.note_count += len(batch)
-        if approved:
-            fields = approved.promotion.version, msgspec.json.encode(approved.promotion.release)
-            return [*parts, b'],"shared_version":%d,"channel":"approved","release":%b}' % fields]
-        if rollback_count != self.get_rollback_count():
-            raise RefusalError("catching_up", "the model was rolled back during the request")
-        return [*parts, b'],"shared_version":%d,"channel":"latest"}' % snapshot[SHARED].version]
+        fields: dict[str, object] = {"shared_version": bundle.get_version(SHARED), "channel": "latest"}
+        if bundle.promotion:
+            fields |= {"channel": "approved", "release": bundle.promotion.release}
+        return [*parts, b"]," + msgspec.json.encode(fields)[1:]]
 
-    def _predict_approved_batch(self, texts: Sequence[Note], approved: ApprovedModel) -> bytes:
-        if not texts:
-            return b""
-        with redact_trainer_errors():
-            versions = dict.fromkeys(approved.model.versions, approved.promotion.version)
-            return self._encode_rows(*approved.model.predict_notes(texts), versions)
-
-    def _predict_batch(self, texts: Sequence[Note], trainer: Trainer, snapshot: Snapshot) -> bytes:
+    def _predict_batch(self, texts: Sequence[Note], bundle: Bundle) -> bytes:
         """Return the elements of a JSON array, without its brackets."""
-        shared, is_unfitted = snapshot[SHARED].tensors, self.is_unfitted()
         if not texts:
             return b""
         with redact_trainer_errors():
-            batch = trainer.route_texts(texts, shared)
-            experts = {int(expert): snapshot[expert].tensors for expert in set[int]().union(*batch.experts)}
-            versions = {expert: snapshot[expert].version for expert in (SHARED, *experts)}
-            initial_experts = snapshot.find_initial_experts(self._initial_digests)
-            predictions = compute_predictions(trainer, texts, batch, shared, experts, initial_experts)
-            if is_unfitted:
-                predictions = replace(predictions, abstain_reasons=[UNFITTED_MODEL] * len(texts))
-            return self._encode_rows(batch, predictions, versions)
-
-    def _encode_rows(
-        self, batch: RoutedBatch, predictions: Predictions, versions: Mapping[int, int]
-    ) -> bytes:
-        experts = map(int, set[int]().union(*batch.experts))
-        references = {expert: {"expert": expert, "version": versions[expert]} for expert in experts}
-        rows = predictions.format_rows(self._labels)
-        for row, route in zip(rows, batch.experts, strict=True):
-            row["experts"] = [references[expert] for expert in route]
-        return msgspec.json.encode(rows)[1:-1]
+            batch, predictions = bundle.predict_notes(texts)
+            experts = map(int, set[int]().union(*batch.experts))
+            references = {e: {"expert": e, "version": bundle.get_version(e)} for e in experts}
+            rows = predictions.format_rows(self._labels)
+            for row, route in zip(rows, batch.experts, strict=True):
+                row["experts"] = [references[expert] for expert in route]
+            return msgspec.json.encode(rows)[1:-1]
 
 
 def _split_batches(texts: Sequence[Note]) -> Iterator[tuple[Sequence[Note], int]]:

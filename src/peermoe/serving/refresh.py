@@ -190,7 +190,9 @@ class RefreshCore:
         steps.extend([step for step in head.list_steps() if step not in steps])
 
     def _check_expert(self, expert: int) -> None:
-        if expert in self.heads and self.get_version(expert) == self.heads[expert].version:
+        served, head = self._inventory.get_served(expert), self.heads.get(expert)
+        # A ledger that was recovered from stale witnesses can give a number to other weights.
+        if served and head and (served.version, served.digest) == (head.version, head.digest):
             self.stale.pop(expert, None)
             self.undelivered.discard(expert)
         else:

@@ -20,7 +20,7 @@ from peermoe.blobs.codec import Buffer
 from peermoe.blobs.store import compute_digest
 from peermoe.errors import InputError, RefusalError
 from peermoe.ledger.promotions import Adoption
-from peermoe.model.layout import Layout
+from peermoe.model.personalisation import encode_personal_parts
 from peermoe.model.protocol import Tensors
 from peermoe.protocol.control import ReleaseBlob
 from peermoe.storage.cache import CacheDirectory
@@ -75,8 +75,7 @@ class _AdoptionFile(msgspec.Struct):
 
 
 def create_manifest(blobs: dict[int, ReleaseBlob], personal: Tensors, has_notes: bool = True) -> Manifest:
-    layout = Layout({name: tensor.shape for name, tensor in personal.items()})
-    return Manifest(blobs, bytes(layout.build_file(personal)), has_notes)
+    return Manifest(blobs, encode_personal_parts(personal), has_notes)
 
 
 def compute_release_key(blobs: Mapping[int, ReleaseBlob]) -> str:

@@ -3,7 +3,7 @@
 import asyncio
 import logging
 import os
-from collections.abc import Callable, Mapping
+from collections.abc import Mapping
 from pathlib import Path
 from typing import Final
 
@@ -12,6 +12,7 @@ import msgspec
 from peermoe.errors import InputError
 from peermoe.ledger.records import format_expert
 from peermoe.runtime.tasks import TaskOwner, Worker
+from peermoe.serving.versions import ServedVersion
 from peermoe.storage.cache import CacheDirectory
 from peermoe.storage.cached_record import RecordWriter, encode_record, has_valid_digest, read_record
 
@@ -26,8 +27,6 @@ _REPLACEMENT_FILE_NAME: Final = "v1.replacement"
 class VersionBounds(msgspec.Struct, frozen=True):
     # No answer in the channel `latest` has had a higher version.
     max_versions: dict[int, int] = {}
-    # A rollback has withdrawn the lower versions.
-    min_versions: dict[int, int] = {}
     # Set once `approved` is the default channel: its version, or 0 before it has one.
     approved_version: int | None = None
 
@@ -103,64 +102,31 @@ def _create_clinic_directory(path: Path, key_file: Path) -> None:
 class BoundsRecorder:
     """A version is recorded before it is served, unless the disk fails or stalls."""
 
-    def __init__(
-        self,
-        directory: CacheDirectory,
-        tasks: TaskOwner,
-        worker: Worker,
-        get_version: Callable[[int], int],
-        withdraw_versions: Callable[[Mapping[int, int]], object],
-    ) -> None:
-        """`get_version` returns an expert's served version.
-
-        `withdraw_versions` is called on `worker` with the `min_versions` that could not be recorded.
-        """
+    def __init__(self, directory: CacheDirectory, tasks: TaskOwner, worker: Worker) -> None:
         self._directory = directory
         # The record of the previous process.
         self.previous = read_record(directory, _FILE_NAME, VersionBounds)
-        self._bounds = self._written = self.previous or VersionBounds()
+        self._bounds = self.previous or VersionBounds()
         self._writer = RecordWriter(directory, _FILE_NAME, tasks, worker)
-        self._writer.on_failure = lambda: withdraw_versions(self._bounds.min_versions)
-        self._get_version = get_version
-        tasks.start_service(self._write_at_exit())
 
-    def is_recorded(self, expert: int, version: int) -> bool:
-        return version <= self._written.max_versions.get(expert, 0)
-
-    def record_heads(self, versions: Mapping[int, int], on_recorded: Callable[[], object]) -> None:
-        self._write_bounds(on_recorded, max_versions=_merge_versions(self._bounds.max_versions, versions))
-
-    def record_rollback(self, versions: Mapping[int, int]) -> None:
-        self._write_bounds(lambda: None, min_versions=_merge_versions(self._bounds.min_versions, versions))
+    async def record_versions(self, versions: Mapping[int, ServedVersion]) -> None:
+        """Return once they may be served. Calls must not overlap."""
+        bounds = self._bounds.max_versions
+        if higher := {
+            e: served.version for e, served in versions.items() if served.version > bounds.get(e, 0)
+        }:
+            await self._write_bounds(max_versions=bounds | higher).wait()
 
     def record_approval(self, version: int) -> asyncio.Event:
         """The event is set once `version` may be served."""
-        is_recorded = asyncio.Event()
-        self._write_bounds(is_recorded.set, approved_version=max(version, self._bounds.approved_version or 0))
-        return is_recorded
+        return self._write_bounds(approved_version=max(version, self._bounds.approved_version or 0))
 
-    def _write_bounds(self, on_recorded: Callable[[], object], **fields: object) -> None:
+    def _write_bounds(self, **fields: object) -> asyncio.Event:
         def prepare_write() -> VersionBounds:
             self._directory.delete_file(_REPLACEMENT_FILE_NAME)
             return bounds
 
-        def finish_write() -> None:
-            self._written = bounds
-            on_recorded()
-
         self._bounds = bounds = msgspec.structs.replace(self._bounds, **fields)
-        self._writer.request_write(prepare_write, finish_write)
-
-    async def _write_at_exit(self) -> None:
-        """Heads that were never served must not keep `peermoe serve` from replacing a stopped clinic."""
-        try:
-            await asyncio.Event().wait()
-        finally:
-            served = {expert: self._get_version(expert) for expert in self._bounds.max_versions}
-            versions = _merge_versions((self.previous or VersionBounds()).max_versions, served)
-            if versions != self._bounds.max_versions:
-                self._writer.write_record(msgspec.structs.replace(self._bounds, max_versions=versions))
-
-
-def _merge_versions(first: Mapping[int, int], second: Mapping[int, int]) -> dict[int, int]:
-    return {expert: max(first.get(expert, 0), second.get(expert, 0)) for expert in (*first, *second)}
+        is_recorded = asyncio.Event()
+        self._writer.request_write(prepare_write, is_recorded.set)
+        return is_recorded

@@ -4,19 +4,17 @@ from collections.abc import Callable, Collection, Iterator, Mapping
 from typing import NamedTuple
 
 from peermoe.blobs.codec import Buffer
-from peermoe.model.export import stream_model_file
-from peermoe.model.layout import Layout, ModelLayout
-from peermoe.model.protocol import SHARED, ModelSpec, Tensors, Vector
-from peermoe.model.tensor_file import FileContent
+from peermoe.model.protocol import Tensors, Vector
 
 # The version number of weights that no head has confirmed. It is below every minimum version.
 UNCONFIRMED = -1
 
 
-class VersionId(NamedTuple):
+class StoredVersion(NamedTuple):
     lineage: int
     version: int
     digest: str
+    blob_digest: str
 
 
 class PackageId(NamedTuple):
@@ -34,6 +32,9 @@ class ServedVersion(NamedTuple):
     # Returns the weights file, which has been hashed to `digest`.
     load_weights: Callable[[], Buffer]
     tensors: Tensors
+    # Its package, if it is an installed version.
+    blob_digest: str = ""
+    load_package: Callable[[], Buffer] = bytes
 
     @property
     def weights(self) -> Buffer:
@@ -59,26 +60,19 @@ class LazyTensors(Mapping[str, Vector]):
         return len(self._names)
 
 
-def find_initial_experts(digests: Mapping[int, str], initial_digests: Mapping[int, str]) -> set[int]:
-    """Version numbers cannot tell, because a rollback gives the initial weights a higher one."""
-    return {expert for expert, digest in digests.items() if digest == initial_digests.get(expert)}
+class Snapshot(dict[int, ServedVersion]):
+    """Loads each expert on first use, so that one request or job reads one version of it."""
+
+    def __init__(self, load_version: Callable[[int], ServedVersion]) -> None:
+        self._load_version = load_version
+
+    def __missing__(self, expert: int) -> ServedVersion:
+        served = self[int(expert)] = self._load_version(int(expert))
+        return served
+
+    def load_tensors(self, expert: int) -> Tensors:
+        return self[expert].tensors
 
 
-def stream_dense_model(
-    spec: ModelSpec,
-    layout: ModelLayout,
-    weights: Mapping[int, tuple[int, Callable[[], Buffer]]],
-    personal: Tensors | None,
-    initial_experts: Collection[int],
-    promotion: tuple[str, int] | None = None,
-) -> FileContent:
-    """Return an export. `weights` has each expert's version number and the loader of its weights file."""
-    tensors = {e: _view_dense_tensors(layout.get_layout(e), load) for e, (_, load) in weights.items()}
-    versions = {expert: version for expert, (version, _) in weights.items()}
-    return stream_model_file(
-        spec, tensors.pop(SHARED), tensors, personal, versions, promotion, initial_experts
-    )
-
-
-def _view_dense_tensors(layout: Layout, load_weights: Callable[[], Buffer]) -> Tensors:
-    return LazyTensors(layout.shapes, lambda: layout.view_tensors(load_weights()))
+def list_digests(versions: Mapping[int, ServedVersion]) -> dict[int, str]:
+    return {expert: served.digest for expert, served in versions.items()}

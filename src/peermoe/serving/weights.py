@@ -8,7 +8,8 @@ import contextlib
 import itertools
 import threading
 import weakref
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from dataclasses import replace
 from functools import partial
 from typing import NamedTuple
 
@@ -24,9 +25,8 @@ from peermoe.serving.factored import FactoredReader
 from peermoe.serving.files import ExpertFiles, File, list_files
 from peermoe.serving.loader import Package, PackageLoader
 from peermoe.serving.memory import Entry
-from peermoe.serving.served_index import Index, delete_indices, read_index, write_index
 from peermoe.serving.updates import Update, get_package_id
-from peermoe.serving.versions import LazyTensors, PackageId, ServedVersion, VersionId
+from peermoe.serving.versions import LazyTensors, PackageId, ServedVersion, StoredVersion
 from peermoe.storage.cache import CacheDirectory
 
 # Shares of the memory limit: that which all dense experts of a small model fit in, and that of the packages.
@@ -41,10 +41,6 @@ _WRITE_INTERVAL = 6
 class _Replica(NamedTuple):
     package: Package
     served: ServedVersion
-
-
-def _describe_replica(replica: _Replica) -> tuple[int, int, str, str]:
-    return replica.served.lineage, replica.served.version, *replica.package.id
 
 
 def has_small_experts(spec: ModelSpec, memory_bytes: float) -> bool:
@@ -67,20 +63,14 @@ class WeightStore:
         """With `keeps_steps`, recent steps of a large model stay on disk for peers."""
         self.layout, expert_count = ModelLayout(genesis.model), genesis.model.expert_count
         self.has_small_experts = has_small_experts(genesis.model, memory_bytes)
-        # Encloses each change of a served version. It takes an item of `list_replicas`, on any thread.
-        self.guard_switch: Callable[..., contextlib.AbstractContextManager[None]] = lambda *_: (
-            contextlib.nullcontext()
-        )
         # The experts whose served package has no files, oldest first. It stays in memory until it has.
         self.unsaved_experts: dict[int, None] = {}
         # Called from any thread, with the expert and the error.
         self.on_problem: Callable[[int, RefusalError], object] = lambda *_: None
-        self._directory = directory
-        self._saved_index = read_index(directory)
-        # The files of both indices are kept, because a crash leaves either.
-        self._next_index = dict(self._saved_index)
-        self._min_index_versions: Mapping[int, int] = {}
-        self._index_lock = threading.Lock()
+        # Of the stored bundle and of the next one. Both keep their files, because a crash leaves either.
+        self._saved_packages: dict[int, PackageId] = {}
+        self._next_packages: dict[int, PackageId] = {}
+        self._save_lock = threading.Lock()
         self._memory_bytes = memory_bytes
         self._max_resident_bytes = _PACKAGE_SHARE * memory_bytes / expert_count
         self._keeps_steps = keeps_steps
@@ -118,20 +108,12 @@ class WeightStore:
         ]
         return sorted(versions, key=lambda version: -version[1])[:MAX_LEGACY_VERSION_COUNT]
 
-    def get_saved_versions(self) -> dict[int, VersionId]:
-        return {expert: VersionId(*entry[:3]) for expert, entry in self._saved_index.items()}
-
     def get_served(self, expert: int) -> ServedVersion | None:
         replica = self._replicas.get(expert)
         return replica.served if replica else None
 
-    def list_replicas(self) -> list[tuple[int, ServedVersion, Callable[[], Buffer]]]:
-        """Return each expert with its served version, and a function that loads that version's package."""
-        replicas = list(self._replicas.values())
-        return [
-            (package.expert, served, partial(self._loader.load_compact_package, package))
-            for package, served in replicas
-        ]
+    def list_versions(self) -> dict[int, ServedVersion]:
+        return {expert: replica.served for expert, replica in self._replicas.copy().items()}
 
     def list_packages(self, expert: int) -> list[PackageId]:
         """Return the packages that need no download, the cheapest first."""
@@ -168,7 +150,7 @@ class WeightStore:
         return None
 
     def install_update(self, update: Update, blobs: Sequence[Buffer]) -> ServedVersion:
-        """Serve the update's head, or only keep it if it is a prefetch. Raises RefusalError.
+        """Install the update's head, or only keep it if it is a prefetch. Raises RefusalError.
 
         `blobs` are the verified downloads of `update.list_blobs`.
         """
@@ -185,44 +167,39 @@ class WeightStore:
     def save_expert(self, expert: int) -> None:
         """Write the files of one of `unsaved_experts`."""
         with self._loader.locks[expert]:
-            self._save_replica(expert)
+            is_unsaved = self.unsaved_experts.pop(expert, False) is None
+            if (replica := self._replicas.get(expert)) and is_unsaved:
+                self._write_files(replica.package, replica.served.version)
 
-    def get_index(self) -> Index:
-        return {expert: _describe_replica(replica) for expert, replica in list(self._replicas.items())}
+    def pin_versions(self, versions: Mapping[int, StoredVersion]) -> None:
+        """Keep the files of an earlier process's bundle, until the next `save_versions`."""
+        self._saved_packages = {expert: PackageId(*stored[2:]) for expert, stored in versions.items()}
 
-    @property
-    def is_saved(self) -> bool:
-        return not self.unsaved_experts and self.get_index().items() <= self._saved_index.items()
-
-    def save_versions(self) -> None:
-        """Write what `restore_versions` needs."""
-        with self._index_lock, contextlib.suppress(OSError):
-            for expert, files in self._files.items():
+    @contextlib.contextmanager
+    def save_versions(self, versions: Mapping[int, ServedVersion]) -> Iterator[None]:
+        """Write the packages, for a body that records `versions`. Raises OSError and RefusalError."""
+        with self._save_lock:
+            for expert, served in versions.items():
                 with self._loader.locks[expert]:
-                    replica = self._save_replica(expert)
-                    if replica and files.list_chain(replica.package.id):
-                        self._next_index[expert] = _describe_replica(replica)
-            if (index := dict(self._next_index)) != self._saved_index and not self._is_withdrawn(index):
-                write_index(self._directory, index)
-                self._saved_index = index
+                    self._next_packages[expert] = package_id = PackageId(served.digest, served.blob_digest)
+                    if not self._files[expert].list_chain(package_id):
+                        self._files[expert].write_package(served.version, package_id, served.load_package())
+            yield
+            self._saved_packages = dict(self._next_packages)
 
-    def withdraw_versions(self, min_versions: Mapping[int, int]) -> None:
-        """Keep lower versions out of an offline export, which needs no free disk space."""
-        with self._index_lock:
-            self._min_index_versions = min_versions
-            if self._is_withdrawn(self._saved_index):
-                delete_indices(self._directory)
-                self._saved_index = {}
-
-    def _is_withdrawn(self, index: Index) -> bool:
-        return any(entry[1] < self._min_index_versions.get(expert, 0) for expert, entry in index.items())
-
-    def restore_versions(self) -> None:
-        """Serve the intact versions of the last `save_versions`, which no head has confirmed."""
-        for expert, (lineage, version, digest, blob_digest) in self._saved_index.items():
+    def restore_versions(self, versions: Mapping[int, StoredVersion]) -> None:
+        """Install those of `versions` that are intact, although no head has confirmed them."""
+        for expert, (lineage, version, digest, blob_digest) in versions.items():
             head = Head(expert, lineage, version, digest, (), None, None, 0, package_digest=blob_digest)
             with contextlib.suppress(RefusalError):
                 self.install_update(Update(head, get_package_id(head), (), 0), ())
+
+    def evict_other_versions(self, versions: Mapping[int, ServedVersion]) -> None:
+        """Keep in the cache only `versions` and the installed ones."""
+        if not self.has_small_experts:
+            packages = [Package(e, PackageId(item.digest, item.blob_digest)) for e, item in versions.items()]
+            packages += [replica.package for replica in self._replicas.copy().values()]
+            self.cache.retain_entries({(p.expert, key) for p in packages for key in (*p.id, p.factored_key)})
 
     def load_tensors(self, expert: int) -> None:
         """Prepare the served version for its next reader."""
@@ -249,13 +226,6 @@ class WeightStore:
             self._kept[expert], self.unsaved_experts[expert] = {}, None
             self._files[expert].delete_unused((), (), 0)
         return True
-
-    def _save_replica(self, expert: int) -> _Replica | None:
-        """A small expert's version changes without the lock, so this returns the one that it has written."""
-        is_unsaved = self.unsaved_experts.pop(expert, False) is None
-        if (replica := self._replicas.get(expert)) and is_unsaved:
-            self._write_files(replica.package, replica.served.version)
-        return replica
 
     def _is_small(self, expert: int) -> bool:
         return expert == SHARED or (self.has_small_experts and expert != FROZEN)
@@ -303,19 +273,41 @@ class WeightStore:
                 previous.served._replace(lineage=head.lineage, version=head.version),
             )
         else:
-            served = ServedVersion(head.lineage, head.version, head.digest, *self._open_package(package))
+            load_package = partial(self._loader.load_compact_package, package)
+            served = ServedVersion(
+                head.lineage,
+                head.version,
+                head.digest,
+                *self._open_package(package),
+                head.blob_digest,
+                load_package,
+            )
         if update.is_prefetch:
             self._keep_package(head.lineage, package)
             return served
-        with self.guard_switch(expert, served, partial(self._loader.load_compact_package, package)):
-            self._replicas[expert] = _Replica(package, served)
+        self._replicas[expert] = _Replica(package, served)
         if previous and previous.package is not package:
             self._keep_package(previous.served.lineage, previous.package)
-            for digest in (*previous.package.id, previous.package.factored_key):
-                self.cache.discard_entry((expert, digest))
+            self._release_memory(previous.package)
         if self._is_small(expert) and not self._loader.is_initial(package):
             self.unsaved_experts[expert] = None
         return served
+
+    def _release_memory(self, package: Package) -> None:
+        """A bundle may read a replaced package for long, so a large one must count towards the limit."""
+        expert, entry = package.expert, package.entry
+        if self._is_small(expert):
+            for digest in package.id:
+                self.cache.discard_entry((expert, digest))
+        elif entry and self._files[expert].list_chain(package.id):
+            package.entry = None
+            # The factored tensors are views of the entry, and were not charged for it.
+            if factored := self.cache.find_entry((expert, package.factored_key)):
+                self._loader.cache_entry(
+                    expert, package.factored_key, replace(factored, content=entry.content)
+                )
+            else:
+                self._loader.cache_entry(expert, package.id.blob_digest, entry)
 
     def _keep_package(self, lineage: int, package: Package) -> None:
         expert = package.expert
@@ -355,8 +347,7 @@ class WeightStore:
         kept = self._kept[expert].items()
         self._kept[expert] = {key: other for key, other in kept if other.entry or files.list_chain(other.id)}
         pinned = [other.id for other in self._pinned[expert]]
-        indices = (self._saved_index, self._next_index)
-        pinned += [PackageId(*index[expert][2:]) for index in indices if expert in index]
+        pinned += [saved[expert] for saved in (self._saved_packages, self._next_packages) if expert in saved]
         files.delete_unused([other.id for other in self._list_kept(expert)], pinned, step_count)
 
     def _open_package(self, package: Package) -> tuple[Callable[[], Buffer], Tensors]:

@@ -43,8 +43,6 @@ class RecordWriter:
     """Writes the newest record in the background, so that a hung disk stops no caller."""
 
     def __init__(self, directory: CacheDirectory, name: str, tasks: TaskOwner, worker: Worker) -> None:
-        # Called on the writing thread, before the outdated file is deleted.
-        self.on_failure: Callable[[], object] = lambda: None
         self._directory = directory
         self._name = name
         self._tasks = tasks
@@ -75,7 +73,6 @@ class RecordWriter:
             if not self._has_failed:
                 logger.warning("the file %s cannot be written: %s", self._name, error.strerror)
             self._has_failed = True
-            self.on_failure()
             self._directory.delete_file(self._name)
 
     async def _write_records(self) -> None:

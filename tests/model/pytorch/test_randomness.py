@@ -1,6 +1,5 @@
 """Threads share PyTorch's generator, but no thread's random numbers depend on another."""
 
-import itertools
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
@@ -8,7 +7,6 @@ import numpy as np
 import pytest
 
 from tests.model.pytorch.test_adapter import TEXTS, Clinic, Network, create_model, pytorch, torch
-from tests.support.known_bugs import expect_known_bug, mark_known_bug
 
 
 def create_projection_model(projections, draws_in_evaluation=False):
@@ -71,28 +69,42 @@ def test_module_is_created_while_training_waits_for_an_expert():
         np.testing.assert_equal(fit_offset(clinic, load_expert), expected)
 
 
-def test_routing_of_all_notes_gives_up_the_generator_after_each_batch(monkeypatch):
+def test_routing_of_all_notes_leaves_the_generator_to_other_threads():
     clinic = Clinic(create_projection_model([], draws_in_evaluation=True))
-    generator_class, events = pytorch.randomness.SeededGenerator, []
-    release, encode = generator_class.__exit__, clinic.trainer._encode_texts
-    monkeypatch.setattr(
-        generator_class, "__exit__", lambda *arguments: events.append("release") or release(*arguments)
-    )
-    monkeypatch.setattr(
-        clinic.trainer, "_encode_texts", lambda texts: events.append("encode") or encode(texts)
-    )
-    clinic.trainer.select_experts(1, clinic.shared)
-    assert events.count("encode") > 1
-    assert ("encode", "encode") not in itertools.pairwise(events)
+    with ThreadPoolExecutor(1) as executor, pytorch.randomness.SeededGenerator(0):
+        assert executor.submit(clinic.trainer.select_experts, 1, clinic.shared).result(60)
 
 
 @pytest.mark.parametrize(
-    "draws_in_evaluation",
+    "draw_numbers",
     [
-        False,
-        pytest.param(True, marks=mark_known_bug("A random PyTorch model's predictions wait for training")),
+        lambda x: torch.randn_like(x),
+        lambda x: torch.rand(3) + torch.randint(9, (3,)) + torch.randperm(3),
+        lambda x: torch.nn.functional.dropout(x, 0.5, True),
+        lambda x: torch.nn.functional.gumbel_softmax(x),
+        lambda x: torch.multinomial(x, 2),
+        lambda x: torch.native_dropout(x, 0.5, True)[0],
     ],
 )
+def test_evaluation_draws_the_seeded_numbers_without_changing_the_process_wide_generator(draw_numbers):
+    with pytorch.randomness.SeededGenerator(3):
+        expected = draw_numbers(torch.ones(4, 6))
+    state = torch.get_rng_state()
+    with pytorch.randomness.ThreadGenerator(3):
+        assert torch.equal(draw_numbers(torch.ones(4, 6)), expected)
+    assert torch.equal(torch.get_rng_state(), state)
+
+
+def test_copy_keeps_its_answers_while_the_original_is_fitted():
+    clinic = Clinic(create_projection_model([]))
+    expected, copy = clinic.predict_texts(TEXTS), clinic.trainer.copy_trainer()
+    fit_offset(clinic)
+    assert not np.array_equal(clinic.predict_texts(TEXTS), expected)
+    clinic.trainer = copy
+    np.testing.assert_array_equal(clinic.predict_texts(TEXTS), expected)
+
+
+@pytest.mark.parametrize("draws_in_evaluation", [False, True])
 def test_prediction_is_answered_while_training_holds_the_generator(monkeypatch, draws_in_evaluation):
     clinic = Clinic(create_projection_model([], draws_in_evaluation))
     randomness, is_done_or_waiting = pytorch.randomness, threading.Event()
@@ -105,5 +117,4 @@ def test_prediction_is_answered_while_training_holds_the_generator(monkeypatch, 
         is_done_or_waiting.wait()
         is_answered = future.done()
     assert np.isfinite(future.result()).all()
-    with expect_known_bug():
-        assert is_answered
+    assert is_answered

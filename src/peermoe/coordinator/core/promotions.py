@@ -13,8 +13,7 @@ from peermoe.protocol.control import AdoptPromotion, Approval, ReleaseBlob, Rele
 
 def describe_approval(state: LedgerState, clinic: str) -> Approval | None:
     promotion = state.promotions.get_promotion(clinic)
-    has_had_notes = clinic in state.trainers or clinic in state.trainers_without_notes
-    return Approval(promotion, state.promotions.adoptions.get(clinic), has_had_notes) if promotion else None
+    return Approval(promotion, state.promotions.adoptions.get(clinic)) if promotion else None
 
 
 def promote_release(
@@ -23,7 +22,7 @@ def promote_release(
     """Without `clinics`, the promotion applies to all.
 
     It includes the release's other clinics, with unchanged models, because a client cannot fail over to a
-    lower version.
+    lower version. A revoked clinic is one of them, because its adoption binds its replacement.
     """
     get_release(context.state, name)
     index, enrolled = context.state.promotions, set(context.state.keys.get("clinic", ()))
@@ -38,7 +37,7 @@ def promote_release(
         )
     renumbered = {
         clinic: promotion
-        for clinic in sorted(enrolled.difference(clinics))
+        for clinic in sorted(enrolled.union(index.adoptions).difference(clinics))
         if clinics and (promotion := index.get_promotion(clinic)) and promotion.release == name
     }
     record = ReleasePromoted(name=name, clinics=tuple(sorted({*clinics, *renumbered})))

@@ -66,6 +66,8 @@ class _Solution(NamedTuple):
 
 
 class BuiltinTrainer(SamplingTrainer):
+    has_stateless_fit = True
+
     def __init__(self, spec: ModelSpec, clinic: str, options: Options | None = None) -> None:
         self._spec = spec
         self._options = options or read_options(spec)
@@ -157,7 +159,6 @@ class BuiltinTrainer(SamplingTrainer):
         )
 
     def personalise_model(self, round_number: int, shared: Tensors, load_expert: ExpertLoader) -> None:
-        self._solution = None
         notes = self._notes
         if not notes.count:
             return

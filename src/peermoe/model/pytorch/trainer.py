@@ -1,6 +1,7 @@
 """The trainer protocol for a declared PyTorch module."""
 
 import contextlib
+import copy
 import logging
 import random
 import threading
@@ -28,7 +29,7 @@ from peermoe.model.protocol import (
 )
 from peermoe.model.pytorch.binding import PERSONAL
 from peermoe.model.pytorch.declaration import Declaration, Inputs
-from peermoe.model.pytorch.randomness import SeededGenerator
+from peermoe.model.pytorch.randomness import SeededGenerator, ThreadGenerator
 from peermoe.model.pytorch.runner import ModuleRunner, Routes
 
 logger = logging.getLogger(__name__)
@@ -207,6 +208,10 @@ class TorchTrainer:
             with self._guard_evaluation():
                 return np.exp(self._serving.compute_log_probabilities(batch.inputs, len(batch.experts)))
 
+    def copy_trainer(self) -> "TorchTrainer":
+        """The copy shares the serving module, into which each prediction loads its own personal parts."""
+        return copy.copy(self)
+
     def export_personal(self) -> Tensors:
         return self._personal
 
@@ -222,7 +227,7 @@ class TorchTrainer:
     def _guard_evaluation(self) -> contextlib.AbstractContextManager[object]:
         """An evaluation that draws random numbers must not take those of another thread's sequence."""
         return (
-            SeededGenerator(self._declaration.seed)
+            ThreadGenerator(self._declaration.seed)
             if self._has_random_evaluation
             else contextlib.nullcontext()
         )
@@ -239,7 +244,7 @@ class TorchTrainer:
             yield self._encode_texts([self._texts[row] for row in batch]), torch.tensor(self._labels[batch])
 
     def _evaluate_batches(self, evaluate_batch: Callable[[Inputs, int], T], rows: Sequence[int]) -> list[T]:
-        """The generator is held for one batch at a time, because a prediction may wait for it."""
+        """Each batch draws the numbers that it would as a request."""
         batches, results = self._iterate_batches(rows), list[T]()
         while True:
             with self._guard_evaluation():
@@ -285,7 +290,7 @@ class TorchTrainer:
             for _ in range(epoch_count):
                 for batch in self._iterate_batches(sample_rows()):
                     yield batch
-                    # Another thread waits for at most one step.
+                    # A thread that creates a module waits for at most one step.
                     with torch_generator.release_generator():
                         pass
 

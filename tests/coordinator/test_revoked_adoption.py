@@ -7,10 +7,8 @@ from peermoe.ledger.promotions import Adoption
 from peermoe.ledger.records import NodeRevoked
 from peermoe.protocol.control import AdoptPromotion
 from tests.coordinator.test_machine import Driver
-from tests.support.known_bugs import expect_known_bug, mark_known_bug
 
 
-@mark_known_bug("A re-invited clinic can serve an unapproved fit")
 @pytest.mark.parametrize("clinics", [[], ["a", "b"]])
 def test_promotion_for_another_clinic_keeps_a_revoked_clinics_model(clinics):
     context = Driver().machine._context
@@ -21,8 +19,7 @@ def test_promotion_for_another_clinic_keeps_a_revoked_clinics_model(clinics):
     keys = tuple(context.state.keys["clinic"]["a"])
     context.outbox.append_record(NodeRevoked(name="a", role="clinic", keys=keys, reason="stolen"))
     promotions.promote_release(context, "v1", ["b"])
-    with expect_known_bug():
-        assert index.adoptions["a"] == Adoption(index.get_promotion("b"), "fit")
+    assert index.adoptions["a"] == Adoption(index.get_promotion("b"), "fit")
     assert index.get_promotion("a") == index.get_promotion("b")
 
     releases.create_release(context, "v2", 0.0)

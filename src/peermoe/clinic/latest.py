@@ -1,0 +1,326 @@
+"""Keeps the channel `latest` at the installed versions: builds each bundle, and then swaps one reference.
+
+Training and relays read the installed versions. Clients and the coordinator learn only of the bundle's.
+"""
+
+import asyncio
+import contextlib
+import itertools
+from collections.abc import Callable, Iterable, Mapping
+from functools import partial
+from typing import Protocol
+
+import safetensors.numpy
+
+from peermoe.clinic.context import ClinicContext
+from peermoe.clinic.personal_parts import Fit
+from peermoe.clinic.training import Training
+from peermoe.durations import DEFERRAL_S, HTTP_TIMEOUT_S, OPERATION_TIMEOUT_S, POLL_S
+from peermoe.errors import RefusalError
+from peermoe.ledger.records import format_expert
+from peermoe.model.personalisation import encode_personal_parts
+from peermoe.model.protocol import FROZEN
+from peermoe.protocol.control import Head, Served
+from peermoe.runtime.loops import run_on_loop
+from peermoe.runtime.timeouts import Timer
+from peermoe.serving.bundle import Bundle, find_initial_experts
+from peermoe.serving.local_model import LocalModel
+from peermoe.serving.stored_bundle import BUNDLE_FILE_NAME, StoredBundle, read_stored_bundle
+from peermoe.serving.version_bounds import BoundsRecorder
+from peermoe.serving.versions import ServedVersion, StoredVersion
+from peermoe.serving.weights import WeightStore
+from peermoe.storage.cache import CacheDirectory
+from peermoe.storage.cached_record import encode_record
+
+# In periods of DEFERRAL_S. It bounds the age of the bundle that a crash leaves for `export --offline`.
+_MAX_STORED_AGE = 3
+_MAX_RETRY_DELAY_S = 60.0
+_STORE_NICENESS = 10
+
+Versions = Mapping[int, ServedVersion]
+
+
+class BundleMirror(Protocol):
+    async def stage_bundle(self, bundle: Bundle) -> None: ...
+
+    def guard_switch(self, bundle: Bundle | None) -> contextlib.AbstractContextManager[None]: ...
+
+
+class LatestChannel:
+    """Only `select_bundle` may be called from another thread."""
+
+    def __init__(
+        self,
+        context: ClinicContext,
+        model: LocalModel,
+        weights: WeightStore,
+        training: Training,
+        bounds: BoundsRecorder,
+        directory: CacheDirectory,
+    ) -> None:
+        # None until every expert is installed and fitted, and again during a rollback.
+        self.bundle: Bundle | None = None
+        # The bundle's. Without one, they follow the installed versions, for reads of single experts.
+        self.versions: Versions = {}
+        # Whether this process has served a bundle.
+        self.is_caught_up = False
+        # The last closed round whose heads are all served.
+        self.current_round = 0
+        self.mirror: BundleMirror | None = None
+        self._context = context
+        self._model = model
+        self._weights = weights
+        self._training = training
+        self._bounds = bounds
+        self._directory = directory
+        self._loop = asyncio.get_running_loop()
+        self._changed = model.changed
+        self._worker = context.environment.create_worker("bundle-store", 1, _STORE_NICENESS)
+        self._fit: Fit | None = None
+        self._stored = read_stored_bundle(directory, context.genesis.network)
+        self._saved_bundle: Bundle | None = None
+        # Of the last build.
+        self._error: RefusalError | None = None
+        self._started_count = self._finished_count = self._waiter_count = 0
+        weights.pin_versions(self._stored.versions if self._stored else {})
+        context.tasks.start_service(self._follow_versions())
+        context.tasks.start_service(self._save_bundles())
+
+    async def restore_fit(self) -> None:
+        """Call this before the notes are read."""
+        if (stored := self._stored) and stored.fitted_digests:
+            ingestion, personal = self._training.ingestion, safetensors.numpy.load(stored.personal)
+            ingestion.directory_inode, ingestion.link_inodes = stored.directory_inode, stored.link_inodes
+            await self._training.restore_fit(stored.fitted_digests, personal, stored.has_notes)
+
+    def handle_heads(self, heads: Iterable[Head]) -> None:
+        model, rollback_count = self._model, self._model.get_rollback_count()
+        model.handle_heads(heads)
+        # A new process learns of a rollback by comparing the heads with its disk.
+        is_disk_withdrawn = self._stored is not None and model.is_rolled_back(self._stored.versions)
+        if is_disk_withdrawn or rollback_count != model.get_rollback_count():
+            self._stored = self._fit = None
+            self._training.withdraw_fit()
+            self._switch_bundle(None, self.versions)
+            self._context.tasks.start_task(
+                self._worker.run_function(self._directory.delete_file, BUNDLE_FILE_NAME)
+            )
+
+    # Readers
+
+    def get_bundle(self) -> Bundle:
+        """Raises RefusalError."""
+        if bundle := self.bundle:
+            return bundle
+        self._model.check_readable()
+        cause = f": {self._error}" if self._error else ""
+        raise RefusalError("catching_up", f"this clinic has not fitted its personal parts yet{cause}")
+
+    async def select_bundle(self, min_versions: Mapping[int, int]) -> Bundle:
+        """For a prediction, which waits only if the served bundle cannot answer it. Raises RefusalError."""
+        if (bundle := self.bundle) and _find_missing_expert(bundle.versions, min_versions) is None:
+            return bundle
+        is_rolling_back = self.is_caught_up and bundle is None
+        timeout_s = OPERATION_TIMEOUT_S if is_rolling_back else POLL_S
+        return await run_on_loop(self._loop, self.wait_for_bundle(min_versions, timeout_s))
+
+    async def wait_for_bundle(self, min_versions: Mapping[int, int], timeout_s: float) -> Bundle:
+        """`timeout_s` limits the wait for the fit. Raises RefusalError."""
+        await self._model.wait_until_readable(min_versions)
+        await self._wait_for_build(
+            lambda: self.bundle and _find_missing_expert(self.versions, min_versions) is None, timeout_s
+        )
+        bundle = self.get_bundle()
+        self._check_versions(min_versions)
+        return bundle
+
+    async def read_version(self, expert: int, min_version: int) -> ServedVersion:
+        """Wait for the download of `min_version`, and for its fit. Raises RefusalError."""
+        min_versions = {expert: max(min_version, 0)}
+        await self._model.wait_for_versions(min_versions)
+        await self._wait_for_build(
+            lambda: _find_missing_expert(self.versions, min_versions) is None, OPERATION_TIMEOUT_S
+        )
+        self._check_versions(min_versions)
+        return self.versions[expert]
+
+    async def refresh_bundle(self) -> Bundle | None:
+        """Return the bundle once it has the versions and the notes of this moment, or a build has failed."""
+        started_count = self._started_count
+        await self._wait_for_build(lambda: self._finished_count > started_count or not self._is_outdated())
+        return self.bundle
+
+    async def _wait_for_build(self, is_built: Callable[[], object], timeout_s: float | None = None) -> None:
+        if is_built():
+            return
+        self._waiter_count += 1
+        self._changed.notify_waiters()
+        try:
+            await self._changed.wait_until(lambda: is_built() or self._error, timeout_s)
+        finally:
+            self._waiter_count -= 1
+
+    def _check_versions(self, min_versions: Mapping[int, int]) -> None:
+        if (expert := _find_missing_expert(self.versions, min_versions)) is not None:
+            subject = f"version {min_versions[expert]} of expert {format_expert(expert)}"
+            cause = f": {self._error}" if self._error else ""
+            raise RefusalError("catching_up", f"the personal parts are not fitted to {subject} yet{cause}")
+
+    # The builder
+
+    def _list_next_versions(self) -> Versions:
+        """Any thread may call it. An expert that is being downloaded again keeps its last version."""
+        return {**self.versions, **self._weights.list_versions()}
+
+    def _is_outdated(self) -> bool:
+        if not _are_equal(self._list_next_versions(), self.versions):
+            return True
+        fit = self._training.find_fit(self.versions)
+        return self._model.is_readable and (fit is None or fit is not self._fit)
+
+    def _is_urgent(self) -> bool:
+        """A fit that nobody waits for would be outdated by the next download, and would delay its fit."""
+        return bool(
+            self._model.has_urgent_report
+            or self._waiter_count
+            or self.bundle is None
+            or self._training.find_fit(self._list_next_versions())
+        )
+
+    async def _follow_versions(self) -> None:
+        model, delay_s = self._model, POLL_S
+        while True:
+            await self._changed.wait_until(lambda: model.report or self._is_outdated())
+            await self._changed.wait_until(self._is_urgent, POLL_S)
+            inputs, previous_error = (self._list_next_versions(), self._training.adopted), self._error
+            self._error, self._started_count = None, self._started_count + 1
+            timer = Timer(HTTP_TIMEOUT_S, self._report_late_fit)
+            try:
+                await self._build_bundle()
+                delay_s = POLL_S
+            except RefusalError as error:
+                self._error = error
+                # The round must not wait for versions that this clinic cannot serve.
+                for expert in model.round_experts[:1] if model.has_urgent_report else ():
+                    model.on_failure(expert)
+                # A fit that waits for the exports fails after every download.
+                if not (previous_error and previous_error.code == error.code == "bad_export"):
+                    self._context.link.report_problem(error.code, str(error))
+            finally:
+                timer.cancel()
+            self._finished_count += 1
+            self._changed.notify_waiters()
+            if self._error:
+                await self._changed.wait_until(partial(self._have_inputs_changed, *inputs), delay_s)
+                delay_s = min(2 * delay_s, _MAX_RETRY_DELAY_S)
+
+    def _report_late_fit(self) -> None:
+        """The watchdog has no deadline until a round opens, and a paused network opens none."""
+        if self._training.watchdog.deadline_s is None:
+            message = f"the personal parts are not fitted after {HTTP_TIMEOUT_S:g} s"
+            self._context.link.report_problem("trainer_overdue", message)
+
+    def _have_inputs_changed(self, versions: Versions, notes: object) -> bool:
+        return notes is not self._training.adopted or not _are_equal(self._list_next_versions(), versions)
+
+    async def _build_bundle(self) -> None:
+        model, training = self._model, self._training
+        report, rollback_count, is_readable = model.report, model.get_rollback_count(), model.is_readable
+        versions, bundle = self._list_next_versions(), None
+        if self.bundle is None:
+            await self._bounds.record_versions(versions)
+            self._switch_bundle(None, versions)
+        if is_readable:
+            if FROZEN in versions:
+                versions = await self._context.worker.run_function(model.add_frozen_tensors, versions)
+            # After a restart, the stored fit answers while it is repeated on the current notes.
+            if (fit := training.find_fit(versions, checks_notes=self.bundle is not None)) is None:
+                versions, fit = await training.fit_versions(
+                    lambda: model.add_frozen_tensors(self._list_next_versions()),
+                    model.current_round,
+                    requires_notes=bool(self._fit and self._fit.has_notes),
+                )
+            initial_experts = find_initial_experts(versions, self._context.genesis.initial_digests)
+            bundle = Bundle(versions, fit.predictor, fit.personal, initial_experts)
+            if fit is not self._fit or not _are_equal(versions, self.versions):
+                await self._bounds.record_versions(versions)
+                if self.mirror:
+                    await self.mirror.stage_bundle(bundle)
+                if rollback_count != model.get_rollback_count():
+                    training.withdraw_fit()
+                    return
+                if self.bundle is None:
+                    # After a rollback, `export --offline` waits for the restored weights.
+                    self._context.tasks.start_task(self._save_in_background())
+                self._fit, self.is_caught_up = fit, True
+                self._switch_bundle(bundle, versions)
+        self._send_report(report)
+
+    def _switch_bundle(self, bundle: Bundle | None, versions: Versions) -> None:
+        with self.mirror.guard_switch(bundle) if self.mirror else contextlib.nullcontext():
+            self.bundle, self.versions = bundle, versions
+        self._weights.evict_other_versions(versions)
+        self._changed.notify_waiters()
+
+    def _send_report(self, report: Served | None) -> None:
+        """`report` was due before the served versions were listed, so they include all that it names."""
+        model = self._model
+        if _are_equal(self._list_next_versions(), self.versions) and (self.bundle or not model.is_readable):
+            report = model.report
+        if report:
+            self.current_round = report.current_round or self.current_round
+            model.send_report(report)
+
+    # The stored bundle
+
+    async def _save_bundles(self) -> None:
+        """Write one expert at a time while bundles change, and all periodically, after that and at exit."""
+        try:
+            for period in itertools.count(1):
+                bundle = self.bundle
+                await asyncio.sleep(DEFERRAL_S)
+                if period % _MAX_STORED_AGE and bundle is not self.bundle:
+                    for expert in list(self._weights.unsaved_experts)[:1]:
+                        await self._worker.run_function(self._weights.save_expert, expert)
+                elif self._weights.unsaved_experts or self.bundle is not self._saved_bundle:
+                    await self._save_in_background()
+        except asyncio.CancelledError:
+            self._save_bundle(self.bundle, self._describe_bundle())
+            raise
+
+    async def _save_in_background(self) -> None:
+        await self._worker.run_function(self._save_bundle, self.bundle, self._describe_bundle())
+
+    def _describe_bundle(self) -> StoredBundle | None:
+        if not (self.bundle and self._fit):
+            return None
+        fit, ingestion = self._fit, self._training.ingestion
+        self._stored = StoredBundle(
+            self._context.genesis.network,
+            {e: StoredVersion(*served[:3], served.blob_digest) for e, served in self.versions.items()},
+            dict(fit.digests),
+            encode_personal_parts(fit.personal),
+            fit.has_notes,
+            ingestion.directory_inode,
+            ingestion.link_inodes,
+        )
+        return self._stored
+
+    def _save_bundle(self, bundle: Bundle | None, stored: StoredBundle | None) -> None:
+        """A full disk leaves the previous bundle."""
+        for expert in list(self._weights.unsaved_experts):
+            self._weights.save_expert(expert)
+        if bundle and stored:
+            with contextlib.suppress(OSError, RefusalError), self._weights.save_versions(bundle.versions):
+                self._directory.write_file(BUNDLE_FILE_NAME, encode_record(stored))
+                self._saved_bundle = bundle
+
+
+def _find_missing_expert(versions: Versions, min_versions: Mapping[int, int]) -> int | None:
+    missing = (e for e, number in min_versions.items() if e not in versions or versions[e].version < number)
+    return next(missing, None)
+
+
+def _are_equal(first: Versions, second: Versions) -> bool:
+    """A package that was downloaded again has another loader. Frozen tensors make no difference."""
+    return len(first) == len(second) and all(item[:4] == second.get(e, ())[:4] for e, item in first.items())

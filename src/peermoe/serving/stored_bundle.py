@@ -1,0 +1,32 @@
+"""The last bundle of the channel `latest`, for a restart and an offline export: `served/v1.bundle`."""
+
+from typing import Final
+
+import msgspec
+
+from peermoe.data.exports import LinkInodes
+from peermoe.serving.versions import StoredVersion
+from peermoe.storage.cache import CacheDirectory
+from peermoe.storage.cached_record import read_record
+
+BUNDLE_FILE_NAME: Final = "v1.bundle"
+
+
+class StoredBundle(msgspec.Struct, frozen=True):
+    network: str
+    # Their packages are in `checkpoints/`.
+    versions: dict[int, StoredVersion]
+    # Of the weights that the fit read. Only a migrated file's can be None, or differ from `versions`.
+    fitted_digests: dict[int, str] | None
+    # A safetensors file.
+    personal: bytes
+    has_notes: bool
+    # Of the export directory that had those notes, to distinguish an unmount from a deletion.
+    directory_inode: int | None = None
+    link_inodes: LinkInodes = {}
+
+
+def read_stored_bundle(directory: CacheDirectory, network: str) -> StoredBundle | None:
+    """Return None if the file is missing, damaged or from another network."""
+    stored = read_record(directory, BUNDLE_FILE_NAME, StoredBundle)
+    return stored if stored and stored.network == network else None
