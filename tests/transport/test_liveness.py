@@ -74,6 +74,16 @@ def test_paused_peer_stalls_within_a_second_and_keeps_its_connection():
     assert (paused.is_closed, unreachable.is_closed) == (False, True)
 
 
+def test_acknowledgement_of_a_proxy_is_no_delivery():
+    node = Node()
+    delayed, unreachable = node.add_target(2.0), node.add_target()
+    delayed.lease.is_proxied = unreachable.lease.is_proxied = True
+    node.world.run_until(60)
+    assert not delayed.stall_times
+    assert unreachable.stall_times[0] < 10
+    assert unreachable.is_closed
+
+
 @pytest.mark.parametrize("counter", ["acked_bytes", "data_segments_in"])
 def test_byte_progress_postpones_the_verdict(counter):
     node = Node()

@@ -77,3 +77,15 @@ async def test_closing_a_retransmitting_connection_resets_it(tmp_path):
         connection.abort()
         await read_meter_until(meter, accepted.closed.done)
         assert not accepted.lease.has_expired
+
+
+@pytest.mark.parametrize("info_bytes", [104, 216])
+async def test_meter_counts_in_the_process_if_the_kernel_has_no_counters(tmp_path, info_bytes):
+    async with open_metered_connection(tmp_path) as (meter, _, *connections):
+        for connection in connections * 20:
+            connection.send_notification(bytes(1000))
+            await asyncio.sleep(0.005)
+        await asyncio.sleep(0.1)
+        kernel_bytes = meter.count_bytes()
+        with mock.patch("ssl.SSLSocket.getsockopt", return_value=bytes(info_bytes)):
+            assert 0.95 < meter.count_bytes() / kernel_bytes < 1.2

@@ -130,8 +130,8 @@ def create_network(
     listen_host = _choose_listen_host(host) if listen_host is None else _parse_host(listen_host)
     if wildcards := [value for value in host if value in _ANY_HOSTS]:
         raise InputError(f"clinics cannot dial --host {wildcards[0]}; give the coordinator's DNS name or IP")
-    if len({port, enrolment_port, api_port}) < 3:
-        raise InputError(f"the ports {port}, {enrolment_port} and {api_port} must differ")
+    if api_port in (port, enrolment_port):
+        raise InputError(f"--api-port {api_port} must differ from --port and --enrolment-port")
     rounds = RoundConfig(
         interval_s=round_interval,
         deadline_s=round_deadline,

@@ -1,10 +1,8 @@
-"""The HTTPS listener for `join`, certificate renewal and `doctor`. A client certificate is optional."""
+"""HTTPS for `join`, certificate renewal and `doctor`, on both ports. A client certificate is optional."""
 
 import asyncio
 import contextlib
 import logging
-import socket
-import ssl
 import time
 from collections import defaultdict
 from collections.abc import Awaitable, Callable, Collection
@@ -35,8 +33,9 @@ from peermoe.runtime.timeouts import limit_running_time
 from peermoe.transport import tls
 from peermoe.transport.connection import PROTOCOL_VERSION
 from peermoe.transport.connection_limit import ConnectionLimit
-from peermoe.transport.dial import connect_socket, create_listener
-from peermoe.transport.liveness import TICK_S
+from peermoe.transport.dial import connect_socket
+from peermoe.transport.protocol_adapter import serve_protocol
+from peermoe.transport.stream import TlsStream
 
 logger = logging.getLogger(__name__)
 
@@ -120,7 +119,6 @@ class EnrolmentListener:
         self._ledger.fetch_claims = self._fetch_claims
         service.standby_feed.read_claims = self._registrar.read_local_changes
         self._ledger.on_epoch_start = self._registrar.apply_local_changes
-        self._context = self._create_context()
         self._connections = ConnectionLimit(_MAX_CONNECTION_COUNT)
         try:
             self._renew_own_certificate()
@@ -140,12 +138,9 @@ class EnrolmentListener:
         application.router.add_post("/v1/offline-changes", self._commit_offline_changes)
         application.router.add_post(_CLAIMS_PATH, self._list_claims)
         runner = await create_runner(application)
-        try:
-            listener = create_listener(self._config.listen_address, 1024)
-        except OSError as error:
-            raise InputError(f"cannot listen on {self._config.listen_address}: {error}") from error
-        listener.setblocking(False)
-        tasks.start_service(self._accept_connections(listener, runner, tasks))
+        self._endpoint.serve_http = lambda *accepted: tasks.start_task(self._serve_stream(runner, *accepted))
+        if self._config.listen_address != self._coordinator_address:
+            self._endpoint.start_listening(self._config.listen_address, self._meter)
         tasks.start_service(self._keep_own_certificate_renewed())
         tasks.start_service(self._registrar.resolve_claims())
         tasks.start_service(self._registrar.synchronise_cutoffs())
@@ -217,12 +212,6 @@ class EnrolmentListener:
             raise RefusalError("standby", self._ledger.describe_wait())
         return await handler(request)
 
-    def _create_context(self) -> ssl.SSLContext:
-        files = self._credentials
-        context = tls.create_context(files.ca_file, files.certificate_file, files.key_file, is_server=True)
-        context.verify_mode = ssl.CERT_OPTIONAL
-        return context
-
     def _renew_own_certificate(self) -> float:
         """Return the Unix time of the next renewal."""
         certificate = authority.load_certificate(self._credentials.certificate_file)
@@ -240,7 +229,6 @@ class EnrolmentListener:
                 authority.COORDINATOR_NAME, tls.COORDINATOR_ROLE, key, lifetime_days
             )
             authority.write_certificate(self._credentials.certificate_file, certificate)
-            self._context = self._create_context()
             self._endpoint.reload_credentials()
             logger.info("renewed %s", self._credentials.certificate_file)
         return authority.compute_renewal_time(certificate)
@@ -254,43 +242,15 @@ class EnrolmentListener:
                 sleep_s = MAX_SLEEP_S
             await asyncio.sleep(min(max(1, sleep_s), MAX_SLEEP_S))
 
-    async def _accept_connections(
-        self, listener: socket.socket, runner: web.AppRunner, tasks: TaskOwner
-    ) -> None:
-        # aiohttp's own listener would hide the sockets, whose bytes count against the server's allowance.
-        try:
-            while True:
-                try:
-                    accepted, (host, *_) = await asyncio.get_running_loop().sock_accept(listener)
-                except OSError as error:
-                    logger.warning("cannot accept an enrolment connection: %s", error)
-                    await asyncio.sleep(2 * TICK_S)
-                else:
-                    tasks.start_task(self._serve_socket(accepted, host, runner))
-                    await asyncio.sleep(0)
-        finally:
-            listener.close()
-            await runner.cleanup()
-
-    async def _serve_socket(self, accepted: socket.socket, host: str, runner: web.AppRunner) -> None:
+    async def _serve_stream(self, runner: web.AppRunner, stream: TlsStream, host: str) -> None:
         assert runner.server
-        with contextlib.suppress(OSError), contextlib.ExitStack() as cleanup:
-            cleanup.enter_context(self._connections.track_connection(host))
-            # The transport closes `accepted`; a duplicate keeps its byte counters readable.
-            duplicate = cleanup.enter_context(accepted.dup())
-            self._meter.track_socket(duplicate)
-            cleanup.callback(self._meter.release_socket, duplicate)
-            loop, handler = asyncio.get_running_loop(), runner.server()
+        with (
+            contextlib.suppress(OSError),
+            contextlib.closing(stream),
+            self._connections.track_connection(host),
+        ):
             async with limit_running_time(HTTP_TIMEOUT_S):
-                transport, _ = await loop.connect_accepted_socket(
-                    lambda: handler, accepted, ssl=self._context
-                )
-                try:
-                    while handler.connected:
-                        await asyncio.sleep(2 * TICK_S)
-                finally:
-                    if handler.connected:
-                        transport.abort()
+                await serve_protocol(stream, runner.server())
 
     def _authenticate_node(self, request: web.Request) -> tuple[tls.Identity, EllipticCurvePublicKey]:
         session = request.get_extra_info("ssl_object")

@@ -49,6 +49,7 @@ def connect_coordinator(
     address: str, context: ssl.SSLContext, source_host: str | None
 ) -> http.client.HTTPSConnection:
     """Raises OSError, with advice, unless the node at `address` proves that it is a coordinator."""
+    context.set_alpn_protocols([tls.HTTP_PROTOCOL])
     connection = http.client.HTTPSConnection(*split_address(address), context=context)
     try:
         with connect_blocking_socket(address, source_host, OPERATION_TIMEOUT_S / 2) as plain:

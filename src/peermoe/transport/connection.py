@@ -276,6 +276,8 @@ class Connection:
         if flow_id in self._calls:
             self._collect_response(flow_id, priority)
         is_last = kind != _DATA and len(chunk) == remaining_bytes
+        if self.lease.record_chunk(is_last):
+            self._outflows.add_frame(Kind.PONG)
         if chunk or is_last:
             self._inflows.receive_chunk(flow_id, max(priority, 1), chunk, is_last)
         return offset + len(chunk)

@@ -3,9 +3,9 @@
 import asyncio
 import contextlib
 from collections.abc import AsyncIterator, Callable, Mapping
-from typing import Final, Literal
+from typing import Any, Final, Literal
 
-from peermoe.config import BYTES_PER_MEGABIT, Credentials, LinkConfig
+from peermoe.config import BYTES_PER_MEGABIT, Credentials, LinkConfig, split_address
 from peermoe.durations import OPERATION_TIMEOUT_S
 from peermoe.errors import RefusalError
 from peermoe.runtime.tasks import TaskOwner
@@ -13,6 +13,7 @@ from peermoe.runtime.timeouts import limit_running_time
 from peermoe.transport import tls
 from peermoe.transport.connection import Connection, Handler, Link
 from peermoe.transport.connection_limit import ConnectionLimit
+from peermoe.transport.dial import find_proxy
 from peermoe.transport.frames import PROTOCOL_VERSION, Greeting
 from peermoe.transport.inflows import Downlink
 from peermoe.transport.liveness import CLINIC_POLICY, COORDINATOR_POLICY, FailureDetector
@@ -55,6 +56,8 @@ class Endpoint:
         self.handlers: Mapping[str, Handler] = {}
         self.revoked_keys: set[str] = set()
         self.on_unreachable: Callable[[Peer], None] = lambda _: None
+        # Takes over an accepted stream that selects HTTP or has no certificate, with its remote host.
+        self.serve_http: Callable[[TlsStream, str], object] | None = None
         # Dictionaries keep the order of connections independent of their memory addresses.
         self.connections: dict[Connection, None] = {}
         # node name -> its protocol version, if its last connection was refused because of that
@@ -130,7 +133,8 @@ class Endpoint:
         on_connect()
         with contextlib.ExitStack() as cleanup:
             async with limit_running_time(handshake_timeout_s):
-                connection = await self._open_connection(stream)
+                connection = self._open_connection(stream, await _complete_handshake(stream))
+                connection.lease.is_proxied = find_proxy(*split_address(address)) is not None
                 cleanup.callback(connection.abort)
                 if error := await asyncio.shield(connection.greeted):
                     raise error
@@ -224,7 +228,14 @@ class Endpoint:
         try:
             async with limit_running_time(_BACKGROUND_TIMEOUT_RATIO * OPERATION_TIMEOUT_S):
                 with self._handshakes.track_connection(host):
-                    connection = await self._open_connection(stream)
+                    certificate = await _complete_handshake(stream)
+                if self.serve_http and (stream.is_http or not certificate):
+                    self.serve_http(stream, host)
+                    return
+                if not certificate:
+                    stream.close()
+                    return
+                connection = self._open_connection(stream, certificate)
                 name = connection.identity.name
                 is_refused = isinstance(await asyncio.shield(connection.greeted), RefusalError)
                 if connection.peer_protocol_version is None and not is_refused:
@@ -236,15 +247,18 @@ class Endpoint:
             is_refused = getattr(error, "verify_code", None) == _EXPIRED_VERIFY_CODE
         on_handshake(host, name, is_refused)
 
-    async def _open_connection(self, stream: TlsStream) -> Connection:
-        try:
-            identity = tls.parse_peer_identity(await stream.complete_handshake())
-        except BaseException:
-            stream.close()
-            raise
-        connection = Connection(self.link, stream, identity)
+    def _open_connection(self, stream: TlsStream, certificate: dict[str, Any]) -> Connection:
+        connection = Connection(self.link, stream, tls.parse_peer_identity(certificate))
         connection.send_greeting()
         return connection
+
+
+async def _complete_handshake(stream: TlsStream) -> dict[str, Any]:
+    try:
+        return await stream.complete_handshake()
+    except BaseException:
+        stream.close()
+        raise
 
 
 def _get_peer_bytes(connection: Connection) -> int:

@@ -102,10 +102,13 @@ class Lease:
         self.longest_delay = (0.0, 0.0)
         # Whether the peer's kernel has acknowledged the outstanding probe.
         self.is_probe_delivered = False
+        # Whether TCP ends at a proxy, so that the kernel knows nothing of the path to the peer.
+        self.is_proxied = False
         # Whether this node's uplink has been congested at any tick since the outstanding probe.
         self.has_seen_congestion = False
         self._detector = detector
         self._awaited_since = 0.0
+        self._progress_due_at = math.inf
         self._probe_backoff = 1
         self._probe_offset = self._suspect_ticks = 0
         self._statistics: TcpStatistics | None = None
@@ -131,6 +134,14 @@ class Lease:
         if self._probe_backoff > 1:
             self._probe_backoff = 1
             self._detector.schedule_lease(self)
+
+    def record_chunk(self, is_last: bool) -> bool:
+        """Return whether to report progress: the sender's probe may wait in a proxy, behind its data."""
+        now = self.last_received_at
+        is_due = now >= self._progress_due_at and not is_last
+        if is_due or is_last or self._progress_due_at == math.inf:
+            self._progress_due_at = math.inf if is_last else now + _PROBE_AFTER_S
+        return is_due
 
     def expect_answer(self) -> None:
         """Call after adding a call or a flow."""
@@ -181,8 +192,9 @@ class Lease:
         if self.target.is_partitioned or not (before and after):
             self.is_probe_delivered = not self.target.is_partitioned
             return
-        self.is_probe_delivered = after.acked_bytes >= self._probe_offset
-        is_draining = not self.is_probe_delivered and after.delivered_bytes > before.delivered_bytes
+        is_acknowledged = after.acked_bytes >= self._probe_offset
+        self.is_probe_delivered = is_acknowledged and not self.is_proxied
+        is_draining = not is_acknowledged and after.delivered_bytes > before.delivered_bytes
         if not self.is_stalled and (is_draining or after.data_segments_in != before.data_segments_in):
             self.silence_s = 0.0
         if is_draining:
@@ -409,7 +421,7 @@ class FailureDetector:
             is_delay_expected = is_queued or now < self._overloaded_until
         else:
             limit_s += _RETRANSMISSION_S + lease.round_trip_s
-            is_delay_expected = lease.has_seen_congestion
+            is_delay_expected = lease.has_seen_congestion or lease.is_proxied
         if is_delay_expected:
             return limit_s * _OVERLOAD_FACTOR
         return math.inf if lease.is_probe_delivered and now < self._observed_until else limit_s

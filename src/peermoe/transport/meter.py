@@ -1,4 +1,4 @@
-"""The kernel's own statistics of TCP sockets."""
+"""The kernel's own statistics of TCP sockets, and the byte counts that follow from them."""
 
 import math
 import socket
@@ -12,6 +12,8 @@ _TCP_INFO = struct.Struct("=16xI4xII36xI48xQQIIIII4xQ32xQQ")
 # IPv4 and TCP headers with the timestamp option. IPv6 adds 20 bytes.
 _SEGMENT_HEADER_BYTES = 52
 _SACK_OPTION_BYTES, _TLS_RECORD_OVERHEAD_BYTES, _ETHERNET_SEGMENT_BYTES = 12, 22, 1448
+# The IP-level bytes of both sides' TCP and TLS handshakes.
+_HANDSHAKE_BYTES = 5000
 # The SYN-ACK, the FIN and its acknowledgement.
 _UNCOUNTED_SEGMENTS = 3
 _TCP_ESTABLISHED = 1
@@ -64,12 +66,23 @@ class SocketMeter:
         # The segments of the last interval with new data that may have been duplicates.
         self._undecided_count = 0
         self._acked_bytes, self._counted_at, self._acked_at = 0, 0.0, 0.0
+        self._process_bytes = 0
+
+    def record_handshake(self) -> None:
+        self._process_bytes += _HANDSHAKE_BYTES
+
+    def record_write(self, byte_count: int) -> None:
+        self._count_in_process(byte_count)
 
     def record_read(self, byte_count: int) -> None:
+        self._count_in_process(byte_count)
         self._reads.append((time.monotonic(), byte_count + _TLS_RECORD_OVERHEAD_BYTES))
 
     def count_bytes(self) -> int:
         statistics = read_statistics(self._socket)
+        if not statistics.sent_bytes and self._process_bytes:
+            # gVisor and kernels before 4.19 lack this counter, which any handshake would have raised.
+            return self._process_bytes
         if statistics.acked_bytes != self._acked_bytes:
             # Segments reached the peer after the previous reading, and acknowledged the reads before it.
             self._acked_bytes, self._acked_at = statistics.acked_bytes, self._counted_at
@@ -88,6 +101,13 @@ class SocketMeter:
         """Include the SYN-ACK, and what the kernel sends and receives after the socket is closed."""
         unsent_bytes = 0 if is_retransmitting(self._socket) else read_statistics(self._socket).unsent_bytes
         return self.count_bytes() + unsent_bytes + _UNCOUNTED_SEGMENTS * self._header_bytes
+
+    def _count_in_process(self, byte_count: int) -> None:
+        """Assume Ethernet's segments, each with its own TLS record and acknowledgement."""
+        segment_count = math.ceil(byte_count / _ETHERNET_SEGMENT_BYTES)
+        self._process_bytes += byte_count + segment_count * (
+            2 * self._header_bytes + _TLS_RECORD_OVERHEAD_BYTES
+        )
 
     def _add_duplicates(self, duplicate_count: int, segment_bytes: int) -> None:
         last_read_at, last_bytes = self._reads[-1]
@@ -123,7 +143,7 @@ class ByteMeter:
 
 def read_statistics(connection: socket.socket) -> TcpStatistics:
     info = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
-    return TcpStatistics._make(_TCP_INFO.unpack(info))
+    return TcpStatistics._make(_TCP_INFO.unpack(info.ljust(_TCP_INFO.size, b"\0")))
 
 
 def is_established(connection: socket.socket) -> bool:

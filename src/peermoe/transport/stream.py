@@ -16,6 +16,7 @@ from typing import Any
 
 from peermoe.transport.liveness import TICK_S
 from peermoe.transport.meter import ByteMeter, TcpStatistics, is_retransmitting, read_statistics
+from peermoe.transport.tls import HTTP_PROTOCOL
 
 READ_BUFFER_BYTES = 272 << 10
 MAX_RECORD_BYTES = 16 << 10
@@ -71,6 +72,8 @@ class TlsStream:
             except ssl.SSLWantWriteError:
                 add_callback, remove_callback = loop.add_writer, loop.remove_writer
             else:
+                if self._socket_meter:
+                    self._socket_meter.record_handshake()
                 return self._socket.getpeercert() or {}
             is_ready = asyncio.Event()
             add_callback(self._descriptor, is_ready.set)
@@ -78,6 +81,24 @@ class TlsStream:
                 await is_ready.wait()
             finally:
                 remove_callback(self._descriptor)
+
+    @property
+    def is_http(self) -> bool:
+        return self._socket.selected_alpn_protocol() == HTTP_PROTOCOL
+
+    def get_transport_info(self) -> dict[str, Any]:
+        """Return the values of `asyncio.BaseTransport.get_extra_info`. Raises OSError."""
+        connection = self._socket
+        return {
+            "peername": connection.getpeername(),
+            "sslcontext": connection.context,
+            "ssl_object": connection,
+            "socket": connection,
+        }
+
+    def stop_reading(self) -> None:
+        if not self.is_closed:
+            self._loop.remove_reader(self._descriptor)
 
     def start_reading(
         self, buffer: memoryview, on_data: Callable[[memoryview], None], on_lost: Callable[[str], None]
@@ -96,6 +117,8 @@ class TlsStream:
     def write_data(self, data: bytes) -> None:
         if self.is_closed:
             return
+        if self._socket_meter:
+            self._socket_meter.record_write(len(data))
         self._unsent.append(memoryview(data))
         self.unsent_bytes += len(data)
         if len(self._unsent) == 1 and not self._send_queued():

@@ -13,6 +13,8 @@ from peermoe.errors import InputError
 COORDINATOR_ROLE = "coordinator"
 CLINIC_ROLE = "clinic"
 WITNESS_ROLE = "witness"
+# The ALPN name with which a client selects enrolment at a coordinator. Nodes offer none.
+HTTP_PROTOCOL = "http/1.1"
 
 # OpenSSL's reasons at the client and at the server.
 _POSTPONEMENT_REASONS = ("TLSV1_ALERT_ACCESS_DENIED", "CALLBACK_FAILED")
@@ -53,6 +55,10 @@ def create_context(
         context.load_cert_chain(certificate_file, key_file)
     except OSError as error:
         raise InputError(f"cannot load {certificate_file}, {key_file} and {ca_file}: {error}") from error
+    if is_server and load_identity(certificate_file).role == COORDINATOR_ROLE:
+        # A clinic has no certificate when it joins. `Endpoint` gives such a client only HTTP.
+        context.verify_mode = ssl.CERT_OPTIONAL
+        context.set_alpn_protocols([HTTP_PROTOCOL])
     return context
 
 

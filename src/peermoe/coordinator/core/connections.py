@@ -6,6 +6,7 @@ from itertools import chain
 
 from peermoe.coordinator.core.context import Context
 from peermoe.protocol.control import Connect
+from peermoe.transport.endpoint import Peer
 
 
 def request_connections(context: Context) -> None:
@@ -19,6 +20,24 @@ def request_connections(context: Context) -> None:
             requests[name].append(other)
     for name, names in requests.items():
         context.outbox.send_message(name, Connect(fleet.list_peers(names)))
+
+
+def record_unreachable_peers(context: Context, reporter: str, names: tuple[str, ...]) -> None:
+    """The reporter redials the addresses that it knows, and no role tells it a cut-off peer's new one."""
+    fleet = context.fleet
+    new_names = fleet.inbound_names.intersection(names).difference(fleet.unreachable_peers.get(reporter, ()))
+    fleet.unreachable_peers[reporter] = names
+    if new_names:
+        context.outbox.send_message(reporter, Connect(fleet.list_peers(sorted(new_names))))
+
+
+def announce_address(context: Context, name: str, address: str | None) -> None:
+    """Send a changed `address` to the clinics that cannot reach `name`. Call before the fleet records it."""
+    member = context.fleet.members.get(name)
+    if address and not (member and member.peer == Peer(name, address)):
+        for reporter, names in context.fleet.unreachable_peers.items():
+            if name in names:
+                context.outbox.send_message(reporter, Connect([Peer(name, address)]))
 
 
 def _iterate_needed_peers(context: Context) -> Iterator[tuple[str, set[str]]]:

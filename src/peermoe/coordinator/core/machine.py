@@ -3,7 +3,7 @@
 from collections.abc import Iterable, Sequence
 
 from peermoe.config import RoundConfig
-from peermoe.coordinator.core import events, operations, promotions, releases, rollbacks
+from peermoe.coordinator.core import connections, events, operations, promotions, releases, rollbacks
 from peermoe.coordinator.core.cohorts import describe_cohorts, renumber_heads, require_numbers
 from peermoe.coordinator.core.context import Context
 from peermoe.coordinator.core.fleet import Member, PendingRevocation
@@ -225,6 +225,7 @@ class CoordinatorMachine:
         if hello.has_training_notes:
             self._record_trainer(name, True)
         context.outbox.require_commit()
+        connections.announce_address(context, name, hello.address)
         member = self._fleet.connect_member(name, hello)
         member.current_round = self._state.round_number
         self._scheduler.record_return(name, hello.redial_s)
@@ -356,7 +357,7 @@ class CoordinatorMachine:
                 if message.code == "disk_full":
                     member.is_at_limit = message.is_at_limit
             case control.Unreachable():
-                self._fleet.unreachable_peers[name] = message.names
+                connections.record_unreachable_peers(self._context, name, message.names)
             case control.Health():
                 member.health = message
                 if message.note_count or not message.is_training:

@@ -7,14 +7,12 @@ import pytest
 from benchmarks.control_plane import find_free_port
 from peermoe.data.links import Link, write_links
 from tests.support.cluster import LocalCluster
-from tests.support.known_bugs import expect_known_bug, mark_known_bug
 from tests.support.rounds import run_round
 
 MODEL_OPTIONS = "expert_count=16", "used_expert_count=4", "experts_per_round=1"
 
 
 @pytest.mark.long_fault
-@mark_known_bug("A cut-off clinic that returns at another peer address stays cut off", is_intermittent=True)
 def test_isolated_clinic_becomes_a_holder_at_its_new_address(tmp_path):
     arguments = ["--round-interval", 3600, "--model", "synthetic", "--expert-size", "256KB"]
     arguments += [f"--model-option={option}" for option in MODEL_OPTIONS]
@@ -50,5 +48,4 @@ def test_isolated_clinic_becomes_a_holder_at_its_new_address(tmp_path):
         for number in range(12, 17):
             run_round(cluster, number)
         records = cluster.read_ledger(after=sequence)
-    with expect_known_bug():
-        assert any(isolated_name in record.get("holders", ()) for record in records)
+    assert any(isolated_name in record.get("holders", ()) for record in records)
