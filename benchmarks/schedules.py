@@ -17,6 +17,7 @@ from typing import Any
 
 from tests.deterministic.ledger_schedule import run_ledger_schedule
 from tests.deterministic.mutations import EXPOSING_SEEDS, MUTATIONS, apply_mutation
+from tests.deterministic.operator_schedule import run_operator_schedule
 from tests.deterministic.system_schedule import EXCLUSIVE_ACTIONS, FAULT_NAMES, VARIANTS, run_system_schedule
 
 Outcome = tuple[int, Counter[str], str | None]
@@ -30,6 +31,8 @@ def run_schedule(
         with apply_mutation(mutation):
             if kind == "ledger":
                 counts = run_ledger_schedule(seed)
+            elif kind == "operator":
+                counts = run_operator_schedule(seed)
             else:
                 counts = sum(
                     (run_system_schedule(seed, fault_names, name) for name in variants), Counter[str]()
@@ -78,6 +81,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("--ledger", type=int, default=0, help="the number of ledger schedules")
     parser.add_argument("--system", type=int, default=0, help="the number of whole-system schedules")
+    parser.add_argument("--operator", type=int, default=0, help="the number of those with operator commands")
     parser.add_argument("--first-seed", type=int, default=0)
     parser.add_argument(
         "--faults",
@@ -94,8 +98,8 @@ def main() -> None:
         "--mutations", nargs="+", choices=["all", *MUTATIONS], help="bugs to introduce in turn"
     )
     arguments = parser.parse_args()
-    if not arguments.ledger and not arguments.system:
-        parser.error("give --ledger, --system or both")
+    if not (arguments.ledger or arguments.system or arguments.operator):
+        parser.error("give --ledger, --system or --operator")
     if os.environ.get("PYTHONHASHSEED") != "0":
         # The product iterates over sets of names, whose order is part of a schedule.
         os.execve(sys.executable, sys.orig_argv, os.environ | {"PYTHONHASHSEED": "0"})
@@ -103,7 +107,7 @@ def main() -> None:
     runs = (
         [(MUTATIONS[name].kind, name) for name in mutations]
         if mutations
-        else [("ledger", None), ("system", None)]
+        else [("ledger", None), ("system", None), ("operator", None)]
     )
     is_passed = True
     for kind, mutation in runs:

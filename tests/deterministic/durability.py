@@ -59,6 +59,13 @@ class ReleaseModel:
                 del self.releases[record.name]
 
 
+def list_required_digests(schedule):
+    """Return the blobs of the heads and of the releases."""
+    heads = [chain[-1] for chain in schedule.oracle.chains.values() if chain]
+    heads += [head for released, _ in schedule.observer.releases.values() for head in released.values()]
+    return {digest for head in heads for digest in _list_digests(schedule, head)}
+
+
 def check_releases_held(schedule):
     held = {pin.digest for node in schedule.clinics.values() for pin in node.pins}
     for name, (heads, _) in schedule.observer.releases.items():

@@ -32,7 +32,7 @@ class World:
         global _serial_numbers
         _serial_numbers = itertools.count()
         self.random = random.Random(seed)
-        self.now = 0.0
+        self.now = self.wall_clock_offset = 0.0
         # The share of network and disk operations that take about a hundred times as long.
         self.slow_share = 0.0
         # node -> its part of the one-way latency of its connections
@@ -169,6 +169,10 @@ class Process(asyncio.AbstractEventLoop):
     def call_at(self, when, callback, *arguments, context=None):
         self.world.add_event(when, self, handle := asyncio.Handle(callback, arguments, self, context))
         return handle
+
+    async def run_in_executor(self, _, function):
+        await asyncio.sleep(self.world.draw_delay(0.001))
+        return function()
 
     def call_exception_handler(self, context):
         # A message about a future comes from its finaliser, at a time that the schedule does not control.

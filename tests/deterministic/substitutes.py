@@ -123,7 +123,7 @@ class _Network:
 
     def load_identity(self, credentials):
         role, name = credentials.certificate_file.parts
-        return Identity(name, role, f"key-{name}")
+        return Identity(name, role, f"key-{name}{credentials.key_file.name}")
 
     async def connect_stream(self, address, credentials, source_host, is_early, skips_standby):
         stream_type = _SearchStream if skips_standby else _EarlyStream if is_early else Stream
@@ -182,4 +182,4 @@ class SimulatedEnvironment(Environment):
         return self._process.world.random.randbytes(count)
 
     def get_wall_time(self):
-        return self._process.time() + self.wall_clock_offset
+        return self._process.time() + self._process.world.wall_clock_offset + self.wall_clock_offset

@@ -375,11 +375,18 @@ class SystemSchedule:
             self.advance_time(0.1)
 
 
-@contextlib.contextmanager
 def open_schedule(seed, clinic_allowance_bytes=None, checks_promises=True, variant="dense"):
+    return run_nodes(
+        f"{seed} ({variant})",
+        lambda directory: SystemSchedule(seed, directory, clinic_allowance_bytes, checks_promises, variant),
+    )
+
+
+@contextlib.contextmanager
+def run_nodes(seed, create_schedule):
     """Start the nodes of `seed`. An exception gets the faults so far as a note."""
     with tempfile.TemporaryDirectory() as directory:
-        schedule = SystemSchedule(seed, Path(directory), clinic_allowance_bytes, checks_promises, variant)
+        schedule = create_schedule(Path(directory))
         # The product draws its jitter from this generator.
         random.seed(schedule.random.random())
         logger, log_checker = logging.getLogger("peermoe"), LogChecker(schedule.observer)
@@ -389,9 +396,7 @@ def open_schedule(seed, clinic_allowance_bytes=None, checks_promises=True, varia
                 node.start_process({})
             yield schedule
         except Exception as error:
-            error.add_note(
-                "\n".join([f"seed {seed} ({variant}) failed at {schedule.world.now:.3f} s", *schedule.trace])
-            )
+            error.add_note("\n".join([f"seed {seed} failed at {schedule.world.now:.3f} s", *schedule.trace]))
             raise
         finally:
             for node in schedule.list_nodes():

@@ -1,0 +1,196 @@
+"""The operator's commands over HTTP. Each checks its response against the acknowledged ledger."""
+
+import asyncio
+
+from peermoe.coordinator.core.events import EnrolmentDecided
+from peermoe.ledger import records
+from tests.deterministic import durability, failover
+from tests.deterministic.http_nodes import Response
+from tests.deterministic.oracle import get_pin
+
+_RELEASE_NAMES = ("first", "second", "third")
+# An author and its two holders, and one more for a repair.
+_MIN_INBOUND_COUNT = 4
+
+
+class OperatorCommands:
+    """The commands run concurrently with each other, and with faults."""
+
+    def __init__(self, schedule):
+        self._schedule = schedule
+        self._oracle, self._random, self._world = schedule.oracle, schedule.random, schedule.world
+        # clinic -> when its revocation or `leave` was first requested, until it is enrolled again
+        self.departures = {}
+        # When each rollback that may still commit was requested.
+        self._rollback_times = []
+
+    async def call_coordinators(self, method, path, body=None):
+        """Try the machines in random order, so that a replaced coordinator is asked too."""
+        response = Response()
+        for node in self._random.sample(nodes := self._schedule.coordinators, len(nodes)):
+            timeout_s = self._random.choice((1.0, 90.0, 90.0))
+            response = await node.send_request(method, path, body, timeout_s=timeout_s)
+            self._oracle.counts[f"status_{response.status}"] += 1
+            if response.status not in (0, 503):
+                break
+        return response
+
+    async def run_command(self, method, path, body, predicates):
+        """`predicates` maps 200 and error codes to what the ledger must have said during the request."""
+        first_index = len(self._oracle.facts) - 1
+        response = await self.call_coordinators(method, path, body)
+        if predicate := predicates.get(response.error or response.status):
+            is_true = any(map(predicate, self._oracle.facts[first_index:]))
+            assert is_true, f"{method} {path} {body} got {response}, which the ledger does not confirm"
+        return response
+
+    async def pause_training(self):
+        await self.run_command("POST", "/v1/pause", None, {200: lambda facts: facts.is_paused})
+        await asyncio.sleep(self._schedule.draw_duration())
+        await self.resume_training()
+
+    async def resume_training(self):
+        await self.run_command("POST", "/v1/resume", None, {200: lambda facts: not facts.is_paused})
+
+    async def open_round(self):
+        self._oracle.requested_rounds.add(number := self._oracle.facts[-1].round + 1)
+        predicates = {"training_stopped": lambda facts: facts.is_paused}
+        response = await self.run_command("POST", f"/v1/rounds?round={number}", None, predicates)
+        if response.status == 200 and response.content["has_opened"]:
+            assert self._oracle.facts[-1].round >= number, f"{response} precedes the round's record"
+
+    async def create_release(self):
+        name = self._random.choice(_RELEASE_NAMES)
+        predicates = dict.fromkeys((200, "name_in_use"), lambda facts: name in facts.releases)
+        await self.run_command("POST", "/v1/releases", {"name": name}, predicates)
+        return name
+
+    async def delete_release(self):
+        name = await self._choose_release()
+        predicates = dict.fromkeys((200, "unknown_release"), lambda facts: name not in facts.releases)
+        await self.run_command("DELETE", f"/v1/releases/{name}", None, predicates)
+
+    async def promote_release(self):
+        name, oracle = await self._choose_release(), self._oracle
+        clinics = self._random.sample(sorted(self._schedule.clinics), self._random.choice((0, 1, 1, 3)))
+        body = {"release": name, "clinics": clinics or None}
+        predicates = {"unknown_release": lambda facts: name not in facts.releases}
+        response = await self.run_command("POST", "/v1/promotions", body, predicates)
+        assert response.error != "outside_retention", f"P1: one failure has lost a release: {response}"
+        for clinic in (clinics or oracle.promotions) if response.status == 200 else ():
+            promotions = [item[:2] for item in oracle.promotions[clinic]]
+            assert (response.content["version"], name) in promotions, f"{response} is not in the ledger"
+
+    async def roll_back_to_round(self):
+        number = max(0, self._oracle.round - self._random.randrange(3))
+        for item in await self._roll_back({"round": number}):
+            self._oracle.check_round_restored(number, item["sequence"])
+
+    async def roll_back_to_release(self):
+        await self._roll_back({"release": await self._choose_release()})
+
+    async def revoke_clinics(self):
+        """Often both holders of a version at once. As `peermoe revoke`, it repeats a request that waits."""
+        holders = self._random.choice([[], *map(sorted, self._oracle.head_holders.values())])
+        names = holders or [self._random.choice(sorted(self._schedule.clinics))]
+        names = [name for name in names if self._start_departure(name)]
+        options = {"keep_contributions": self._random.random() < 0.5, "wait_s": 0}
+        while names:
+            name = names.pop(0)
+            predicates = dict.fromkeys((200, "unknown_node"), lambda facts, name=name: name in facts.revoked)
+            body = {"name": name, "other_names": names, **options}
+            if (await self.run_command("POST", "/v1/revocations", body, predicates)).status not in (200, 404):
+                names.append(name)
+                await asyncio.sleep(0.5)
+
+    async def leave_network(self):
+        node = self._schedule.choose_node(self._schedule.clinics.values())
+        if self._start_departure(node.name):
+            while node.name not in self._oracle.revoked:
+                if (await node.send_request("POST", "/v1/leave")).status == 200:
+                    assert node.name in self._oracle.revoked, f"{node.name} has left without a record"
+                await asyncio.sleep(1)
+
+    async def enrol_clinic(self):
+        """A clinic that has left or was revoked joins under a new key, with its disk or an empty one."""
+        schedule, oracle = self._schedule, self._oracle
+        if not oracle.revoked or not durability.is_fully_replicated(schedule):
+            return
+        node = schedule.clinics[self._random.choice(sorted(oracle.revoked))]
+        await schedule.wait_for_commands("revoke_clinics", "leave_network")
+        if self.departures.pop(node.name, None) is None:
+            return
+        suffix = f".{len(oracle.records)}"
+        record = records.NodeEnrolled(
+            name=node.name, role="clinic", key=f"key-{node.name}{suffix}", invitation=suffix
+        )
+        while node.name in oracle.revoked:
+            schedule.call_between_steps(self._send_enrolment, record)
+            await asyncio.sleep(2)
+        node.replace_key(suffix)
+        schedule.call_between_steps(schedule.restart_enrolled_clinic, node)
+
+    def check_record(self, record):
+        """A command may rely only on holders that have run since it was requested."""
+        clinics = self._schedule.clinics
+        if isinstance(record, records.VersionRolledBack):
+            silent = [
+                name for name in record.holders if clinics[name].last_step_at < min(self._rollback_times)
+            ]
+            assert not silent, f"{record} relies on {silent}, which have not run since the request"
+        elif isinstance(record, records.NodeRevoked):
+            pins = {
+                pin
+                for name, node in clinics.items()
+                if name not in {record.name, *self._oracle.revoked}
+                and node.last_step_at >= self.departures[record.name]
+                for pin in node.pins
+            }
+            digests, own_pins = {pin.digest for pin in pins}, clinics[record.name].pins
+            lost = [
+                identity
+                for identity, (saved, _) in self._oracle.pending.items()
+                if identity not in record.retired_contributions and get_pin(saved) in own_pins.keys() - pins
+            ]
+            lost += {pin.digest for pin in own_pins} & durability.list_required_digests(
+                self._schedule
+            ) - digests
+            assert not lost, f"P1: {record} gives up the last running copy of {lost}"
+
+    def _send_enrolment(self, record):
+        """As the registrar does, whose certificates the simulation lacks."""
+        node = failover.find_active(self._schedule)
+        if node and record.name not in (core := node.service.get_core()).view.state.keys["clinic"]:
+            node.process.run_function(core.send_event, EnrolmentDecided((record,)))
+
+    async def _choose_release(self):
+        names = sorted(self._oracle.facts[-1].releases)
+        return (
+            self._random.choice(names)
+            if names and self._random.random() < 0.8
+            else await self.create_release()
+        )
+
+    async def _roll_back(self, body):
+        """Return the response's records."""
+        self._rollback_times.append(requested_at := self._world.now)
+        response = await self.call_coordinators("POST", "/v1/rollbacks", body)
+        if response.status != 200:
+            return []
+        self._rollback_times.remove(requested_at)
+        self._rollback_times = self._rollback_times or [requested_at]
+        for item in response.content["records"]:
+            record = self._oracle.records.get(item["sequence"])
+            assert getattr(record, "digest", None) == item["digest"], f"{item} is not in the ledger"
+        return response.content["records"]
+
+    def _start_departure(self, name):
+        remaining = [
+            other
+            for other, node in self._schedule.clinics.items()
+            if node.config.listen_address and other not in {name, *self.departures, *self._oracle.revoked}
+        ]
+        if name in self.departures or name in self._oracle.revoked or len(remaining) < _MIN_INBOUND_COUNT:
+            return False
+        self.departures[name] = self._world.now
+        return True

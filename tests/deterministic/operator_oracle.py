@@ -1,0 +1,117 @@
+"""Extends the oracle's model of the ledger with pauses, rounds, releases, promotions and membership."""
+
+from typing import NamedTuple
+
+from peermoe.ledger import records
+from peermoe.model.protocol import SHARED
+from tests.deterministic.oracle import Oracle
+
+
+class LedgerFacts(NamedTuple):
+    """What an operator's command can change, as of one record."""
+
+    is_paused: bool
+    round: int
+    releases: frozenset
+    revoked: frozenset
+
+
+class Promotion(NamedTuple):
+    version: int
+    release: str
+    # (clinic, expert) -> the digest of its weights in the release
+    digests: dict
+
+
+class OperatorOracle(Oracle):
+    def __init__(self, genesis, nodes, blobs, rounds, get_time):
+        super().__init__(genesis, nodes, blobs)
+        self.facts = [LedgerFacts(False, 0, frozenset(), frozenset())]
+        self.requested_rounds = set()
+        # clinic -> its promotions, oldest first; when the first was committed; when it first adopted one
+        self.promotions = {name: [] for name in nodes}
+        self.promoted_at, self.adopted_at = {}, {}
+        # Called with each record, before it changes this model.
+        self.on_record = lambda _: None
+        self._rounds, self._get_time = rounds, get_time
+        self._is_paused, self._opened = False, None
+        # name -> `Promotion.digests`
+        self._releases = {}
+        self._revoked_keys = set()
+        # The sequences of each round's close, and of each (expert, version).
+        self._closing_sequences, self._version_sequences = {0: 1}, {}
+
+    def get_weights(self, expert, version):
+        assert (expert, version) in self._digests, f"P4: expert {expert} has no version {version}"
+        return self._blobs[self._digests[expert, version]]
+
+    def check_round_restored(self, round_number, sequence):
+        """The rollback at `sequence` has the weights that its lineage had when `round_number` closed."""
+        record, closed_at = self.records[sequence], self._closing_sequences.get(round_number, sequence)
+        earlier = [
+            version.digest
+            for version in self.chains.get(record.lineage, ())
+            if self._version_sequences[version.expert, version.version] < min(closed_at, sequence)
+        ]
+        if record.lineage in self.chains:
+            expected = earlier[-1] if earlier else self._digests[record.expert, 0]
+            assert record.digest == expected, f"{record} does not restore round {round_number}"
+
+    def _apply_record(self, record):
+        self.on_record(record)
+        super()._apply_record(record)
+        sequence = len(self.records)
+        match record:
+            case records.TrainingPaused() | records.TrainingResumed():
+                self._is_paused = isinstance(record, records.TrainingPaused)
+            case records.RoundOpened():
+                self._check_opening(record)
+            case records.RoundClosed():
+                self._closing_sequences[record.round] = sequence
+            case records.VersionCommitted() | records.VersionRolledBack():
+                self._version_sequences[record.expert, record.version] = sequence
+                is_idle = self._is_paused and self.round == self.facts[-1].round
+                assert isinstance(record, records.VersionRolledBack) or not is_idle, (
+                    f"{record} during a pause"
+                )
+            case records.ReleaseCreated():
+                self._releases[record.name] = {
+                    (name, expert): self.get_head(self.assignments.get((name, expert), expert))[1]
+                    for name in self._nodes
+                    for expert in self._genesis.initial_digests
+                    if expert != SHARED
+                }
+            case records.ReleaseDeleted():
+                promoted = {items[-1].release for items in self.promotions.values() if items}
+                assert record.name not in promoted, f"the promoted release {record.name} is deleted"
+                del self._releases[record.name]
+            case records.ReleasePromoted():
+                for name in record.clinics or self._nodes:
+                    self.promotions[name].append(
+                        Promotion(sequence, record.name, self._releases[record.name])
+                    )
+                    self.promoted_at.setdefault(name, self._get_time())
+            case records.PromotionAdopted():
+                self.adopted_at.setdefault(record.clinic, self._get_time())
+            case records.NodeRevoked():
+                self._revoked_keys.update(record.keys)
+                self.assignments = {
+                    key: item for key, item in self.assignments.items() if key[0] != record.name
+                }
+            case records.NodeEnrolled():
+                self.revoked.discard(record.name)
+            case records.ClinicJoined():
+                assert record.key not in self._revoked_keys, f"{record} has a revoked key"
+            case records.ContributionSaved():
+                assert record.clinic not in self.revoked, f"{record} is from a revoked clinic"
+        round_number = self._opened.round if self._opened else 0
+        self.facts.append(
+            LedgerFacts(self._is_paused, round_number, frozenset(self._releases), frozenset(self.revoked))
+        )
+
+    def _check_opening(self, record):
+        assert not self._is_paused, f"{record} during a pause"
+        if self._opened and record.round not in self.requested_rounds:
+            elapsed_s = record.opened_at - self._opened.opened_at
+            assert elapsed_s >= self._rounds.interval_s - 1e-6, f"{record} follows after only {elapsed_s} s"
+        self._opened = record

@@ -1,0 +1,324 @@
+"""A schedule whose seed also draws the settings, and the operator's commands that run between the faults."""
+
+import asyncio
+from collections import Counter, deque
+
+from msgspec.structs import replace
+
+from peermoe.config import RoundConfig
+from peermoe.enrolment.genesis import ModelSettings, create_genesis
+from peermoe.ledger import records
+from peermoe.model.layout import ModelLayout
+from peermoe.model.registry import load_model
+from tests.deterministic import durability, failover, server_bytes
+from tests.deterministic.api_clients import PredictionClient, TokenClient
+from tests.deterministic.http_nodes import HttpClinic, HttpCoordinator
+from tests.deterministic.nodes import COORDINATOR_NAMES
+from tests.deterministic.observer import Observer
+from tests.deterministic.operator_commands import OperatorCommands
+from tests.deterministic.operator_oracle import OperatorOracle
+from tests.deterministic.runtime import Process, World
+from tests.deterministic.substitutes import RandomMatcher
+from tests.deterministic.system_schedule import STEP_NAMES, SystemSchedule, Variant, run_nodes
+
+FAULT_NAMES = (
+    "pause_node",
+    "crash_clinic",
+    "crash_coordinator",
+    "lose_disk",
+    "reset_connections",
+    "partition_nodes",
+    "isolate_coordinator",
+    "submit_contribution",
+    "step_clocks",
+)
+# A seed draws whole groups, because one command of a group prepares the next.
+COMMAND_GROUPS = (
+    ("pause_training",),
+    ("create_release", "delete_release", "promote_release", "promote_release"),
+    ("roll_back_to_round", "roll_back_to_release"),
+    ("revoke_clinics", "leave_network", "enrol_clinic", "enrol_clinic"),
+    ("create_token", "revoke_token"),
+)
+HOUR_S, DAY_S = 3600.0, 86_400.0
+_CONVERGENCE_TIMEOUT_S = 300.0
+
+
+class Settings:
+    def __init__(self, generator):
+        choose = generator.choice
+        self.clinic_count, self.witness_count = choose((6, 7)), choose((3, 5))
+        self.inbound_count = choose((5, 6, 6))
+        self.encoding = choose(("int4", "int4", "float32", "lowrank"))
+        self.experts_per_round, self.expert_count = choose((1, 2)), choose((2, 3))
+        self.max_staleness = choose((1, 2, 8))
+        self.retained_versions = generator.randint(0, self.max_staleness)
+        self.interval_s, self.deadline_s = choose((0.0, 2.0, HOUR_S)), choose((None, 2.0, 8.0))
+        self.checkpoint_days = choose((0, 1, 30))
+        # In experts' sizes, on every inbound clinic.
+        self.disk_limit = choose((None, None, 60, 120))
+        self.has_standby, self.change_share = choose((True, True, False)), choose((0.0, 0.3, 0.5))
+        self.max_latency_s, self.slow_share = choose((0.0, 0.02)), choose((0.0, 0.02, 0.1))
+        self.fault_names = generator.sample(FAULT_NAMES, generator.randint(2, 5))
+        groups = generator.sample(COMMAND_GROUPS, generator.randint(1, 3))
+        self.command_names = [name for group in groups for name in group]
+        self.duration_s, self.mean_gap_s = generator.uniform(15, 40), choose((0.4, 1.0))
+
+
+class OperatorSchedule(SystemSchedule):
+    """It inherits the faults and the rules of `SystemSchedule`, but none of its settings."""
+
+    def __init__(self, seed, directory):
+        self.directory, self.world = directory, World(seed)
+        self.random = self.world.random
+        self.settings = settings = Settings(self.random)
+        self.variant = Variant(is_low_rank=settings.encoding == "lowrank")
+        # That of 64 experts of 20 MB.
+        clinic_bytes = 256e6 if settings.interval_s == HOUR_S else 1e7
+        self.genesis = self._create_genesis(seed, clinic_bytes)
+        rounds = RoundConfig(
+            interval_s=settings.interval_s,
+            deadline_s=settings.deadline_s,
+            minimum_clinics=settings.clinic_count,
+            start_timeout_s=10,
+            checkpoint_days=settings.checkpoint_days,
+        )
+        self._create_nodes(rounds)
+        model, layout = load_model(self.genesis.model), ModelLayout(self.genesis.model)
+        self.blobs = {
+            digest: bytes(layout.get_layout(expert).build_file(model.create_initial_weights(expert)))
+            for expert, digest in self.genesis.initial_digests.items()
+        }
+        self.oracle = OperatorOracle(self.genesis, self.clinics, self.blobs, rounds, lambda: self.world.now)
+        self.oracle.on_record = self._check_record
+        period_s = rounds.interval_s + 2 * (rounds.deadline_s or 30)
+        traffic = server_bytes.ServerTraffic(self, clinic_bytes * settings.clinic_count, period_s)
+        self.world.count_bytes = traffic.count_bytes
+        self.observer = Observer(self, checks_promises=True)
+        for node in (*self.clinics.values(), *self.coordinators):
+            node.observer = self.observer
+        self.trace, self._submissions = [str(vars(settings))], []
+        self._active_clinic = self._active_coordinator = self._loss = None
+        self._commands, self._tokens = OperatorCommands(self), TokenClient(self)
+        self._predictions = PredictionClient(self)
+        self._client = Process(self.world, "client")
+        # task -> the name of its command
+        self._running_commands = {}
+        self._deferred_calls = deque()
+        # When the wall clocks were set a day ahead.
+        self._step_times = []
+        # The day on which the last round opened, and that of the last daily checkpoint.
+        self._opening_day = self._checkpoint_day = 0
+
+    def _create_genesis(self, seed, clinic_bytes):
+        settings = self.settings
+        options = {"expert_count": settings.expert_count, "experts_per_round": settings.experts_per_round}
+        model = ModelSettings(
+            model="synthetic",
+            expert_bytes=4 * (256**2 if self.variant.is_low_rank else 70),
+            encoding=settings.encoding,
+            options=options | {"shared_sample_size": 4, "row_count": 256 * self.variant.is_low_rank},
+            seed=seed,
+        )
+        keys = {f"witness-{index}": f"key-witness-{index}" for index in range(settings.witness_count)}
+        return replace(
+            create_genesis("simulation", model, keys),
+            retained_versions=settings.retained_versions,
+            max_staleness=settings.max_staleness,
+            allowance_share=clinic_bytes / (2 * ModelLayout(model.create_spec()).model_bytes),
+        )
+
+    def _create_nodes(self, rounds):
+        settings, world, genesis = self.settings, self.world, self.genesis
+        names = [f"clinic-{index}" for index in range(settings.clinic_count)]
+        hosts = dict(zip(self.random.sample(names, settings.witness_count), genesis.witnesses, strict=True))
+        self.clinics = {}
+        for index, name in enumerate(names):
+            is_inbound = index < settings.inbound_count
+            node = self.clinics[name] = HttpClinic(
+                world, name, self.directory, genesis, is_inbound, hosts.get(name)
+            )
+            limit_mb = (
+                settings.disk_limit
+                and settings.disk_limit * ModelLayout(genesis.model).expert.file_size / 1e6
+            )
+            node.config = replace(node.config, round_interval_s=rounds.interval_s, disk_limit_mb=limit_mb)
+            world.latencies_s[name] = self.random.uniform(0, settings.max_latency_s)
+            world.job_times_s[name, "trainer"] = self.random.uniform(0.05, 0.3)
+        self.matcher = RandomMatcher(self.random, names, settings.change_share)
+        self.coordinators = [
+            HttpCoordinator(world, name, self.directory, genesis, rounds, self.matcher)
+            for name in COORDINATOR_NAMES
+        ]
+        for node in (*self.clinics.values(), *self.coordinators):
+            node.create_token_file(self.directory / "tokens" / node.name)
+
+    # Faults
+
+    def lose_disk(self):
+        """A departure takes a holder away, so it counts as the one loss until its copies are rebuilt."""
+        is_departing = self._commands.departures.keys() - self.oracle.revoked
+        is_repairing = self.oracle.revoked and not durability.is_fully_replicated(self)
+        return None if is_departing or is_repairing else super().lose_disk()
+
+    def isolate_coordinator(self):
+        """For longer than a token's lease. It keeps answering its own machine's clients."""
+        if (
+            not (self.settings.has_standby and (node := failover.find_active(self)))
+            or self.world.blocked_until
+        ):
+            return None
+        healed_at = self.world.now + self.random.choice((5, 45))
+        for name in (*self.clinics, *COORDINATOR_NAMES):
+            self.world.blocked_until[name, node.name] = self.world.blocked_until[node.name, name] = healed_at
+        return f"{node.name} until {healed_at:.2f} s"
+
+    def step_clocks(self):
+        self._step_times.append(self.world.now)
+        self.world.wall_clock_offset += DAY_S
+        return f"to day {len(self._step_times)}"
+
+    def restart_enrolled_clinic(self, node):
+        images = node.stop_process()
+        witness_images = {name: image for name, image in images.items() if name.startswith("witness")}
+        is_wiped = not self._loss and durability.is_fully_replicated(self) and self.random.random() < 0.5
+        node.start_process(witness_images if is_wiped else images)
+        node.has_started_empty = is_wiped
+
+    # The operator's process
+
+    def call_between_steps(self, function, *arguments):
+        """For the functions that enter another process, which a task cannot do."""
+        self._deferred_calls.append((function, arguments))
+
+    async def wait_for_commands(self, *names):
+        while not set(names).isdisjoint(self._running_commands.values()):
+            await asyncio.sleep(0.1)
+
+    def advance_time(self, duration_s):
+        super().advance_time(duration_s)
+        while self._deferred_calls:
+            function, arguments = self._deferred_calls.popleft()
+            function(*arguments)
+
+    def _start_task(self, coroutine):
+        def report_error(task):
+            if not task.cancelled() and task.exception():
+                self.world.errors.append(task.exception())
+
+        task = self._client.run_function(self._client.create_task, coroutine)
+        task.add_done_callback(report_error)
+        return task
+
+    def _start_command(self, name):
+        command = getattr(self._commands, name, None) or getattr(self._tokens, name)
+        self._running_commands[task := self._start_task(command())] = name
+        task.add_done_callback(self._running_commands.pop)
+        return ""
+
+    def _run_coroutine(self, coroutine):
+        task = self._start_task(coroutine)
+        while not task.done():
+            self.advance_time(0.05)
+        return task.result()
+
+    def _check_record(self, record):
+        self._commands.check_record(record)
+        if isinstance(record, records.RetentionChanged) and record.retained_versions is not None:
+            count = min(record.retained_versions, self.genesis.retained_versions)
+            self.genesis = replace(self.genesis, retained_versions=count)
+        elif isinstance(record, records.ReleaseCreated) and record.is_daily:
+            self._checkpoint_day = record.created_at // DAY_S
+        elif isinstance(record, records.RoundOpened) and self.settings.checkpoint_days:
+            assert self._checkpoint_day >= self._opening_day, f"day {self._opening_day} has no checkpoint"
+            self._opening_day = sum(time < self.world.now - 2 for time in self._step_times)
+
+    # The schedule
+
+    def run_faults(self):
+        settings, world, generator = self.settings, self.world, self.random
+        if settings.has_standby:
+            self.start_other_coordinator()
+        for node in self.clinics.values():
+            self._start_task(self._predictions.predict_repeatedly(node))
+        self._start_task(self._tokens.use_tokens_repeatedly())
+        while not self.oracle.round:
+            assert world.now < _CONVERGENCE_TIMEOUT_S, "liveness: round 1 does not close"
+            self.advance_time(0.5)
+        world.slow_share, ends_at = settings.slow_share, world.now + settings.duration_s
+        while world.now < ends_at:
+            self.advance_time(generator.expovariate(1 / settings.mean_gap_s))
+            if generator.random() < (0.5 if settings.interval_s == HOUR_S else 0.05):
+                self._run_action("open_round")
+            self.wait_for_step(generator.choice(STEP_NAMES))
+            node = generator.choice(self.list_nodes())
+            node.old_images.append(node.copy_disk())
+            # A command and a fault within milliseconds of each other, in either order.
+            names = [generator.choice(settings.command_names), generator.choice(settings.fault_names)]
+            for name in generator.sample(names, generator.choice((1, 1, 2))):
+                self._run_action(name)
+                self.advance_time(generator.expovariate(1 / 0.01))
+        world.slow_share = 0.0
+
+    def _run_action(self, name):
+        if (
+            detail := getattr(self, name)() if name in FAULT_NAMES else self._start_command(name)
+        ) is not None:
+            self.oracle.counts[name] += 1
+            self.trace.append(f"{self.world.now:.3f} s, sequence {len(self.oracle.records)}: {name} {detail}")
+
+    def check_liveness(self):
+        """Once the faults stop, every command ends, rounds run, and each clinic serves its promotion."""
+        min_round, deadline = self.oracle.round + 2, self.world.now + _CONVERGENCE_TIMEOUT_S
+        while reason := self.explain_unsettled(min_round):
+            assert self.world.now < deadline, f"liveness: {reason}"
+            if self.oracle.facts[-1].is_paused:
+                self._start_task(self._commands.resume_training())
+            elif self.oracle.round == self.oracle.facts[-1].round and (
+                self.oracle.round < min_round or self.oracle.pending or self._running_commands
+            ):
+                self._start_task(self._commands.open_round())
+            for _ in range(10):
+                self.advance_time(0.1)
+                if not self.explain_unsettled(min_round):
+                    break
+            else:
+                continue
+            break
+        self._check_promotions(deadline)
+
+    def explain_unsettled(self, min_round):
+        if self._running_commands:
+            return f"{list(self._running_commands.values())} do not end"
+        if self.oracle.facts[-1].is_paused:
+            return "training does not resume"
+        return super().explain_unsettled(min_round)
+
+    def _check_promotions(self, deadline):
+        """A client can fail over between the clinics of one release, so these have one version."""
+        versions = {}
+        for name, promotions in self.oracle.promotions.items():
+            if not promotions or name in self.oracle.revoked:
+                continue
+            version, release, _ = promotions[-1]
+            while True:
+                content = self._run_coroutine(self._predictions.predict_texts(self.clinics[name], None))
+                if content and (content["channel"], content["shared_version"]) == ("approved", version):
+                    break
+                assert self.world.now < deadline, f"liveness: {name} does not serve {release} as {version}"
+                self.advance_time(0.5)
+            assert versions.setdefault(release, version) == version, f"{release} has two versions"
+
+    def stop_clients(self):
+        self._client.kill()
+
+
+def run_operator_schedule(seed: int) -> Counter[str]:
+    """Return event counts. Any exception is a violation."""
+    with run_nodes(seed, lambda directory: OperatorSchedule(seed, directory)) as schedule:
+        try:
+            schedule.run_faults()
+            schedule.check_liveness()
+        finally:
+            schedule.stop_clients()
+    return schedule.oracle.counts + Counter(virtual_ms=round(1000 * schedule.world.now))
