@@ -11,9 +11,9 @@ from sklearn.linear_model import LogisticRegression
 
 from benchmarks.quality.datasets import Dataset
 from benchmarks.quality.metrics import score_clinics, select_best
+from peermoe.columns import Record, join_words
 from peermoe.model.builtin import create_spec
 from peermoe.model.builtin.local_only import predict_local_only
-from peermoe.model.columns import Record, join_words
 
 # Inverse regularisation strengths for each feature weighting, ascending for warm starts.
 _GRID = {"binary": (0.03, 0.1, 0.3, 1, 3), "tfidf": (0.3, 1, 3, 10, 30, 100)}

@@ -13,7 +13,7 @@ from benchmarks.quality.datasets import Clinic, Dataset
 from benchmarks.quality.federated import ROUND_COUNT
 from benchmarks.quality.metrics import score_clinics
 from peermoe.cli.node_api import NodeApi
-from peermoe.model.columns import get_text
+from peermoe.columns import get_text
 from peermoe.model.export import load_offline_model
 from peermoe.model.prediction import Predictions, parse_rows
 from peermoe.testing.cluster.manifest import Manifest, load_manifest

@@ -9,10 +9,10 @@ from pathlib import Path
 import numpy as np
 
 from benchmarks import second_generator, short_rows
+from peermoe.columns import create_record
 from peermoe.config import NoteFormat
 from peermoe.data.generate import LABELS, generate_clinics, write_data_directory
 from peermoe.data.notes import read_notes
-from peermoe.model.columns import create_record
 
 UNSEEN_CLINIC_COUNT = 50
 SHORT_ROW_COUNT = 1000

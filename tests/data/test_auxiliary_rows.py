@@ -3,10 +3,10 @@
 import pytest
 
 from peermoe.cli.prediction import _read_rows
+from peermoe.columns import parse_cell
 from peermoe.config import NoteFormat
 from peermoe.data.notes import read_notes
 from peermoe.errors import InputError
-from peermoe.model.columns import parse_cell
 
 NOTE_FORMAT = NoteFormat(("text", "age", "weight"))
 CLEAN_ROWS = "1,no fever. SpO2 <90,3 months,12 lb,2\n2,cough,9 months,,4\n"

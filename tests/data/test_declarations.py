@@ -5,12 +5,12 @@ from typer.testing import CliRunner
 
 from peermoe.cli.data import app
 from peermoe.cli.prediction import _read_rows
+from peermoe.columns import parse_cell
 from peermoe.config import NoteFormat
 from peermoe.data.notes import read_notes
 from peermoe.data.proposal import declare_columns
 from peermoe.data.schema import bind_columns
 from peermoe.errors import InputError
-from peermoe.model.columns import parse_cell
 
 
 def create_format(declaration, local_columns=()):

@@ -7,8 +7,8 @@ import pytest
 
 from benchmarks.quality.datasets import generate_dataset, generate_short_dataset
 from benchmarks.quality.federated import create_network
+from peermoe.columns import Cell, Record
 from peermoe.model import registry
-from peermoe.model.columns import Cell, Record
 from peermoe.model.export import load_offline_model, write_model_file
 from peermoe.model.prediction import ABSTAINED, compute_predictions
 from peermoe.model.protocol import SHARED

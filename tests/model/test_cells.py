@@ -2,9 +2,9 @@
 
 import pytest
 
-from peermoe.model.columns import create_record, parse_cell
-from peermoe.model.columns.mentions import MentionReader
-from peermoe.model.columns.quantities import identify_column
+from peermoe.columns import create_record, parse_cell
+from peermoe.columns.mentions import MentionReader
+from peermoe.columns.quantities import identify_column
 
 COLUMNS = ("text", "age", "temperature", "heartrate", "resprate", "o2sat", "sbp", "dbp", "pain")
 SATURATION_SPELLINGS = ["SpO2 RA 78%", "78% SpO2", "sats are 78%", "SpO2 on 2L 78%", "sats on room air 78"]

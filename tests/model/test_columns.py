@@ -3,11 +3,11 @@ from unittest import mock
 import numpy as np
 import pytest
 
+from peermoe.columns import join_words
 from peermoe.config import NoteFormat
 from peermoe.data.schema import bind_columns, join_records
 from peermoe.errors import InputError
 from peermoe.model import registry
-from peermoe.model.columns import join_words
 from peermoe.model.evaluation import evaluate_predictions
 from peermoe.model.filtering import FilteredTrainer
 from peermoe.model.prediction import Predictions

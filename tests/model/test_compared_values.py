@@ -2,8 +2,8 @@
 
 import pytest
 
-from peermoe.model.columns.cells import is_critical_cell, parse_cell
-from peermoe.model.columns.mentions import MentionReader
+from peermoe.columns.cells import is_critical_cell, parse_cell
+from peermoe.columns.mentions import MentionReader
 
 READER = MentionReader(["heartrate", "sbp", "resprate", "temp", "gcs", "o2sat", "age"])
 

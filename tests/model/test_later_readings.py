@@ -2,9 +2,9 @@
 
 import pytest
 
-from peermoe.model.columns.cells import parse_cell
-from peermoe.model.columns.mentions import MentionReader
-from peermoe.model.columns.record import UNREADABLE_VALUE
+from peermoe.columns.cells import parse_cell
+from peermoe.columns.mentions import MentionReader
+from peermoe.columns.record import UNREADABLE_VALUE
 
 
 @pytest.mark.parametrize(

@@ -2,7 +2,7 @@
 
 import pytest
 
-from peermoe.model.columns.mentions import MentionReader
+from peermoe.columns.mentions import MentionReader
 
 
 @pytest.mark.parametrize(

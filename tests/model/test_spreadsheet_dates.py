@@ -2,8 +2,8 @@
 
 import pytest
 
-from peermoe.model.columns.cells import parse_cell
-from peermoe.model.columns.record import UNREADABLE_VALUE
+from peermoe.columns.cells import parse_cell
+from peermoe.columns.record import UNREADABLE_VALUE
 
 
 @pytest.mark.parametrize("column", ["gcs", "pain", "age", "bp"])

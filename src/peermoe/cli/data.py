@@ -9,6 +9,7 @@ from typing import Annotated
 import typer
 
 from peermoe.cli import options
+from peermoe.columns.declaration import format_option
 from peermoe.data.exports import check_export_file, check_exports, list_exports
 from peermoe.data.generate import SCENARIOS, generate_clinics, write_data_directory
 from peermoe.data.links import LINK_PROFILES, read_links
@@ -23,7 +24,6 @@ from peermoe.data.proposal import (
     sample_columns,
 )
 from peermoe.data.schema import bind_columns
-from peermoe.model.columns.declaration import format_option
 
 app = typer.Typer(help="Generate synthetic notes, and check exports.", no_args_is_help=True)
 

@@ -18,6 +18,7 @@ from cryptography import x509
 from rich.filesize import decimal as format_bytes
 
 from peermoe.cli.node_api import create_api, load_node_config
+from peermoe.columns import get_text
 from peermoe.config import (
     ApiTlsConfig,
     ClinicConfig,
@@ -34,7 +35,6 @@ from peermoe.enrolment.messages import NetworkDescription, ProbeReply, ProbeRequ
 from peermoe.errors import InputError, RefusalError
 from peermoe.http_api.tls import create_tls_context, load_certificate_chain
 from peermoe.ledger.records import load_genesis
-from peermoe.model.columns import get_text
 from peermoe.model.layout import ModelLayout
 from peermoe.model.registry import describe_spec_mismatch, load_clinic_model
 from peermoe.text import TextFilter, Vocabulary

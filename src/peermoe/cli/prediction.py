@@ -24,6 +24,7 @@ from peermoe.cli.predictor import (
     TextColumnOption,
     open_predictor,
 )
+from peermoe.columns import Note
 from peermoe.config import NoteFormat
 from peermoe.data.auxiliary_rows import is_totals_row
 from peermoe.data.bound_format import get_declarations
@@ -32,7 +33,6 @@ from peermoe.data.table import parse_valid_table
 from peermoe.data.units_row import UnitsRow
 from peermoe.data.workbook import read_table_text
 from peermoe.errors import InputError
-from peermoe.model.columns import Note
 from peermoe.protocol.answers import Channel
 from peermoe.storage.files import replace_file
 from peermoe.testing.cluster.manifest import load_manifest

@@ -10,11 +10,11 @@ import typer
 
 from peermoe.cli.node_api import ClinicOption, ClusterOption, ConfigOption, find_clinic
 from peermoe.cli.options import EncoderOption, LocalColumnOption
+from peermoe.columns import Column, Note, Record, get_text
+from peermoe.columns.migration import resolve_column
 from peermoe.config import NoteFormat
 from peermoe.data.schema import bind_columns, expand_explicit_columns
 from peermoe.errors import InputError
-from peermoe.model.columns import Column, Note, Record, get_text
-from peermoe.model.columns.migration import resolve_column
 from peermoe.model.export import OfflineModel
 from peermoe.model.registry import resolve_factory
 from peermoe.protocol.answers import Channel

@@ -2,8 +2,8 @@
 
 import re
 
+from peermoe.columns import is_missing
 from peermoe.data.row import Row
-from peermoe.model.columns import is_missing
 
 _TOTALS_PATTERN = re.compile(
     r"((grand |sub ?-?)?totals?( (rows|records|visits|count))?|sum|average|mean|(row |record )?count):?", re.I

@@ -1,8 +1,8 @@
 """A clinic's note format together with the network's column declarations."""
 
+from peermoe.columns import Column
+from peermoe.columns.migration import resolve_column
 from peermoe.config import NoteFormat
-from peermoe.model.columns import Column
-from peermoe.model.columns.migration import resolve_column
 
 
 class BoundFormat(NoteFormat, frozen=True):

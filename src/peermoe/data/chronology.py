@@ -9,11 +9,11 @@ from pathlib import Path
 import numpy as np
 from numpy.typing import NDArray
 
+from peermoe.columns import get_text
 from peermoe.data.dates import FIELD_ORDERS, parse_timestamp, search_date
 from peermoe.data.note_store import NoteStore
 from peermoe.data.table import normalise_name
 from peermoe.errors import InputError
-from peermoe.model.columns import get_text
 
 # Each note's ordinal day, under each field order that fits its file. Empty for a file without dates.
 Timestamps = dict[str, NDArray[np.float64]]

@@ -8,10 +8,10 @@ from pathlib import Path
 from typing import Any, NamedTuple
 from xml.parsers import expat
 
+from peermoe.columns.quantities import identify_column
 from peermoe.data.table import find_header, normalise_name
 from peermoe.data.visits import is_visit_identifier
 from peermoe.errors import InputError
-from peermoe.model.columns.quantities import identify_column
 from peermoe.text_files import check_file_size
 
 

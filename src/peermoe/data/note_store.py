@@ -10,7 +10,7 @@ from typing import Any, NamedTuple, TypeVar, cast
 import msgspec
 import zstandard
 
-from peermoe.model.columns import Cell, Note, Record, get_text
+from peermoe.columns import Cell, Note, Record, get_text
 
 T = TypeVar("T")
 

@@ -18,6 +18,8 @@ from typing import BinaryIO
 import numpy as np
 from blake3 import blake3
 
+from peermoe.columns import Cell, Note, Record, create_record, is_missing
+from peermoe.columns.cells import DESTROYED_TEXT, MISSING_VALUES
 from peermoe.config import NoteFormat
 from peermoe.data.auxiliary_rows import is_totals_row
 from peermoe.data.bound_format import get_declarations
@@ -30,8 +32,6 @@ from peermoe.data.units_row import UnitsRow
 from peermoe.data.visits import IdentifierColumns
 from peermoe.data.workbook import WORKBOOK_SUFFIXES, read_table_text
 from peermoe.errors import InputError
-from peermoe.model.columns import Cell, Note, Record, create_record, is_missing
-from peermoe.model.columns.cells import DESTROYED_TEXT, MISSING_VALUES
 from peermoe.progress import ProgressCallback, ignore_progress
 from peermoe.text import normalise_text
 from peermoe.text_files import TextDecoder, open_checked_file

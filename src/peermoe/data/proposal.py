@@ -9,19 +9,19 @@ from itertools import islice
 from pathlib import Path
 from typing import Final, NamedTuple, get_args
 
+from peermoe.columns import Cell, Column, is_missing, parse_cell
+from peermoe.columns.categories import is_identifying_column, is_prose_column, parse_flag
+from peermoe.columns.cells import CODE_PATTERN, is_unrecorded
+from peermoe.columns.declaration import ColumnType, format_option, parse_declaration
+from peermoe.columns.migration import resolve_column
+from peermoe.columns.quantities import Quantity
+from peermoe.columns.units import normalise_unit
 from peermoe.config import NoteFormat
 from peermoe.data.schema import check_columns
 from peermoe.data.table import normalise_name, parse_table
 from peermoe.data.units_row import UnitsRow
 from peermoe.data.workbook import read_table_text
 from peermoe.errors import InputError
-from peermoe.model.columns import Cell, Column, is_missing, parse_cell
-from peermoe.model.columns.categories import is_identifying_column, is_prose_column, parse_flag
-from peermoe.model.columns.cells import CODE_PATTERN, is_unrecorded
-from peermoe.model.columns.declaration import ColumnType, format_option, parse_declaration
-from peermoe.model.columns.migration import resolve_column
-from peermoe.model.columns.quantities import Quantity
-from peermoe.model.columns.units import normalise_unit
 
 # column name -> its recorded values
 Samples = Mapping[str, Sequence[str]]

@@ -5,14 +5,14 @@ from typing import Annotated, Any
 
 import msgspec
 
+from peermoe.columns import Column, Note
+from peermoe.columns.declaration import apply_local_declarations
+from peermoe.columns.migration import resolve_column
 from peermoe.config import NoteFormat
 from peermoe.data.bound_format import BoundFormat
 from peermoe.data.notes import join_cells
 from peermoe.data.table import normalise_name
 from peermoe.errors import InputError
-from peermoe.model.columns import Column, Note
-from peermoe.model.columns.declaration import apply_local_declarations
-from peermoe.model.columns.migration import resolve_column
 
 JsonText = Annotated[str, msgspec.Meta(max_length=100_000)]
 JsonValue = JsonText | int | float | bool | None

@@ -3,8 +3,8 @@
 import re
 from collections.abc import Iterator, Sequence
 
+from peermoe.columns import is_missing
 from peermoe.data.row import Row
-from peermoe.model.columns import is_missing
 
 # What reports and SQL clients write below their rows.
 _FOOTER_PATTERN = re.compile(

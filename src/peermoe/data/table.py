@@ -8,12 +8,12 @@ from dataclasses import dataclass, field
 from itertools import islice
 from pathlib import Path
 
+from peermoe.columns.categories import is_prose_column
+from peermoe.columns.quantities import QUANTITIES, identify_column
 from peermoe.data.psql import has_continuation_marker, join_aligned_lines
 from peermoe.data.row import Row
 from peermoe.data.split_values import SplitValueDetector, describe_extra_fields, have_equal_format
 from peermoe.errors import InputError
-from peermoe.model.columns.categories import is_prose_column
-from peermoe.model.columns.quantities import QUANTITIES, identify_column
 
 MAXIMUM_TITLE_LINE_COUNT = 100
 _MAX_HEADER_LINE_COUNT = 500

@@ -5,11 +5,8 @@ from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import Final
 
-from peermoe.data.auxiliary_rows import is_totals_row
-from peermoe.data.row import Row
-from peermoe.errors import InputError
-from peermoe.model.columns import Column
-from peermoe.model.columns.cells import (
+from peermoe.columns import Column
+from peermoe.columns.cells import (
     ANY_UNIT,
     QUALIFIER,
     insert_unit,
@@ -17,9 +14,12 @@ from peermoe.model.columns.cells import (
     is_unrecorded,
     parse_cell,
 )
-from peermoe.model.columns.declaration import format_option
-from peermoe.model.columns.quantities import TIME_UNITS
-from peermoe.model.columns.units import CONCENTRATION, convert_number, get_related_units, normalise_unit
+from peermoe.columns.declaration import format_option
+from peermoe.columns.quantities import TIME_UNITS
+from peermoe.columns.units import CONCENTRATION, convert_number, get_related_units, normalise_unit
+from peermoe.data.auxiliary_rows import is_totals_row
+from peermoe.data.row import Row
+from peermoe.errors import InputError
 from peermoe.text import normalise_text
 from peermoe.text.vocabulary import find_word_kind
 

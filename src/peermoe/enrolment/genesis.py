@@ -8,13 +8,13 @@ import numpy as np
 
 from peermoe.blobs.codec import DEFAULT_ENCODING, get_encoding
 from peermoe.blobs.store import compute_digest
+from peermoe.columns import Column
+from peermoe.columns.migration import resolve_column
 from peermoe.config import NoteFormat
 from peermoe.data.notes import DEFAULT_LABELS, index_labels
 from peermoe.data.schema import check_columns
 from peermoe.errors import InputError
 from peermoe.ledger.records import NetworkCreated, format_expert
-from peermoe.model.columns import Column
-from peermoe.model.columns.migration import resolve_column
 from peermoe.model.layout import Layout, ModelLayout
 from peermoe.model.protocol import FROZEN, SHARED, ModelSpec
 from peermoe.model.registry import BUILTIN_MODEL, PACKAGED_MODELS, create_aggregator, create_spec, load_model

@@ -10,10 +10,10 @@ from typing import Final, cast
 import msgspec
 import numpy as np
 
+from peermoe.columns import Note
+from peermoe.columns.migration import declare_fitted_unit
 from peermoe.errors import InputError
 from peermoe.model.builtin.column_statistics import get_medians
-from peermoe.model.columns import Note
-from peermoe.model.columns.migration import declare_fitted_unit
 from peermoe.model.frozen import format_frozen_name, inline_frozen_shapes, select_frozen
 from peermoe.model.prediction import Predictions, compute_predictions, concatenate_predictions
 from peermoe.model.protocol import FROZEN, SHARED, ModelSpec, Shapes, Tensors, Vector

@@ -7,12 +7,12 @@ from typing import Any, Final, NamedTuple, cast
 
 import msgspec
 
+from peermoe.columns import Cell, Column, Note, Record, count_characters, format_note
+from peermoe.columns.categories import is_capitalised_throughout, is_identifying_column
+from peermoe.columns.cells import DESTROYED_TEXT, format_in_declared_unit
+from peermoe.columns.mentions import MentionReader
+from peermoe.columns.migration import resolve_column
 from peermoe.model.acuity import find_urgent_indices
-from peermoe.model.columns import Cell, Column, Note, Record, count_characters, format_note
-from peermoe.model.columns.categories import is_capitalised_throughout, is_identifying_column
-from peermoe.model.columns.cells import DESTROYED_TEXT, format_in_declared_unit
-from peermoe.model.columns.mentions import MentionReader
-from peermoe.model.columns.migration import resolve_column
 from peermoe.model.emergency_list import search_emergency_terms
 from peermoe.model.personalisation import copy_trainer
 from peermoe.model.protocol import ExpertLoader, Model, ModelSpec, RoutedBatch, Tensors, Trainer, Vector

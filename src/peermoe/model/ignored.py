@@ -5,7 +5,7 @@ from collections.abc import Mapping, Sequence, Set
 from dataclasses import dataclass, field
 from typing import Final, NamedTuple
 
-from peermoe.model.columns.record import UNFITTED_COLUMN
+from peermoe.columns.record import UNFITTED_COLUMN
 from peermoe.model.filtering import Removal
 from peermoe.model.protocol import Vector
 from peermoe.text import Readability

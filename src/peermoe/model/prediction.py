@@ -9,8 +9,8 @@ from typing import Any, Final
 import numpy as np
 from numpy.typing import NDArray
 
-from peermoe.model.columns import Note
-from peermoe.model.columns.record import SEPARATOR, UNREADABLE_VALUE
+from peermoe.columns import Note
+from peermoe.columns.record import SEPARATOR, UNREADABLE_VALUE
 from peermoe.model.filtering import TEXT_FIELD, FilteredBatch, Removal
 from peermoe.model.ignored import AMBIGUOUS_NEGATION, IgnoredInput, UntrainedWords, collect_ignored_input
 from peermoe.model.protocol import SHARED, RoutedBatch, Tensors, Trainer, Vector

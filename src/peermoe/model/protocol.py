@@ -8,8 +8,8 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from peermoe.model.columns.declaration import Column, apply_local_declarations
-from peermoe.model.columns.migration import resolve_column
+from peermoe.columns.declaration import Column, apply_local_declarations
+from peermoe.columns.migration import resolve_column
 from peermoe.model.factors import Factors
 from peermoe.model.fingerprint import Fingerprint
 from peermoe.text import Vocabulary
@@ -18,7 +18,7 @@ Vector = NDArray[np.float32]
 Tensors = Mapping[str, Vector]
 Shapes = dict[str, tuple[int, ...]]
 
-# Strings. A model whose attribute `reads_records` is true gets `peermoe.model.columns.Record`s instead, if
+# Strings. A model whose attribute `reads_records` is true gets `peermoe.columns.Record`s instead, if
 # the network has structured columns.
 TrainerInput = Sequence[Any]
 
@@ -48,7 +48,7 @@ class ModelSpec(msgspec.Struct, frozen=True, kw_only=True):
     update_rank: int | msgspec.UnsetType = msgspec.UNSET
     # Unset means the shipped vocabulary.
     vocabulary: Vocabulary | msgspec.UnsetType = msgspec.UNSET
-    # The free text's column, then the structured ones; see `peermoe.model.columns`. Unset, a clinic's
+    # The free text's column, then the structured ones; see `peermoe.columns`. Unset, a clinic's
     # further columns are appended to the free text. `create_genesis` always sets it.
     columns: tuple[str, ...] | msgspec.UnsetType = msgspec.UNSET
     # The type and unit of each of `columns[1:]`. Unset before 0.3.0.

@@ -11,11 +11,11 @@ from typing import Final
 
 import msgspec
 
+from peermoe.columns.declaration import Column
+from peermoe.columns.migration import resolve_column
 from peermoe.config import ClinicConfig
 from peermoe.errors import InputError
 from peermoe.model import builtin, neural, synthetic
-from peermoe.model.columns.declaration import Column
-from peermoe.model.columns.migration import resolve_column
 from peermoe.model.filtering import FilteredModel
 from peermoe.model.fingerprint import describe_code_mismatch
 from peermoe.model.frozen import InlineModel, inline_frozen_shapes

@@ -11,7 +11,7 @@ from typing import Any, Final
 import numpy as np
 from numpy.typing import NDArray
 
-from peermoe.model.columns import Note, count_characters
+from peermoe.columns import Note, count_characters
 from peermoe.model.protocol import ExpertLoader, Tensors
 from peermoe.progress import ProgressCallback, ignore_progress
 

@@ -8,6 +8,7 @@ import msgspec
 from aiohttp import web
 
 from peermoe.blobs.codec import Buffer
+from peermoe.columns import Note
 from peermoe.config import NoteFormat
 from peermoe.data.schema import (
     JsonRecord,
@@ -22,7 +23,6 @@ from peermoe.http_api.content import create_json_response, decode_json, extend_b
 from peermoe.http_api.operations import Operation
 from peermoe.http_api.tokens import Scope
 from peermoe.ledger.records import format_expert
-from peermoe.model.columns import Note
 from peermoe.model.protocol import SHARED, ModelSpec
 from peermoe.protocol.answers import Channel, Predictions
 from peermoe.runtime.loops import run_on_loop

@@ -3,8 +3,8 @@
 from collections.abc import Collection, Mapping, Sequence
 from typing import NamedTuple
 
+from peermoe.columns import Note
 from peermoe.ledger.promotions import Promotion
-from peermoe.model.columns import Note
 from peermoe.model.export import stream_model_file
 from peermoe.model.layout import ModelLayout
 from peermoe.model.prediction import Predictions, compute_predictions

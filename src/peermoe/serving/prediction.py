@@ -9,9 +9,9 @@ from functools import partial
 
 import msgspec
 
+from peermoe.columns import Note, count_characters
 from peermoe.environment import Environment
 from peermoe.errors import RefusalError
-from peermoe.model.columns import Note, count_characters
 from peermoe.model.protocol import SHARED
 from peermoe.serving.bundle import Bundle
 

@@ -23,6 +23,7 @@ from peermoe.blobs.merge_rule import (
 from peermoe.blobs.package import PackageCodec
 from peermoe.blobs.store import compute_digest
 from peermoe.blobs.update_codec import UpdateCodec
+from peermoe.columns import Note
 from peermoe.matching.profiles import create_signature_report
 from peermoe.matching.protocol import (
     Cohorts,
@@ -33,7 +34,6 @@ from peermoe.matching.protocol import (
     Split,
 )
 from peermoe.model.aggregation import aggregate_updates
-from peermoe.model.columns import Note
 from peermoe.model.filtering import filter_model
 from peermoe.model.frozen import InlineModel
 from peermoe.model.layout import ModelLayout

@@ -3,12 +3,12 @@
 import numpy as np
 import pytest
 
+from peermoe.columns import create_record
 from peermoe.config import NoteFormat
 from peermoe.data.schema import bind_columns, join_records
 from peermoe.matching import create_matcher
 from peermoe.model import registry
 from peermoe.model.aggregation import quantise_update
-from peermoe.model.columns import create_record
 from peermoe.model.layout import Layout
 from peermoe.model.personalisation import fit_personal_parts
 from peermoe.model.protocol import SHARED

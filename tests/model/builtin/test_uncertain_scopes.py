@@ -4,9 +4,9 @@ import random
 
 import pytest
 
+from peermoe.columns import create_record
 from peermoe.matching import DEFAULT_STRATEGY, create_matcher
 from peermoe.model import registry
-from peermoe.model.columns import create_record
 from peermoe.simulation.network import SimulatedNetwork
 
 LABELS, COLUMNS = tuple("12345"), ("complaint", "conscious", "notes")

@@ -16,6 +16,9 @@ from typing import Final
 import numpy as np
 from numpy.typing import NDArray
 
+from peermoe.columns import Cell, Note, join_words
+from peermoe.columns.categories import AFFIRMATIONS, DENIALS, parse_flag
+from peermoe.columns.cells import is_unrecorded
 from peermoe.model.builtin.emergency_terms import find_emergency_terms, get_term_hashes
 from peermoe.model.builtin.features import (
     Features,
@@ -27,9 +30,6 @@ from peermoe.model.builtin.features import (
     hash_phrase,
 )
 from peermoe.model.builtin.spec import GENERAL_EXPERT, Options
-from peermoe.model.columns import Cell, Note, join_words
-from peermoe.model.columns.categories import AFFIRMATIONS, DENIALS, parse_flag
-from peermoe.model.columns.cells import is_unrecorded
 from peermoe.model.ignored import UntrainedWords
 from peermoe.model.protocol import Tensors, Vector
 from peermoe.text.vocabulary import FUNCTION_WORDS, WordKind, find_word_kind

@@ -11,6 +11,8 @@ from typing import Final, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from peermoe.columns import Note
+from peermoe.columns.categories import split_prose
 from peermoe.model.builtin.negation import (
     AFFIRMED,
     AMBIGUOUS,
@@ -23,8 +25,6 @@ from peermoe.model.builtin.negation import (
 )
 from peermoe.model.builtin.spec import Options
 from peermoe.model.builtin.uncertain_scopes import NoteScopes, PhraseTest, list_trigger_indices
-from peermoe.model.columns import Note
-from peermoe.model.columns.categories import split_prose
 from peermoe.progress import ProgressCallback, ignore_progress
 
 Indices = NDArray[np.intp]

@@ -18,16 +18,16 @@ from typing import Final, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from peermoe.columns import Cell, Column, Note
+from peermoe.columns.categories import parse_flag
+from peermoe.columns.cells import count_abnormal_levels, find_written_unit, is_critical_cell
+from peermoe.columns.migration import declare_fitted_unit, resolve_column
+from peermoe.columns.quantities import AGE, PAIN, Unit, identify_column
+from peermoe.columns.record import INCOMPATIBLE_UNIT, UNFITTED_COLUMN, UNREADABLE_VALUE
 from peermoe.model.builtin import column_statistics
 from peermoe.model.builtin.column_statistics import FITTED, LOCATED, MEDIAN_INDEX, REFITTING, UNFITTED
 from peermoe.model.builtin.features import HashRows, combine_hashes, compute_offsets
 from peermoe.model.builtin.spec import QUANTILES
-from peermoe.model.columns import Cell, Column, Note
-from peermoe.model.columns.categories import parse_flag
-from peermoe.model.columns.cells import count_abnormal_levels, find_written_unit, is_critical_cell
-from peermoe.model.columns.migration import declare_fitted_unit, resolve_column
-from peermoe.model.columns.quantities import AGE, PAIN, Unit, identify_column
-from peermoe.model.columns.record import INCOMPATIBLE_UNIT, UNFITTED_COLUMN, UNREADABLE_VALUE
 from peermoe.model.protocol import Tensors, Vector
 
 logger = logging.getLogger(__name__)

@@ -10,11 +10,11 @@ from typing import Final, Self
 import numpy as np
 from numpy.typing import NDArray
 
+from peermoe.columns import Column, Note, get_text, join_words
 from peermoe.model.builtin import gate
 from peermoe.model.builtin.features import Features, HashRows, Indices, extract_features
 from peermoe.model.builtin.measurements import IgnoredCells, LocalColumn, Measurements
 from peermoe.model.builtin.spec import EXPERT_COUNT, GENERAL_EXPERT, Options
-from peermoe.model.columns import Column, Note, get_text, join_words
 from peermoe.model.protocol import Tensors
 from peermoe.model.sampling import NoteSample
 

@@ -8,6 +8,8 @@ from typing import Final, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from peermoe.columns import Note, join_words
+from peermoe.columns.record import INCOMPATIBLE_UNIT, UNTRAINED_VALUE
 from peermoe.errors import InputError
 from peermoe.model.builtin import gate, layers, personal, personal_terms, selection
 from peermoe.model.builtin.familiarity import FamiliarityTest
@@ -29,8 +31,6 @@ from peermoe.model.builtin.statistics import (
     detect_uninformative_labels,
     measure_calibration,
 )
-from peermoe.model.columns import Note, join_words
-from peermoe.model.columns.record import INCOMPATIBLE_UNIT, UNTRAINED_VALUE
 from peermoe.model.factors import Factors
 from peermoe.model.ignored import UNTRAINED_WORDS, ScoredReading, UntrainedWords
 from peermoe.model.prediction import EMPTY_TEXT, UNFAMILIAR_TEXT, UNTRAINED_MODEL

@@ -11,11 +11,11 @@ import numpy as np
 from blake3 import blake3
 from numpy.typing import NDArray
 
+from peermoe.columns import Column, Note, Record
 from peermoe.model.builtin.features import Features, HashRows, Indices
 from peermoe.model.builtin.notes import Notes, RoutedNotes, Texts
 from peermoe.model.builtin.spec import Options
 from peermoe.model.builtin.two_note_rule import find_repeated_terms
-from peermoe.model.columns import Column, Note, Record
 from peermoe.model.neural import gate
 from peermoe.model.neural.dense import compute_activations, compute_dense_logits
 from peermoe.model.neural.encoder import Embeddings

@@ -6,6 +6,7 @@ from typing import Final
 
 import numpy as np
 
+from peermoe.columns import Note, join_words
 from peermoe.errors import InputError
 from peermoe.model.builtin.features import FeatureCache, Indices, Reading
 from peermoe.model.builtin.label_order import compute_scaled_basis
@@ -14,7 +15,6 @@ from peermoe.model.builtin.local_update import TrainingBatch, compute_prior_scal
 from peermoe.model.builtin.notes import Notes, RoutedNotes, Texts
 from peermoe.model.builtin.spec import GENERAL_EXPERT
 from peermoe.model.builtin.trainer import BuiltinTrainer, _Solution
-from peermoe.model.columns import Note, join_words
 from peermoe.model.factors import Factors
 from peermoe.model.ignored import UntrainedWords
 from peermoe.model.neural import gate, personal_head

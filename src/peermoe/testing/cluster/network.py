@@ -7,6 +7,7 @@ from typing import Literal
 
 import msgspec
 
+from peermoe.columns import Column
 from peermoe.config import Credentials
 from peermoe.data.exports import list_exports
 from peermoe.data.proposal import declare_columns, find_text_column, sample_columns
@@ -15,7 +16,6 @@ from peermoe.enrolment.founding import write_api_token
 from peermoe.enrolment.genesis import ModelSettings, create_genesis, list_witness_names, write_genesis
 from peermoe.errors import InputError
 from peermoe.ledger.records import load_genesis
-from peermoe.model.columns import Column
 from peermoe.model.registry import describe_spec_mismatch
 from peermoe.storage.files import replace_file
 from peermoe.storage.json_files import encode_json_file, read_json_file

@@ -4,7 +4,7 @@ import re
 from collections.abc import Mapping
 from typing import Final
 
-from peermoe.model.columns.quantities import QUANTITIES, Quantity, Unit
+from peermoe.columns.quantities import QUANTITIES, Quantity, Unit
 from peermoe.text import normalise_text
 
 CONCENTRATION: Final = r"(?:[mnpu\u03bc]?(?:g|mol|eq|i?u))/[dm]?l\b"

@@ -7,9 +7,9 @@ from typing import Final, Literal, cast, get_args
 
 import msgspec
 
+from peermoe.columns.quantities import Quantity, identify_column, remove_separators
+from peermoe.columns.units import convert_number, normalise_unit
 from peermoe.errors import InputError
-from peermoe.model.columns.quantities import Quantity, identify_column, remove_separators
-from peermoe.model.columns.units import convert_number, normalise_unit
 
 ColumnType = Literal["number", "category", "code", "text"]
 

@@ -4,12 +4,12 @@ import re
 from collections.abc import Iterable, Iterator, Sequence
 from typing import Final
 
-from peermoe.model.columns import quantities
-from peermoe.model.columns.cells import ANY_UNIT, DEGREES, count_abnormal_levels, is_critical_cell, parse_cell
-from peermoe.model.columns.declaration import Column
-from peermoe.model.columns.migration import resolve_column
-from peermoe.model.columns.quantities import identify_column
-from peermoe.model.columns.record import IMPLAUSIBLE_VALUE, Cell, Note, Record
+from peermoe.columns import quantities
+from peermoe.columns.cells import ANY_UNIT, DEGREES, count_abnormal_levels, is_critical_cell, parse_cell
+from peermoe.columns.declaration import Column
+from peermoe.columns.migration import resolve_column
+from peermoe.columns.quantities import identify_column
+from peermoe.columns.record import IMPLAUSIBLE_VALUE, Cell, Note, Record
 from peermoe.text import normalise_text
 
 _DECIMAL: Final = r"\d{1,6}(?:\.\d{1,17}|,\d(?!\d))?"

@@ -1,8 +1,8 @@
 """Typed records: a note's free text with its parsed structured columns. See docs/columns.md."""
 
-from peermoe.model.columns.cells import create_record, is_missing, parse_cell
-from peermoe.model.columns.declaration import Column
-from peermoe.model.columns.record import (
+from peermoe.columns.cells import create_record, is_missing, parse_cell
+from peermoe.columns.declaration import Column
+from peermoe.columns.record import (
     Cell,
     Note,
     Record,

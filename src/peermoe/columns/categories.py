@@ -4,7 +4,7 @@ import functools
 import re
 from typing import Final
 
-from peermoe.model.columns.record import Cell, Note, Record, join_words
+from peermoe.columns.record import Cell, Note, Record, join_words
 from peermoe.text.vocabulary import FUNCTION_WORDS
 
 AFFIRMATIONS: Final = ("true", "yes", "t", "y", "x", "checked", "present", "positive", "pos", "on")

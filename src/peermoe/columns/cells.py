@@ -9,13 +9,13 @@ from typing import Final
 
 import msgspec
 
-from peermoe.model.columns import quantities
-from peermoe.model.columns.categories import is_identifying_column
-from peermoe.model.columns.declaration import Column
-from peermoe.model.columns.migration import resolve_column
-from peermoe.model.columns.quantities import Quantity, Unit, identify_column
-from peermoe.model.columns.record import IMPLAUSIBLE_VALUE, INCOMPATIBLE_UNIT, UNREADABLE_VALUE, Cell, Record
-from peermoe.model.columns.units import CONCENTRATION, convert_number, get_related_units, normalise_unit
+from peermoe.columns import quantities
+from peermoe.columns.categories import is_identifying_column
+from peermoe.columns.declaration import Column
+from peermoe.columns.migration import resolve_column
+from peermoe.columns.quantities import Quantity, Unit, identify_column
+from peermoe.columns.record import IMPLAUSIBLE_VALUE, INCOMPATIBLE_UNIT, UNREADABLE_VALUE, Cell, Record
+from peermoe.columns.units import CONCENTRATION, convert_number, get_related_units, normalise_unit
 from peermoe.text import normalise_text
 
 _CACHED_CELL_COUNT: Final = 1 << 15

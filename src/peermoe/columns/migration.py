@@ -8,9 +8,9 @@ import functools
 
 import msgspec
 
-from peermoe.model.columns.categories import is_prose_column
-from peermoe.model.columns.declaration import Column
-from peermoe.model.columns.quantities import identify_column
+from peermoe.columns.categories import is_prose_column
+from peermoe.columns.declaration import Column
+from peermoe.columns.quantities import identify_column
 
 
 @functools.lru_cache(maxsize=1024)
