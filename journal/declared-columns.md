@@ -14,8 +14,8 @@ then stored what its own notes had shown about their unit. Five faults had that 
 | An age below `Tage` was read in years | An unknown word beside the header is a title or a visit. |
 
 **Decision.** `--column NAME:TYPE[:UNIT]` is in the genesis record, and a clinic's own unit in its configuration. The inference moved to `data check`, where a person reads it.
-A code has one hashed term. A fit is now a function of the notes and the weights, so the stored units, the search through up to 1,024 variants of them and the check of under
-five values are gone. Of the 14 codes of the reproduction, all now get their trained label. On the MIMIC-IV-ED demo (3 clinics, 163 training and 44 test visits, 12 rounds, one run),
+A code has one hashed term. A fit is now a function of the notes and the weights, so the stored units and the search through up to 1,024 variants of them are gone. The check of under
+five values runs once, at `join`. Of the 14 codes of the reproduction, all now get their trained label. On the MIMIC-IV-ED demo (3 clinics, 163 training and 44 test visits, 12 rounds, one run),
 the proposed declaration ran unchanged: `builtin` scored 52% and `neural` 55%, which is too small a sample to say anything about accuracy.
 
 ## What stayed, against the plan
@@ -38,5 +38,5 @@ the proposed declaration ran unchanged: `builtin` scored 52% and `neural` 55%, w
 So ICD-9 codes stay numbers in such a network, because its weights were trained on them as numbers. Wrong guess: that the check of written units could go for all networks. Where every clinic
 writes `5.5 mmol/L`, the fitted unit is mg/dL, which nobody chose, so a bare `70` would have become mild. Migrated columns keep that check.
 
-**Cost.** A clinic that declares nothing loses the protection of a stored check once its notes have under five values of the column. The source grew by about 500 lines: the proposal, the
+**Cost.** A clinic that declares nothing loses the protection of a stored check once its notes have under five values of the column. The source grew by about 600 lines: the proposal, the
 declaration, codes and conversions outweigh what was deleted.

@@ -3,16 +3,18 @@
 import csv
 import json
 import random
+import subprocess
 
 import openpyxl
 import pytest
 
 from benchmarks.short_rows import COLUMNS, write_data_directory
-from peermoe.config import ClinicConfig, load_config
+from peermoe.config import ClinicConfig, load_config, split_address
 from peermoe.data.schema import bind_columns
 from tests.support.cluster import LocalCluster
-from tests.support.commands import run_peermoe
+from tests.support.commands import PEERMOE, run_peermoe, send_request, wait_until
 from tests.support.deployment import Deployment
+from tests.transport.nodes import find_free_address
 
 CLINIC = "site-0000"
 RECORD = dict(zip(COLUMNS, ["cough", 50, "walk in", 98.1, 80, 17, 98, 134, 76, 3], strict=True))
@@ -190,11 +192,9 @@ def test_clinic_declares_its_own_unit_for_training_predictions_and_exports(tmp_p
             (tmp_path / "data" / other / "test.csv").unlink()
             write_glucose_export(tmp_path / "data" / other, 1 / 18 if other == name else 1)
         network.start_founders(3)
-        local_option = ("--column", "glucose:number:mmol/L")
-        assert (
-            "read in mmol/l"
-            in network.join_clinic(name, network.invite_clinics(name)[name], *local_option).stdout
-        )
+        local_option, token = ("--column", "glucose:number:mmol/L"), network.invite_clinics(name)[name]
+        assert "--column glucose:number:mmol/l or" in network.join_clinic(name, token, expected_code=2).stderr
+        assert "read in mmol/l" in network.join_clinic(name, token, *local_option).stdout
         network.start_node(name)
         network.wait_for_round(12)
         network.run_command("coordinator", "pause")
@@ -207,3 +207,27 @@ def test_clinic_declares_its_own_unit_for_training_predictions_and_exports(tmp_p
         assert predict_file("--model-file", tmp_path / "personal") == expected
         assert predict_file("--model-file", tmp_path / "shared", *local_option) == expected
         assert predict_file("--model-file", tmp_path / "shared")[2:] == ["4", "4"]
+    port, token_file = split_address(find_free_address())[1], tmp_path / "serve.token"
+    command = [
+        "serve",
+        "--model-file",
+        tmp_path / "shared",
+        "--port",
+        port,
+        "--token-file",
+        token_file,
+        *local_option,
+    ]
+
+    def find_answer():
+        url = f"http://127.0.0.1:{port}"
+        response = token_file.exists() and send_request(
+            url, token_file.read_text().strip(), "POST", "/v1/predict", body
+        )
+        return response and response.status == 200 and response.parse_json()
+
+    with subprocess.Popen([*PEERMOE, *map(str, command)]) as server:
+        try:
+            assert [row["label"] for row in wait_until(find_answer)["predictions"]] == expected
+        finally:
+            server.terminate()

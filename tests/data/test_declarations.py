@@ -92,6 +92,17 @@ def test_data_check_proposes_options_that_declare_the_columns(tmp_path):
 
 
 @pytest.mark.parametrize(
+    ("values", "is_reported"),
+    [(["5.2"], True), (["5", "6", "25", "7"], True), (["90", "900"], False), (["5 mmol/L"], False)],
+)
+def test_few_values_that_are_typical_of_another_unit_are_reported(tmp_path, values, is_reported):
+    (tmp_path / "a.csv").write_text("text,glucose,label\n" + "".join(f"weak,{value},3\n" for value in values))
+    output = CliRunner().invoke(app, ["check", str(tmp_path), "--column", "glucose:number:mg/dL"]).output
+    assert ("declared in mg/dl, but its numbers are typical of mmol/l" in output) == is_reported
+    assert f"{len(values)} notes" in output
+
+
+@pytest.mark.parametrize(
     ("declaration", "local_unit", "value", "expected"),
     [
         ("troponin:number:ng/L", "ng/mL", "0.05", 50),

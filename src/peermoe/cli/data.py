@@ -17,6 +17,7 @@ from peermoe.data.notes import DEFAULT_LABELS, Notes
 from peermoe.data.proposal import (
     Proposal,
     Samples,
+    describe_unit_conflicts,
     find_text_column,
     is_usable_column,
     propose_column,
@@ -92,13 +93,25 @@ def check_data(
     note_format = bind_columns(note_format, [proposal.column for proposal in proposals])
     if not directories:
         notes = check_export_file(path, label_set, note_format)
-        typer.echo("\n".join([_describe_notes(notes, label_set), *notes.problems]))
+        typer.echo(
+            "\n".join(
+                [
+                    _describe_notes(notes, label_set),
+                    *notes.problems,
+                    *describe_unit_conflicts(note_format, notes.texts),
+                ]
+            )
+        )
     for directory in directories:
         snapshot = check_exports(directory, label_set, note_format)
         typer.echo(f"{directory} train: {_describe_notes(snapshot.train, label_set)}")
         if snapshot.test:
             typer.echo(f"{directory} test: {_describe_notes(snapshot.test, label_set)}")
-        for message in snapshot.errors + snapshot.notices:
+        for message in (
+            *snapshot.errors,
+            *snapshot.notices,
+            *describe_unit_conflicts(note_format, snapshot.train.texts),
+        ):
             typer.echo(message)
     if (links_path := path / "links.csv").exists():
         links = read_links(links_path).values()

@@ -7,7 +7,7 @@ import msgspec
 import typer
 
 from peermoe.cli import options
-from peermoe.config import ApiConfig, ApiTlsConfig, ClinicConfig, load_config
+from peermoe.config import ApiConfig, ApiTlsConfig, ClinicConfig, NoteFormat, load_config
 from peermoe.enrolment.config_file import check_config
 from peermoe.enrolment.founding import write_api_token
 from peermoe.errors import InputError
@@ -36,6 +36,7 @@ def serve_model(
     ] = None,
     factory: Annotated[str | None, typer.Option(help="A custom model's factory.")] = None,
     encoder: options.EncoderOption = None,
+    column: options.LocalColumnOption = None,
     listen: Annotated[
         str | None, typer.Option(help="HOST:PORT of an HTTPS listener for other machines.")
     ] = None,
@@ -55,11 +56,12 @@ def serve_model(
     elif listen or tls_certificate or tls_key:
         raise InputError("--listen, --tls-certificate and --tls-key must be given together")
     factory = resolve_factory(factory, Path.cwd()) if factory else clinic.model_factory if clinic else None
+    notes = clinic.notes if clinic else NoteFormat()
     server = OfflineServer(
         model_file,
         factory,
         encoder or (clinic.encoder_directory if clinic else None),
-        clinic.notes if clinic else None,
+        msgspec.structs.replace(notes, columns=(*notes.columns, *(column or ()))),
         clinic.vocabulary if clinic else None,
     )
     if clinic and (api.port == clinic.api.port or (api.tls and api.tls == clinic.api.tls)):

@@ -1,15 +1,15 @@
-"""Proposes a column's declaration from its name and its values. Only the creation of a network uses one."""
+"""Proposes a column's declaration from its name and its values. A running node uses no proposal."""
 
 import re
 import statistics
 from collections import Counter
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from contextlib import suppress
 from itertools import islice
 from pathlib import Path
 from typing import Final, NamedTuple, get_args
 
-from peermoe.columns import Cell, Column, is_missing, parse_cell
+from peermoe.columns import Cell, Column, Note, Record, is_missing, parse_cell
 from peermoe.columns.categories import is_identifying_column, is_prose_column, parse_flag
 from peermoe.columns.cells import CODE_PATTERN, is_unrecorded
 from peermoe.columns.declaration import ColumnType, format_option, parse_declaration
@@ -17,6 +17,7 @@ from peermoe.columns.migration import resolve_column
 from peermoe.columns.quantities import Quantity
 from peermoe.columns.units import normalise_unit
 from peermoe.config import NoteFormat
+from peermoe.data.bound_format import get_declarations
 from peermoe.data.schema import check_columns
 from peermoe.data.table import normalise_name, parse_table
 from peermoe.data.units_row import UnitsRow
@@ -73,12 +74,16 @@ def _is_usual(conditions: Iterable[object]) -> bool:
     return counts[True] >= max(1, _MIN_SHARE * counts.total())
 
 
+def _find_typical_unit(quantity: Quantity, cells: Sequence[Cell]) -> str:
+    """Return the likeliest unit of the numbers that lack one, or an empty string without such numbers."""
+    values = [cell.value for cell in cells if cell.value and cell.has_assumed_unit]
+    return quantity.get_unit_name(quantity.find_typical_unit(statistics.median(values))) if values else ""
+
+
 def _propose_quantity(column: Column, quantity: Quantity, cells: Sequence[Cell]) -> Proposal:
     if column.unit or not quantity.is_ambiguous:
         return Proposal(column, True)
-    bare_values = [cell.value for cell in cells if cell.value and cell.has_assumed_unit]
-    if bare_values:
-        unit = quantity.get_unit_name(quantity.find_typical_unit(statistics.median(bare_values)))
+    if unit := _find_typical_unit(quantity, cells):
         return Proposal(Column(column.name, "number", unit), False)
     counts = Counter(
         unit
@@ -173,6 +178,26 @@ def declare_columns(
     ]:
         raise InputError("; ".join(problems))
     return tuple(proposal.column for proposal in proposals)
+
+
+def describe_unit_conflicts(note_format: NoteFormat, notes: Sequence[Note]) -> Iterator[str]:
+    """Name each column without a local unit whose numbers are typical of another unit than the network's."""
+    for index, column in enumerate(get_declarations(note_format)[1:]):
+        quantity = column.quantity
+        if not (quantity and quantity.is_ambiguous and column.input_unit) or column.local_unit:
+            continue
+        records = notes[:: len(notes) // _MAX_SAMPLED_ROW_COUNT + 1]
+        undeclared = Column(column.name, "number")
+        cells = [
+            parse_cell(undeclared, note.cells[index].text) for note in records if isinstance(note, Record)
+        ]
+        unit = _find_typical_unit(quantity, cells)
+        if unit and quantity.units[unit] != quantity.units[column.unit]:
+            options = (format_option(column.name, "number", name) for name in (unit, column.unit))
+            yield (
+                f"column {column.name!r} is declared in {column.unit}, but its numbers are typical of "
+                f"{unit}; state this site's unit with {' or '.join(options)}"
+            )
 
 
 def _describe_ambiguity(column: Column, has_values: bool) -> str:

@@ -10,6 +10,7 @@ import msgspec
 
 from peermoe.config import ApiConfig, ClinicConfig, Credentials, LinkConfig, NoteFormat, load_config
 from peermoe.data.exports import check_exports
+from peermoe.data.proposal import describe_unit_conflicts
 from peermoe.data.schema import bind_columns, expand_explicit_columns
 from peermoe.enrolment import authority
 from peermoe.enrolment.client import EnrolmentClient, create_pinned_context
@@ -91,7 +92,9 @@ def _check_site(site: SiteOptions, config: ClinicConfig, spec: ModelSpec) -> Non
     load_clinic_model(spec, config)
     note_format = bind_columns(config.notes, spec.get_columns())
     if config.data_directory:
-        check_exports(config.data_directory, spec.labels, note_format)
+        notes = check_exports(config.data_directory, spec.labels, note_format).train
+        if conflicts := list(describe_unit_conflicts(note_format, notes.texts)):
+            raise InputError("; ".join(conflicts))
 
 
 def _check_directory(config: ClinicConfig, invitation: Invitation, ca_certificate: bytes) -> None:
