@@ -22,7 +22,6 @@ from tests.support.cluster import COORDINATOR
 from tests.support.commands import run_peermoe, send_request, wait_until
 from tests.support.damage import damage_temporarily, flip_bits, truncate_file
 from tests.support.deployment import Deployment
-from tests.support.known_bugs import KnownBugError, mark_known_bug
 
 pytestmark = pytest.mark.long_fault
 
@@ -41,13 +40,6 @@ STATE_ENTRIES = {
     },
     COORDINATOR: {"checkpoint_setting", "dashboard.json", "ledger.sqlite", "reconnects", "shared"},
 }
-
-
-@pytest.fixture(autouse=True)
-def mark_ledger_stall(request):
-    if request.node.name == "test_damaged_state_file_is_repaired[coordinator-flip_bits]":
-        reason = "A coordinator can stall after damage to its open ledger"
-        request.applymarker(mark_known_bug(reason, is_intermittent=True))
 
 
 def write_rows(path, rows):
@@ -113,12 +105,7 @@ class Node:
             with contextlib.suppress(RefusalError):
                 return self.check_answers()
 
-        try:
-            wait_until(has_recovered, description="the repair")
-        except AssertionError as error:
-            if self.name == COORDINATOR and re.match(r"timeout after \d+ s: the repair: None", str(error)):
-                raise KnownBugError(str(error)) from error
-            raise
+        wait_until(has_recovered, description="the repair")
 
     def wait_for_answers_or_refusal(self):
         def has_answered_or_refused():

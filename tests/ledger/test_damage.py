@@ -213,3 +213,19 @@ async def test_witness_with_a_changed_promise_or_bound_stops_voting(witness_file
     with closing(sqlite3.connect(witness_file, isolation_level=None)) as database:
         database.execute(statement)
     assert await check_witness(store)
+
+
+async def test_one_copy_of_the_history_repairs_every_damaged_row(tmp_path):
+    tasks = TaskOwner()
+    archive = Archive(tmp_path, CHAIN[0], tasks, InlineEnvironment())
+    for batch in CHAIN:
+        archive.add_batch(batch, batch.decode_records(), starts_at_snapshot=batch is CHAIN[0])
+    await archive.read_tail()
+    with closing(sqlite3.connect(tmp_path / "ledger.sqlite")) as database, database:
+        query = "UPDATE batches SET hash = x'00' WHERE batch_index % 2 = 0 AND batch_index <= ?"
+        assert database.execute(query, (SNAPSHOT_OFFSET,)).rowcount > 2
+    with pytest.raises(RefusalError, match="still copying"):
+        await archive.read_batches(1, 1 << 30)
+    await archive.prepend_history(CHAIN[: archive.first_index - 1])
+    assert list_hashes(await archive.read_batches(1, 1 << 30)) == HASHES
+    await tasks.cancel_tasks()

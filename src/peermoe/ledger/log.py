@@ -58,6 +58,8 @@ _MIN_SEGMENT_BYTES, _SEGMENT_BYTES_PER_CLINIC = 1 << 20, 7 << 10
 # Each scrub verifies one segment and this many bytes of rows: a year of 1,200 clinics in a few days.
 SCRUB_PERIOD_S = 10.0
 _SCRUB_BYTES = 256 << 10
+# A search for further damaged rows ends after this many intact bytes, because a history can have gigabytes.
+_DAMAGE_SEARCH_BYTES = 64 << 20
 
 _BATCH_DECODER = msgspec.msgpack.Decoder(Batch)
 
@@ -149,8 +151,26 @@ class BatchLog:
                     bounds = (error.last_index, position.snapshot_index)
                     if self._database.execute(query, bounds).rowcount != 1:
                         raise
-                    self.update_state(first_index=max(position.first_index, error.last_index + 1))
+                    last_index = self._delete_damaged_rows(*bounds)
+                    self.update_state(first_index=max(position.first_index, last_index + 1))
                 logger.error("the ledger's history is corrupt here (%s), and is copied again", error)
+
+    def _delete_damaged_rows(self, after_index: int, stop_index: int) -> int:
+        """Return the last deleted index, or else `after_index`.
+
+        Readers go forwards and copies backwards, so each row that a reader found would need its own copy.
+        """
+        damaged_indices, intact_bytes = [after_index], 0
+        query = "SELECT batch_index, hash, content FROM batches WHERE batch_index > ? AND batch_index < ?"
+        with closing(self._database.execute(query, (after_index, stop_index))) as cursor:
+            while intact_bytes < _DAMAGE_SEARCH_BYTES and (row := cursor.fetchone()):
+                try:
+                    intact_bytes += len(_decode_batch(*row).payload)
+                except _CorruptHistoryError:
+                    damaged_indices.append(row[0])
+                    intact_bytes = 0
+        self._database.executemany("DELETE FROM batches WHERE batch_index = ?", zip(damaged_indices[1:]))
+        return damaged_indices[-1]
 
     def read_state(self) -> LogState:
         query = f"SELECT checksum, {', '.join(LogState._fields)} FROM log_state"
