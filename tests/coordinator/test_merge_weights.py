@@ -28,7 +28,10 @@ def test_minor_contributor_does_not_take_the_step_of_a_withdrawn_one(main_counts
 def test_minor_contributor_does_not_take_the_step_of_one_without_a_reachable_holder():
     cohort = Cohort()
     cohort.save_contributions(1, example_count=10)
-    cohort.state.apply_record(build_save(cohort.state, "a", holders=("b", "c"), example_count=90))
+    for holder in "ef":
+        cohort.join_clinic(holder, f"{holder}:1")
+        cohort.context.fleet.members[holder].is_live = False
+    cohort.save_contribution("a", "ef", example_count=90)
     (term,) = cohort.seal_lineage()[cohort.roots[0]].plan.root.terms
     assert term.coefficient == pytest.approx(0.1)
 

@@ -14,6 +14,7 @@ from peermoe.transport.frames import PROTOCOL_VERSION
 
 _BYTES_MAX_AGE_S_PER_CONNECTION = 0.001
 _PAGE_BYTES = 256 << 10
+_MAX_DESTROYED_COUNT = 10
 
 
 class Monitor:
@@ -115,6 +116,7 @@ class Monitor:
             unmerged_contribution_count=sum(len(chain.pending) for chain in state.lineages.values()),
             under_replicated_count=view.count_under_replicated() + len(service.list_ledger_gaps()),
             lost_count=len(view.list_lost()),
+            destroyed=view.list_destroyed()[:_MAX_DESTROYED_COUNT],
             retention_limit=state.retention_limit,
             full_model_exchange_bytes=limits.full_exchange_bytes,
             allowance_bytes=limits.allowance_bytes,

@@ -8,6 +8,7 @@ from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
 from peermoe.ledger.records import (
+    ContributionLost,
     ContributionSaved,
     NodeRevoked,
     Record,
@@ -26,7 +27,7 @@ RecordLookup = Callable[[str, int], NumberedRecords]
 class DeltaSave(NamedTuple):
     sequence: int
     record: ContributionSaved
-    # Retired with its author, so that another clinic may save the delta.
+    # Retired with its author or lost, so that another clinic may save the delta.
     is_revoked: bool = False
 
 
@@ -37,15 +38,21 @@ def list_lookup_keys(record: Record) -> list[str]:
             return record.list_lookup_keys()
         case VersionCommitted() | VersionRolledBack() if record.expert >= 0:
             keys = [_format_version_key(record.expert, record.version)]
-            if isinstance(record, VersionRolledBack) and record.lineage == record.expert:
+            if isinstance(record, VersionRolledBack) and _withdraws_bases(record):
                 keys.append(_format_rollback_key(record.expert))
             # This includes every merge of release 0.1.0, which had no packages.
             if isinstance(record, VersionCommitted) and record.package_digest is None:
                 keys.append(format_digest_key(record.expert, record.digest))
             return keys
+        case ContributionLost():
+            return [_format_revocation_key(record.contribution_id)]
         case NodeRevoked():
             return list(map(_format_revocation_key, record.retired_contributions))
     return []
+
+
+def _withdraws_bases(record: VersionRolledBack) -> bool:
+    return record.lineage == record.expert and not record.replaces_lost_head
 
 
 def find_delta_save(

@@ -227,6 +227,14 @@ class RemainderLost(_Record, frozen=True, kw_only=True, tag="remainder_lost"):
     digest: str
 
 
+class ContributionLost(_Record, frozen=True, kw_only=True, tag="contribution_lost"):
+    """Every copy of an unmerged contribution was destroyed, so it is retired."""
+
+    expert: int
+    lineage: int
+    contribution_id: str
+
+
 class VersionRolledBack(_Record, frozen=True, kw_only=True, tag="version_rolled_back"):
     expert: int
     lineage: int
@@ -253,6 +261,8 @@ class VersionRolledBack(_Record, frozen=True, kw_only=True, tag="version_rolled_
     prunes_repeats: bool = False
     # Set if the state has none for the restored version, because release 0.1.0 committed it.
     norm_history: NormHistory | None = None
+    # True if every copy of the parent was destroyed. Unlike a rollback, it withdraws no base or contribution.
+    replaces_lost_head: bool = False
 
 
 class RetentionChanged(_Record, frozen=True, kw_only=True, tag="retention_changed"):
@@ -371,6 +381,7 @@ Record = (
     | TokenCreated
     | TokenRevoked
     | TrainersChanged
+    | ContributionLost
 )
 
 

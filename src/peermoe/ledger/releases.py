@@ -34,6 +34,12 @@ class Release(msgspec.Struct, frozen=True):
     is_daily: bool
     lineages: list[ReleasedLineage]
 
+    def find_digest(self, expert: int, clinic: str) -> str | None:
+        """Return that of the cohort which `clinic` was in."""
+        items = [item for item in self.lineages if item.expert == expert]
+        own = [item for item in items if clinic in item.clinics]
+        return next((item.digest for item in own or items if own or item.lineage == expert), None)
+
 
 class ReleaseIndex(msgspec.Struct):
     # Oldest first.

@@ -247,6 +247,10 @@ class LedgerState(msgspec.Struct, kw_only=True):
                 self._save_contribution(record)
             case records.ContributionRefused():
                 self.deltas.add_record(self.sequence + 1, record)
+            case records.ContributionLost():
+                unmerged = self._get_chain(record.expert, record.lineage).pending
+                _check_rule(record.contribution_id in unmerged, "the contribution is not pending", record)
+                self.deltas.forget_save(unmerged.pop(record.contribution_id).record)
             case records.VersionCommitted():
                 self._commit_version(record)
             case records.VersionRolledBack():
@@ -504,11 +508,13 @@ class LedgerState(msgspec.Struct, kw_only=True):
         )
         if target is None or (target.number, target.digest) != (record.restored_version, record.digest):
             _reject_record("the version is not retained", record)
-        _check_rule(set(record.retired_contributions) == chain.pending.keys(), "unlisted retirement", record)
+        retired = set() if record.replaces_lost_head else chain.pending.keys()
+        _check_rule(set(record.retired_contributions) == retired, "unlisted retirement", record)
         is_known = self.get_remainders(record.expert).by_id.keys() >= set(record.remainder_ids)
         _check_rule(is_known, "a deferred remainder is not retained", record)
-        chain.pending.clear()
-        chain.min_base_version = record.version
+        if not record.replaces_lost_head:
+            chain.pending.clear()
+            chain.min_base_version = record.version
         if norm_history := target.norm_history or record.norm_history:
             chain.norm_history = norm_history
         elif target.number == 0 and self.legacy.is_upgraded:

@@ -80,8 +80,10 @@ class Status(msgspec.Struct, kw_only=True):
     saved_contribution_count: int
     unmerged_contribution_count: int
     under_replicated_count: int
-    # Earlier and released versions, and parts of remainders, of which no clinic has a copy.
+    # Versions, contributions and parts of remainders of which no clinic has a copy.
     lost_count: int = 0
+    # Some of those that are heads, unmerged contributions or versions of a named release.
+    destroyed: list[str] = []
     # The merges that a rollback can undo, if the clinics' disk limits have reduced them.
     retention_limit: int | None = None
     full_model_exchange_bytes: int

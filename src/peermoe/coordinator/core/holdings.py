@@ -7,6 +7,7 @@ from peermoe.blobs.plan import REMAINDER_LINEAGE
 from peermoe.blobs.store import Pin
 from peermoe.coordinator.core.fleet import Fleet
 from peermoe.coordinator.core.outbox import Outbox
+from peermoe.ledger.pending import Pending
 from peermoe.ledger.records import format_contribution_id
 from peermoe.protocol.control import Discard, Release
 
@@ -120,6 +121,15 @@ class Holdings:
 
     def get_reports(self, pin: Pin) -> Reports:
         return self._get_table(pin).get(pin) or Reports(pin)
+
+    def is_contribution_lost(self, pending: Pending) -> bool:
+        """Whether its author and holders have connected in this epoch or are revoked, and none has a copy."""
+        record, joined = pending.record, self._state.joined_sequences
+        if self.get_reports(Pin(record.expert, record.base_version, record.digest, record.clinic)):
+            return False
+        return all(
+            name in self._fleet.members or name not in joined for name in (record.clinic, *pending.holders)
+        )
 
     def list_contribution_holders(self, pin: Pin) -> list[str]:
         """Return the live inbound peers, other than the author, that hold the contribution."""

@@ -136,7 +136,9 @@ class CoordinatorMachine:
         if self._fleet.now - self._repaired_at >= POLL_S:
             self._repaired_at = self._fleet.now
             self._fleet.update_isolation()
-            self._repairer.repair_holdings(self._scheduler.merges.list_merging_lineages())
+            merging_lineages = self._scheduler.merges.list_merging_lineages()
+            self._repairer.repair_holdings(merging_lineages)
+            rollbacks.replace_lost_heads(self._context, self._repairer, merging_lineages)
             renumber_heads(self._context, self._repairer, may_commit=self._scheduler.round is None)
             busy_experts = self._scheduler.attempts.list_experts()
             self._scheduler.retention.adjust_limit(

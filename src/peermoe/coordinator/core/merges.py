@@ -315,7 +315,10 @@ class MergeTracker:
         if len(pending := self._state.lineages[lineage].pending) > len(mergeable):
             # Saved contributions without a reachable holder enter a later merge too.
             merged_ids = {held.pending.record.contribution_id for held in mergeable}
-            unmerged = [item.record for key, item in pending.items() if key not in merged_ids]
+            is_lost = self._context.holdings.is_contribution_lost
+            unmerged = [
+                item.record for key, item in pending.items() if not (key in merged_ids or is_lost(item))
+            ]
             saved_share *= compute_present_share(
                 [(entry.clinic, entry.example_count) for entry in inputs],
                 [(record.clinic, record.example_count) for record in unmerged],

@@ -12,6 +12,7 @@ from peermoe.coordinator.core.saves import get_pending_pin
 from peermoe.durations import POLL_S
 from peermoe.ledger.pending import Pending
 from peermoe.ledger.records import (
+    ContributionLost,
     HoldersChanged,
     ReleaseHoldersChanged,
     RemainderHoldersChanged,
@@ -34,6 +35,8 @@ _MAX_SILENT_HOLDERS = 2
 _PACING_PERIOD_S = 2 * _GRACE_S
 # Until then, an absent author or third holder may return with a copy of a blob that both holders have lost.
 _MAX_LOST_ROUND_COUNT = 8
+# A restarted clinic reports what it serves only once it has loaded it.
+_LOST_HEAD_S = 30.0
 # Rounds may be seconds apart, so a clinic whose holdings are unknown in this epoch is awaited for this long.
 _MAX_UNREPORTED_S = 8 * 3600.0
 
@@ -63,6 +66,7 @@ class Repairer:
         self._request_counts: Counter[str] = Counter()
         # (expert, contribution id or digest) -> the round since which no clinic has reported that blob
         self._lost_rounds: dict[tuple[int, str], int] = {}
+        self._lost_head_times: dict[int, float] = {}
 
     def repair_holdings(self, merging_lineages: Collection[int]) -> None:
         deficits = self.replicas.list_deficits()
@@ -83,7 +87,7 @@ class Repairer:
                 self._repair_head(lineage, subject)
         oldest = self._fleet.now - _GRACE_S
         self._requests = {pin: request for pin, request in self._requests.items() if request.next_at > oldest}
-        self._record_lost_remainders(deficits, merging_lineages)
+        self._record_losses(deficits, merging_lineages)
 
     def _has_link_returned(self) -> bool:
         """Whether a clinic has reached an unreachable peer again since the previous call."""
@@ -102,8 +106,8 @@ class Repairer:
         self._probed_at = self._fleet.now
         return True
 
-    def _record_lost_remainders(self, deficits: list[Deficit], merging_lineages: Collection[int]) -> None:
-        """A remainder that can never be computed or added would pin its other blobs forever."""
+    def _record_losses(self, deficits: list[Deficit], merging_lineages: Collection[int]) -> None:
+        """A lost contribution would keep its lineage open forever, and a remainder its other blobs."""
         previous_rounds, self._lost_rounds, state = self._lost_rounds, {}, self._state
         for lineage, subject, is_lost, _ in deficits:
             if not (is_lost and isinstance(subject, Pending | HeldBlob)):
@@ -115,6 +119,11 @@ class Repairer:
             self._lost_rounds[expert, blob_id] = lost_round
             if state.round_number - lost_round < _MAX_LOST_ROUND_COUNT or self._awaits_reports():
                 continue
+            if blob_id in state.lineages[lineage].pending:
+                self._context.outbox.append_record(
+                    ContributionLost(expert=expert, lineage=lineage, contribution_id=blob_id)
+                )
+                continue
             is_merging = any(other in merging_lineages for other in state.list_lineages(expert))
             for remainder_id, remainder in list(state.get_remainders(expert).by_id.items()):
                 # A running merge may add a saved remainder, and its record would then break a ledger rule.
@@ -123,6 +132,18 @@ class Repairer:
                         RemainderLost(expert=expert, remainder_id=remainder_id, digest=digest)
                     )
                     self._context.holdings.changed_experts.add(expert)
+
+    def list_lost_heads(self) -> list[int]:
+        """Return the lineages whose head has been lost for so long that no clinic will report a copy."""
+        now, state = self._fleet.now, self._state
+        self._lost_head_times = {
+            lineage: self._lost_head_times.get(lineage, now)
+            for lineage, subject, is_lost, _ in self.replicas.list_deficits()
+            if is_lost and subject is state.get_head(lineage) and not self._awaits_reports()
+        }
+        return [
+            lineage for lineage, lost_at in self._lost_head_times.items() if now - lost_at >= _LOST_HEAD_S
+        ]
 
     def _awaits_reports(self) -> bool:
         is_expired = self._fleet.now - self._fleet.started_at >= _MAX_UNREPORTED_S
@@ -145,12 +166,12 @@ class Repairer:
         sources = list(filter(self._fleet.can_send_copies, ordered))
         if not sources and len(digests) == 1 and not isinstance(version, HeldBlob):
             is_initial = version.blob_digest == self._state.genesis.initial_digests[expert]
+            serving = set(self.replicas.iterate_serving_clinics(expert, version))
             sources = [
                 member.name
                 for member in self._fleet.list_live_members()
                 if member.name not in excluded
-                if (is_initial and member.has_initial_weights)
-                or member.served_versions.get(expert) == version.number
+                if (is_initial and member.has_initial_weights) or member.name in serving
             ]
         head_number = self._state.get_head(lineage).number
         pins = [Pin(expert, head_number, digest, lineage=lineage) for digest in digests]

@@ -29,7 +29,7 @@ class Deficit(NamedTuple):
     # For a released version or an input of a deferred remainder, its expert's root lineage.
     lineage: int
     subject: Subject
-    # An earlier version without any copy. It is no longer a rollback target, and nothing waits for it.
+    # No clinic holds or serves a copy, so nothing waits for it.
     is_lost: bool
     # Whether a holder's report can change it. Any other change needs a record or a change of liveness.
     depends_on_reports: bool
@@ -87,6 +87,11 @@ class ReplicaIndex:
 
     def list_lost(self) -> list[str]:
         return [self._describe_deficit(deficit) for deficit in self.list_deficits() if deficit.is_lost]
+
+    def list_destroyed(self) -> list[str]:
+        """Return the lost heads, unmerged contributions and versions of named releases."""
+        lost = (deficit for deficit in self.list_deficits() if deficit.is_lost)
+        return list(map(self._describe_deficit, filter(self._is_counted, lost)))
 
     def find_lost_versions(self) -> set[tuple[int, str]]:
         """Return the expert and the digest of each retained or released version without any copy."""
@@ -162,6 +167,21 @@ class ReplicaIndex:
             self._state.lineages[lineage].expert, subject.blob_digest, remainder_digest
         )
 
+    def iterate_serving_clinics(self, expert: int, version: Version | ReleasedVersion) -> Iterator[str]:
+        """Yield the clinics, live or not, that serve the version's package in either channel."""
+        state, digest = self._state, version.blob_digest
+        numbers = {number for number, item in state.versions[expert].items() if item.blob_digest == digest}
+        numbers.add(version.number)
+        released = state.releases.find_version(expert, version.digest)
+        releases = state.releases.by_name if released and released.blob_digest == digest else {}
+        for name, member in self._fleet.members.items():
+            release = releases.get(member.served_promotion.release) if member.served_promotion else None
+            if name in state.joined_sequences and (
+                member.served_versions.get(expert) in numbers
+                or (release and release.find_digest(expert, name) == version.digest)
+            ):
+                yield name
+
     def find_remainder(self, lineage: int, version: PublicSubject) -> str | None:
         """Return the digest of the version's remainder, unless every copy is known to be destroyed."""
         expert, digest = self._state.lineages[lineage].expert, version.remainder_digest
@@ -224,8 +244,9 @@ class ReplicaIndex:
         eligible = set(filter(self.is_eligible, subject.holders))
         if len(eligible) >= 2 and len(eligible.intersection(self.find_reporters(lineage, subject))) >= 2:
             return None
-        is_lost = self._is_lost(lineage, subject)
-        return Deficit(lineage, subject, is_lost, is_lost or len(eligible) >= 2)
+        is_lost = self.is_lost(lineage, subject)
+        has_report = bool(self.find_reporters(lineage, subject))
+        return Deficit(lineage, subject, is_lost, not has_report or len(eligible) >= 2)
 
     def _iterate_subjects(self) -> Iterator[tuple[int, Subject]]:
         for lineage, chain in self._state.lineages.items():
@@ -265,13 +286,22 @@ class ReplicaIndex:
         )
         return is_known and not self._is_required(deficit.lineage, subject)
 
-    def _is_lost(self, lineage: int, subject: Subject) -> bool:
-        if self._is_unmerged(lineage, subject) or subject is self._state.get_head(lineage):
+    def is_lost(self, lineage: int, subject: Subject) -> bool:
+        """Initial weights that have had no holder yet are not lost."""
+        if not subject.holders or not all(map(self.has_reported, subject.holders)):
             return False
-        return all(map(self.has_reported, subject.holders)) and not self.find_reporters(lineage, subject)
+        if isinstance(subject, Pending):
+            return self._context.holdings.is_contribution_lost(subject)
+        expert = self._state.lineages[lineage].expert
+        if self._context.holdings.find_digest_holders(expert, subject.blob_digest):
+            return False
+        return isinstance(subject, HeldBlob) or not any(self.iterate_serving_clinics(expert, subject))
 
     def _is_counted(self, deficit: Deficit) -> bool:
-        """A lost version of a named release counts until the operator deletes that release."""
+        """What is lost counts until it is replaced or retired, or the operator deletes its named release."""
+        lineage, subject = deficit.lineage, deficit.subject
+        if self._is_unmerged(lineage, subject) or subject is self._state.get_head(lineage):
+            return True
         if not (deficit.is_lost and isinstance(deficit.subject, ReleasedVersion)):
             return not deficit.is_lost
         return any(

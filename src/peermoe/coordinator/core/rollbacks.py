@@ -5,7 +5,7 @@ together with the reverted parts. Both functions return None or `ConfirmHolders`
 them again later. No clinic predicts until it has the restored weights, so their holders must be reachable.
 """
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from functools import partial
 
 from peermoe.blobs.merge_rule import NormHistory
@@ -128,6 +128,22 @@ def roll_back_to_release(
     return _publish_versions(context, records)
 
 
+def replace_lost_heads(context: Context, repairer: Repairer, merging_lineages: Collection[int]) -> None:
+    """Continue each lineage whose head has no copy from its newest weights that have one."""
+    state = context.state
+    for lineage in repairer.list_lost_heads():
+        # The coordinator has a copy of the shared parts, and the frozen tensors have one version.
+        if lineage < 0 or lineage in merging_lineages:
+            continue
+        retained = reversed(state.list_retained_versions(lineage))
+        target = next((item for item in retained if not repairer.replicas.is_lost(lineage, item)), None)
+        if target and (holders := repairer.gather_holders(lineage, target, context.fleet.isolated_names)):
+            record = _restore_version(
+                context, repairer, {}, lineage, target, holders, replaces_lost_head=True
+            )
+            _publish_versions(context, [record])
+
+
 def _request_confirmation(
     holders: Mapping[int, tuple[str, ...]], confirmed: frozenset[str] | None
 ) -> ConfirmHolders | None:
@@ -159,6 +175,7 @@ def _restore_version(
     holders: tuple[str, ...],
     release: str | None = None,
     changes_cohorts: bool = False,
+    replaces_lost_head: bool = False,
 ) -> VersionRolledBack:
     state, chain = context.state, context.state.lineages[lineage]
     remainder_digest = repairer.replicas.find_remainder(lineage, target)
@@ -171,7 +188,7 @@ def _restore_version(
         digest=target.digest,
         round=state.round_number,
         holders=holders,
-        retired_contributions=tuple(chain.pending),
+        retired_contributions=() if replaces_lost_head else tuple(chain.pending),
         release=release,
         remainder_digest=remainder_digest,
         remainder_size=target.remainder_size if remainder_digest else 0,
@@ -179,7 +196,8 @@ def _restore_version(
         package_size=target.package_size,
         remainder_ids=target.remainder_ids,
         changes_cohorts=changes_cohorts,
-        prunes_repeats=True,
+        prunes_repeats=not replaces_lost_head,
+        replaces_lost_head=replaces_lost_head,
         is_after_round=not state.is_round_open,
         norm_history=norm_histories.get((chain.expert, target.number)),
     )

@@ -168,6 +168,10 @@ class SaveTracker:
                 if saved[1].base_digest != declaration.base_digest:
                     reason = f"the base of {saved[1].contribution_id} has digest {saved[1].base_digest}"
                     raise RefusalError("forked_base", reason)
+                pending = state.find_pending(pin.clinic, pin.expert, pin.base_version)
+                if pending and pending.sequence == saved[0] and self._holdings.is_contribution_lost(pending):
+                    # The retry has the only copy, so it is uploaded before it gets the receipt.
+                    return False
                 self._send_receipt(pin, message, *saved, True)
                 return True
             state.check_base(

@@ -179,6 +179,9 @@ class CoreView:
     def list_lost(self) -> list[str]:
         return self._replicas.list_lost()
 
+    def list_destroyed(self) -> list[str]:
+        return self._replicas.list_destroyed()
+
     def find_lost_releases(self) -> set[str]:
         lost = self._replicas.find_lost_versions()
         return {

@@ -22,7 +22,7 @@ def describe_alarm(
     is_committing: bool,
     live_reports: Iterable[Health],
 ) -> str:
-    """Return an empty string while training can proceed. `hosts` maps a witness to its clinic."""
+    """Return an empty string unless an operator must act. `hosts` maps a witness to its clinic."""
     if 2 * len(absent_witnesses) >= status.witness_count:
         return (
             f"Training has stopped: the ledger has lost {len(absent_witnesses)} of {status.witness_count} "
@@ -36,6 +36,12 @@ def describe_alarm(
         return (
             f"Training has stopped: saving needs {needed_count} live clinics that accept connections, "
             f"and there are {status.live_inbound_count}."
+        )
+    if status.destroyed:
+        return (
+            f"No clinic has a copy of {'; '.join(status.destroyed)}. Restore a holder's state directory. "
+            "Otherwise a head is replaced by earlier weights, a contribution is retired, and a release must "
+            "be deleted."
         )
     trainers = [health for health in live_reports if health.is_training]
     if trainers and all(not health.note_count or health.export_problem == "missing" for health in trainers):
@@ -64,7 +70,7 @@ def list_warnings(status: Status, absent_witnesses: Collection[str], hosts: Mapp
         )
     if status.lost_count:
         warnings.append(
-            f"No clinic has a copy of {status.lost_count} earlier versions or remainders, so a rollback "
+            f"No clinic has a copy of {status.lost_count} versions or updates, so a rollback "
             "cannot restore them. `peermoe release` marks the affected releases."
         )
     if status.retention_limit is not None:

@@ -76,6 +76,10 @@ class History(msgspec.Struct, kw_only=True):
                         self.merged_counts[name] = self.merged_counts.get(name, 0) + 1
                 case records.RoundOpened():
                     self.ledger_round = record.round
+                case records.VersionRolledBack(replaces_lost_head=True):
+                    self._add_event(f"Version {record.parent_version} of expert {record.expert} was lost")
+                case records.ContributionLost():
+                    self._add_event(f"Contribution {record.contribution_id} was lost")
                 case records.VersionRolledBack():
                     self.rollback_round = self.ledger_round
                     self._add_event(

@@ -130,6 +130,8 @@ class LedgerModel:
             case "version_committed":
                 self._commit_version(record)
             case "version_rolled_back":
+                if record.get("replaces_lost_head"):
+                    self._reject_record("P1 head_lost", f"replaces version {record['parent_version']}")
                 self._roll_back_version(record)
             case "holders_changed":
                 self._change_holders(record)
@@ -137,6 +139,10 @@ class LedgerModel:
                 self._save_remainder(record)
             case "remainder_lost":
                 self._reject_record("P1 remainder_lost", f"drops the remainder {record['remainder_id']}")
+            case "contribution_lost":
+                self._reject_record("P1 contribution_lost", f"retires {record['contribution_id']}")
+                self.unmerged.pop(record["contribution_id"], None)
+                self._release_claim(record["contribution_id"])
             case "lineage_split":
                 self._split_sources[get_expert(record), record["lineage"]] = record["source"]
             case "lineage_closed":
