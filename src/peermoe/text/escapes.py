@@ -1,10 +1,22 @@
-"""Decodes the backslash escapes in which PostgreSQL and MySQL export a note's line breaks and tabs."""
+"""Decodes a note that HL7 v2, RTF or a database's export has encoded with backslashes."""
 
 import re
+from functools import partial
 from typing import Final
+
+from striprtf.striprtf import rtf_to_text
 
 from peermoe.text.vocabulary import FUNCTION_WORDS, find_word_kind
 
+# HL7 v2, section 2.7. `H` and `N` switch highlighting on and off.
+_HL7_CHARACTERS: Final = {"F": "|", "S": "^", "T": "&", "R": "~", "E": "\\", "H": "", "N": ""}
+_HL7_PATTERN: Final = re.compile(
+    r"\\(?:(?P<name>[FSTREHN])|X(?P<bytes>(?:[\dA-Fa-f]{2}){1,64})"
+    r"|\.(?:(?P<line>br|ce|sp)|fi|nf|in|ti|sk) ?[+-]?\d{0,3})\\"
+)
+# A database's export may have doubled the backslashes.
+_RTF_PATTERN: Final = re.compile(r"\{(\\\\?)rtf\d")
+_DATABASE_ESCAPES: Final = {"\\": "\\", "n": "\n", "r": "\r", "t": "\t"}
 # The first alternatives are no escapes: an escaped backslash, and an abbreviation such as `r\t`.
 _ESCAPE_PATTERN: Final = re.compile(
     r"\\\\|(?<![\w\\/])[A-Za-z]\\[nrt](?![\w\\])|\\(?P<letter>[nrt])(?=(?P<suffix>[a-z]{0,40}))"
@@ -27,5 +39,32 @@ def _replace_escape(match: re.Match[str]) -> str:
     return "\t" if letter == "t" else "\n"
 
 
+def _replace_hl7_escape(match: re.Match[str], has_highlight: bool) -> str:
+    if match["name"] == "N" and not has_highlight:
+        # `fever\N\V` has nausea.
+        return match[0]
+    if match["bytes"]:
+        return bytes.fromhex(match["bytes"]).decode(errors="replace")
+    return _HL7_CHARACTERS[match["name"]] if match["name"] else "\n" if match["line"] else " "
+
+
+def _decode_rtf(text: str, has_doubled_backslashes: bool) -> str:
+    if has_doubled_backslashes:
+        text = re.sub(r"\\([\\nrt])", lambda match: _DATABASE_ESCAPES[match[1]], text)
+    try:
+        # The library drops what follows the outermost group, such as an addendum.
+        return rtf_to_text("{" + _RTF_PATTERN.sub(r"\\par\g<0>", text) + "}", errors="replace")
+    except (LookupError, ValueError):
+        # For a character set that Python lacks. The control words then make the note unreadable.
+        return text
+
+
 def decode_escapes(text: str) -> str:
-    return _ESCAPE_PATTERN.sub(_replace_escape, text) if "\\" in text else text
+    if "\\" not in text:
+        return text
+    # An HL7 message may carry RTF.
+    if not _RTF_PATTERN.search(text):
+        text = _HL7_PATTERN.sub(partial(_replace_hl7_escape, has_highlight="\\H\\" in text), text)
+    if document := _RTF_PATTERN.search(text):
+        return text[: document.start()] + _decode_rtf(text[document.start() :], len(document[1]) == 2)
+    return _ESCAPE_PATTERN.sub(_replace_escape, text)
