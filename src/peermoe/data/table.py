@@ -4,15 +4,14 @@ import csv
 import io
 import re
 from collections.abc import Callable, Generator, Iterator, Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 from itertools import islice
 from pathlib import Path
 
 from peermoe.columns.categories import is_prose_column
 from peermoe.columns.quantities import QUANTITIES, identify_column
-from peermoe.data.psql import has_continuation_marker, join_aligned_lines
 from peermoe.data.row import Row
-from peermoe.data.split_values import SplitValueDetector, describe_extra_fields, have_equal_format
+from peermoe.data.row_boundaries import RowBoundaryCheck, describe_extra_fields, have_equal_format
 from peermoe.errors import InputError
 
 MAXIMUM_TITLE_LINE_COUNT = 100
@@ -23,7 +22,8 @@ _DELIMITERS = ",;\t|"
 _UNIT_SEPARATOR = "\x1f"
 # What SQL clients and chat programs put around a table: a rule, a code fence or a row count.
 _DECORATION_PATTERN = re.compile(r"(?=.*[-=]{3})[-=+:, ]+|```,*|\(\d+ rows?( affected)?\),*")
-_PSQL_RULE_PATTERN = re.compile(r"\+?---[-+]*\s*")
+_PSQL_RULE_PATTERN = re.compile(r"\+?---[-+]*")
+_PSQL_MARKER_PATTERN = re.compile(r"[+.]\|")
 
 
 class MissingHeaderError(InputError):
@@ -111,10 +111,6 @@ class _RowParser:
     # Matches the spellings of the first, much faster than `normalise_name` does.
     first_name_pattern: re.Pattern[str]
     is_valid: Callable[[list[str]], bool] | None
-    # Whether spaces surround the header's delimiters, as in psql's layout.
-    has_margins: bool
-    # Of the segments of the last rule in psql's layout.
-    rule_widths: list[int] = field(default_factory=list)
 
     def create_reader(self, lines: Iterator[str]) -> Iterator[list[str]]:
         # Strict, because a lenient parser reads the rows after an unbalanced quote as one value.
@@ -213,18 +209,6 @@ class _RowParser:
     def has_same_columns(self, row: Row) -> bool:
         return list(map(normalise_name, row.values)) == self.column_names
 
-    def read_aligned_lines(self, lines: io.StringIO) -> list[str]:
-        """Consume the next row only if psql has spread it over several lines."""
-        if not (self.rule_widths and self.has_margins):
-            return []
-        start, row_lines = lines.tell(), [lines.readline()]
-        while has_continuation_marker(row_lines[-1], self.delimiter, self.rule_widths):
-            row_lines.append(lines.readline())
-        if len(row_lines) > 1:
-            return row_lines
-        lines.seek(start)
-        return []
-
     def parse_lines(
         self, lines: io.StringIO, number: int, is_final: bool
     ) -> Generator[Row, None, tuple[int, str]]:
@@ -237,14 +221,6 @@ class _RowParser:
 
         reader = self.create_reader(iter(read_line, ""))
         while True:
-            if aligned_lines := self.read_aligned_lines(lines):
-                if not (is_final or aligned_lines[-1]):
-                    return number, "".join(aligned_lines)
-                yield self.build_row(
-                    number, join_aligned_lines(aligned_lines, self.delimiter, self.rule_widths)
-                )
-                number += len(aligned_lines)
-                continue
             try:
                 cells = next(reader)
             except StopIteration:
@@ -263,9 +239,7 @@ class _RowParser:
                 reader = self.create_reader(iter(read_line, ""))
             else:
                 if len(record_lines) == 1:
-                    if _PSQL_RULE_PATTERN.fullmatch(line := record_lines[0]):
-                        self.rule_widths[:] = map(len, line.rstrip().split("+"))
-                    yield self.build_row(number, cells, line)
+                    yield self.build_row(number, cells, record_lines[0])
                 elif not self.has_merged_rows(record_lines, cells):
                     yield self.build_row(number, cells)
                 elif self.delimiter == "\t":
@@ -298,12 +272,15 @@ class TableParser:
         self._is_valid = is_valid
         self._row_parser: _RowParser | None = None
         self._text_index = text_index
-        self._detector: SplitValueDetector | None = None
+        self._detector: RowBoundaryCheck | None = None
         self._title_values: Sequence[str] = ()
         self._last_values: Sequence[str] = ()
         self._title_cells: Sequence[str] = ()
         self._last_cells: Sequence[str] = ()
         self._title_number = self._last_number = 0
+        # The length of psql's rule below the header, or 0 in any other layout.
+        self._psql_width = 0
+        self._has_margins = False
         self._line_number = 1
         self._is_after_header = True
         self._pending_parts: list[str] = []
@@ -319,6 +296,7 @@ class TableParser:
             assert self._detector
             if not self._row_parser.is_header(row):
                 if self._row_parser.is_content(row):
+                    self._check_psql_line(row)
                     self._last_values, self._last_cells = tuple(row.values), row.cells
                     self._last_number = row.number
                     yield from self._detector.add_row(
@@ -332,10 +310,12 @@ class TableParser:
                         else row
                     )
                     self._is_after_header = False
-                elif row.first_cell:
-                    self._detector.add_decoration(row)
+                elif row.first_cell and self._is_after_header:
+                    self._detector.has_rule = True
+                    is_psql = self._has_margins and _PSQL_RULE_PATTERN.fullmatch(row.line.rstrip())
+                    self._psql_width = len(row.line.rstrip()) if is_psql else 0
             elif self._row_parser.has_same_columns(row):
-                yield from self._detector.flush_rows(is_before_header=True)
+                yield from self._detector.flush_rows(row.line)
                 self._is_after_header, self._title_values = True, self._last_values
                 self._title_cells, self._title_number = self._last_cells, self._last_number
             else:
@@ -344,7 +324,18 @@ class TableParser:
                     "save the rows from there on as a file of their own"
                 )
         if is_final and self._detector:
-            yield from self._detector.flush_rows(is_before_header=False)
+            yield from self._detector.flush_rows()
+
+    def _check_psql_line(self, row: Row) -> None:
+        """psql marks a value that continues on the next line in its cell's right margin."""
+        if not self._psql_width:
+            return
+        fills_last_margin = len(row.line.encode()) >= self._psql_width and row.line.endswith(("+", "."))
+        if fills_last_margin or _PSQL_MARKER_PATTERN.search(row.line):
+            raise InputError(
+                f"{self._path}, row {row.number}: a value continues on the next line of psql's aligned "
+                "layout; export the table with `psql --csv`"
+            )
 
     def _parse_complete_lines(self, text: str, is_final: bool) -> Iterator[Row]:
         # A final carriage return may be the first half of a line break.
@@ -385,7 +376,7 @@ class TableParser:
         self._title_cells = title_cells
         text_index, *other_indices = indices[self._text_index :]
         text_indices = [text_index, *(index for index in other_indices if is_prose_column(header[index]))]
-        self._detector = SplitValueDetector(
+        self._detector = RowBoundaryCheck(
             delimiter,
             column_count,
             text_indices=text_indices,
@@ -393,16 +384,9 @@ class TableParser:
             title_count=len(titles),
             header_line=header_line,
         )
-        has_margins = not re.search(r"\S{0}|{0}\S".format(re.escape(delimiter)), header_line)
+        self._has_margins = not re.search(r"\S{0}|{0}\S".format(re.escape(delimiter)), header_line)
         return _RowParser(
-            delimiter,
-            header[:column_count],
-            column_count,
-            indices,
-            column_names,
-            pattern,
-            self._is_valid,
-            has_margins,
+            delimiter, header[:column_count], column_count, indices, column_names, pattern, self._is_valid
         )
 
 

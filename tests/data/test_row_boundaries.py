@@ -11,7 +11,6 @@ from peermoe.data.notes import parse_notes, read_notes
 from peermoe.data.table import TableParser, iterate_rows
 from peermoe.data.workbook import read_table_text
 from peermoe.errors import InputError
-from tests.support.known_bugs import expect_known_bug, mark_known_bug
 
 
 def read_texts(content):
@@ -26,23 +25,24 @@ def read_texts(content):
 
 
 @pytest.mark.parametrize(
-    ("content", "expected"),
+    ("content", "row_number"),
     [
-        (
-            " id | text  | x\n----+-------+---\n 17 | cough+| 1\n    | limp  |\n 18 | pain+ | 2\n(2 rows)\n",
-            ["cough\nlimp", "pain+"],
-        ),
-        (
-            " id | text\n----+-------\n 16 | pain+\n 17 | \u75db   +\n    |      +\n    | limp\n",
-            ["pain+", "\u75db\n\nlimp"],
-        ),
-        (" text\n-------\n cough+\n limp\n rash.\n", ["cough\nlimp", "rash."]),
-        (" id | text\n----+-------\n 17 | seizu.\n    |.re\n", ["seizure"]),
-        ("| id | text  |\n+----+-------+\n| 17 | cough+|\n|    | limp  |\n+----+-------+\n", ["cough\nlimp"]),
+        (" id | text  | x\n----+-------+---\n 17 | cough+| 1\n    | limp  |\n 18 | pain+ | 2\n(2 rows)\n", 3),
+        (" id | text\n----+-------\n 16 | pain+\n 17 | \u75db   +\n    |      +\n    | limp\n", 4),
+        (" text\n-------\n cough+\n limp\n rash.\n", 3),
+        (" id | text\n----+-------\n 17 | seizu.\n    |.re\n", 3),
+        (" id | text\n----+-------\n 17 | ra\u00adsh+\n    | limp\n", 3),
+        ("| id | text  |\n+----+-------+\n| 17 | cough+|\n|    | limp  |\n+----+-------+\n", 3),
     ],
 )
-def test_lines_of_a_psql_row_are_joined(content, expected):
-    assert read_texts(content) == expected
+def test_value_on_several_lines_of_psql_is_refused(content, row_number):
+    with pytest.raises(InputError, match=f"row {row_number}: a value continues .* `psql --csv`"):
+        read_texts(content)
+
+
+def test_psql_table_with_one_line_for_each_row_is_read():
+    content = " id | text\n----+-------\n 16 | pain+\n 17 | rash.\n(2 rows)\n"
+    assert read_texts(content) == ["pain+", "rash."]
 
 
 @pytest.mark.parametrize(
@@ -59,6 +59,16 @@ def test_lines_of_a_psql_row_are_joined(content, expected):
         ("text,comment\ncough,limp,\nrash,\n", [None, "rash"]),
         ("text;comment\nrash;\ncough; limp;\n", ["rash", None]),
         ("id,text,comment\n16,rash,,\n17,cough, limp,,\n", ["rash", None]),
+        ("text,label\ncough\nlimp,1\nrash,2\n", [None, None, "rash"]),
+        ("id,text\n17,cough\n\nlimp\n", [None, None]),
+        ("text,comment\ncough,limp,\n", [None]),
+        (" id | text  | x\n----+-------+---\n 17 | cough | 1\n    : limp    \n", [None, None]),
+        (" text  | x\n-------+---\n cough | 1\n limp    \n", [None, None]),
+        # Each of these has the bytes of a split note too.
+        ("id,text\n17,cough\n18,rash\n\nSigned by the duty nurse\n", ["cough", None, None]),
+        ("id,text\nDay shift\n17,cough\nNight shift\n18,rash\n", ["", None, None, "rash"]),
+        ("id,text\n17,cough\n18,rash\n\n-----\nNorthside Clinic\n-----\n", ["cough", None, None]),
+        ("name,text,x\nNg,cough\nLi,rash\n", [None, None]),
     ],
 )
 def test_value_that_lacks_its_quotes_is_refused(content, expected):
@@ -69,17 +79,13 @@ def test_value_that_lacks_its_quotes_is_refused(content, expected):
     "content",
     [
         "id,text\n17,cough\n18\nA-19,rash\nEnd of report\n",
-        "id,text\n17,cough\n18,rash\n\nSigned by the duty nurse\n",
         "id,text\n17,cough\n18,rash\nTotal: 2\n",
         'id,text\n17,"cough"\nNight shift\n18,rash\n',
-        "id,text\nDay shift\n17,cough\nNight shift\n18,rash\n",
         "March\nid,text\n17,cough\nApril\nid,text\n18,rash\n",
         "room,text,x\nBed 3,cough\nResus bay 1,rash\n",
         "id,text,x\n---,---,---\n17,cough\n18,rash\n",
         "id,text\n17,cough\n\nTotal for Dr Lee: 1\n\nTuesday\n18,rash\n",
-        "id,text\n17,cough\n18,rash\n\n-----\nNorthside Clinic\n-----\n",
         "id,text,sex\n17,cough,male\nid,text,sex,\n18,rash,male,\n",
-        "name,text,x\nNg,cough\nLi,rash\n",
         "name, text\nNg, cough\nLi, rash\n",
         "name,text\nNg,cough\nLi, rash\n",
         "id,text,arrival\n17,cough,walk,\n18,rash, walk,\n",
@@ -166,10 +172,6 @@ def test_period_in_a_table_without_margins_is_no_continuation_marker():
     assert read_texts("| id|  text|\n+---+------+\n| 17| rash.|\n| 18|  limp|\n") == ["rash.", "limp"]
 
 
-def test_soft_hyphen_has_a_width_in_psql():
-    assert read_texts(" id | text\n----+-------\n 17 | ra\u00adsh+\n    | limp\n") == ["ra\u00adsh\nlimp"]
-
-
 def test_merged_summary_caption_is_no_note(tmp_path):
     workbook = openpyxl.Workbook()
     for row in (["id", "text", "label"], [1, "rash", 4], ["Deaths", None, 5]):
@@ -179,16 +181,6 @@ def test_merged_summary_caption_is_no_note(tmp_path):
     assert list(read_notes(path, "12345", NoteFormat()).texts) == ["rash"]
 
 
-@mark_known_bug("A report's own line can invalidate the preceding visit")
-def test_section_title_after_an_unquoted_note_is_skipped():
-    texts = read_texts("id,text\n17,cough\n\nNight shift\n18,rash\n")
-    with expect_known_bug():
-        assert texts[0] == "cough"
-
-
-@mark_known_bug("An unquoted note that looks like valid rows is truncated")
-def test_note_in_the_old_ascii_style_of_psql_is_not_truncated():
-    texts = read_texts(" id | text  | x\n----+-------+---\n 17 | cough | 1\n    : limp    \n")
-    texts += read_texts(" text  | x\n-------+---\n cough | 1\n limp    \n")
-    with expect_known_bug():
-        assert "cough" not in texts
+def test_section_title_continues_no_note_once_the_file_has_quoted_a_line_break():
+    content = 'id,text\n16,"rash\nitch"\n17,cough\n\nNight shift\n18,rash\n'
+    assert read_texts(content) == ["rash\nitch", "cough", "", "rash"]
