@@ -63,6 +63,8 @@ class NoteFormat(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     encoding: str = "utf-8"
     # `NAME:number:UNIT` for each column whose numbers are in another unit than the network's.
     columns: tuple[str, ...] = ()
+    # Identifies a visit, whose newest row replaces earlier ones. By default a column such as `visit_id`.
+    id_column: str | None = None
 
 
 class RoundConfig(Section, frozen=True, kw_only=True):

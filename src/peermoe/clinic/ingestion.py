@@ -95,6 +95,7 @@ class NoteIngestion:
         self.directory_inode: int | None = None
         self.link_inodes: LinkInodes = {}
         # The monotonic time since which `LoadedNotes.is_deleted` holds.
+        self._notices: set[str] = set()
         self._deleted_at = math.inf
         # The latest notes that are ready for the trainer.
         self.loaded: LoadedNotes | None = None
@@ -210,6 +211,10 @@ class NoteIngestion:
         self._deleted_at = min(self._deleted_at, time.monotonic()) if is_deleted else math.inf
         self._health.handle_exports(snapshot, self._is_training)
         logger.info("the exports have %d training notes", len(snapshot.train.texts))
+        for notice in snapshot.notices:
+            if notice not in self._notices:
+                logger.info("%s", notice)
+        self._notices = set(snapshot.notices)
         for error in snapshot.errors:
             # The details stay in the clinic's own log.
             logger.warning("bad_export: %s", error)

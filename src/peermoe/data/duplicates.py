@@ -15,6 +15,8 @@ from pathlib import Path
 import numpy as np
 from numpy.typing import NDArray
 
+from peermoe.data.dates import search_date
+
 # One hash of text and label per note.
 Keys = NDArray[np.int64]
 Mask = NDArray[np.bool_]
@@ -118,6 +120,8 @@ def find_test_notes(
     train: Mapping[Path, Keys], test: Mapping[Path, Keys], visits: Mapping[Path, VisitKeys]
 ) -> dict[Path, Mask]:
     """For each training file, mark the notes that a test file repeats or was sampled from."""
+    # By name, so that the result does not depend on the files' times.
+    train, test = dict(sorted(train.items())), dict(sorted(test.items()))
     files = {**test, **train}
     masks = _find_later_duplicates(list(files), files, visits)
     for test_path in test if train else ():
@@ -153,7 +157,9 @@ def _find_later_duplicates(
             if (is_copied := _find_copied_notes(keys, original)).any():
                 duplicates[path] = is_copied
         if file_counts_by_length[len(keys)] > 1:
-            content_hash = hash(np.sort(keys).tobytes())
+            # Short files of two days may be equal by chance. Long ones are repeated exports of one period.
+            date = search_date(path.stem) if len(keys) < _LONG_RUN_LENGTH else ""
+            content_hash = hash((np.sort(keys).tobytes(), date))
             duplicates[path] |= content_hash in content_hashes
             content_hashes.add(content_hash)
         originals.append(path)

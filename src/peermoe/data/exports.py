@@ -17,6 +17,7 @@ from peermoe.data.chronology import AmbiguousOrderError, resolve_field_order, so
 from peermoe.data.duplicates import DATE_COLUMN, Keys, VisitKeys, find_duplicates, find_test_notes
 from peermoe.data.note_store import LazySequence
 from peermoe.data.notes import NoteReader, Notes
+from peermoe.data.replacements import ReusedIdentifierError, VisitIndex, sort_exports
 from peermoe.data.table import MissingHeaderError
 from peermoe.data.workbook import WORKBOOK_SUFFIXES
 from peermoe.errors import InputError
@@ -35,9 +36,15 @@ _EXPORT_SUFFIXES = (".csv", ".tsv", ".tab", ".txt", *WORKBOOK_SUFFIXES)
 # Formats that may hold notes and cannot be read. Such a file is reported, so that it is not missed.
 _UNSUPPORTED_SUFFIXES = (
     *(".xls", ".xlsb", ".ods", ".numbers", ".json", ".jsonl", ".xml", ".parquet", ".dat"),
-    *(".zip", ".gz", ".7z", ".pdf", ".docx", ".rtf", ".sav", ".dta", ".sas7bdat"),
+    *(".zip", ".gz", ".7z", ".pdf", ".docx", ".rtf", ".sav", ".dta", ".sas7bdat", ".ndjson", ".hl7"),
 )
-_NON_EXPORT_PATTERN = re.compile(r"\.|~\$|(readme|licen[cs]e|changelog|sha\d+sums)\.txt$", re.I)
+# Hidden files, office lock files, documentation, and files that are still being written.
+_IGNORED_NAME_PATTERN = re.compile(
+    r"\.|~\$|(readme|licen[cs]e|changelog|sha\d+sums)(\.txt|\.md)?$|(thumbs\.db|desktop\.ini|lost\+found)$"
+    r"|.*\.(part|tmp)$",
+    re.I,
+)
+_VISIT_ID_KEY = "visit identifier"
 
 ExportProblem = Literal["missing", "empty", "unreadable", "invalid_rows"]
 # By the file name of a symbolic link, the inode of its target's directory, or None if that is missing.
@@ -50,7 +57,7 @@ class ExportSnapshot:
     test: Notes | None
     # One message per file that failed or has invalid rows. A failed file's last valid content stays in use.
     errors: list[str]
-    # One message per file whose notes repeat another file's, and are counted once.
+    # One message per file that has replaced or repeated notes, and per other entry that is not read.
     notices: list[str] = field(default_factory=list)
     # The kind of the worst fault. Unlike the messages, it may leave the clinic.
     problem: ExportProblem | None = None
@@ -74,13 +81,14 @@ class _ExportFile:
     # None once the content with this fingerprint has been read.
     read_at: float | None = None
     notes: Notes | None = None
+    # When the content that `notes` holds was written.
+    notes_modified_at_ns: int = 0
     error: str | None = None
 
 
 def _is_export_name(name: str) -> bool:
-    """Hidden files, office lock files and documentation are not exports."""
     has_suffix = name.lower().endswith(_EXPORT_SUFFIXES + _UNSUPPORTED_SUFFIXES)
-    return has_suffix and not _NON_EXPORT_PATTERN.match(name)
+    return has_suffix and not _IGNORED_NAME_PATTERN.match(name)
 
 
 def list_exports(directory: Path) -> dict[Path, os.stat_result]:
@@ -93,6 +101,19 @@ def list_exports(directory: Path) -> dict[Path, os.stat_result]:
             }
     except OSError as error:
         raise InputError(f"cannot read export directory {directory}: {error.strerror}") from None
+
+
+def _describe_unread_entries(directory: Path) -> list[str]:
+    """Name each subdirectory, and each file that `list_exports` omits."""
+    with suppress(OSError), os.scandir(directory) as entries:
+        return sorted(
+            f"{entry.path} is not read; expected .csv, .tsv, .txt or .xlsx files directly in {directory}"
+            for entry in entries
+            if not (
+                _IGNORED_NAME_PATTERN.match(entry.name) or (_is_export_name(entry.name) and entry.is_file())
+            )
+        )
+    return []
 
 
 def _read_inode(path: Path) -> int | None:
@@ -137,7 +158,10 @@ def _describe_unsupported_file(path: Path) -> str | None:
 class _NoteSelection:
     """The distinct visits of some files."""
 
-    def __init__(self, files: dict[Path, Notes], errors: list[str], notices: list[str]) -> None:
+    def __init__(
+        self, files: dict[Path, Notes], is_id_declared: bool, errors: list[str], notices: list[str]
+    ) -> None:
+        """`files` are oldest first."""
         try:
             days = resolve_field_order({path: notes.timestamps for path, notes in files.items()})
         except AmbiguousOrderError as error:
@@ -145,17 +169,24 @@ class _NoteSelection:
             errors.append(str(error))
         self._files, self._days, self._notices = files, days, notices
         # The selected rows of each file, oldest first.
-        self._rows: dict[Path, NDArray[np.intp]] = {}
+        self.rows: dict[Path, NDArray[np.intp]] = {}
         for path, notes in files.items():
-            self._rows[path] = sort_rows(days[path]) if path in days else np.arange(len(notes.texts))
+            self.rows[path] = sort_rows(days[path]) if path in days else np.arange(len(notes.texts))
             if days and path not in days and notes.texts:
                 notices.append(f"{path} has no visit dates, so its notes count as older than the dated ones")
+        try:
+            masks = VisitIndex(files, self.rows).find_replaced_rows(is_id_declared)
+        except ReusedIdentifierError as error:
+            masks = {}
+            notices.append(str(error))
+        self.identified_paths = list(masks)
+        self.remove_notes(masks, "are replaced by a newer row of the same visit")
         if len(files) > 1:
             duplicates = find_duplicates(self.select_keys(), self.select_visit_keys())
             self.remove_notes(duplicates, "repeat another file, and are counted once")
 
     def select_keys(self) -> dict[Path, Keys]:
-        return {path: self._files[path].keys[rows] for path, rows in self._rows.items()}
+        return {path: self._files[path].keys[rows] for path, rows in self.rows.items()}
 
     def select_visit_keys(self) -> dict[Path, VisitKeys]:
         visits: dict[Path, VisitKeys] = {}
@@ -164,18 +195,21 @@ class _NoteSelection:
             # A date such as 01/02/26 may be read in another field order than that of its copy.
             if notes.has_visit_dates and readings and all(np.array_equal(readings[0], r) for r in readings):
                 columns[DATE_COLUMN] = np.floor(readings[0]).astype(np.int64)
-            visits[path] = {name: keys[self._rows[path]] for name, keys in columns.items()}
+            if notes.id_column and self.identified_paths:
+                columns[_VISIT_ID_KEY] = notes.visit_ids
+            visits[path] = {name: keys[self.rows[path]] for name, keys in columns.items()}
         return visits
 
     def remove_notes(self, masks: Mapping[Path, NDArray[np.bool_]], reason: str) -> None:
         for path, mask in masks.items():
             if mask.any():
                 self._notices.append(f"{path}: {mask.sum()} of {len(mask)} notes {reason}")
-                self._rows[path] = self._rows[path][~mask]
+                self.rows[path] = self.rows[path][~mask]
 
     def concatenate_notes(self) -> Notes:
         """Return the notes oldest first. Files without dates come first, in the order of their names."""
-        files, days, kept = self._files, self._days, self._rows
+        files, days = dict(sorted(self._files.items(), key=lambda item: item[0].name)), self._days
+        kept = {path: self.rows[path] for path in files}
         rows = np.concatenate([np.zeros(0, np.int32), *kept.values()], dtype=np.int32)
         file_indices = np.repeat(np.arange(len(kept), dtype=np.int32), list(map(len, kept.values())))
         if days:
@@ -195,17 +229,29 @@ class _NoteSelection:
         )
 
 
-def _build_snapshot(files: dict[Path, Notes], errors: list[str]) -> ExportSnapshot:
-    test_files = {path: notes for path, notes in files.items() if _is_test_file(path)}
-    notices: list[str] = []
+def _build_snapshot(
+    files: dict[Path, Notes],
+    modified_times: Mapping[Path, int],
+    note_format: NoteFormat,
+    errors: list[str],
+    unread_entries: Sequence[str],
+) -> ExportSnapshot:
     errors = errors + [problem for notes in files.values() for problem in notes.problems]
-    train = _NoteSelection({path: files[path] for path in files if path not in test_files}, errors, notices)
+    notices, is_id_declared = list(unread_entries), bool(note_format.id_column)
+    paths = sort_exports({path: modified_times[path] for path in files})
+    test_files = {path: files[path] for path in paths if _is_test_file(path)}
+    train_files = {path: files[path] for path in paths if path not in test_files}
+    train = _NoteSelection(train_files, is_id_declared, errors, notices)
     if not test_files:
         return ExportSnapshot(train.concatenate_notes(), None, errors, notices)
-    test = _NoteSelection(test_files, [], notices)
+    test = _NoteSelection(test_files, is_id_declared, [], notices)
+    reason = "repeat a test file, and are not trained on"
+    # Each of the two may number its visits from 1.
+    with suppress(ReusedIdentifierError):
+        rows = {path: item.rows[path] for item in (train, test) for path in item.identified_paths}
+        train.remove_notes(VisitIndex(files, rows).find_replaced_rows(is_id_declared), reason)
     visits = train.select_visit_keys() | test.select_visit_keys()
-    masks = find_test_notes(train.select_keys(), test.select_keys(), visits)
-    train.remove_notes(masks, "repeat a test file, and are not trained on")
+    train.remove_notes(find_test_notes(train.select_keys(), test.select_keys(), visits), reason)
     return ExportSnapshot(train.concatenate_notes(), test.concatenate_notes(), errors, notices)
 
 
@@ -226,6 +272,7 @@ class ExportDirectory:
         self._is_first_poll = True
         self._inode: int | None = None
         self._link_inodes: LinkInodes = {}
+        self._unread_entries: list[str] = []
 
     def poll_notes(self, on_progress: ProgressCallback = ignore_progress) -> ExportSnapshot | None:
         """Return all notes if anything changed since the last call. An idle call only lists the files."""
@@ -241,11 +288,19 @@ class ExportDirectory:
         previous_inode, self._inode = self._inode, _read_inode(self._directory)
         has_changed |= not self._files and self._inode != previous_inode
         has_changed |= self._link_inodes != previous_link_inodes and all(map(_is_test_file, self._files))
+        previous_entries, self._unread_entries = (
+            self._unread_entries,
+            _describe_unread_entries(self._directory),
+        )
+        has_changed |= not set(previous_entries).issuperset(self._unread_entries)
         if not has_changed:
             return None
         errors = [self._directory_error, *(file.error for file in self._files.values())]
         files = {path: file.notes for path, file in self._files.items() if file.notes}
-        snapshot = _build_snapshot(files, [error for error in errors if error])
+        modified_times = {path: file.notes_modified_at_ns for path, file in self._files.items()}
+        snapshot = _build_snapshot(
+            files, modified_times, self._note_format, list(filter(None, errors)), self._unread_entries
+        )
         modified_at = max((file.modified_at for file in self._files.values()), default=None)
         return replace(
             snapshot,
@@ -291,10 +346,12 @@ class ExportDirectory:
                 file.size = status.st_size
                 file.read_at = now if self._is_first_poll else file.changed_at + DEBOUNCE_SECONDS
             if file.read_at is not None and now >= file.read_at:
-                has_changed |= self._read_file(path, file, now, on_progress)
+                has_changed |= self._read_file(path, file, status, now, on_progress)
         return has_changed
 
-    def _read_file(self, path: Path, file: _ExportFile, now: float, on_progress: ProgressCallback) -> bool:
+    def _read_file(
+        self, path: Path, file: _ExportFile, status: os.stat_result, now: float, on_progress: ProgressCallback
+    ) -> bool:
         """Return whether the notes or the error changed. A file that appears half-written changes neither."""
         if error_message := _describe_unsupported_file(path):
             file.read_at, file.error = None, error_message
@@ -317,7 +374,7 @@ class ExportDirectory:
         if error_message:
             file.read_at = now + RETRY_SECONDS
             return error_message != previous_error
-        file.read_at, file.notes = None, notes
+        file.read_at, file.notes, file.notes_modified_at_ns = None, notes, status.st_mtime_ns
         return True
 
 
@@ -325,13 +382,15 @@ def check_export_file(path: Path, labels: Sequence[str], note_format: NoteFormat
     """Read one export as if it were alone in its directory."""
     notes = NoteReader(path, labels, note_format).read_notes()
     problems = list(notes.problems)
-    return replace(_NoteSelection({path: notes}, problems, []).concatenate_notes(), problems=problems)
+    selection = _NoteSelection({path: notes}, bool(note_format.id_column), problems, problems)
+    return replace(selection.concatenate_notes(), problems=problems)
 
 
 def check_exports(directory: Path, labels: Sequence[str], note_format: NoteFormat) -> ExportSnapshot:
     """Read every export now, and raise InputError for the first that is invalid."""
     files, errors = {}, []
-    for path in list_exports(directory):
+    statuses, unread_entries = list_exports(directory), _describe_unread_entries(directory)
+    for path in statuses:
         try:
             if message := _describe_unsupported_file(path):
                 errors.append(message)
@@ -346,8 +405,9 @@ def check_exports(directory: Path, labels: Sequence[str], note_format: NoteForma
         message = (
             f"{directory} has no train.csv, and no other .csv, .tsv, .txt or .xlsx file of training notes"
         )
-        raise InputError(". ".join([message, *errors]))
-    snapshot = _build_snapshot(files, errors)
+        raise InputError(". ".join([message, *errors, *unread_entries]))
+    modified_times = {path: status.st_mtime_ns for path, status in statuses.items()}
+    snapshot = _build_snapshot(files, modified_times, note_format, errors, unread_entries)
     if snapshot.train.skipped_row_count and not snapshot.train.texts:
         raise InputError(
             f"{directory}: none of the {snapshot.train.skipped_row_count} training rows has both text in "

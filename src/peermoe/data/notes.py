@@ -29,7 +29,7 @@ from peermoe.data.note_store import LazySequence, NoteStore
 from peermoe.data.row import Row
 from peermoe.data.table import TableParser
 from peermoe.data.units_row import UnitsRow
-from peermoe.data.visits import IdentifierColumns
+from peermoe.data.visits import IdentifierColumns, VisitIdColumn
 from peermoe.data.workbook import WORKBOOK_SUFFIXES, read_table_text
 from peermoe.errors import InputError
 from peermoe.progress import ProgressCallback, ignore_progress
@@ -83,6 +83,9 @@ class Notes:
     # By column: the hash of each note's visit or patient identifier.
     identifiers: Mapping[str, Keys] = field(default_factory=dict, compare=False)
     has_visit_dates: bool = field(default=False, compare=False)
+    # The column that identifies a visit, if the file has one, and the hash of each note's cell in it.
+    id_column: str = field(default="", compare=False)
+    visit_ids: Keys = field(default_factory=lambda: np.zeros(0, np.int64), compare=False)
 
     def __repr__(self) -> str:
         return f"Notes({len(self.texts)} notes, skipped_row_count={self.skipped_row_count})"
@@ -177,6 +180,7 @@ class _NoteParser:
         self._units_row = UnitsRow(path, get_declarations(note_format), text_index=1)
         self._date_columns = DateColumns(path, columns[:2])
         self._identifier_columns = IdentifierColumns()
+        self._visit_id_column = VisitIdColumn(note_format.id_column)
         self._notes = NoteStore()
         self._label_indices, self._keys, self._invalid_row_numbers = array("i"), array("q"), array("i")
         self._row_count, self._first_problem, self._ends_in_note = 0, "", False
@@ -215,6 +219,7 @@ class _NoteParser:
                 self._keys.append(hash((note, label_index)))
                 self._date_columns.add_row(row.header, row.cells)
                 self._identifier_columns.add_row(row.header, row.cells)
+                self._visit_id_column.add_row(row.header, row.cells)
                 return note
         if not self._first_problem:
             self._first_problem = row.problem or _describe_unknown_label(label, values[0], self._labels)
@@ -229,6 +234,11 @@ class _NoteParser:
                 _report_invalid_rows(self._path, self._first_problem, self._invalid_row_numbers, note_count)
             )
         problems += self._report_unusable_columns()
+        if self._note_format.id_column and self._visit_id_column.name == "":
+            problems.append(
+                f"{self._path}: the header lacks id_column {self._note_format.id_column!r}, so its rows "
+                "neither replace other rows of their visits nor are replaced"
+            )
         try:
             timestamps = self._date_columns.compute_timestamps(report_progress)
         except AmbiguousOrderError as error:
@@ -243,6 +253,8 @@ class _NoteParser:
             np.array(self._keys, np.int64),
             self._identifier_columns.build_keys(),
             self._date_columns.has_visit_dates,
+            self._visit_id_column.name or "",
+            self._visit_id_column.build_keys(),
         )
 
     def _report_unusable_columns(self) -> list[str]:

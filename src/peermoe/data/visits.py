@@ -1,4 +1,4 @@
-"""Collects what tells two visits with equal notes apart: their identifiers."""
+"""Collects each note's visit identifier, and the other identifiers that tell equal notes apart."""
 
 import re
 from array import array
@@ -8,11 +8,25 @@ import numpy as np
 
 from peermoe.data.duplicates import Keys
 from peermoe.data.table import normalise_name
+from peermoe.model.columns import is_missing
 
 _IDENTIFIER_NAME_PATTERN = re.compile(
     r"(?:(?:ed|er)?(?:visit|encounter|stay|attendance|episode|case|account|patient|subject|record)|mrn|csn)"
     r"(?:id|no|nr|num|number|key)?|(?:uu)?id"
 )
+# In order of preference. `id` may number the rows, and `visit_number` the visits of one patient.
+_VISIT_ID_PATTERNS = [
+    re.compile(pattern)
+    for pattern in (
+        *(
+            rf"(?:ed|er)?{noun}(?:(?:uu)?id|identifier|key)"
+            for noun in ("visit", "attendance", "stay", "encounter")
+        ),
+        r"(?:patenc|encounter)?csn(?:id)?",
+    )
+]
+# The hash of a cell that identifies nothing.
+NO_IDENTIFIER = 0
 
 
 def is_visit_identifier(column: str) -> bool:
@@ -21,6 +35,38 @@ def is_visit_identifier(column: str) -> bool:
     return bool(_IDENTIFIER_NAME_PATTERN.fullmatch(name)) and not name.startswith(
         ("patient", "subject", "mrn")
     )
+
+
+def _normalise_identifier(cell: str) -> str:
+    """A spreadsheet drops leading zeros, and rounds a long number to one such as `1.23E+15`."""
+    cell = cell.strip().upper()
+    return "" if "E+" in cell or is_missing(cell) else cell.removesuffix(".0").lstrip("0")
+
+
+class VisitIdColumn:
+    def __init__(self, id_column: str | None) -> None:
+        self._patterns = (
+            [re.compile(re.escape(normalise_name(id_column)))] if id_column else _VISIT_ID_PATTERNS
+        )
+        self._index: int | None = None
+        self._hashes = array("q")
+        # As the header spells it. None until the first note, and empty if the file has no such column.
+        self.name: str | None = None
+
+    def add_row(self, header: Sequence[str], cells: Sequence[str]) -> None:
+        if self.name is None:
+            names = list(map(normalise_name, header))
+            indices = (
+                i for pattern in self._patterns for i, name in enumerate(names) if pattern.fullmatch(name)
+            )
+            self._index = next(indices, None)
+            self.name = "" if self._index is None else header[self._index].strip()
+        if self._index is not None:
+            identifier = _normalise_identifier(cells[self._index])
+            self._hashes.append(hash(identifier) if identifier else NO_IDENTIFIER)
+
+    def build_keys(self) -> Keys:
+        return np.array(self._hashes, np.int64)
 
 
 class IdentifierColumns:
@@ -37,8 +83,7 @@ class IdentifierColumns:
                 if _IDENTIFIER_NAME_PATTERN.fullmatch(name) and cells[index].strip() not in ("0", "1")
             }
         for index, (_, hashes) in list(self._columns.items()):
-            # A spreadsheet drops leading zeros, and rounds a long number to one such as `1.23E+15`.
-            hashes.append(hash(cells[index].strip().lstrip("0").removesuffix(".0")))
+            hashes.append(hash(_normalise_identifier(cells[index])))
             if "E+" in cells[index]:
                 del self._columns[index]
 
