@@ -200,3 +200,17 @@ def test_critical_value_without_a_unit_is_judged_in_the_unit_of_its_column():
     assert network.answer_texts("a", create_records([12, 100])).ignored == {
         0: [("glucose", "untrained_value")]
     }
+
+
+@pytest.mark.parametrize("word", ["garrotting", "uninflatable"])
+def test_untrained_rare_word_that_passes_the_filter_allows_no_reassuring_label(model, word):
+    row = predict_row(model, f"sore throat, {word}")
+    assert (row["label"], row["ignored"]) == (
+        None,
+        [{"field": "complaint", "reason": f"untrained_words: {word}"}],
+    )
+
+
+@pytest.mark.parametrize("text", ["Patinet aged 40. sore throat", "SORE THROAT, PT RECEIVD"])
+def test_removed_misspelling_of_an_everyday_word_keeps_the_label(model, text):
+    assert predict_row(model, text)["label"] == "4"

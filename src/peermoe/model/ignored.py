@@ -5,7 +5,9 @@ from collections.abc import Mapping, Sequence, Set
 from dataclasses import dataclass, field
 from typing import Final, NamedTuple
 
-from peermoe.columns.record import UNFITTED_COLUMN
+import numpy as np
+
+from peermoe.model.columns.record import UNFITTED_COLUMN
 from peermoe.model.filtering import Removal
 from peermoe.model.protocol import Vector
 from peermoe.text import Readability
@@ -14,6 +16,8 @@ AMBIGUOUS_NEGATION: Final = "ambiguous_negation"
 NAME_OR_IDENTIFIER: Final = "name_or_identifier"
 UNKNOWN_WORDS: Final = "unknown_words"
 UNTRAINED_WORDS: Final = "untrained_words"
+# Any word can tip two almost equally likely labels. Without an order of urgency, neither is the safer one.
+_MIN_PROBABILITY_SHIFT: Final = 0.25
 
 
 class UntrainedWords(NamedTuple):
@@ -33,10 +37,13 @@ class ScoredReading(NamedTuple):
     probabilities: Vector
     untrained_emergencies: Sequence[str]
 
-    def contradicts_label(self, label_index: int, is_acuity: bool) -> bool:
-        index = int(self.probabilities.argmax())
+    def contradicts_label(self, probabilities: Vector, urgent_indices: Sequence[int]) -> bool:
+        """`probabilities` are those of the note as the rules read it."""
+        index, label_index = int(self.probabilities.argmax()), int(probabilities.argmax())
         # A negated finding can be the emergency, as in `no palpable femoral pulse`.
-        is_different = index < label_index if is_acuity and not self.is_denial else index != label_index
+        is_different = index < label_index if urgent_indices and not self.is_denial else index != label_index
+        if not urgent_indices:
+            is_different &= np.abs(self.probabilities - probabilities).sum() / 2 >= _MIN_PROBABILITY_SHIFT
         return is_different or not set(self.words).isdisjoint(" ".join(self.untrained_emergencies).split())
 
 

@@ -123,8 +123,8 @@ def compute_predictions(
         score_readings := getattr(trainer, "score_other_readings", None)
     ):
         for reading in score_readings(trainer_batch, texts, batch.list_removal_neighbours(), shared, experts):
-            row, label_index = reading.row, int(probabilities[reading.row].argmax())
-            if not reasons[row] and reading.contradicts_label(label_index, bool(urgent_indices)):
+            row = reading.row
+            if not reasons[row] and reading.contradicts_label(probabilities[row], urgent_indices):
                 entry = text_field, f"{AMBIGUOUS_NEGATION}: {' '.join(dict.fromkeys(reading.words))}"
                 ignored = ignored_rows.setdefault(row, IgnoredInput())
                 ignored.entries.append(entry)

@@ -27,7 +27,7 @@ _FINDING_KINDS: Final = (WordKind.CLINICAL, WordKind.CLINICAL_RARE_NAME)
 _MIN_PREFIX_LENGTH, _MIN_SUFFIX_LENGTH = 4, 3
 # These negate only the words after them. The others can also negate the finding before the number.
 _PREFIX_CUES: Final = frozenset(["no", "not", "never", "without", "denies", "deny", "denying"])
-_CUES: Final = _PREFIX_CUES | {"neg", "negative", "denied", "nil", "none", "absent"}
+CUES: Final = _PREFIX_CUES | {"neg", "negative", "denied", "nil", "none", "absent"}
 # `No` means "number" in `Visit-No-4821`, and so remains attached.
 _PART_PATTERN: Final = re.compile(r"(?i:no[-/](?=\d))?[^-/]+")
 
@@ -56,7 +56,7 @@ def _split_address(token: str, additions: Set[str]) -> str:
 def _has_cue(part: str) -> bool:
     word = fold_word(part)
     correction = find_correction(word) if word.isalpha() and not find_word_kind(word) else None
-    return not _CUES.isdisjoint(correction.words if correction else [word])
+    return not CUES.isdisjoint(correction.words if correction else [word])
 
 
 def _split_number(token: str, has_label: bool, following: str, additions: Set[str]) -> str:

@@ -1,4 +1,4 @@
-"""Recognises the words that a regular prefix or suffix derives from a vocabulary word: `unhelmeted`."""
+"""Recognises the words that an affix or a second word derives from a vocabulary word: `unhelmeted`, `swingset`."""
 
 import re
 from collections.abc import Iterator
@@ -13,7 +13,8 @@ _PREFIX_PATTERN: Final = re.compile(
 _SUFFIX_PATTERN: Final = re.compile("(?:able|ed|ers?|i[sz]ed|ing|ly|ness|s)$")
 # Many names are an affix and a shorter word.
 _MIN_STEM_LENGTH: Final = 4
-_MIN_WORD_LENGTH: Final = 7
+_WORD_LENGTH_RANGE: Final = range(7, 33)
+_COMPOUND_KINDS: Final = (WordKind.GENERAL, WordKind.GENERAL_RARE_NAME, WordKind.GENERAL_COMMON_NAME)
 
 
 def _list_stems(word: str) -> Iterator[str]:
@@ -24,12 +25,19 @@ def _list_stems(word: str) -> Iterator[str]:
             yield from (stem := base[: suffix.start()], stem + "e")
 
 
-def is_derived_word(folded_word: str) -> bool:
-    return (
-        len(folded_word) >= _MIN_WORD_LENGTH
-        and any(len(stem) >= _MIN_STEM_LENGTH and find_word_kind(stem) for stem in _list_stems(folded_word))
-        and not is_listed_name(folded_word)
+def _is_compound(word: str) -> bool:
+    """Clinical words that run together are split by a correction instead."""
+    return any(
+        find_word_kind(word[:length]) in _COMPOUND_KINDS and find_word_kind(word[length:]) in _COMPOUND_KINDS
+        for length in range(_MIN_STEM_LENGTH, len(word) - _MIN_STEM_LENGTH + 2)
     )
+
+
+def is_derived_word(folded_word: str) -> bool:
+    if len(folded_word) not in _WORD_LENGTH_RANGE or is_listed_name(folded_word):
+        return False
+    stems = (stem for stem in _list_stems(folded_word) if len(stem) >= _MIN_STEM_LENGTH)
+    return any(map(find_word_kind, stems)) or _is_compound(folded_word)
 
 
 def is_rare_word(folded_word: str) -> bool:

@@ -5,15 +5,17 @@ from collections.abc import Sequence
 from enum import Enum, auto
 from typing import Final
 
-from peermoe.text.attached_words import may_hide_word
+from peermoe.text.attached_words import CUES, may_hide_word
 from peermoe.text.correction import MIXED_TOKEN_PATTERN
 from peermoe.text.spans import is_after_label, is_before_identifier, is_before_verb
-from peermoe.text.spelling import PHONETIC_COST, find_correction
+from peermoe.text.spelling import OMISSION_COST, PHONETIC_COST, find_correction
 from peermoe.text.tokenised_text import TokenisedText
 from peermoe.text.vocabulary import FUNCTION_WORDS, WordKind, find_word_kind, fold_word, is_listed_name
 
+MIN_UNREAD_CLAUSE_SHARE: Final = 1 / 3
 # For a clause and for the whole note: the count and share of unknown letters from which it is partial.
-_UNKNOWN_LIMITS: Final = ((re.compile(r"[^.,o]+"), 6, 1 / 3), (re.compile(r".+"), 4, 1 / 4))
+_UNKNOWN_LIMITS: Final = ((re.compile(r"[^.,o]+"), 6, MIN_UNREAD_CLAUSE_SHARE), (re.compile(r".+"), 4, 1 / 4))
+_NAME_KINDS: Final = (WordKind.GENERAL_RARE_NAME, WordKind.GENERAL_COMMON_NAME)
 _CONTENT_CLASSES: Final = "wABbNucCX"
 _CONTENT_PATTERN: Final = re.compile(f"[{_CONTENT_CLASSES}]")
 
@@ -89,6 +91,20 @@ def _measure_content(note: TokenisedText, index: int) -> int:
     return 0 if word.lower() in FUNCTION_WORDS else len(word.encode())
 
 
+def _may_be_finding(note: TokenisedText, index: int) -> bool:
+    """A misspelling of an everyday word is none, and neither is a name in a note in capitals."""
+    word = note.get_token(index)
+    if note.classes[index] in "cC":
+        correction = find_correction(word)
+        assert correction
+        is_everyday_word = not correction.is_clinical or correction.words == ("patient",)
+        return not (
+            is_everyday_word and correction.cost <= OMISSION_COST and CUES.isdisjoint(correction.words)
+        )
+    kind = find_word_kind(fold_word(word))
+    return not (word.isupper() and (kind in _NAME_KINDS or _is_certain_name(word)))
+
+
 def _may_hide_phrase(note: TokenisedText, span: range) -> bool:
     """Whether a removed name has only words that are seldom names, as in `Pt Intentional Od`."""
     return len(span) > 1 and all(
@@ -114,7 +130,7 @@ def assess_readability(
         return Readability.PARTIAL
     if any(note.classes[index] == "X" and may_hide_word(note.get_token(index)) for index in removed_indices):
         return Readability.PARTIAL
-    unknown_indices = set[int]().union(*unknown_spans)
+    unknown_indices = {index for span in unknown_spans for index in span if _may_be_finding(note, index)}
     for pattern, min_count, min_share in _UNKNOWN_LIMITS if unknown_indices else ():
         for indices in (range(*match.span()) for match in pattern.finditer(note.classes)):
             unknown_count = sum(_measure_content(note, i) for i in unknown_indices.intersection(indices))

@@ -9,7 +9,7 @@ import math
 import re
 import zlib
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Sequence, Set
 from itertools import compress
 from typing import Final
 
@@ -32,6 +32,8 @@ from peermoe.model.builtin.features import (
 from peermoe.model.builtin.spec import GENERAL_EXPERT, Options
 from peermoe.model.ignored import UntrainedWords
 from peermoe.model.protocol import Tensors, Vector
+from peermoe.text.derivation import is_rare_word
+from peermoe.text.unknown_words import MIN_UNREAD_CLAUSE_SHARE
 from peermoe.text.vocabulary import FUNCTION_WORDS, WordKind, find_word_kind
 
 _FUNCTION_HASHES: Final = np.unique(extract_features([" ".join(FUNCTION_WORDS)], Options()).words.hashes)
@@ -55,30 +57,40 @@ _MAX_PHRASE_BYTES: Final = 80
 _TERM_PATTERN: Final = re.compile(r"[a-z]{6,40}")
 
 
-@functools.lru_cache(maxsize=2048)
-def _hash_clinical_term(word: str) -> int | None:
-    if find_word_kind(word) != WordKind.CLINICAL:
+@functools.lru_cache(maxsize=8192)
+def _hash_term(word: str, is_rare: bool) -> int | None:
+    if not (is_rare_word(word) if is_rare else find_word_kind(word) == WordKind.CLINICAL):
         return None
     return int(combine_hashes(np.array([zlib.crc32(word.encode())], np.uint32), np.uint32(0))[0])
+
+
+def _has_unread_clause(text: str, rare_words: Set[str]) -> bool:
+    """An untrained rare word counts as the filter counts an unknown one."""
+    for clause in re.split(r"[.,;|]", text):
+        words = [word for word in re.findall(r"[a-z]+", clause) if word not in FUNCTION_WORDS]
+        unread_count = sum(len(word) for word in words if word in rare_words)
+        if unread_count and unread_count >= MIN_UNREAD_CLAUSE_SHARE * sum(map(len, words)):
+            return True
+    return False
 
 
 class FamiliarityTest:
     """A likelihood-ratio test on how many of a text's words are known, calibrated to one shared version."""
 
-    def __init__(self, shared: Tensors, options: Options) -> None:
-        self._options = options
+    def __init__(self, shared: Tensors, options: Options, is_acuity: bool) -> None:
+        self._options, self._is_acuity = options, is_acuity
         self._flag_frequencies: dict[tuple[str, tuple[str, ...]], float] = {}
         self._tables = shared["linear_frequencies"], shared["expert_frequencies"]
         self._term_frequencies: dict[str, tuple[float, float]] = {}
         self._trained_phrases: dict[tuple[bytes, bytes], bool] = {}
         # The estimate is the minimum of four buckets: two tables, for the word and for its stem.
-        self._min_frequency = min(
-            float(np.quantile(table[1:], 1 - _COLLISION_RATE**0.25)) for table in self._tables
-        )
+        self._min_frequency = self._compute_collision_bound(bucket_count=4)
+        self._min_word_frequency = self._compute_collision_bound(bucket_count=2)
         note_count = max(float(shared["note_counts"][GENERAL_EXPERT]), 1)
-        self._min_emergency_frequency = max(
-            self._min_frequency, (_MIN_EMERGENCY_NOTE_COUNT - 0.5) / note_count
-        )
+        min_frequency = (_MIN_EMERGENCY_NOTE_COUNT - 0.5) / note_count
+        self._min_emergency_frequency = max(self._min_frequency, min_frequency)
+        # An estimate is an upper bound. Only an acuity is also withheld for a term that may be rare.
+        self._min_term_frequency = self._min_emergency_frequency if is_acuity else min_frequency
         # Good-Turing: terms seen once are about as frequent as terms never seen.
         single_frequency = 1.5 / note_count
         frequencies = self._tables[0][1:]
@@ -97,6 +109,11 @@ class FamiliarityTest:
             unknown_rate ** (term_count / _TERMS_PER_SHORT_NOTE_WORD) < _FALSE_ALARM_RATE
         )
 
+    def _compute_collision_bound(self, bucket_count: int) -> float:
+        """Return what the minimum of `bucket_count` random buckets exceeds at `_COLLISION_RATE`."""
+        quantile = 1 - _COLLISION_RATE ** (1 / bucket_count)
+        return min(float(np.quantile(table[1:], quantile)) for table in self._tables)
+
     def _estimate_frequencies(self, terms: Hashes) -> Vector:
         first, second = (
             table[compute_buckets(terms, len(table), shift)]
@@ -104,21 +121,33 @@ class FamiliarityTest:
         )
         return np.minimum(first, second)
 
-    def find_untrained_words(self, features: Features, notes: Sequence[Note]) -> UntrainedWords:
-        """Find the affirmed clinical terms whose word and stem are both untrained, and rare emergencies."""
-        is_untrained = np.maximum(*self._estimate_frequencies(features.word_terms).T) < self._zero_frequency
+    def _list_affirmed_words(
+        self, features: Features, notes: Sequence[Note], is_selected: NDArray[np.bool_], *, is_rare: bool
+    ) -> dict[int, list[str]]:
+        """Return each row's selected words that are rare in the vocabulary, or else those that are clinical."""
         # A gate hash equals the term, but for its lowest bit, only for an affirmed word.
-        is_untrained &= features.words.hashes == features.word_terms[:, 0] | 1
-        untrained_terms = set(features.word_terms[is_untrained, 0].tolist())
-        rows = {}
-        for row in np.flatnonzero(np.logical_or.reduceat(is_untrained, features.words.offsets[:-1])).tolist():
+        is_selected = is_selected & (features.words.hashes == features.word_terms[:, 0] | 1)
+        selected_terms, rows = set(features.word_terms[is_selected, 0].tolist()), {}
+        for row in np.flatnonzero(np.logical_or.reduceat(is_selected, features.words.offsets[:-1])).tolist():
             start, stop = features.words.offsets[row : row + 2]
-            terms = untrained_terms.intersection(features.word_terms[start:stop, 0].tolist())
+            terms = selected_terms.intersection(features.word_terms[start:stop, 0].tolist())
             candidates = dict.fromkeys(_TERM_PATTERN.findall(join_words(notes[row]).lower()))
-            if words := [word for word in candidates if _hash_clinical_term(word) in terms]:
+            if words := [word for word in candidates if _hash_term(word, is_rare) in terms]:
                 rows[row] = words
+        return rows
+
+    def find_untrained_words(self, features: Features, notes: Sequence[Note]) -> UntrainedWords:
+        """Find the affirmed clinical terms, rare words and emergencies that are untrained."""
+        word_estimates, stem_estimates = self._estimate_frequencies(features.word_terms).T
+        is_untrained = np.maximum(word_estimates, stem_estimates) < self._zero_frequency
+        rows = self._list_affirmed_words(features, notes, is_untrained, is_rare=False)
         # In a small network, too many notes have an untrained term to abstain on each.
         unsafe_rows = set(rows if self._are_new_words_rare else ())
+        is_untrained = word_estimates <= max(self._zero_frequency, self._min_word_frequency * self._is_acuity)
+        for row, words in self._list_affirmed_words(features, notes, is_untrained, is_rare=True).items():
+            if _has_unread_clause(join_words(notes[row]).lower(), set(words)):
+                rows[row] = [*rows.get(row, ()), *words]
+                unsafe_rows.add(row)
         for row, emergencies in self.find_rare_emergencies(features).rows.items():
             rows[row] = list(dict.fromkeys([*rows.get(row, ()), *emergencies]))
             unsafe_rows.add(row)
@@ -135,7 +164,7 @@ class FamiliarityTest:
                 # `no daytime seizure` may be a denial, so it trains its own form but no plain report.
                 if np.count_nonzero(hashes == hash_ambiguous_words(term)[-1]) < count:
                     frequency -= ambiguous_frequency
-            if frequency <= self._min_emergency_frequency:
+            if frequency <= self._min_term_frequency:
                 rows[row] = list(dict.fromkeys([*rows.get(row, ()), term]))
         return UntrainedWords(rows, set(rows))
 
@@ -149,7 +178,7 @@ class FamiliarityTest:
     @functools.cached_property
     def _max_collision_frequency(self) -> float:
         """The bound on the estimate of one untrained term, which has two buckets."""
-        return min(float(np.quantile(table[1:], 1 - _COLLISION_RATE)) for table in self._tables)
+        return self._compute_collision_bound(bucket_count=1)
 
     def is_rare_measurement(self, terms: Sequence[int]) -> bool:
         frequencies = self._estimate_frequencies(np.array(terms, np.uint32))
@@ -168,8 +197,10 @@ class FamiliarityTest:
 
     def select_trained_words(self, words: Sequence[str]) -> set[str]:
         features = extract_features(words, self._options)
-        estimates = np.minimum(*self._estimate_frequencies(features.word_terms).T)
-        is_known = (estimates > self._min_frequency) & (features.words.hashes != 0)
+        word_estimates, stem_estimates = self._estimate_frequencies(features.word_terms).T
+        # A misspelling usually has a trained stem, which leaves the word's two buckets as evidence.
+        is_known = (word_estimates > self._min_word_frequency) & (stem_estimates > self._min_frequency)
+        is_known &= features.words.hashes != 0
         return set(compress(words, np.logical_or.reduceat(is_known, features.words.offsets[:-1])))
 
     def is_untrained_flag(self, cell: Cell, quantiles: Vector | None) -> bool:
