@@ -47,6 +47,7 @@ def start_cluster(
     text_column: options.TextColumnOption = None,
     column: options.ColumnOption = None,
     label_column: options.LabelColumnOption = "label",
+    id_column: options.IdColumnOption = None,
     file_encoding: options.FileEncodingOption = "utf-8",
     matching: options.MatchingOption = None,
     conditions: Conditions,
@@ -65,7 +66,7 @@ def start_cluster(
         model_overrides=options.parse_model_overrides(
             model, model_options, labels, expert_size, encoding, seed, vocabulary
         ),
-        note_format=options.create_note_format(text_column, label_column, file_encoding),
+        note_format=options.create_note_format(text_column, label_column, file_encoding, id_column=id_column),
         text_columns=text_column or (),
         declarations=column or (),
         rounds=options.create_round_config(rounds, round_interval, round_deadline, matching),

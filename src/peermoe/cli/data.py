@@ -79,6 +79,7 @@ def check_data(
     text_column: options.TextColumnOption = None,
     column: options.ColumnOption = None,
     label_column: options.LabelColumnOption = "label",
+    id_column: options.IdColumnOption = None,
     labels: options.LabelsOption = None,
     file_encoding: options.FileEncodingOption = "utf-8",
 ) -> None:
@@ -87,7 +88,7 @@ def check_data(
     directories = _list_clinic_directories(path) if path.is_dir() else []
     paths = [file for directory in directories for file in list_exports(directory)] if directories else [path]
     text_name = find_text_column(text_column or (), column or ())
-    note_format = options.create_note_format([text_name], label_column, file_encoding)
+    note_format = options.create_note_format([text_name], label_column, file_encoding, id_column=id_column)
     samples = sample_columns(paths, note_format)
     proposals = propose_columns(text_column or (), column or (), samples)
     note_format = bind_columns(note_format, [proposal.column for proposal in proposals])

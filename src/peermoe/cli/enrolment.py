@@ -346,6 +346,7 @@ def join_as_clinic(
     text_column: options.TextColumnOption = None,
     column: options.LocalColumnOption = None,
     label_column: options.LabelColumnOption = "label",
+    id_column: options.IdColumnOption = None,
     file_encoding: options.FileEncodingOption = "utf-8",
     from_export: Annotated[
         Path | None, typer.Option(metavar="FILE", help="The export given to `init`. One clinic supplies it.")
@@ -361,7 +362,9 @@ def join_as_clinic(
     site = SiteOptions(
         api_port=api_port,
         link=LinkConfig(uplink_mbps=uplink_mbps, downlink_mbps=downlink_mbps, enforce=cap_bandwidth),
-        notes=options.create_note_format(text_column, label_column, file_encoding, column),
+        notes=options.create_note_format(
+            text_column, label_column, file_encoding, column, id_column=id_column
+        ),
         has_explicit_columns=bool(text_column),
         data_directory=data.absolute() if data else None,
         listen_address=listen,

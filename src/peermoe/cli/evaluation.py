@@ -17,8 +17,8 @@ from peermoe.cli.predictor import (
     open_predictor,
 )
 from peermoe.config import NoteFormat
-from peermoe.data.exports import check_exports
-from peermoe.data.notes import Notes, read_notes
+from peermoe.data.exports import check_export_file, check_exports
+from peermoe.data.notes import Notes
 from peermoe.errors import InputError
 from peermoe.model.acuity import find_urgent_indices
 from peermoe.model.evaluation import Evaluation, evaluate_predictions
@@ -34,6 +34,7 @@ def _read_test_notes(source: ModelSource, labels: Sequence[str], note_format: No
     )
     if node_config is None or node_config.data_directory is None:
         raise InputError("give the labelled notes in --input FILE")
+    note_format = msgspec.structs.replace(note_format, id_column=node_config.notes.id_column)
     if (notes := check_exports(node_config.data_directory, labels, note_format).test) is None:
         raise InputError(f"{node_config.data_directory} has no test.csv; give labelled notes in --input FILE")
     return notes
@@ -125,7 +126,7 @@ def evaluate_model(
     )
     urgent_indices = _parse_urgent_indices(urgent_labels, labels)
     if input_file:
-        notes = read_notes(input_file, labels, note_format)
+        notes = check_export_file(input_file, labels, note_format)
     else:
         notes = _read_test_notes(source, labels, note_format)
     if not notes.texts:

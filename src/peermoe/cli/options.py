@@ -96,6 +96,12 @@ LocalColumnOption = Annotated[
     typer.Option(metavar="NAME:number:UNIT", help="A unit that differs from the network's. Repeatable."),
 ]
 LabelColumnOption = Annotated[str, typer.Option(help="The column that holds the label.")]
+IdColumnOption = Annotated[
+    str | None,
+    typer.Option(
+        help="The visit's identifier. Its newest row replaces earlier ones.", show_default="such as visit_id"
+    ),
+]
 FileEncodingOption = Annotated[str, typer.Option(help="The exports' character encoding.")]
 DiskLimitOption = Annotated[
     float | None, typer.Option(callback=require_positive, help="A clinic's limit on stored blobs.")
@@ -205,9 +211,15 @@ def parse_model_overrides(
 
 
 def create_note_format(
-    text_columns: Sequence[str] | None, label_column: str, encoding: str, columns: Sequence[str] | None = None
+    text_columns: Sequence[str] | None,
+    label_column: str,
+    encoding: str,
+    columns: Sequence[str] | None = None,
+    id_column: str | None = None,
 ) -> NoteFormat:
-    return NoteFormat(tuple(text_columns or ["text"]), label_column, encoding, columns=tuple(columns or ()))
+    return NoteFormat(
+        tuple(text_columns or ["text"]), label_column, encoding, tuple(columns or ()), id_column
+    )
 
 
 def create_round_config(
