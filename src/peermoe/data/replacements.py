@@ -7,13 +7,13 @@ from pathlib import Path
 import numpy as np
 from numpy.typing import NDArray
 
+from peermoe.columns import get_text
 from peermoe.data.dates import FIELD_ORDERS, parse_timestamp, search_date
 from peermoe.data.duplicates import Mask
 from peermoe.data.notes import Notes
 from peermoe.data.table import normalise_name
 from peermoe.data.visits import NO_IDENTIFIER
 from peermoe.errors import InputError
-from peermoe.model.columns import get_text
 
 Indices = NDArray[np.intp]
 

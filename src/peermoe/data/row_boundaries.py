@@ -4,8 +4,8 @@ import re
 from collections import Counter
 from collections.abc import Iterator, Sequence
 
+from peermoe.columns import is_missing
 from peermoe.data.row import Row
-from peermoe.model.columns import is_missing
 
 # What reports and SQL clients write below their rows.
 _FOOTER_PATTERN = re.compile(

@@ -6,9 +6,9 @@ from collections.abc import Sequence
 
 import numpy as np
 
+from peermoe.columns import is_missing
 from peermoe.data.duplicates import Keys
 from peermoe.data.table import normalise_name
-from peermoe.model.columns import is_missing
 
 _IDENTIFIER_NAME_PATTERN = re.compile(
     r"(?:(?:ed|er)?(?:visit|encounter|stay|attendance|episode|case|account|patient|subject|record)|mrn|csn)"

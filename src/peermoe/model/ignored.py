@@ -7,7 +7,7 @@ from typing import Final, NamedTuple
 
 import numpy as np
 
-from peermoe.model.columns.record import UNFITTED_COLUMN
+from peermoe.columns.record import UNFITTED_COLUMN
 from peermoe.model.filtering import Removal
 from peermoe.model.protocol import Vector
 from peermoe.text import Readability

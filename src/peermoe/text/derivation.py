@@ -1,4 +1,4 @@
-"""Recognises the words that an affix or a second word derives from a vocabulary word: `unhelmeted`, `swingset`."""
+"""Recognises the derivations and compounds of vocabulary words: `unhelmeted`, `swingset`."""
 
 import re
 from collections.abc import Iterator

@@ -5,7 +5,17 @@ import pytest
 from tests.model.builtin.test_measurements import create_network, run_rounds
 
 
-@pytest.mark.parametrize("denial", ["no daytime seizure", "no fever, cough, seizure"])
+@pytest.mark.parametrize(
+    "denial",
+    [
+        "no seizure",
+        "no daytime seizure",
+        "no fever, cough, seizure",
+        "never had a seizure",
+        "free of seizure",
+        "Seizure No",
+    ],
+)
 @pytest.mark.parametrize(("finding", "expected"), [("chest pain", None), ("seizure", "1")])
 def test_training_on_denials_gives_a_report_no_mild_label(denial, finding, expected):
     network = create_network(())

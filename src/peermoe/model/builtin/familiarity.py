@@ -124,7 +124,7 @@ class FamiliarityTest:
     def _list_affirmed_words(
         self, features: Features, notes: Sequence[Note], is_selected: NDArray[np.bool_], *, is_rare: bool
     ) -> dict[int, list[str]]:
-        """Return each row's selected words that are rare in the vocabulary, or else those that are clinical."""
+        """Return each row's selected words that are rare, or else those that are clinical."""
         # A gate hash equals the term, but for its lowest bit, only for an affirmed word.
         is_selected = is_selected & (features.words.hashes == features.word_terms[:, 0] | 1)
         selected_terms, rows = set(features.word_terms[is_selected, 0].tolist()), {}

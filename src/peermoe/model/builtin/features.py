@@ -25,6 +25,7 @@ from peermoe.model.builtin.negation import (
 )
 from peermoe.model.builtin.spec import Options
 from peermoe.model.builtin.uncertain_scopes import NoteScopes, PhraseTest, list_trigger_indices
+from peermoe.model.emergency_list import EMERGENCY_TERMS
 from peermoe.progress import ProgressCallback, ignore_progress
 
 Indices = NDArray[np.intp]
@@ -51,6 +52,8 @@ _KINDS[list(b".,;|?!\n")] = _PUNCTUATION
 _KINDS[_SEPARATOR[0]] = _START
 _KINDS[list(SIGN_INITIALS)] = _SIGN
 _CUE_HASHES: Final = np.array(sorted(map(zlib.crc32, CUES)), np.uint32)
+_EMERGENCY_WORDS: Final = frozenset(" ".join(EMERGENCY_TERMS).encode().split())
+_EMERGENCY_LAST_HASHES: Final = [zlib.crc32(term.split()[-1].encode()) for term in EMERGENCY_TERMS]
 
 
 @dataclass(frozen=True)
@@ -270,6 +273,33 @@ def extract_other_readings(
     return readings, _compute_features(all_tokens, _hash_tokens(all_tokens), polarity_array, options)
 
 
+def _mark_uncertain_emergencies(
+    tokens: list[bytes], hashes: Hashes, polarities: bytearray, is_after_slash: Callable[[int], bool]
+) -> None:
+    """An ambiguous emergency term, as in `never had a seizure`, does not count as a trained report."""
+    offsets = np.append(np.flatnonzero(hashes == zlib.crc32(_SEPARATOR)), len(tokens))
+    is_affirmed = np.frombuffer(polarities, np.uint8) == AFFIRMED
+    positions = np.flatnonzero(np.isin(hashes, _EMERGENCY_LAST_HASHES) & is_affirmed)
+    for row in np.unique(np.searchsorted(offsets, positions, "right")).tolist():
+        start, stop = offsets[row - 1 : row + 1].tolist()
+        note_tokens = tokens[start:stop]
+        scopes = NoteScopes(
+            note_tokens,
+            polarities[start:stop],
+            functools.partial(lambda start, index: is_after_slash(start + index), start),
+            frozenset(),
+            _is_never_a_phrase,
+        )
+        for index in scopes.find_uncertain_indices(list_trigger_indices(note_tokens, _is_never_a_phrase)):
+            if note_tokens[index] in _EMERGENCY_WORDS and is_affirmed[start + index]:
+                polarities[start + index] = AMBIGUOUS
+
+
+def _is_never_a_phrase(first: bytes, second: bytes) -> bool:
+    """Features must not depend on the weights."""
+    return False
+
+
 def _extract_chunk(texts: Sequence[str], options: Options) -> Features:
     content = b"".join(map(_encode_text, texts))
     tokens = _TOKEN_PATTERN.findall(content)
@@ -278,9 +308,10 @@ def _extract_chunk(texts: Sequence[str], options: Options) -> Features:
     if options.negation:
         is_cue = _CUE_HASHES.take(np.searchsorted(_CUE_HASHES, hashes), mode="clip") == hashes
         cue_indices = np.flatnonzero(is_cue).tolist()
-        polarities = np.frombuffer(
-            compute_polarities(tokens, cue_indices, _create_slash_test(content)), np.uint8
-        )
+        is_after_slash = _create_slash_test(content)
+        flags = compute_polarities(tokens, cue_indices, is_after_slash)
+        _mark_uncertain_emergencies(tokens, hashes, flags, is_after_slash)
+        polarities = np.frombuffer(flags, np.uint8)
     return _compute_features(tokens, hashes, polarities, options)
 
 
