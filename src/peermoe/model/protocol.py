@@ -55,7 +55,7 @@ class ModelSpec(msgspec.Struct, frozen=True, kw_only=True):
     declarations: tuple[Column, ...] | msgspec.UnsetType = msgspec.UNSET
     # True if version 0 is the export of an earlier network, and therefore trained.
     is_restored: bool | msgspec.UnsetType = msgspec.UNSET
-    # Set by the PyTorch adapter. Two models with fingerprints must compute the same function.
+    # Of a custom model's code. It is measured for a new network, unless the model sets it.
     fingerprint: Fingerprint | msgspec.UnsetType = msgspec.UNSET
     # True if every clinic can compute the initial weights; otherwise they spread through peers.
     seeded: bool = True

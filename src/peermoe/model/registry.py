@@ -20,6 +20,7 @@ from peermoe.model.filtering import FilteredModel
 from peermoe.model.fingerprint import describe_code_mismatch
 from peermoe.model.frozen import InlineModel, inline_frozen_shapes
 from peermoe.model.mean_aggregator import MeanAggregator
+from peermoe.model.probe import measure_fingerprint
 from peermoe.model.protocol import Model, ModelSpec, SharedAggregator
 from peermoe.text import Vocabulary, read_vocabulary
 from peermoe.text.vocabulary import WORD_PATTERN, find_word_kind, fold_word
@@ -77,7 +78,7 @@ def _create_undeclared_spec(
             f"model {model!r} is custom, so only its own code can set its expert size and options"
         )
     else:
-        spec = _call_factory(model, tuple(labels)).spec
+        spec = _add_fingerprint(_call_factory(model, tuple(labels)))
     if tuple(spec.labels) != tuple(labels):
         raise InputError(f"model {model!r} has labels {list(spec.labels)}, expected {list(labels)}")
     return msgspec.structs.replace(spec, columns=tuple(columns) or spec.columns)
@@ -131,6 +132,11 @@ def add_column_names(spec: ModelSpec, names: Sequence[str]) -> ModelSpec:
     )
 
 
+def _add_fingerprint(model: Model) -> ModelSpec:
+    fingerprint = model.spec.fingerprint or measure_fingerprint(model)
+    return msgspec.structs.replace(model.spec, fingerprint=fingerprint or msgspec.UNSET)
+
+
 def _create_model(spec: ModelSpec, factory: str | None) -> Model:
     if factory:
         model = _call_factory(factory, tuple(spec.labels))
@@ -140,7 +146,7 @@ def _create_model(spec: ModelSpec, factory: str | None) -> Model:
         )
     else:
         return builtin.create_model(spec) if spec.name == BUILTIN_MODEL else synthetic.SyntheticModel(spec)
-    if mismatch := describe_spec_mismatch(spec, model.spec):
+    if mismatch := describe_spec_mismatch(spec, _add_fingerprint(model) if spec.fingerprint else model.spec):
         raise InputError(f"model {factory!r} is not the expected model: {mismatch}")
     return InlineModel(model) if model.spec.frozen_shapes and not spec.frozen_shapes else model
 
@@ -171,6 +177,8 @@ def describe_spec_mismatch(expected: ModelSpec, actual: ModelSpec) -> str | None
     code_mismatch = None
     if expected.fingerprint and actual.fingerprint:
         code_mismatch = describe_code_mismatch(expected.fingerprint, actual.fingerprint)
+    elif expected.fingerprint and not expected.fingerprint.input_digest and expected.fingerprint.outputs:
+        code_mismatch = "its code fails on texts and weights that the network's code answers"
     actual = msgspec.structs.replace(actual, fingerprint=expected.fingerprint)
     # The round trip makes lists and tuples equal.
     expected_fields, actual_fields = (

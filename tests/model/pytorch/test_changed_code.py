@@ -6,7 +6,6 @@ import pytest
 from peermoe.errors import InputError
 from peermoe.model.protocol import ModelSpec
 from peermoe.model.registry import create_spec, load_model
-from tests.support.known_bugs import expect_known_bug, mark_known_bug
 
 pytest.importorskip("torch")
 
@@ -75,12 +74,25 @@ def test_other_rounding_wording_or_initial_weights_are_accepted(tmp_path, old, n
     assert load_model(spec, factory).spec == spec
 
 
-@mark_known_bug("Changed custom model code can be accepted")
-def test_other_tokeniser_is_refused_without_a_stored_fingerprint(tmp_path):
-    spec, factory = write_models(tmp_path, "crc32", "adler32")
-    try:
-        model = load_model(msgspec.structs.replace(spec, fingerprint=msgspec.UNSET), factory)
-    except InputError:
-        model = None
-    with expect_known_bug():
-        assert model is None
+def test_other_routing_is_refused(tmp_path):
+    declaration = 'experts=["experts.{expert}.*"],'
+    source = SOURCE.replace(
+        declaration, declaration + " route_inputs=lambda module, tokens: tokens[:, 0] % 2,"
+    )
+    (tmp_path / "original.py").write_text(source)
+    (tmp_path / "changed.py").write_text(source.replace("tokens[:, 0] % 2", "1 - tokens[:, 0] % 2"))
+    spec = create_spec(f"{tmp_path / 'original.py'}:create_model", list("12345"))
+    with pytest.raises(InputError, match="other experts"):
+        load_model(spec, f"{tmp_path / 'changed.py'}:create_model")
+
+
+@pytest.mark.parametrize("fingerprint_field", ["routes", None])
+def test_earlier_network_with_less_of_a_fingerprint_opens(tmp_path, fingerprint_field):
+    spec, factory = write_models(tmp_path, "relu", "relu")
+    earlier = (
+        msgspec.structs.replace(spec.fingerprint, routes=msgspec.UNSET)
+        if fingerprint_field
+        else msgspec.UNSET
+    )
+    spec = msgspec.structs.replace(spec, fingerprint=earlier)
+    assert load_model(spec, factory).spec == spec

@@ -28,6 +28,8 @@ _TOKENIZER_FILE: Final = "tokenizer.json"
 # In order of preference. The quantised file is a quarter of the size and three times as fast.
 _MODEL_FILES: Final = ("onnx/model_quantized.onnx", "onnx/model.onnx", "model_quantized.onnx", "model.onnx")
 _HUB_NAME_PATTERN: Final = re.compile(r"\w[\w.-]*/\w[\w.-]*")
+# The protobuf encoding of the entry `location` in a tensor's `external_data`, up to its value's length.
+_LOCATION_PATTERN: Final = re.compile(rb"\x0a\x08location\x12([\x80-\xff]?[\x00-\x7f])")
 _MAX_TOKEN_COUNT: Final = 128
 # No 128 tokens of a vocabulary's words are longer, so the tokenizer need not read the rest.
 _MAX_TEXT_LENGTH: Final = 4096
@@ -42,18 +44,41 @@ class EncoderFiles:
     revision: str = ""
 
     def compute_digest(self) -> str:
-        parts = (blake3().update_mmap(path).digest() for path in (self.model, self.tokenizer))
-        return blake3(b"".join(parts)).hexdigest()
+        external_paths = (self.model.parent / name for name in _list_external_files(self.model))
+        return _hash_files(self.model, self.tokenizer, *external_paths)
+
+    def matches_digest(self, expected_digest: str) -> bool:
+        # A network from before 0.3.0 recorded nothing about external weights.
+        return (
+            expected_digest == _hash_files(self.model, self.tokenizer)
+            or expected_digest == self.compute_digest()
+        )
 
     def check_digest(self, expected_digest: str) -> str:
-        """Return the digest of both files. Raises InputError if `expected_digest` is given and differs."""
+        """Return the digest of all files. Raises InputError if `expected_digest` is given and differs."""
         digest = self.compute_digest()
-        if expected_digest not in ("", digest):
+        if expected_digest not in ("", digest) and not self.matches_digest(expected_digest):
             raise InputError(
                 f"the encoder {self.model} with {self.tokenizer.name} has the digest {digest}, "
                 f"expected {expected_digest}; every clinic needs the files with which the network was created"
             )
         return digest
+
+
+def _hash_files(*paths: Path) -> str:
+    try:
+        return blake3(b"".join(blake3().update_mmap(path).digest() for path in paths)).hexdigest()
+    except OSError as error:
+        raise InputError(f"cannot read the encoder's files {', '.join(map(str, paths))}: {error}") from None
+
+
+def _list_external_files(model: Path) -> list[str]:
+    """Return the files from which onnxruntime reads tensors, relative to the directory of `model`."""
+    content, names = model.read_bytes(), set()
+    for match in _LOCATION_PATTERN.finditer(content):
+        length = sum((byte & 127) << 7 * index for index, byte in enumerate(match[1]))
+        names.add(os.fsdecode(content[match.end() : match.end() + length]))
+    return sorted(names)
 
 
 def find_encoder_files(source: str, revision: str = "", digest: str = "") -> EncoderFiles:
@@ -88,7 +113,7 @@ def _find_cached_files(name: str, revision: str, digest: str) -> EncoderFiles | 
             model = try_to_load_from_cache(name, file_name, revision=revision)
             if isinstance(model, str) and isinstance(tokenizer, str):
                 files = EncoderFiles(Path(model), Path(tokenizer), revision)
-                if files.compute_digest() == digest:
+                if files.matches_digest(digest):
                     return files
     return None
 
@@ -108,7 +133,10 @@ def _download_files(name: str, revision: str) -> EncoderFiles:
         for file_name in _MODEL_FILES:
             if try_to_load_from_cache(name, file_name, revision=revision) is not _CACHED_NO_EXIST:
                 with contextlib.suppress(errors.RemoteEntryNotFoundError):
-                    return EncoderFiles(fetch_file(file_name), tokenizer, revision)
+                    model = fetch_file(file_name)
+                    for external_name in _list_external_files(model):
+                        fetch_file(str(Path(file_name).parent / external_name))
+                    return EncoderFiles(model, tokenizer, revision)
     except Exception as error:
         # The HTTP client's messages quote a proxy URL that it cannot parse, with the password.
         cause = getattr(error, "strerror", None) or type(error).__name__

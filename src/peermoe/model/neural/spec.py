@@ -62,7 +62,10 @@ def create_spec(
     dimension = Encoder(files).measure_dimension()
     source = parsed.encoder if files.revision else str(Path(parsed.encoder).resolve())
     parsed = msgspec.structs.replace(
-        parsed, encoder=source, encoder_revision=files.revision, encoder_digest=digest
+        parsed,
+        encoder=source,
+        encoder_revision=files.revision,
+        encoder_digest=parsed.encoder_digest or digest,
     )
 
     linear_bytes = 4 * len(labels) * spec.expert_shapes["linear"][1]

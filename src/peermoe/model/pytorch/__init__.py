@@ -2,5 +2,6 @@
 
 from peermoe.model.pytorch.declaration import Declaration
 from peermoe.model.pytorch.model import TorchModel
+from peermoe.model.pytorch.optimisation import TrainedTensors
 
-__all__ = ["Declaration", "TorchModel"]
+__all__ = ["Declaration", "TorchModel", "TrainedTensors"]

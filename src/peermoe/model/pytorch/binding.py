@@ -14,6 +14,7 @@ import torch
 from peermoe.errors import InputError
 from peermoe.model.frozen import format_frozen_name
 from peermoe.model.protocol import FROZEN, SHARED, Shapes, Tensors, Vector
+from peermoe.model.pytorch.adapted_layers import PartIndex, list_expert_parts
 from peermoe.model.pytorch.declaration import Declaration
 from peermoe.model.pytorch.isolation import create_isolated_module
 from peermoe.model.pytorch.randomness import SeededGenerator
@@ -27,26 +28,38 @@ _FIELDS: Final = ("personal", "experts", "stacked_experts", "shared")
 
 @dataclasses.dataclass(frozen=True)
 class Slot:
-    """A tensor of the module, or one expert's row of a stacked tensor."""
+    """A tensor of the module, or one expert's part of a stacked tensor."""
 
     module: torch.nn.Module
     name: str
     is_trainable: bool
     is_frozen: bool
-    row: int | None = None
+    part: PartIndex | None = None
+    # An entry of `state_dict` that is no parameter or buffer, such as the scales of a quantised weight.
+    unregistered_tensor: torch.Tensor | None = None
+    # Whether `state_dict` computes that entry anew in each call, so that it cannot be written.
+    is_derived: bool = False
+
+    @property
+    def row(self) -> int | None:
+        return self.part if isinstance(self.part, int) else None
 
     @property
     def tensor(self) -> torch.Tensor:
         """Looked up on every use, because `forward` may assign a new tensor to a buffer."""
+        if self.unregistered_tensor is not None:
+            return self.unregistered_tensor
         tensor: torch.Tensor = operator.attrgetter(self.name)(self.module)
         return tensor
 
-    def select_part(self, tensor: torch.Tensor) -> torch.Tensor:
-        # Unlike `detach`, `data` lets one row be loaded while autograd holds another for the backward pass.
-        return tensor.data if self.row is None else tensor.data[self.row]
-
     def get_view(self) -> torch.Tensor:
-        return self.select_part(self.tensor)
+        # Unlike `detach`, `data` lets one row be loaded while autograd holds another for the backward pass.
+        return self.tensor.data if self.part is None else self.tensor.data[self.part]
+
+    def get_gradient(self) -> torch.Tensor | None:
+        if (gradient := self.tensor.grad) is None:
+            return None
+        return (gradient if self.part is None else gradient.to_dense()[self.part]).float()
 
 
 def convert_tensor(tensor: torch.Tensor) -> Vector:
@@ -66,10 +79,9 @@ def _is_frozen(declaration: Declaration, name: str, tensor: torch.Tensor) -> boo
     return not tensor.is_floating_point() or not bool(tensor.isfinite().all())
 
 
-def _assign_tensor(
-    declaration: Declaration, module: torch.nn.Module, name: str, tensor: torch.Tensor
-) -> Iterator[tuple[int, str, Slot]]:
-    """Yield the group, the name within the group and the slot of each part of `tensor`."""
+def _assign_tensor(declaration: Declaration, slot: Slot) -> Iterator[tuple[int, str, Slot]]:
+    """Yield the group, the name within the group and the slot of each part of the tensor in `slot`."""
+    name, tensor = slot.name, slot.tensor
     matches = (
         (field, match)
         for field in _FIELDS
@@ -83,16 +95,19 @@ def _assign_tensor(
         raise InputError(
             f"tensor {name!r} ({tensor.dtype}, shape {tuple(tensor.shape)}) cannot be in {field}"
         )
-    is_frozen = _is_frozen(declaration, name, tensor)
-    slot = Slot(module, name, tensor.requires_grad and not is_frozen, is_frozen)
-    if field == "experts":
+    if field == "stacked_experts":
+        for expert, part in enumerate(list_expert_parts(slot.module, name, tensor)):
+            yield expert, name, dataclasses.replace(slot, part=part)
+    elif field == "experts" and match.lastindex:
         # Without its index, a tensor has the same name in every expert.
         local_name = name[: match.start(1)] + name[match.end(1) :].removeprefix(".")
         yield int(match[1]), local_name, slot
-    elif field == "stacked_experts":
-        yield from ((row, name, dataclasses.replace(slot, row=row)) for row in range(len(tensor)))
+    elif field == "personal":
+        yield PERSONAL, name, slot
+    elif field == "experts" or not (declaration.experts or declaration.stacked_experts or slot.is_frozen):
+        yield 0, name, slot
     else:
-        yield PERSONAL if field == "personal" else SHARED, name, slot
+        yield SHARED, name, slot
 
 
 def _group_tensors(declaration: Declaration, module: torch.nn.Module) -> dict[int, dict[str, Slot]]:
@@ -105,8 +120,16 @@ def _group_tensors(declaration: Declaration, module: torch.nn.Module) -> dict[in
                 raise InputError(f"the {field} pattern {pattern!r} matches no tensor of the module")
     groups: dict[int, dict[str, Slot]] = defaultdict(dict, {SHARED: {}, PERSONAL: {}})
     first_uses: dict[int, tuple[str, list[int]]] = {}
+    registered_ids = {id(tensor) for tensor in (*module.parameters(), *module.buffers())}
+    repeated_state = module.state_dict(keep_vars=True)
     for name, tensor in tensors.items():
-        parts = list(_assign_tensor(declaration, module, name, tensor))
+        if id(tensor) in registered_ids:
+            is_frozen = _is_frozen(declaration, name, tensor)
+            slot = Slot(module, name, tensor.requires_grad and not is_frozen, is_frozen)
+        else:
+            is_derived = repeated_state[name] is not tensor
+            slot = Slot(module, name, False, True, unregistered_tensor=tensor, is_derived=is_derived)
+        parts = list(_assign_tensor(declaration, slot))
         indices = [group for group, _, _ in parts]
         first_name, first_indices = first_uses.setdefault(id(tensor), (name, indices))
         if indices != first_indices:
@@ -145,7 +168,7 @@ class BoundModule:
         # The last shared weights, which include the frozen tensors unless those are inline.
         self._shared: Tensors = {}
         if not self.expert_count:
-            raise InputError("no tensor is declared in experts or stacked_experts")
+            raise InputError("every tensor is frozen or personal, so the network has nothing to train")
         shapes = [_get_shapes(self.groups.get(expert, {})) for expert in range(self.expert_count)]
         for expert in range(self.expert_count):
             if not shapes[expert] or shapes[expert] != shapes[0]:
@@ -210,6 +233,11 @@ class BoundModule:
             # magnitude is of the right order, whereas zero would multiply the layer's output by 300.
             if name.endswith("running_var"):
                 values.abs_()
+            if slot.is_derived and not torch.equal(view.float(), values):
+                raise InputError(
+                    f"tensor {slot.name!r} differs from the network's and cannot be loaded, because "
+                    "state_dict computes it; create_module must load the same layer at every clinic"
+                )
             view.copy_(values if view.is_floating_point() else values.round())
         self._loaded_weights[group] = weights
 
@@ -220,9 +248,8 @@ class BoundModule:
     def clear_experts(self) -> None:
         """Set every expert to zeros that take no memory until the expert is loaded."""
         self.set_mode(is_training=True)
-        for tensor in {
-            slot.tensor for expert in range(self.expert_count) for slot in self.groups[expert].values()
-        }:
+        slots = [slot for expert in range(self.expert_count) for slot in self.groups[expert].values()]
+        for tensor in {slot.tensor for slot in slots if slot.unregistered_tensor is None}:
             # calloc would reuse and touch the memory just freed; a new mapping is always untouched.
             pages = mmap.mmap(-1, max(tensor.nbytes, mmap.PAGESIZE), mmap.MAP_PRIVATE)
             zeros = torch.frombuffer(pages, dtype=tensor.dtype)

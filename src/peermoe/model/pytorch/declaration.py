@@ -9,6 +9,7 @@ import torch
 
 from peermoe.errors import InputError
 from peermoe.model.mean_aggregator import DEFAULT_SAMPLE_SIZE
+from peermoe.model.pytorch.optimisation import Optimizers, TrainedTensors
 
 # Whatever `encode_texts` returns. The adapter only passes it on.
 Inputs = Any
@@ -24,7 +25,8 @@ class Declaration:
     # Patterns of state_dict names, in which `*` matches any text. Every tensor must match one, so that
     # none leaves a clinic by default. The first match counts: personal, experts, stacked_experts, shared.
     personal: Sequence[str] = ()
-    # `{expert}` matches the expert's index.
+    # `{expert}` matches the expert's index; a model with one expert omits it. Without `experts` and
+    # `stacked_experts`, the `shared` tensors that are not frozen form one expert.
     experts: Sequence[str] = ()
     # Tensors whose first dimension is the expert's index.
     stacked_experts: Sequence[str] = ()
@@ -39,7 +41,7 @@ class Declaration:
     compute_logits: Callable[[Any, Inputs], torch.Tensor] = lambda module, inputs: module(inputs)
     # Takes the module, inputs and label indices. With None, the loss is the logits' cross-entropy.
     compute_loss: Callable[[Any, Inputs, torch.Tensor], torch.Tensor] | None = None
-    create_optimizer: Callable[[list[torch.Tensor]], torch.optim.Optimizer] = torch.optim.Adam
+    create_optimizer: Callable[[TrainedTensors], Optimizers] = torch.optim.Adam
 
     # A safetensors state_dict. Only a clinic that has this file offers the initial weights.
     checkpoint: Path | str | None = None
@@ -55,7 +57,10 @@ class Declaration:
         for field in ("personal", "experts", "stacked_experts", "shared", "frozen"):
             if isinstance(patterns := getattr(self, field), str):
                 raise InputError(f"{field} is the string {patterns!r}; expected a list of patterns")
-        for pattern in self.experts:
+        if self.route_inputs and not (self.experts or self.stacked_experts):
+            raise InputError("route_inputs is set, but no tensor is declared in experts or stacked_experts")
+        is_numbered = self.stacked_experts or any("{" in pattern for pattern in self.experts)
+        for pattern in self.experts if is_numbered else ():
             if pattern.count("{expert}") != 1:
                 raise InputError(f"the experts pattern {pattern!r} must contain {{expert}} exactly once")
         for field in ("batch_size", "epoch_count", "max_note_count", "experts_per_round", "thread_count"):

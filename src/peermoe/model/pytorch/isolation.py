@@ -11,6 +11,7 @@ import torch
 
 from peermoe.errors import InputError
 from peermoe.model.fingerprint import PROBE_TEXTS
+from peermoe.model.pytorch.adapted_layers import disable_repacking
 from peermoe.model.pytorch.declaration import Declaration
 from peermoe.model.pytorch.reused_buffers import BufferRedirection
 
@@ -30,12 +31,14 @@ def create_isolated_module(declaration: Declaration) -> tuple[torch.nn.Module, B
     The list is empty unless the module must run under a `BufferRedirection`.
     """
     module = declaration.create_module()
+    disable_repacking(module)
     buffers = {name: buffer.detach() for name, buffer in module.named_buffers() if _has_storage(buffer)}
+    persistent_names = module.state_dict(keep_vars=True).keys()
     # Keeping the storages keeps their addresses from being allocated again.
     originals = {
         name: tensor.untyped_storage()
-        for name, tensor in module.state_dict(keep_vars=True).items()
-        if _has_storage(tensor)
+        for name, tensor in [*module.named_parameters(), *module.named_buffers()]
+        if name in persistent_names and _has_storage(tensor)
     }
     module = _copy_used_members(module, {})
     tensors = list(filter(_has_storage, [*module.parameters(), *module.buffers()]))

@@ -1,11 +1,6 @@
 """The spec, initial weights and trainers of a declared PyTorch module."""
 
-import functools
-from pathlib import Path
-
 import msgspec
-import safetensors
-import safetensors.torch
 import torch
 
 from peermoe.errors import InputError
@@ -13,6 +8,7 @@ from peermoe.model.mean_aggregator import SAMPLE_SIZE_OPTION
 from peermoe.model.protocol import FROZEN, SHARED, ModelSpec, Tensors, Trainer
 from peermoe.model.pytorch.binding import BoundModule
 from peermoe.model.pytorch.declaration import Declaration
+from peermoe.model.pytorch.initial_weights import InitialWeights
 from peermoe.model.pytorch.probe import (
     compute_fingerprint,
     detect_random_evaluation,
@@ -28,7 +24,7 @@ class TorchModel:
         torch.set_num_threads(1)
         module = BoundModule(declaration)
         # The first optimiser imports much of PyTorch. Here that happens once, before the fork and any round.
-        declaration.create_optimizer([torch.zeros(1, 1)])
+        torch.optim.Adam([torch.zeros(1)])
         if not module.get_shapes(0):
             raise InputError("every tensor of the experts is frozen")
         # The encoding error of a buffer, such as a variance, can exceed its value.
@@ -48,25 +44,13 @@ class TorchModel:
             experts_per_round=declaration.experts_per_round,
             options={SAMPLE_SIZE_OPTION: declaration.shared_sample_size},
         )
+        self._initial_weights = InitialWeights(declaration, self.spec)
         self._has_random_evaluation = detect_random_evaluation(declaration, module)
         self._normalises_weights = detect_weight_normalisation(declaration, module)
 
     def create_initial_weights(self, expert: int) -> Tensors | None:
-        checkpoint = self._declaration.checkpoint
-        if checkpoint is not None and not Path(checkpoint).exists():
-            return None
-        return self._initial_module.read_weights(expert)
+        return self._initial_weights.read_weights(expert)
 
     def create_trainer(self, clinic: str) -> Trainer:
         torch.set_num_threads(self._declaration.thread_count)
         return TorchTrainer(self._declaration, clinic, self._has_random_evaluation, self._normalises_weights)
-
-    @functools.cached_property
-    def _initial_module(self) -> BoundModule:
-        bound = BoundModule(self._declaration)
-        if (checkpoint := self._declaration.checkpoint) is not None:
-            try:
-                safetensors.torch.load_model(bound.module, checkpoint)
-            except (OSError, RuntimeError, safetensors.SafetensorError) as error:
-                raise InputError(f"cannot load safetensors checkpoint {checkpoint}: {error}") from None
-        return bound

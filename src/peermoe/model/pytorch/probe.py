@@ -2,24 +2,18 @@
 
 import contextlib
 import hashlib
-import math
 from collections.abc import Iterator, Mapping
 
 import numpy as np
 import torch
 
-from peermoe.model.fingerprint import PROBE_TEXTS, Fingerprint
+from peermoe.model.fingerprint import PROBE_TEXTS, Fingerprint, create_fingerprint, generate_probe_tensor
 from peermoe.model.protocol import Vector
 from peermoe.model.pytorch.binding import BoundModule, convert_tensor
 from peermoe.model.pytorch.declaration import Declaration
 from peermoe.model.pytorch.isolation import redirect_buffers
 from peermoe.model.pytorch.randomness import SeededGenerator
 
-# A prime, so that the rows of a tensor differ.
-_BLOCK_LENGTH = 65521
-_PROJECTION_COUNT = 4
-# As shares of the differences between texts, and of the largest logit.
-_SPREAD_TOLERANCE, _MIN_ROUNDING_TOLERANCE = 0.1, 2e-3
 _ROUNDING_STEP_COUNT = 4
 
 
@@ -36,12 +30,9 @@ def compute_fingerprint(declaration: Declaration, module: BoundModule) -> Finger
             epsilon = _load_probe_weights(module)
             module.set_mode(is_training=False)
             logits, repeated = (_compute_logits(declaration, module) for _ in range(2))
-            rounding = max(_MIN_ROUNDING_TOLERANCE, _ROUNDING_STEP_COUNT * epsilon) * np.abs(logits).max()
             if np.isfinite(logits).all() and np.array_equal(logits, repeated):
-                projection = _generate_values("projection", (logits.shape[1], _PROJECTION_COUNT))
-                outputs = logits @ (projection / np.linalg.norm(projection, axis=0))
-                tolerance = max(_SPREAD_TOLERANCE * outputs.std(axis=0).mean(), rounding)
-                return Fingerprint(digest, tuple(map(tuple, outputs.tolist())), float(tolerance))
+                routes = _list_routes(declaration, module)
+                return create_fingerprint(digest, logits, routes, _ROUNDING_STEP_COUNT * epsilon)
     return Fingerprint(digest)
 
 
@@ -89,6 +80,14 @@ def _compute_logits(declaration: Declaration, module: BoundModule) -> Vector:
         return convert_tensor(declaration.compute_logits(module.module, inputs))
 
 
+def _list_routes(declaration: Declaration, module: BoundModule) -> list[list[int]]:
+    if declaration.route_inputs is None:
+        return [list(range(module.expert_count))] * len(PROBE_TEXTS)
+    with redirect_buffers(module.buffer_copies):
+        indices = declaration.route_inputs(module.module, declaration.encode_texts(list(PROBE_TEXTS)))
+    return indices.reshape(len(PROBE_TEXTS), -1).tolist()
+
+
 def _hash_inputs(declaration: Declaration) -> str:
     tensors = _iterate_integers(declaration.encode_texts(list(PROBE_TEXTS)))
     return hashlib.sha256(repr(list(tensors)).encode()).hexdigest()[:16]
@@ -108,27 +107,17 @@ def _iterate_integers(inputs: object) -> Iterator[object]:
             yield from _iterate_integers(item)
 
 
-def _generate_values(name: str, shape: tuple[int, ...]) -> Vector:
-    """Uniform in [-1, 1), and equal on every machine, unlike PyTorch's initialisers."""
-    content = hashlib.shake_128(name.encode()).digest(min(math.prod(shape), _BLOCK_LENGTH))
-    return np.resize(np.frombuffer(content, np.int8).astype(np.float32) / np.float32(128), shape)
-
-
 def _load_probe_weights(module: BoundModule) -> float:
     """Return the rounding step of the least precise tensor."""
     epsilon = 0.0
     for group, slots in module.groups.items():
         for name, slot in slots.items():
             view = slot.get_view()
-            # Indices and masks keep their meaning.
+            # Indices, masks and quantised weights keep their meaning.
+            if slot.unregistered_tensor is not None:
+                continue
             if not view.is_floating_point() or (slot.is_frozen and not view.isfinite().all()):
                 continue
-            values = _generate_values(f"{group}.{name}", tuple(view.shape))
-            if view.ndim > 1:
-                values *= np.float32(math.sqrt(3 / max(math.prod(view.shape[1:]), 1)))
-            else:
-                # Scales and variances must be positive.
-                values = np.asarray(values / 8 + (not name.endswith(("bias", "mean"))))
-            view.copy_(torch.from_numpy(values))
+            view.copy_(torch.from_numpy(generate_probe_tensor(group, name, tuple(view.shape))))
             epsilon = max(epsilon, torch.finfo(view.dtype).eps)
     return epsilon

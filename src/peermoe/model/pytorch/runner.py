@@ -13,6 +13,7 @@ from peermoe.model.pytorch.binding import PERSONAL, BoundModule, Slot, convert_t
 from peermoe.model.pytorch.declaration import Declaration, Inputs
 from peermoe.model.pytorch.isolation import redirect_buffers
 from peermoe.model.pytorch.on_demand import OnDemandExperts, UnloadedExpertMask
+from peermoe.model.pytorch.optimisation import TrainedTensors, step_optimizers
 
 Routes = list[list[int]]
 
@@ -70,6 +71,7 @@ class ModuleRunner(BoundModule):
         bases: Mapping[int, Tensors],
         batches: Iterable[tuple[Inputs, torch.Tensor]],
         load_expert: ExpertLoader,
+        round_number: int,
     ) -> dict[int, dict[str, Vector]]:
         """Train the groups in `bases` and return their new weights. Call `load_common_weights` first."""
         self.unfold_weights()
@@ -86,7 +88,7 @@ class ModuleRunner(BoundModule):
                     masters[group, name] = slot, master
                     slot.tensor.requires_grad_(True)
         try:
-            self._run_steps(list(masters.values()), batches, _pin_experts(bases, load_expert))
+            self._run_steps(list(masters.values()), batches, _pin_experts(bases, load_expert), round_number)
             results = {group: self.read_weights(group) for group in bases}
         finally:
             self.module.requires_grad_(False).zero_grad()
@@ -115,8 +117,10 @@ class ModuleRunner(BoundModule):
         masters: list[tuple[Slot, torch.Tensor]],
         batches: Iterable[tuple[Inputs, torch.Tensor]],
         load_expert: ExpertLoader,
+        round_number: int,
     ) -> None:
-        optimizer = self._declaration.create_optimizer([master for _, master in masters]) if masters else None
+        tensors = TrainedTensors([(slot.name, master) for slot, master in masters], round_number)
+        optimizers = self._declaration.create_optimizer(tensors) if masters else None
         on_demand = OnDemandExperts(self, lambda expert: self.load_weights(expert, load_expert(expert)))
         for inputs, labels in batches:
             routes = self.route_inputs(inputs, len(labels))
@@ -125,14 +129,11 @@ class ModuleRunner(BoundModule):
             self.load_experts(routes, load_expert)
             with on_demand, redirect_buffers(self.buffer_copies):
                 loss = self._compute_loss(inputs, labels)
-            if optimizer is None or not loss.requires_grad:
+            if optimizers is None or not loss.requires_grad:
                 continue
             self.module.zero_grad()
             torch.autograd.backward(loss)
-            for slot, master in masters:
-                gradient = slot.tensor.grad
-                master.grad = None if gradient is None else slot.select_part(gradient.to_dense()).float()
-            optimizer.step()
+            step_optimizers(optimizers, {master: slot.get_gradient() for slot, master in masters})
             for slot, master in masters:
                 slot.get_view().copy_(master)
 

@@ -301,4 +301,6 @@ class TorchTrainer:
         self._training.load_common_weights(shared, self._personal)
         # Seeding dropout makes a retrained contribution identical to the first.
         with SeededGenerator(generator.getrandbits(63)) as torch_generator:
-            return self._training.train_groups(bases, iterate_batches(), fetch_expert)
+            return self._training.train_groups(
+                bases, iterate_batches(), fetch_expert, 0 if PERSONAL in bases else round_number
+            )

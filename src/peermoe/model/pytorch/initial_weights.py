@@ -1,0 +1,65 @@
+"""Version 0 of a declared module, without keeping the module in memory."""
+
+import contextlib
+import functools
+import tempfile
+from collections.abc import Iterator
+from pathlib import Path
+
+import numpy as np
+import safetensors
+import safetensors.torch
+
+from peermoe.errors import InputError
+from peermoe.model.layout import ModelLayout
+from peermoe.model.protocol import FROZEN, SHARED, ModelSpec, Tensors
+from peermoe.model.pytorch.binding import BoundModule
+from peermoe.model.pytorch.declaration import Declaration
+
+
+class InitialWeights:
+    def __init__(self, declaration: Declaration, spec: ModelSpec) -> None:
+        self._declaration = declaration
+        self._layout = ModelLayout(spec)
+
+    def read_weights(self, expert: int) -> Tensors | None:
+        checkpoint = self._declaration.checkpoint
+        if checkpoint is not None and not Path(checkpoint).exists():
+            return None
+        tensors = self._shared if expert == SHARED else self._mapped_groups[expert]
+        return {name: np.array(tensor) for name, tensor in tensors.items()}
+
+    @functools.cached_property
+    def _shared(self) -> Tensors:
+        """Every start reads these, and most read nothing else."""
+        with self._open_module() as bound:
+            return bound.read_weights(SHARED)
+
+    @functools.cached_property
+    def _mapped_groups(self) -> dict[int, Tensors]:
+        """Experts are requested one by one, and building the module for each would take quadratic time."""
+        with self._open_module() as bound, tempfile.TemporaryFile() as file:
+            layouts = {
+                group: self._layout.get_layout(group) for group in (FROZEN, *range(bound.expert_count))
+            }
+            for group, layout in layouts.items():
+                file.write(layout.flatten_tensors(bound.read_weights(group)).data)
+            file.flush()
+            vector = np.memmap(file, np.float32, "r")
+        ends = np.cumsum([layout.element_count for layout in layouts.values()])
+        return {
+            group: layout.split_vector(part)
+            for (group, layout), part in zip(layouts.items(), np.split(vector, ends[:-1]), strict=True)
+        }
+
+    @contextlib.contextmanager
+    def _open_module(self) -> Iterator[BoundModule]:
+        bound = BoundModule(self._declaration)
+        if (checkpoint := self._declaration.checkpoint) is not None:
+            try:
+                safetensors.torch.load_model(bound.module, checkpoint)
+            except (OSError, RuntimeError, safetensors.SafetensorError) as error:
+                raise InputError(f"cannot load safetensors checkpoint {checkpoint}: {error}") from None
+        yield bound
+        # Reference cycles would keep the module until a later collection.
+        bound.clear_experts()
