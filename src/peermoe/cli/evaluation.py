@@ -9,6 +9,7 @@ import typer
 
 from peermoe.cli import options
 from peermoe.cli.approval import evaluate_fleet
+from peermoe.cli.local_comparison import compare_with_local_only
 from peermoe.cli.node_api import find_clinic_config, find_coordinator
 from peermoe.cli.option_groups import expand_option_groups
 from peermoe.cli.predictor import (
@@ -103,13 +104,20 @@ def evaluate_model(
     timeout_s: Annotated[
         float, typer.Option("--timeout", min=1, max=3600, help="With --fleet, seconds to wait for a clinic.")
     ] = 600,
+    is_local_only: Annotated[
+        bool,
+        typer.Option("--local-only", help="Also train the model on this clinic's notes alone, and compare."),
+    ] = False,
+    local_round_count: Annotated[
+        int, typer.Option("--local-rounds", min=1, help="With --local-only, the rounds to train.")
+    ] = 40,
     as_json: Annotated[bool, typer.Option("--json", help="Print one JSON object.")] = False,
 ) -> None:
     """Print accuracy, under-triage, calibration, abstentions and the confusion matrix."""
     if is_fleet or release is not None:
         is_local = source != ModelSource(config=source.config, cluster=source.cluster)
         if not (is_fleet and release) or any(
-            (is_local, input_file, text_column, label_column, file_encoding)
+            (is_local, is_local_only, input_file, text_column, label_column, file_encoding)
         ):
             raise InputError(
                 "--release NAME and --fleet go together, with the coordinator's --config or --cluster; "
@@ -119,6 +127,9 @@ def evaluate_model(
         urgent = options.parse_labels(urgent_labels) if urgent_labels else None
         evaluate_fleet(api, release, urgent, timeout_s, as_json)
         return
+    clinic_config = (
+        find_clinic_config(source.config, source.cluster, source.clinic) if is_local_only else None
+    )
     predictor = open_predictor(source)
     labels, note_format = (
         predictor.labels,
@@ -134,8 +145,13 @@ def evaluate_model(
     if notes.skipped_row_count:
         typer.echo(f"Skipped {notes.skipped_row_count} rows without a text or a valid label.", err=True)
     rows = [row for batch in predictor.iterate_batches(notes.texts) for row in batch]
-    result = evaluate_predictions(parse_rows(rows, labels), notes.label_indices, urgent_indices)
-    if as_json:
-        typer.echo(msgspec.json.encode({"labels": labels, **msgspec.structs.asdict(result)}))
-    else:
-        typer.echo(_format_evaluation(result, labels, urgent_indices))
+    predictions = parse_rows(rows, labels)
+    result = evaluate_predictions(predictions, notes.label_indices, urgent_indices)
+    fields, lines = msgspec.structs.asdict(result), [_format_evaluation(result, labels, urgent_indices)]
+    if clinic_config:
+        comparison = compare_with_local_only(
+            clinic_config, local_round_count, notes, predictions, urgent_indices
+        )
+        fields["local_only"] = comparison
+        lines += ["", *comparison.format_lines()]
+    typer.echo(msgspec.json.encode({"labels": labels, **fields}) if as_json else "\n".join(lines))
