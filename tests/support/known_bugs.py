@@ -10,7 +10,7 @@ class KnownBugError(Exception):
 
 
 def mark_known_bug(reason, *, is_intermittent=False):
-    """Return the mark for a test of an open bug. `reason` is the bug's title in the README's known issues."""
+    """Return the mark for a test of an open bug. `reason` is the bug's title in docs/known-issues.md."""
     return pytest.mark.xfail(raises=KnownBugError, reason=reason, strict=not is_intermittent)
 
 
