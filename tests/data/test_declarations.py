@@ -174,6 +174,7 @@ def check_both_readers_raise(path, note_format, message):
         (",Tage\ntext,age,label", 1),
         ("Report\nEinheit,Tage\n\ntext,age,label", 2),
         ("text,age,label\nFreitext,Tage,", 2),
+        (",dni\ntext,age,label", 1),
         ("text,age,label\n,kg,", 2),
         ("text,age,label\n,lunar cycles,", 2),
         ("text,age,label\nstring,decades,", 2),

@@ -39,9 +39,9 @@ _NEUTRAL_PATTERN: Final = re.compile(
     r"|finger|(?:finger)?(?:stick|prick)|lab|value|level|result|reading|units?|in|at|on|of|to|the|as|e\.?g\.?"
     r"|[\d.#*-]+"
 )
-# English words that are units without a conversion. `Tag` is a German day.
+# Words of the vocabulary that are units without a conversion. The last three are days and months abroad.
 _UNSUPPORTED_UNIT_PATTERN: Final = re.compile(
-    r"(?:decade|quarter|fortnight|sec(?:ond)?|(?:per)?centile|tag)s?"
+    r"(?:decade|quarter|fortnight|sec(?:ond)?|(?:per)?centile|tag)s?|mes|dni"
 )
 _PERIOD_CAPTION_PATTERN: Final = re.compile(r"(?:Year|Month|Week|Day|Hour|YEAR|MONTH|WEEK|DAY|HOUR|:)$")
 _TIME_FORMAT_PATTERN: Final = re.compile(r"(?:(?:yy|mmm?|dd|hh|ss)[-:. ]?)++|date|time")
