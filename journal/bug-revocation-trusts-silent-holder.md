@@ -1,6 +1,6 @@
 # A revocation relied on a holder that was offline
 
-Found by a tester (a model), in [the earlier fix](bug-revocation-loses-release.md). With hourly rounds, one holder of a release had been without network for 5 s.
+Found by a tester (a model), in [the earlier fix](last-copies.md). With hourly rounds, one holder of a release had been without network for 5 s.
 `revoke RUNNING OFFLINE` revoked the running holder at once, and the release was lost.
 
 An idle lease outlasts a failure, and the other holder's copy counted as long as it had its lease. The clinic is still excluded at once, but another clinic's copy now counts only

@@ -24,6 +24,7 @@ class Driver:
         matcher, config = create_matcher("usage", self.genesis.model), config or RoundConfig(interval_s=0)
         self.machine = CoordinatorMachine(create_state(self.genesis), config, matcher, 0.0)
         self.now, self.view = 0.0, self.machine.view
+        self.verifications, self.stalled_holders = [], set()
         for clinic in CLINICS:
             self.connect_clinic(clinic)
 
@@ -80,9 +81,10 @@ class Driver:
         self.records += output.records
         self.messages += [(name, message) for name, batch in output.messages.items() for message in batch]
         for effect in effects:
-            if isinstance(effect, events.ConfirmLeave):
-                self.send_event(events.LeaveConfirmed(effect.clinic, frozenset()))
-                self.send_messages(clinic)
+            if isinstance(effect, events.VerifyCopies):
+                self.verifications.append(effect)
+                if effect.holder not in self.stalled_holders:
+                    self.send_event(events.CopiesVerified(effect, True))
 
     def list_messages(self, message_type):
         return [(name, message) for name, message in self.messages if isinstance(message, message_type)]

@@ -112,6 +112,8 @@ def test_a_silent_third_holder_leaves_the_record_once_its_copy_is_lost(
     assert driver.list_records(ReleaseHoldersChanged)[-1].holders == ("c", "d", "b")
     if is_revoked:
         driver.send_event(events.RevocationRequested("b", False))
+        # The other holders verify their copies.
+        advance_time(driver, 2)
     else:
         driver.connect_clinic("b")
     advance_time(driver, 2)

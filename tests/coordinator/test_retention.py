@@ -80,7 +80,7 @@ def test_clinic_with_the_only_readable_copy_leaves_after_it_is_copied():
     advance_time(driver, 12)
     assert not driver.list_records(records.NodeRevoked)
     driver.send_messages("a", control.Held(pin))
-    advance_time(driver, 1)
+    advance_time(driver, 2)
     assert [record.name for record in driver.list_records(records.NodeRevoked)] == ["d"]
 
 

@@ -54,7 +54,7 @@ def _revoke_keys(api: NodeApi, names: list[str], options: dict[str, bool]) -> li
                 keyless_names.append(name)
             elif error.code == "peers_unreachable":
                 if name not in waiting_names:
-                    typer.echo(f"{name} is excluded from training. Waiting for its last copies.", err=True)
+                    typer.echo(f"Waiting: {error}.", err=True)
                 waiting_names.add(name)
                 remaining_names.append(name)
             else:
@@ -75,7 +75,7 @@ def revoke_nodes(
         bool, typer.Option("--keep-contributions", help="Still merge their saved contributions.")
     ] = False,
     discards_copies: Annotated[
-        bool, typer.Option("--discard-copies", help="Do not first copy what only these clinics hold.")
+        bool, typer.Option("--discard-copies", help="Give up what no other clinic has verified.")
     ] = False,
 ) -> None:
     """Refuse these nodes' keys and unused invitations permanently, and rebuild their replicas."""

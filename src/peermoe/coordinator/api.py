@@ -58,7 +58,7 @@ class _Revocation(msgspec.Struct):
     name: str
     keep_contributions: bool = False
     discard_copies: bool = False
-    # Clinics that will be revoked too, so that their copies do not count.
+    # Clinics that will be revoked too, and are excluded now.
     other_names: frozenset[str] = frozenset()
     # How long to wait for the repair of the clinic's last copies.
     wait_s: Annotated[float, msgspec.Meta(ge=0, le=600)] = HTTP_TIMEOUT_S
@@ -193,46 +193,22 @@ class CoordinatorApi:
         self.dashboard.add_alarms(self._monitor.build_status(), fleet)
         return create_json_response(fleet)
 
-    async def _try_revocation(self, body: _Revocation) -> Record | None:
-        """The clinic is excluded at once. Another holder's copy counts only after that holder has answered,
-        because an idle lease outlasts a failure."""
-        core = self._service.get_core()
-
-        def send_request(unconfirmed: frozenset[str]) -> Record | None:
-            event = events.RevocationRequested(
-                body.name, body.keep_contributions, body.discard_copies, unconfirmed | body.other_names
-            )
-            match core.send_event(event):
-                case [events.Recorded([(_, record)])]:
-                    return record
-            return None
-
-        was_excluded = core.view.has_pending_revocation(body.name)
-        holders = core.view.list_other_holders(body.name)
-        if (record := send_request(holders)) or core.view.awaits_copies(body.name):
-            return record
-        digests = core.view.map_remaining_copies(body.name, body.other_names)
-        if digests and body.other_names and not was_excluded:
-            # The caller excludes `other_names` before it retries, so that no disk read delays that.
-            return None
-        unconfirmed = await self._service.confirm_holders(holders, digests)
-        return send_request(unconfirmed) if core is self._service.get_core() else None
-
     async def _record_revocation(self, body: _Revocation) -> Record:
         get_time = asyncio.get_running_loop().time
         deadline = get_time() + body.wait_s
+        event = events.RevocationRequested(
+            body.name, body.keep_contributions, body.discard_copies, body.other_names
+        )
         while True:
-            if record := await self._try_revocation(body):
-                return record
-            # An idle clinic's lease outlasts a pause.
-            if connection := self._service.get_connections().get(body.name):
-                connection.probe_peer()
+            match self._service.get_core().send_event(event):
+                case [events.Recorded([(_, record)])]:
+                    return record
             if get_time() >= deadline:
+                await self._service.wait_for_flush()
                 raise RefusalError(
                     "peers_unreachable",
-                    f"{body.name} is excluded from training, but keeps its key until its last copies of "
-                    "saved or released data are copied; repeat the request, or give them up with "
-                    "--discard-copies",
+                    f"{body.name} is excluded, and its key is revoked once other clinics have verified "
+                    "copies of all that it holds; --discard-copies gives those blobs up",
                 )
             await asyncio.sleep(POLL_S)
 

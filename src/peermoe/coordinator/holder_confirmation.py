@@ -6,7 +6,6 @@ from collections.abc import Collection, Mapping
 
 from peermoe.coordinator.byte_bucket import ByteBucket
 from peermoe.coordinator.core.views import CoreView
-from peermoe.durations import OPERATION_TIMEOUT_S
 from peermoe.errors import RefusalError
 from peermoe.protocol.control import ConfirmSession
 from peermoe.transport.connection import Connection
@@ -46,34 +45,21 @@ class HolderConfirmation:
             return ["unconfirmed: the byte allowance has no room to ask the holders; ask again later"]
         return [f"unconfirmed: the copies on {name}" for name in await self._list_silent(connections)]
 
-    async def confirm_holders(
-        self, names: Collection[str], digests: Mapping[str, Collection[str]] | None = None
-    ) -> frozenset[str]:
-        """Return those of the live clinics `names` that do not answer, or lack one of their `digests`.
-
-        No byte limit delays a revocation.
-        """
+    async def confirm_holders(self, names: Collection[str]) -> frozenset[str]:
+        """Return those of the live clinics `names` that do not answer."""
         self._bucket.spend_bytes(len(names) * _CONFIRMATION_BYTES, _SOURCE)
-        connections = {name: self._sessions[name] for name in names}
+        return frozenset(await self._list_silent({name: self._sessions[name] for name in names}))
 
-        async def is_confirmed(name: str, connection: Connection) -> bool:
-            if await self._list_silent({name: connection}):
-                return False
-            try:
-                if digests and name in digests:
-                    self._bucket.spend_bytes(_CONFIRMATION_BYTES + sum(map(len, digests[name])), _SOURCE)
-                    async with asyncio.timeout(OPERATION_TIMEOUT_S):
-                        request = ConfirmSession(digests=tuple(sorted(digests[name])))
-                        await connection.start_call(request, is_watched=False)
-            except (ConnectionError, RefusalError):
-                return False
-            except TimeoutError:
-                # A slow disk must not keep a stolen key valid.
-                return not await self._list_silent({name: connection})
-            return True
-
-        results = await asyncio.gather(*map(is_confirmed, connections, connections.values()))
-        return frozenset(name for name, result in zip(connections, results, strict=True) if not result)
+    async def verify_copies(self, holder: str, digests: tuple[str, ...]) -> bool:
+        """Return whether `holder` has read and hashed all `digests`. That has no timeout."""
+        # An idle lease outlasts a pause, and repair replaces the holder only once the lease has expired.
+        if not (connection := self._sessions.get(holder)) or await self._list_silent({holder: connection}):
+            return False
+        try:
+            await connection.start_call(ConfirmSession(digests=digests), is_watched=False)
+        except (ConnectionError, RefusalError):
+            return False
+        return True
 
     async def _list_silent(self, connections: Mapping[str, Connection]) -> list[str]:
         unconfirmed = dict(connections)

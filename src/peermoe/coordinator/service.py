@@ -189,13 +189,11 @@ class CoordinatorService:
         is_committed = await self._committed.wait_until(lambda: self.progress.sequence >= sequence, timeout_s)
         return [] if is_committed else ["unconfirmed: the ledger's latest records are not committed"]
 
-    async def confirm_holders(
-        self, names: frozenset[str], digests: dict[str, set[str]] | None = None
-    ) -> frozenset[str]:
-        """Return those of the live clinics `names` that do not answer now, or lack one of their `digests`."""
+    async def confirm_holders(self, names: frozenset[str]) -> frozenset[str]:
+        """Return those of the live clinics `names` that do not answer now."""
         self.get_core()
         assert self._epoch
-        return await self._epoch[1].confirmation.confirm_holders(names, digests)
+        return await self._epoch[1].confirmation.confirm_holders(names)
 
     def admit_command(self, name: str) -> contextlib.AbstractContextManager[None]:
         """Raises RefusalError. Concurrent rollbacks are large enough to outrun the meter."""
@@ -327,8 +325,8 @@ class CoordinatorService:
                     output, result = effect.output, effect.closed_round
                 elif isinstance(effect, events.DecideCohorts):
                     epoch_tasks.start_service(self._decide_cohorts(core, effect))
-                elif isinstance(effect, events.ConfirmLeave):
-                    epoch_tasks.start_service(self._confirm_leave(core, sessions, effect))
+                elif isinstance(effect, events.VerifyCopies):
+                    epoch_tasks.start_service(self._verify_copies(core, sessions, effect))
             self._taken_count += 1
             deliveries, progress = sessions.address_messages(output.messages), view.get_progress()
             self._charge_welcomes(deliveries)
@@ -387,12 +385,11 @@ class CoordinatorService:
             if isinstance(record, NodeRevoked):
                 self.endpoint.revoke_keys(set(record.keys))
 
-    async def _confirm_leave(
-        self, core: CoreDriver, sessions: Sessions, request: events.ConfirmLeave
+    async def _verify_copies(
+        self, core: CoreDriver, sessions: Sessions, request: events.VerifyCopies
     ) -> None:
-        closed = request.holders.difference(sessions.connections)
-        silent = await sessions.confirmation.confirm_holders(request.holders - closed)
-        core.send_event(events.LeaveConfirmed(request.clinic, closed | silent))
+        is_intact = await sessions.confirmation.verify_copies(request.holder, request.digests)
+        core.send_event(events.CopiesVerified(request, is_intact))
 
     async def _decide_cohorts(self, core: CoreDriver, request: events.DecideCohorts) -> None:
         changes = []

@@ -76,6 +76,13 @@ class NodeRevoked(_Record, frozen=True, kw_only=True, tag="node_revoked"):
     retired_contributions: tuple[str, ...] = ()
 
 
+class ClinicExcluded(_Record, frozen=True, kw_only=True, tag="clinic_excluded"):
+    """Until its `NodeRevoked`, the clinic is only a source of repair."""
+
+    clinic: str
+    keeps_contributions: bool
+
+
 class InvitationsWithdrawn(_Record, frozen=True, kw_only=True, tag="invitations_withdrawn"):
     # clinic or witness name -> the Unix time before which its invitations are void
     cutoffs_ms: dict[str, int]
@@ -320,6 +327,8 @@ class ReleaseCreated(_Record, frozen=True, kw_only=True, tag="release_created"):
     round: int
     created_at: float
     is_daily: bool = False
+    # Heads whose weights an earlier release holds in other blobs, which stay the released ones.
+    kept_digests: tuple[str, ...] = ()
 
 
 class ReleaseDeleted(_Record, frozen=True, kw_only=True, tag="release_deleted"):
@@ -356,6 +365,7 @@ Record = (
     | NodeRevoked
     | InvitationsWithdrawn
     | ClinicJoined
+    | ClinicExcluded
     | RoundOpened
     | RoundClosed
     | ContributionSaved

@@ -89,6 +89,8 @@ class LedgerState(msgspec.Struct, kw_only=True):
     unenrolled_keys: set[str] = set()
     api_tokens: TokenIndex = msgspec.field(default_factory=TokenIndex)
     joined_sequences: dict[str, int] = {}
+    # clinic that awaits its revocation -> whether that keeps its contributions
+    excluded_clinics: dict[str, bool] = {}
     # Clinics that have had training notes, and still have training on. The values are unused.
     trainers: dict[str, bool] = {}
     # Further trainers, whose notes went missing under release 0.2.
@@ -308,6 +310,9 @@ class LedgerState(msgspec.Struct, kw_only=True):
                 if is_new and self.invitation_cutoffs_ms:
                     self.unenrolled_keys.add(record.key)
                 self.joined_sequences[record.clinic] = self.sequence + 1
+            case records.ClinicExcluded():
+                _check_rule(record.clinic in self.joined_sequences, "not a member", record)
+                self.excluded_clinics[record.clinic] = record.keeps_contributions
             case records.TrainersChanged():
                 _check_rule(record.trainers.keys() <= self.joined_sequences.keys(), "not a member", record)
                 trainers = {**self.trainers, **record.trainers}
@@ -377,6 +382,7 @@ class LedgerState(msgspec.Struct, kw_only=True):
         self.unenrolled_keys.difference_update(record.keys)
         if record.role == "clinic":
             self.joined_sequences.pop(record.name, None)
+            self.excluded_clinics.pop(record.name, None)
             self.trainers.pop(record.name, None)
             self.trainers_without_notes.discard(record.name)
         for chain in self.lineages.values():
@@ -615,6 +621,8 @@ class LedgerState(msgspec.Struct, kw_only=True):
                 ReleasedLineage(chain.expert, lineage, head.digest, tuple(sorted(members[lineage])))
             )
             versions = self.releases.versions.setdefault(chain.expert, {})
+            if head.digest in record.kept_digests and head.digest in versions:
+                continue
             versions[head.digest] = ReleasedVersion(
                 head.number,
                 head.digest,

@@ -118,20 +118,18 @@ class ProblemFound(_Item, frozen=True):
 
 class RevocationRequested(_Item, frozen=True):
     """Without `Recorded` in the answer, the clinic is excluded from everything but the repair of its last
-    copies, and the driver repeats the event."""
+    copies. The core completes the revocation, and a repeat of the event returns its record."""
 
     name: str
     keeps_contributions: bool = False
     discards_copies: bool = False
-    # Their copies do not count, although their leases have not expired.
-    unconfirmed_holders: frozenset[str] = frozenset()
+    # They are excluded first, so that their copies do not count.
+    other_names: frozenset[str] = frozenset()
 
 
-class LeaveConfirmed(_Item, frozen=True):
-    """The answer to `ConfirmLeave`."""
-
-    clinic: str
-    unconfirmed_holders: frozenset[str]
+class CopiesVerified(_Item, frozen=True):
+    request: "VerifyCopies"
+    is_intact: bool
 
 
 class EnrolmentDecided(_Item, frozen=True):
@@ -177,8 +175,7 @@ class RollbackRequested(_Item, frozen=True):
 
 
 OperatorEvent = (
-    RevocationRequested
-    | EnrolmentDecided
+    EnrolmentDecided
     | PauseRequested
     | RoundRequested
     | ReleaseRequested
@@ -197,7 +194,8 @@ Event = (
     | HistoryRead
     | SavedCountsRead
     | CohortsDecided
-    | LeaveConfirmed
+    | RevocationRequested
+    | CopiesVerified
     | ByteLimitsChanged
     | SharedSampleSized
     | SharedWeightsComputed
@@ -257,11 +255,12 @@ class ConfirmHolders(_Item, frozen=True):
     groups: frozenset[tuple[str, ...]] = frozenset()
 
 
-class ConfirmLeave(_Item, frozen=True):
-    """`clinic` may leave if the other `holders` of its blobs still answer."""
+class VerifyCopies(_Item, frozen=True):
+    """`holder` is to read and hash these blobs, which the departing `clinic` holds too."""
 
     clinic: str
-    holders: frozenset[str]
+    holder: str
+    digests: tuple[str, ...]
 
 
 class Recorded(_Item, frozen=True):
@@ -277,6 +276,6 @@ Effect = (
     | CollectSharedUpdate
     | PlaceSharedWeights
     | ConfirmHolders
-    | ConfirmLeave
+    | VerifyCopies
     | Recorded
 )

@@ -68,8 +68,7 @@ class PendingRevocation:
     """The clinic counts as absent, except as a source of repair."""
 
     keeps_contributions: bool
-    # None while it answers.
-    silent_since: float | None
+    is_answering: bool = False
 
 
 class Fleet:
@@ -123,7 +122,7 @@ class Fleet:
 
     def can_send_copies(self, name: str) -> bool:
         revocation = self.revocations.get(name)
-        return revocation.silent_since is None if revocation else self.is_live(name)
+        return revocation.is_answering if revocation else self.is_live(name)
 
     def is_retiring(self, author: str) -> bool:
         """Whether a pending revocation will retire the unmerged contributions of `author`."""

@@ -3,7 +3,7 @@
 from collections.abc import Iterable, Sequence
 
 from peermoe.config import RoundConfig
-from peermoe.coordinator.core import connections, events, operations, promotions, releases, rollbacks
+from peermoe.coordinator.core import connections, departures, events, promotions, releases, rollbacks
 from peermoe.coordinator.core.cohorts import describe_cohorts, renumber_heads, require_numbers
 from peermoe.coordinator.core.context import Context
 from peermoe.coordinator.core.fleet import Member, PendingRevocation
@@ -14,7 +14,13 @@ from peermoe.coordinator.core.surplus import SurplusCollector
 from peermoe.coordinator.core.views import CoreView
 from peermoe.durations import OPERATION_TIMEOUT_S, POLL_S, STALL_S
 from peermoe.errors import RefusalError
-from peermoe.ledger.records import ClinicJoined, NodeRevoked, TrainersChanged, VersionCommitted
+from peermoe.ledger.records import (
+    ClinicExcluded,
+    ClinicJoined,
+    NodeRevoked,
+    TrainersChanged,
+    VersionCommitted,
+)
 from peermoe.ledger.state import LedgerState
 from peermoe.matching.protocol import Matcher
 from peermoe.model import protocol
@@ -56,7 +62,11 @@ class CoordinatorMachine:
         self._has_lost_holder = False
         self._shared_weights: events.SharedWeightsComputed | None = None
         self._is_deciding_cohorts = False
-        self._unconfirmed_leaves: set[str] = set()
+        self._departures = departures.Departures(self._context, self._repairer.replicas)
+        # By clinic, with its sequence, until the operator's repeated request has read it.
+        self._completed_revocations: dict[str, tuple[int, NodeRevoked]] = {}
+        for name, keeps_contributions in state.excluded_clinics.items():
+            self._fleet.revocations[name] = PendingRevocation(keeps_contributions)
         self._closed_round: RoundResult | None = None
         self.view = CoreView(self._context, config, self._scheduler, self._repairer.replicas)
 
@@ -71,6 +81,8 @@ class CoordinatorMachine:
                 self._flush_output()
             case events.Tick():
                 pass
+            case events.RevocationRequested():
+                self._handle_revocation(event)
             case events.ClockStepped(offset):
                 self._scheduler.wall_clock_offset = offset
             case events.SessionOpened(clinic, key, hello, has_foreign_state):
@@ -86,10 +98,8 @@ class CoordinatorMachine:
             case events.CohortsDecided(changes):
                 renumber_heads(self._context, self._repairer, may_commit=True)
                 self._closed_round, self._is_deciding_cohorts = self._scheduler.close_round(changes), False
-            case events.LeaveConfirmed(clinic, unconfirmed):
-                self._unconfirmed_leaves.remove(clinic)
-                if self._may_leave(clinic, unconfirmed):
-                    self._revoke_node(clinic, "left")
+            case events.CopiesVerified(request, is_intact):
+                self._departures.handle_verification(request, is_intact)
             case events.ByteLimitsChanged(standby_count, experts_per_round, allows_repair):
                 self._repairer.has_allowance = allows_repair
                 self.view.standby_count, self._scheduler.experts_per_round = standby_count, experts_per_round
@@ -146,11 +156,7 @@ class CoordinatorMachine:
                 lambda: self._surplus.release_surplus(busy_experts, len(self._state.versions)),
             )
             self._surplus.release_surplus(busy_experts)
-            for member in self._fleet.members.values():
-                if member.name not in self._unconfirmed_leaves and self._may_leave(member.name):
-                    self._unconfirmed_leaves.add(member.name)
-                    holders = self._repairer.replicas.list_other_holders(member.name)
-                    self._effects.append(events.ConfirmLeave(member.name, holders))
+            self._complete_departures()
         current = self._scheduler.round
         self._context.heads.flush_heads(current.filter_merged if current else set)
         self._effects.append(events.Commit(self._context.outbox.take_output(), self._closed_round))
@@ -168,12 +174,6 @@ class CoordinatorMachine:
         """Return False if it has to be repeated later."""
         context = self._context
         match event:
-            case events.RevocationRequested(name, keeps_contributions, discards_copies, unconfirmed):
-                if name in self._state.joined_sequences and not discards_copies:
-                    self._exclude_clinic(name, keeps_contributions)
-                    if operations.awaits_copies(context, self._repairer.replicas, name, unconfirmed):
-                        return False
-                self._revoke_node(name, "revoked", keeps_contributions=keeps_contributions)
             case events.EnrolmentDecided(records):
                 for record in records:
                     if isinstance(record, NodeRevoked):
@@ -265,6 +265,7 @@ class CoordinatorMachine:
             self._set_liveness(name, False)
             member.is_connected, self._fleet.last_disconnected_at = False, self._fleet.now
             self._saves.forget_clinic(name)
+            self._departures.forget_holder(name)
             self._scheduler.attempts.forget_clinic(name)
 
     def _set_liveness(self, name: str, is_live: bool, *, is_new_process: bool = False) -> None:
@@ -272,10 +273,7 @@ class CoordinatorMachine:
         member = self._fleet.members[name]
         if revocation := self._fleet.revocations.get(name):
             self._fleet.absent_names.add(name)
-            if is_live and member.is_connected:
-                revocation.silent_since = None
-            elif revocation.silent_since is None:
-                revocation.silent_since = self._fleet.now
+            revocation.is_answering = is_live and member.is_connected
             return
         if member.is_live == is_live or (is_live and not member.is_connected):
             return
@@ -394,26 +392,45 @@ class CoordinatorMachine:
         self._context.heads.publish_head(SHARED)
         self._shared_weights, self._scheduler.shared_sample = None, set()
 
+    def _handle_revocation(self, event: events.RevocationRequested) -> None:
+        name, members = event.name, self._state.joined_sequences
+        if name in members and not event.discards_copies:
+            for clinic in sorted(members.keys() & {name, *event.other_names}):
+                self._exclude_clinic(clinic, event.keeps_contributions)
+            if self._departures.has_last_copy(name):
+                return
+        if name in self._state.keys.get("clinic", ()) or name not in self._completed_revocations:
+            self._revoke_node(name, event.keeps_contributions)
+        self._effects.append(events.Recorded([self._completed_revocations.pop(name)]))
+
     def _exclude_clinic(self, name: str, keeps_contributions: bool) -> None:
         fleet = self._fleet
-        if name not in fleet.revocations:
-            silent_since = None if fleet.is_live(name) else fleet.now - fleet.get_absence_s(name)
+        if self._state.excluded_clinics.get(name) != keeps_contributions:
+            record = ClinicExcluded(clinic=name, keeps_contributions=keeps_contributions)
+            self._context.outbox.append_record(record)
+            is_answering = fleet.can_send_copies(name)
             if name in fleet.members:
                 self._set_liveness(name, False)
-            fleet.revocations[name] = PendingRevocation(keeps_contributions, silent_since)
-        fleet.revocations[name].keeps_contributions = keeps_contributions
+            fleet.revocations[name] = PendingRevocation(keeps_contributions, is_answering)
 
-    def _may_leave(self, name: str, unconfirmed: frozenset[str] = frozenset()) -> bool:
-        return self._fleet.members[name].is_leaving and not operations.has_pending_work(
-            self._context, self._repairer, name, unconfirmed
-        )
+    def _complete_departures(self) -> None:
+        for name in self._departures.list_departing_clinics():
+            if self._departures.has_last_copy(name):
+                self._effects += self._departures.request_verifications(name)
+            elif name in self._state.excluded_clinics:
+                self._revoke_node(name, self._state.excluded_clinics[name])
+            else:
+                # Its unmerged contributions have no known copy, but one may still return.
+                self._apply_revocation(departures.create_revocation(self._state, name, "left", True))
 
-    def _revoke_node(self, name: str, reason: str, *, keeps_contributions: bool = False) -> None:
-        self._apply_revocation(operations.create_revocation(self._state, name, reason, keeps_contributions))
+    def _revoke_node(self, name: str, keeps_contributions: bool) -> None:
+        record = departures.create_revocation(self._state, name, "revoked", keeps_contributions)
+        self._completed_revocations[name] = self._state.sequence + 1, record
+        self._apply_revocation(record)
 
     def _apply_revocation(self, record: NodeRevoked) -> None:
         name = record.name
-        operations.commit_revocation(self._context, record)
+        departures.commit_revocation(self._context, record)
         if record.role == "clinic":
             self._fleet.revocations.pop(name, None)
         if record.role == "clinic" and (member := self._fleet.members.get(name)):

@@ -6,7 +6,11 @@ from typing import NamedTuple
 
 from peermoe.ledger.records import Record
 from peermoe.ledger.state import LedgerState
+from peermoe.protocol import control
 from peermoe.protocol.control import CoordinatorMessage
+
+# All that an excluded clinic receives. Without heads, it cannot name a new version to its peers.
+_HOLDER_TYPES = (control.Welcome, control.Replicate, control.Release, control.Discard, control.KeysRevoked)
 
 
 class Output(NamedTuple):
@@ -50,6 +54,8 @@ class Outbox:
         self._messages.pop(clinic, None)
 
     def take_output(self) -> Output:
+        for clinic in self.state.excluded_clinics.keys() & self._messages.keys():
+            self._messages[clinic] = [item for item in self._messages[clinic] if type(item) in _HOLDER_TYPES]
         output = Output(self._records, self._needs_commit, self._messages)
         self._records, self._needs_commit, self._messages = [], False, defaultdict(list)
         return output

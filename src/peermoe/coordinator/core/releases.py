@@ -7,6 +7,7 @@ from collections.abc import Iterable
 import numpy as np
 
 from peermoe.coordinator.core.context import Context
+from peermoe.coordinator.core.replicas import list_digests
 from peermoe.durations import HTTP_TIMEOUT_S
 from peermoe.errors import RefusalError
 from peermoe.ledger.records import (
@@ -61,9 +62,32 @@ def create_release(context: Context, name: str, wall_time: float) -> None:
     elif not state.are_heads_available():
         raise RefusalError("peers_unreachable", "the initial weights are not on two holders yet")
     else:
-        context.outbox.append_record(
-            ReleaseCreated(name=name, round=state.round_number, created_at=wall_time)
+        _append_release(context, name, wall_time, is_daily=False)
+
+
+def _append_release(context: Context, name: str, wall_time: float, *, is_daily: bool) -> None:
+    """Releases share the entry of equal weights. Replacing it would release an earlier release's blobs."""
+    state, kept_digests = context.state, set()
+    for lineage, chain in state.lineages.items():
+        head = state.get_head(lineage)
+        earlier = state.releases.find_version(chain.expert, head.digest)
+        if earlier and list_digests(earlier) != list_digests(head):
+            has_copy = context.holdings.find_digest_holders(chain.expert, earlier.blob_digest)
+            is_unreported = any(
+                name in state.joined_sequences and name not in context.fleet.members
+                for name in earlier.holders
+            )
+            if has_copy or is_unreported:
+                kept_digests.add(head.digest)
+    context.outbox.append_record(
+        ReleaseCreated(
+            name=name,
+            round=state.round_number,
+            created_at=wall_time,
+            is_daily=is_daily,
+            kept_digests=tuple(sorted(kept_digests)),
         )
+    )
 
 
 def delete_release(context: Context, name: str) -> None:
@@ -113,8 +137,7 @@ def rotate_checkpoints(
         len(list_expiring_checkpoints(state)) if keeps_count else 0,
     )
     if retention_days and (name := _choose_checkpoint_name(state, wall_time, recent_rounds)):
-        record = ReleaseCreated(name=name, round=state.round_number, created_at=wall_time, is_daily=True)
-        context.outbox.append_record(record)
+        _append_release(context, name, wall_time, is_daily=True)
     daily_names = list_expiring_checkpoints(state)
     for name in daily_names[: max(len(daily_names) - kept_count, 0)]:
         # The rollback may be waiting for this round to close.

@@ -101,42 +101,24 @@ class ReplicaIndex:
             if is_lost and isinstance(subject, Version | ReleasedVersion)
         }
 
-    def list_last_copies(self, clinic: str, unconfirmed: frozenset[str] = frozenset()) -> list[Subject]:
-        """Return what `clinic` holds, or may hold, while no other eligible clinic has reported it.
-
-        Reports of the clinics in `unconfirmed` are ignored.
-        """
-        subjects, ignored = [], unconfirmed | {clinic}
-        deficient = ((item.lineage, item.subject) for item in self.list_deficits())
-        for lineage, subject in self._iterate_subjects() if unconfirmed else deficient:
-            reporters = self.find_reporters(lineage, subject)
-            is_held = clinic in (reporters if self.has_reported(clinic) else subject.holders)
-            if is_held and not any(name not in ignored and self.is_eligible(name) for name in reporters):
-                subjects.append(subject)
-        return subjects
-
-    def list_other_holders(self, clinic: str) -> frozenset[str]:
-        """Return the eligible clinics that have reported something that `clinic` holds, or may hold."""
-        names: set[str] = set()
+    def list_other_copies(self, clinic: str) -> list[tuple[Subject, list[str], list[str]]]:
+        """Return what `clinic` holds or may hold, each with its digests and its other eligible holders."""
+        copies = []
         for lineage, subject in self._iterate_subjects():
-            reporters = self.find_reporters(lineage, subject)
-            if clinic in reporters or clinic in subject.holders:
-                names.update(reporters)
-        return frozenset(filter(self.is_eligible, names - {clinic}))
-
-    def map_remaining_copies(self, clinic: str, excluded: frozenset[str]) -> dict[str, set[str]]:
-        """Return, by holder, the blobs of `clinic` that have one eligible copy outside `excluded`."""
-        digests: dict[str, set[str]] = {}
-        for lineage, subject in self._iterate_subjects():
-            if clinic not in (reporters := self.find_reporters(lineage, subject)):
-                continue
-            others = set(filter(self.is_eligible, reporters)) - excluded - {clinic}
-            if len(others) == 1:
-                has_remainder = not isinstance(subject, Pending) and self.find_remainder(lineage, subject)
-                digests.setdefault(others.pop(), set()).update(
-                    list_digests(subject)[: 2 if has_remainder else 1]
+            digests = list_digests(subject)
+            if isinstance(subject, Pending):
+                reporters = self.find_reporters(lineage, subject)
+            else:
+                expert, remainder = (
+                    self._state.lineages[lineage].expert,
+                    self.find_remainder(lineage, subject),
                 )
-        return digests
+                digests = digests if remainder else digests[:1]
+                reporters = self._context.holdings.find_version_holders(expert, digests[0], remainder)
+            if clinic in (reporters if self.has_reported(clinic) else subject.holders):
+                others = [name for name in reporters if name != clinic and self.is_eligible(name)]
+                copies.append((subject, digests, others))
+        return copies
 
     def list_holders(self) -> set[str]:
         """Return every holder of record that counts as live."""

@@ -5,7 +5,6 @@ from collections.abc import Iterable, Set
 from typing import NamedTuple
 
 from peermoe.config import RoundConfig
-from peermoe.coordinator.core import operations
 from peermoe.coordinator.core.cohorts import count_users, find_largest_lineages
 from peermoe.coordinator.core.context import Context
 from peermoe.coordinator.core.promotions import describe_release
@@ -189,25 +188,6 @@ class CoreView:
             for name, release in self.state.releases.by_name.items()
             if any((item.expert, item.digest) in lost for item in release.lineages)
         }
-
-    def list_other_holders(self, clinic: str) -> frozenset[str]:
-        return self._replicas.list_other_holders(clinic)
-
-    def awaits_copies(self, clinic: str) -> bool:
-        """Whether the pending revocation of `clinic` must wait even if every live holder answers."""
-        is_pending = clinic in self._fleet.revocations
-        return is_pending and operations.awaits_copies(self._context, self._replicas, clinic)
-
-    def has_pending_revocation(self, clinic: str) -> bool:
-        return clinic in self._fleet.revocations
-
-    def map_remaining_copies(self, clinic: str, excluded: frozenset[str]) -> dict[str, set[str]]:
-        """Return the copies to verify before the pending revocation of `clinic`, which could replace them."""
-        if not self.has_pending_revocation(clinic) or not self._fleet.can_send_copies(clinic):
-            return {}
-        if operations.awaits_copies(self._context, self._replicas, clinic, excluded):
-            return {}
-        return self._replicas.map_remaining_copies(clinic, excluded)
 
     def list_holders(self) -> set[str]:
         return self._replicas.list_holders()
