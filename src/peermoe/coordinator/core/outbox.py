@@ -54,8 +54,9 @@ class Outbox:
         self._messages.pop(clinic, None)
 
     def take_output(self) -> Output:
-        for clinic in self.state.excluded_clinics.keys() & self._messages.keys():
-            self._messages[clinic] = [item for item in self._messages[clinic] if type(item) in _HOLDER_TYPES]
+        for clinic in filter(self._messages.__contains__, self.state.excluded_clinics):
+            if messages := [item for item in self._messages.pop(clinic) if type(item) in _HOLDER_TYPES]:
+                self._messages[clinic] = messages
         output = Output(self._records, self._needs_commit, self._messages)
         self._records, self._needs_commit, self._messages = [], False, defaultdict(list)
         return output
