@@ -14,7 +14,7 @@
 **Fix.** A standby forwards its claims. Each ends with its keys enrolled or revoked, and a key that the ledger had already enrolled is left alone. A revocation or a
 witness's enrolment records `claims_withdrawn`, which voids older claims wherever they are. Until a claim arrives, the coordinator refuses its keys.
 
-**Still open.** [A machine without the ledger issues the certificates](bug-certificates-issued-without-ledger.md).
+**Still open.** [A machine without the ledger issues the certificates](enrolment.md#identifiers-instead-of-times).
 
 **Cost.** If the machine with a valid claim is lost before the ledger runs, that clinic needs a second `invite` and `join`.
 

@@ -12,11 +12,6 @@ full disk or a file restored under the running node revives nothing, and predict
 **Cost.** Until its first `Welcome`, a clinic answers scoped tokens with 503. It could not predict then anyway, but its metrics now need the main token.
 `token revoke` exits with 1 until the ledger confirms it. Each revoked name adds about 10 bytes and its length to each reconnection.
 
-**Open.** `peermoe serve` contacts no node. On a restored directory whose clinic has not joined since, nothing can tell it of the revocation. The expected failure is in `tests/known_issues/test_stale_credentials.py`.
-
-**Why `serve` cannot refuse it.** A full restore leaves the same files whether or not a revocation followed the backup, and `serve` must work with every node off.
-So it gives the same answer in both cases. To refuse the revoked token, it would have to refuse every valid scoped token of a restored directory too.
-
-**Rejected.** A copy in `state` would be lost with the machine.
+`peermoe serve` accepted such a token until [a later change](enrolment.md#identifiers-instead-of-times).
 
 **Test.** `tests/enrolment/test_clinic_tokens.py`

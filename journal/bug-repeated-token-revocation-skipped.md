@@ -8,4 +8,4 @@
 
 **Fix.** Every revocation writes a later cutoff. Each repeat costs one ledger record.
 
-**Test.** `tests/enrolment/test_token_cutoffs.py`
+**Test.** `tests/enrolment/test_token_revocations.py`

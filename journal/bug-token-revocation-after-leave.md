@@ -8,4 +8,4 @@
 
 **Fix.** It says that such a clinic needs a new `join`. The command cannot tell whether a stopped clinic has left, so it always states the condition.
 
-**Test.** `tests/enrolment/test_token_cutoffs.py`
+**Test.** `tests/enrolment/test_token_revocations.py`

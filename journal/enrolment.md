@@ -18,7 +18,7 @@ needs all three of three witnesses, so if one is destroyed, the ledger cannot re
 Only the last was built. Claims move into the ledger when it runs. `invite --recover` uses the same path for a lost
 witness. It is a separate flag, because otherwise every used witness token could be replayed against a coordinator
 that has not yet recovered the ledger.
-The claims remain, but the listener [no longer hands over a key](bug-founding-keys-sent.md).
+The listener [no longer hands over a key](bug-founding-keys-sent.md), and [identifiers have replaced the claims and cutoffs](#identifiers-instead-of-times).
 
 ## Tokens
 
@@ -47,6 +47,46 @@ token that the coordinator had withdrawn, and ignored withdrawals in its own cop
 witness's token that is newer than its file. The cost is a second `invite` if the issuing machine is lost while the ledger is down. Copying the
 followed cutoffs into a standby's file was rejected: it would accept more tokens whose withdrawal it can miss. Refusing every token without the
 ledger is impossible, because these tokens are what starts it.
+
+## Identifiers instead of times
+
+The cutoffs and claims above lived beside the CA's key, so every standby and backup had them, and wall clocks merged them with the ledger. Testers, which are
+models, found about twenty bugs in that. Five stayed open:
+
+| Bug | Cause | Now |
+|---|---|---|
+| A standby without the ledger honoured a withdrawn witness invitation | Its copy of the cutoff file had the issue, and not the withdrawal | Only the issuing machine's `state` has an offline invitation |
+| A restored clinic deleted a new API token | A cutoff from a fast clock was later than the token | Revocations name identifiers, and merging is a set union |
+| `serve` accepted a backup's revoked token | It read only the restored file | It accepts only the tokens that `state` lists as confirmed |
+| A restored coordinator refused a former witness host | Only the ledger knew of the revocation | The host records it in `witness.revoked` |
+| `doctor` named no remedy on that host | It passed the refusal on | It names the table to delete |
+
+Earlier entries of this journal called the first three impossible to fix, because a restored machine has the same files whether or not a revocation followed.
+That holds only if the backup must honour the credential. Keeping it in `state`, and failing closed without it, removes the premise. The cost is a second `invite`
+if a token was issued before the outage, and a new token or `--token-file` for `serve` on a restored directory.
+
+| Option for founding and recovery | Why not |
+|---|---|
+| Foreground commands that keep invitations in memory | `invite` before `coordinator run`, or a restart between `invite` and `join`, would stop working. A roster's tokens travel for days. |
+| The invitation's identifier in the certificate | No file and no exchange between coordinators, but an abandoned replacement could take the witness at any start for 90 days. |
+| **A file in `state`, emptied once the ledger has decided it** | Built. |
+
+Only the last was built. Two machines can still change one name without seeing each other. An entry therefore has the sequence of its machine's copy of the ledger, and
+an invitation is void if the ledger changed the name later. That test cannot apply to a recovery, whose machine may have no copy. So a `join` replaces a witness's key only
+at a start, and only if that key is not connected. This also replaced the provisional keys and the deferred revocations: no late entry can revoke a voter.
+
+**Limits.** A copy of `state` honours its tokens until it reaches the ledger, and so does a machine that was off while another ran the ledger. If that machine then starts
+the ledger while the witness's present host is off, its unrevoked `join` takes the witness. Without a clock, that is the same history as a recovery.
+Likewise no revocation can name an API token that only some other backup has.
+
+**Wrong guesses.**
+
+- The source was expected to shrink by 600 lines, and grew by about 300. The bootstrap cycle needs its file under any design that keeps `invite` offline. The conversion of
+  released state, the confirmed tokens and the former host's marker are new.
+- The file's first lock was on the state directory, which the running node holds.
+- A former host kept its witness's certificate, which it cannot renew, so by the code it could not have restarted after the expiry. It now starts without that witness.
+
+**Tests.** `tests/enrolment`, and `tests/upgrade/test_released_credentials.py` for the state of 0.1.0 and 0.2.1.
 
 ## Renewal
 

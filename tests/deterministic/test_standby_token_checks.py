@@ -9,6 +9,7 @@ import pytest
 from peermoe.coordinator.standby_tokens import StandbyTokenChecks
 from peermoe.coordinator.token_lease import TokenLease
 from peermoe.errors import RefusalError
+from peermoe.http_api.tokens import TokenSet
 from peermoe.transport.tls import COORDINATOR_ROLE
 from tests.deterministic.failover import find_active
 from tests.deterministic.restart_loops import CLINIC_ALLOWANCE_BYTES, ServerByteCounter
@@ -47,22 +48,22 @@ def open_checked_network():
 def test_standby_confirms_a_token_for_each_of_many_requests(interval_s):
     with open_checked_network() as (network, standby, checks, _):
 
-        async def fetch_cutoffs():
+        async def fetch_repeatedly():
             return [
-                await asyncio.sleep(interval_s, await checks.fetch_cutoff("monitor"))
+                await asyncio.sleep(interval_s, await checks.fetch_revocations("monitor"))
                 for _ in range(REQUEST_COUNT)
             ]
 
         counter = ServerByteCounter(network)
-        assert run_coroutine(network, standby, fetch_cutoffs()) == [0] * REQUEST_COUNT
+        assert run_coroutine(network, standby, fetch_repeatedly()) == [TokenSet()] * REQUEST_COUNT
         assert counter.max_byte_count < 3 * CLINIC_ALLOWANCE_BYTES
 
 
 def test_standby_lease_has_expired_when_a_revocation_is_confirmed():
     with open_checked_network() as (network, standby, checks, get_lease):
         active = find_active(network)
-        assert run_coroutine(network, standby, checks.fetch_cutoff("monitor")) == 0
+        assert run_coroutine(network, standby, checks.fetch_revocations("monitor")) == TokenSet()
         run_coroutine(network, active, get_lease().wait_for_earlier_leases("monitor"))
         active.process.pause(100)
         with pytest.raises(RefusalError, match="unconfirmed"):
-            run_coroutine(network, standby, checks.fetch_cutoff("monitor"))
+            run_coroutine(network, standby, checks.fetch_revocations("monitor"))

@@ -1,4 +1,4 @@
-"""The ledger decides on tokens, invitations, claims and keys, on every machine. Real processes."""
+"""The ledger decides on tokens, invitations and keys, on every machine. Real processes."""
 
 import contextlib
 import shutil
@@ -35,6 +35,12 @@ def get_token_status(deployment, node, token, path="/v1/rounds"):
 def create_backup(deployment, name):
     source, backup = deployment.directory / COORDINATOR, deployment.directory / name
     return shutil.copytree(source, backup, ignore=shutil.ignore_patterns("state", ".*"))
+
+
+def copy_offline_invitations(deployment, directory):
+    """Unlike a backup, a snapshot of the whole machine has them."""
+    (directory / "state").mkdir()
+    shutil.copy(deployment.directory / COORDINATOR / "state" / "invitations.json", directory / "state")
 
 
 def restore_backup(deployment, backup):
@@ -128,11 +134,12 @@ def test_every_spent_credential_stays_refused_after_failover_restart_and_restore
 
 
 @pytest.mark.long_fault
-def test_a_founding_token_reused_at_an_early_backup_obtains_only_revoked_keys(deployment, tmp_path):
+def test_a_founding_token_reused_at_an_early_snapshot_obtains_only_revoked_keys(deployment, tmp_path):
     assert {path.name for path in (tmp_path / COORDINATOR).rglob("*.key")} == {"ca.key", "coordinator.key"}
     names = deployment.clinic_names[:3]
     tokens = deployment.invite_clinics(*(f"--witness=witness-{i}={name}" for i, name in enumerate(names, 1)))
     deployment.create_standby()
+    copy_offline_invitations(deployment, tmp_path / STANDBY)
     deployment.start_coordinator()
     for name in names:
         deployment.join_clinic(name, tokens[name])
@@ -147,7 +154,7 @@ def test_a_founding_token_reused_at_an_early_backup_obtains_only_revoked_keys(de
     assert list_keys(tmp_path / "copy").isdisjoint(list_keys(tmp_path / names[0]))
     deployment.stop_node(STANDBY)
 
-    # The machine with the claim never becomes active.
+    # The machine with that `join` never becomes active.
     deployment.start_coordinator()
     deployment.start_node(names[2])
     wait_for_witnesses(deployment)

@@ -60,7 +60,7 @@ def test_recovery_with_a_replacement_and_an_old_disk_waits_for_the_last_copy(tmp
         def is_decided():
             response = deployment.send_request(COORDINATOR, "GET", "/v1/status")
             if replacement == "founding token":
-                return response.status == 200 or "no valid claim" in response.parse_json()["message"]
+                return response.status == 200 or "no valid `join`" in response.parse_json()["message"]
             return response.status == 200 or "empty disk (witness-2)" in response.parse_json()["message"]
 
         wait_until(is_decided)

@@ -1,23 +1,24 @@
 """The registrar's rules, on the real ledger state without a network."""
 
 import asyncio
-import time
+import errno
+import shutil
+from unittest import mock
 
 import msgspec
 import pytest
 from cryptography import x509
 
-from peermoe.config import EnrolmentConfig
-from peermoe.enrolment import authority, registrar
-from peermoe.enrolment.claims import ClaimStore
-from peermoe.enrolment.cutoffs import CutoffStore
+from peermoe.enrolment import authority, offline_store
 from peermoe.enrolment.genesis import ModelSettings, create_genesis
 from peermoe.enrolment.invitation import create_invitation, encode_token
-from peermoe.enrolment.messages import EnrolmentRequest, OfflineChanges, WithdrawalRequest
-from peermoe.errors import RefusalError
+from peermoe.enrolment.messages import EnrolmentRequest, InvitationRequest
+from peermoe.enrolment.offline_store import OfflineChanges, OfflineStore
+from peermoe.enrolment.registrar import Registrar
+from peermoe.errors import InputError, RefusalError
 from peermoe.ledger.records import (
     PLACEHOLDER_PREFIX,
-    ClinicJoined,
+    EpochStarted,
     InvitationsWithdrawn,
     NodeEnrolled,
     NodeRevoked,
@@ -28,48 +29,49 @@ from peermoe.transport.tls import Identity
 ADDRESSES = ["127.0.0.1:1"]
 
 
-class Network:
-    """Also the registrar's ledger. witness-1 has not been handed over yet; witness-2 has."""
+class Machine:
+    """A coordinator's machine, and its registrar's ledger. witness-1 has had no host; witness-2 has."""
 
-    def __init__(self, directory):
-        self.config = EnrolmentConfig(
-            listen_address=ADDRESSES[0],
-            ca_key_file=directory / "ca.key",
-            coordinator_addresses=ADDRESSES,
-            enrolment_addresses=ADDRESSES,
-        )
-        self.authority = authority.create_authority(directory / "ca.crt", directory / "ca.key")
-        self.founding_key_file, key = (
-            ClaimStore(self.config).get_founding_key_file("witness-1"),
-            authority.generate_key(),
-        )
-        authority.write_key(self.founding_key_file, key)
-        witnesses = {"witness-1": authority.compute_fingerprint(key.public_key()), "witness-2": "old"}
-        self.state = create_state(
-            create_genesis("test", ModelSettings(model="synthetic", expert_bytes=400), witnesses)
-        )
-        self.is_running, self.has_majority, self.connected_witnesses = True, True, {}
+    def __init__(self, directory, other=None):
+        self.directory = directory
+        if other:
+            self.authority, self.state, self._key_file = other.authority, other.state, other._key_file
+        else:
+            self._key_file = directory / "ca.key"
+            self.authority = authority.create_authority(directory / "ca.crt", self._key_file)
+            witnesses = {f"witness-{number}": f"{PLACEHOLDER_PREFIX}{number}" for number in (1, 2)}
+            settings = ModelSettings(model="synthetic", expert_bytes=400)
+            self.state = create_state(create_genesis("test", settings, witnesses))
+            self.apply_records(
+                EpochStarted(epoch=1),
+                NodeEnrolled(name="witness-2", role="witness", key="old", invitation="first/witness"),
+            )
+        self.store = OfflineStore(directory / "state", self._key_file)
+        self.is_running, self.connected_keys = not other, {}
         self.restart_registrar()
 
     def restart_registrar(self):
-        self.registrar = registrar.Registrar(self.config, self.authority, self.state.genesis.witnesses, self)
+        self.registrar = Registrar(self.authority, 90, self.store, self)
+
+    def create_standby(self, *, copies_state=False):
+        standby = Machine(self.directory / "standby", self)
+        if copies_state:
+            shutil.copytree(self.directory / "state", standby.directory / "state")
+            standby.restart_registrar()
+        return standby
 
     def get_state(self):
         return self.state if self.is_running else None
 
     def get_known_state(self):
-        """Without the ledger, that of a standby that has never followed it."""
+        """Without the ledger, that of a machine that has never followed it."""
         return self.get_state() or create_state(self.state.genesis)
 
     async def check_majority_without(self, name):
-        if not self.has_majority:
-            raise RefusalError("majority_required", name)
+        pass
 
-    def list_connected_witnesses(self):
-        return self.connected_witnesses
-
-    def get_connected_key(self, witness):
-        return self.connected_witnesses[witness]
+    def map_connected_keys(self):
+        return self.connected_keys
 
     def apply_records(self, *records):
         for record in records:
@@ -80,36 +82,58 @@ class Network:
         await asyncio.sleep(0)
 
     def create_token(self, clinic, witness=None, **keywords):
-        return encode_token(
-            self.authority, create_invitation(self.authority, clinic, witness, 60, ADDRESSES, **keywords)
-        )
+        """As `invite` does."""
+        invitation = create_invitation(self.authority, clinic, witness, 60, ADDRESSES, **keywords)
+        issued = {invitation.identifier: invitation.names}
+        if self.is_running:
+            self.apply_records(self.state.invitations.create_issue(issued))
+        else:
+            self.store.add_invitations(issued)
+        return encode_token(self.authority, invitation)
+
+    def create_released_token(self, clinic, issued_at_ms):
+        invitation = create_invitation(self.authority, clinic, None, 60, ADDRESSES)
+        changes = {"is_recorded": False, "issued_at_ms": issued_at_ms}
+        return encode_token(self.authority, msgspec.structs.replace(invitation, **changes))
 
     async def enrol_key(self, token, key=None, witness_key=None, **keywords):
         keys = (key or authority.generate_key(), witness_key or authority.generate_key())
         requests = map(authority.create_signing_request, keys)
         return await self.registrar.enrol_clinic(EnrolmentRequest(token, *requests, **keywords))
 
-    async def get_refusal(self, token, key=None):
+    async def get_refusal(self, token, key=None, **keywords):
         with pytest.raises(RefusalError) as refusal:
-            await self.enrol_key(token, key)
+            await self.enrol_key(token, key, **keywords)
         return refusal.value.code
 
-    def revoke_node(self, role, name):
-        self.state.apply_record(
-            NodeRevoked(name=name, role=role, keys=tuple(self.state.keys[role][name]), reason="")
-        )
+    async def revoke_name(self, name):
+        """As `revoke` does."""
+        reply = await self.registrar.change_invitations(InvitationRequest(revoked_names=(name,)))
+        role = "witness" if name.startswith("witness-") else "clinic"
+        if keys := tuple(self.state.get_keys(role, name)):
+            self.apply_records(NodeRevoked(name=name, role=role, keys=keys, reason="revoked"))
+        return reply.invited_names
 
-    async def resolve_claims(self):
-        task = asyncio.create_task(self.registrar.resolve_claims())
-        for _ in range(100):
-            await asyncio.sleep(0)
-        task.cancel()
+    async def recover_witness(self, clinic, key=None, **keywords):
+        """Leave a `join` that the ledger lacks."""
+        self.is_running = False
+        return await self.enrol_key(self.create_token(clinic, "witness-2", is_recovery=True), key, **keywords)
+
+    async def start_epoch(self):
+        self.is_running = True
+        self.registrar.start_epoch()
+        sequence = self.state.sequence
+        await self.registrar.flush_local_changes(None)
+        assert (self.state.sequence, self.store.read_changes()) == (sequence, OfflineChanges())
+
+    async def follow_leader(self, leader):
+        await self.registrar.flush_local_changes(leader.registrar.commit_changes)
+        assert self.store.read_changes() == OfflineChanges()
 
 
 @pytest.fixture
-def network(tmp_path, monkeypatch):
-    monkeypatch.setattr(registrar, "POLL_S", 0)
-    return Network(tmp_path)
+def network(tmp_path):
+    return Machine(tmp_path)
 
 
 def get_fingerprint(issued):
@@ -129,31 +153,55 @@ async def test_a_repeat_with_the_same_key_passes_until_the_key_is_revoked(networ
     assert get_fingerprint((await network.enrol_key(token, key)).clinic) == identity.key
     assert get_fingerprint(network.registrar.renew_certificate(identity, key.public_key())) == identity.key
     assert await network.get_refusal(network.create_token("north")) == "name_in_use"
-    network.revoke_node("clinic", "north")
-    assert await network.get_refusal(token, key) == "used_invitation"
+    await network.revoke_name("north")
+    assert await network.get_refusal(token, key) == "withdrawn_invitation"
     assert await network.get_refusal(network.create_token("north"), key) == "revoked"
+    assert await network.get_refusal(token, key) == "used_invitation"
     with pytest.raises(RefusalError, match="not an enrolled clinic"):
         network.registrar.renew_certificate(identity, key.public_key())
     assert get_fingerprint((await network.enrol_key(network.create_token("north"))).clinic) != identity.key
 
 
-async def test_a_withdrawal_holds_if_the_clock_was_set_back_or_the_file_is_damaged(network, tmp_path):
-    cutoffs = CutoffStore(network.config)
-    cutoffs.merge_cutoffs({"north": 1 << 42})
-    old_token, new_token = (
-        network.create_token("north", issued_at_ms=cutoffs.withdraw_invitations(["north"])) for _ in range(2)
-    )
+def get_keys(reply):
+    return {get_fingerprint(reply.clinic), get_fingerprint(reply.witness)}
+
+
+def get_witness_keys(network, name="witness-2"):
+    return network.state.get_keys("witness", name)
+
+
+@pytest.mark.parametrize("is_running", [True, False])
+async def test_only_the_newest_invitation_works_although_the_clock_was_set_back(network, is_running):
+    network.is_running = is_running
+    with mock.patch("time.time_ns", return_value=1 << 62):
+        old_token = network.create_token("north", "witness-1")
+    new_token = network.create_token("north", "witness-1")
     assert await network.get_refusal(old_token) == "withdrawn_invitation"
-    fingerprint = get_fingerprint((await network.enrol_key(new_token)).clinic)
-    assert network.state.keys["clinic"] == {"north": {fingerprint}}
-    (tmp_path / "invitation-cutoffs.json").write_text('{"format_version": 2, "cutoffs_ms": {}}')
-    with pytest.raises(RefusalError, match=r"invitation-cutoffs\.json is damaged.*format_version"):
-        await network.enrol_key(network.create_token("south"))
+    reply = await network.enrol_key(new_token)
+    await network.start_epoch()
+    assert await network.get_refusal(old_token) == "withdrawn_invitation"
+    assert network.state.keys["clinic"] == {"north": {get_fingerprint(reply.clinic)}}
 
 
-async def test_a_founding_witness_of_an_earlier_release_goes_to_one_clinic_without_the_ledger(network):
+async def test_a_damaged_file_refuses_joins_by_name_but_does_not_stop_the_ledger(network, tmp_path):
     network.is_running = False
-    assert await network.get_refusal(network.create_token("south")) == "ledger_unavailable"
+    token = network.create_token("north", "witness-1")
+    (tmp_path / "state" / "invitations.json").write_text('{"format_version": 2}')
+    network.restart_registrar()
+    with pytest.raises(RefusalError, match=r"invitations\.json is damaged.*format_version"):
+        await network.enrol_key(token)
+    network.registrar.check_witness_key(network.state, "witness-2", "old")
+
+
+async def test_a_mistyped_name_never_counts_as_invited(network):
+    network.create_token("north")
+    for _ in range(2):
+        assert [await network.revoke_name(name) for name in ("north", "nroth")] == [["north"], []]
+
+
+async def test_a_founding_witness_goes_to_one_clinic_without_the_ledger(network):
+    network.is_running = False
+    assert await network.get_refusal(ordinary_token := network.create_token("east")) == "ledger_unavailable"
     token, key = network.create_token("north", "witness-1"), authority.generate_key()
     reply = await network.enrol_key(token, key, witness_key := authority.generate_key())
     assert reply.is_founding
@@ -165,23 +213,30 @@ async def test_a_founding_witness_of_an_earlier_release_goes_to_one_clinic_witho
     recovery_token = network.create_token("north", "witness-2", is_recovery=True)
     assert await network.get_refusal(recovery_token) == "name_in_use"
 
-    network.is_running, network.connected_witnesses = True, {"witness-1": get_fingerprint(reply.witness)}
-    await network.resolve_claims()
+    await network.start_epoch()
     assert network.state.keys["clinic"] == {"north": {get_fingerprint(reply.clinic)}}
-    assert not network.founding_key_file.exists()
-    assert network.state.revoked_keys == {network.state.genesis.witnesses["witness-1"]}
+    assert get_witness_keys(network, "witness-1") == {get_fingerprint(reply.witness)}
+    assert await network.enrol_key(ordinary_token)
 
 
 async def test_a_witness_is_replaced_only_after_its_revocation(network):
-    token = network.create_token("north", "witness-2")
-    assert await network.get_refusal(token) == "name_in_use"
+    assert await network.get_refusal(network.create_token("north", "witness-2")) == "name_in_use"
     assert "clinic" not in network.state.keys
-    network.revoke_node("witness", "witness-2")
-    reply = await network.enrol_key(token)
+    await network.revoke_name("witness-2")
+    reply = await network.enrol_key(token := network.create_token("north", "witness-2"))
     assert not reply.is_founding
-    assert network.state.keys["witness"]["witness-2"] == {get_fingerprint(reply.witness)}
+    assert get_witness_keys(network) == {get_fingerprint(reply.witness)}
     network.is_running = False
     assert await network.get_refusal(token) == "ledger_unavailable"
+
+
+async def test_a_replacement_refuses_the_key_that_it_replaces(network):
+    await network.enrol_key(network.create_token("north"), old_key := authority.generate_key())
+    token, new_key = network.create_token("north", is_replacement=True), authority.generate_key()
+    assert await network.get_refusal(token, old_key) == "revoked"
+    for _ in range(2):
+        reply = await network.enrol_key(token, new_key)
+    assert network.state.keys["clinic"] == {"north": {get_fingerprint(reply.clinic)}}
 
 
 async def test_a_recovery_invitation_works_once_without_the_ledger_and_revokes_the_lost_key(network):
@@ -189,190 +244,184 @@ async def test_a_recovery_invitation_works_once_without_the_ledger_and_revokes_t
     token = network.create_token("north", "witness-2", is_recovery=True)
     reply = await network.enrol_key(token)
     assert await network.get_refusal(token) == "used_invitation"
-    network.is_running = True
-    await network.resolve_claims()
-    assert network.state.keys["witness"]["witness-2"] == {get_fingerprint(reply.witness)}
+    await network.start_epoch()
+    assert get_witness_keys(network) == {get_fingerprint(reply.witness)}
     assert network.state.revoked_keys == {"old"}
+    assert await network.get_refusal(token) == "used_invitation"
 
 
-@pytest.mark.parametrize(("cutoff_ms", "is_withdrawn_first"), [(2, True), (2**60, False)])
-async def test_claim_on_a_standby_is_revoked_if_the_ledger_had_withdrawn_its_token(
-    network, cutoff_ms, is_withdrawn_first
+@pytest.mark.parametrize("was_running", [True, False])
+@pytest.mark.parametrize("is_recovery", [True, False])
+async def test_a_standby_without_the_ledger_honours_no_invitation_of_another_machine(
+    network, was_running, is_recovery
 ):
-    token = network.create_token("north", "witness-2", is_recovery=True, issued_at_ms=1)
-    CutoffStore(network.config).merge_cutoffs({"north": 1, "witness-2": 1})
-    network.state.apply_record(InvitationsWithdrawn(cutoffs_ms={"north": cutoff_ms}))
+    network.is_running = was_running
+    token = network.create_token("north", "witness-1", is_recovery=is_recovery)
+    assert await network.create_standby().get_refusal(token) == "ledger_unavailable"
+
+
+@pytest.mark.parametrize("outcome", ["used", "withdrawn"])
+@pytest.mark.parametrize("takes_over", [True, False])
+async def test_a_copied_state_directory_obtains_only_revoked_keys(network, outcome, takes_over):
     network.is_running = False
-    reply = await network.enrol_key(token)
-    network.is_running = True
-    await network.resolve_claims()
-    issued_keys = {get_fingerprint(reply.clinic), get_fingerprint(reply.witness)}
-    assert network.state.revoked_keys == (issued_keys if is_withdrawn_first else {"old"})
-    assert (network.state.keys["witness"]["witness-2"] == {"old"}) == is_withdrawn_first
-
-
-def invite_host(network, clinic, witness="witness-2", **keywords):
-    issued_at_ms = CutoffStore(network.config).withdraw_invitations([clinic, witness])
-    return network.create_token(clinic, witness, issued_at_ms=issued_at_ms, **keywords)
-
-
-async def withdraw_on_another_machine(network, name):
-    """As `revoke` does, at a registrar without the claims."""
-    config = msgspec.structs.replace(
-        network.config, ca_key_file=network.config.ca_key_file.parent / "other/ca.key"
-    )
-    other = registrar.Registrar(config, network.authority, network.state.genesis.witnesses, network)
-    await other.withdraw_invitations(
-        WithdrawalRequest({name: CutoffStore(network.config).read_cutoffs()[name]}, True)
-    )
-
-
-async def recover_witness(network, clinic, key=None, **keywords):
-    """Leave a claim that the ledger lacks."""
-    network.is_running = False
-    reply = await network.enrol_key(invite_host(network, clinic, is_recovery=True), key, **keywords)
-    network.is_running = True
-    return reply
+    token = network.create_token("north", "witness-2", is_recovery=True)
+    standby = network.create_standby(copies_state=True)
+    await network.start_epoch()
+    await (network.enrol_key(token) if outcome == "used" else network.revoke_name("north"))
+    expected_keys = get_witness_keys(network).copy()
+    reply = await standby.enrol_key(token)
+    with pytest.raises(RefusalError, match="is void"):
+        standby.registrar.check_witness_key(network.state, "witness-2", get_fingerprint(reply.witness))
+    await (standby.start_epoch() if takes_over else standby.follow_leader(network))
+    assert network.state.revoked_keys >= get_keys(reply)
+    assert get_witness_keys(network) == expected_keys
 
 
 @pytest.mark.parametrize("is_clinic_revoked", [True, False])
-async def test_a_late_claim_does_not_displace_the_replacement_witness(network, is_clinic_revoked):
-    late = await recover_witness(network, "harbour")
+@pytest.mark.parametrize("takes_over", [True, False])
+async def test_a_late_join_does_not_displace_the_replacement_witness(network, is_clinic_revoked, takes_over):
+    standby = network.create_standby()
+    late = await standby.recover_witness("harbour")
     if is_clinic_revoked:
-        await withdraw_on_another_machine(network, "harbour")
+        await network.revoke_name("harbour")
+    await network.revoke_name("witness-2")
+    key = get_fingerprint((await network.enrol_key(network.create_token("cove", "witness-2"))).witness)
+    for role, name, issued in (("clinic", "harbour", late.clinic), ("witness", "witness-2", late.witness)):
         with pytest.raises(RefusalError, match="has not enrolled this key"):
-            network.state.check_key("clinic", "harbour", get_fingerprint(late.clinic))
-    network.revoke_node("witness", "witness-2")
-    replacement = await network.enrol_key(invite_host(network, "cove"))
-    with pytest.raises(RefusalError, match="has not enrolled this key"):
-        network.state.check_key("witness", "witness-2", get_fingerprint(late.witness))
-    await network.resolve_claims()
-    assert network.state.keys["witness"]["witness-2"] == {get_fingerprint(replacement.witness)}
+            network.state.check_key(role, name, get_fingerprint(issued))
+    standby.connected_keys = {"witness-2": key}
+    await (standby.start_epoch() if takes_over else standby.follow_leader(network))
+    assert get_witness_keys(network) == {key}
     assert get_fingerprint(late.witness) in network.state.revoked_keys
     assert (get_fingerprint(late.clinic) in network.state.revoked_keys) == is_clinic_revoked
     assert ("harbour" in network.state.keys["clinic"]) != is_clinic_revoked
 
 
 @pytest.mark.parametrize("is_member", [True, False])
-async def test_a_withdrawn_claim_revokes_only_the_keys_that_it_obtained(network, is_member):
+async def test_a_withdrawn_join_revokes_only_the_keys_that_it_obtained(network, is_member):
     key = authority.generate_key()
     if is_member:
         await network.enrol_key(network.create_token("harbour"), key)
-    reply = await recover_witness(network, "harbour", key, is_member=True)
-    await withdraw_on_another_machine(network, "harbour")
-    network.state.apply_record(ClinicJoined(clinic="harbour", key=get_fingerprint(reply.clinic)))
-    await network.resolve_claims()
+    standby = network.create_standby()
+    reply = await standby.recover_witness("harbour", key, is_member=True)
+    await network.registrar.change_invitations(InvitationRequest(revoked_names=("harbour",)))
+    await standby.start_epoch()
     assert get_fingerprint(reply.witness) in network.state.revoked_keys
     assert (get_fingerprint(reply.clinic) in network.state.revoked_keys) != is_member
-    assert ("harbour" in network.state.joined_sequences) == is_member
 
 
-async def test_a_second_use_on_a_machine_without_the_first_claim_is_revoked(network, tmp_path):
-    first = await network.enrol_key(token := invite_host(network, "harbour", is_recovery=True))
-    (claim_file,) = tmp_path.glob("witnesses/*.json")
-    claim_file.unlink()
+async def test_the_newest_of_repeated_joins_gets_the_witness_after_a_restart(network):
+    replies = [await network.recover_witness(f"host-{index}") for index in range(20)]
     network.restart_registrar()
-    network.is_running = False
-    second = await network.enrol_key(token)
-    network.is_running = True
-    await network.resolve_claims()
-    assert network.state.revoked_keys == {"old", *map(get_fingerprint, (second.clinic, second.witness))}
-    assert network.state.keys["witness"]["witness-2"] == {get_fingerprint(first.witness)}
-
-
-async def test_the_newest_of_repeated_claims_gets_the_witness_after_a_restart(network):
-    replies = [await recover_witness(network, f"host-{index}") for index in range(20)]
-    network.restart_registrar()
-    await network.resolve_claims()
-    assert network.state.keys["witness"]["witness-2"] == {get_fingerprint(replies[-1].witness)}
+    with pytest.raises(RefusalError, match="is void"):
+        network.registrar.check_witness_key(network.state, "witness-2", get_fingerprint(replies[0].witness))
+    await network.start_epoch()
+    assert get_witness_keys(network) == {get_fingerprint(replies[-1].witness)}
     assert network.state.revoked_keys >= {get_fingerprint(reply.witness) for reply in replies[:-1]}
 
 
 async def test_a_replaced_host_recovers_its_witness(network):
-    await recover_witness(network, "north")
-    await network.resolve_claims()
+    await network.recover_witness("north")
+    await network.start_epoch()
     key = authority.generate_key()
-    await network.enrol_key(invite_host(network, "north", is_replacement=True), key)
-    reply = await recover_witness(network, "north", key, is_member=True)
-    await network.resolve_claims()
-    assert network.state.keys["witness"]["witness-2"] == {get_fingerprint(reply.witness)}
+    await network.enrol_key(network.create_token("north", "witness-2", is_replacement=True), key)
+    reply = await network.recover_witness("north", key, is_member=True)
+    await network.start_epoch()
+    assert get_witness_keys(network) == {get_fingerprint(reply.witness)}
     assert network.state.keys["clinic"]["north"] == {get_fingerprint(reply.clinic)}
-
-
-async def test_a_copy_with_founding_key_files_does_not_give_away_an_enrolled_witness(network):
-    """Release 0.1.0 left the files on a standby that was copied as the witnesses connected."""
-    for name, key in network.state.genesis.witnesses.items():
-        record = NodeEnrolled(name=name, role="witness", key=key, invitation=f"{name}/witness")
-        network.state.apply_record(record)
-    assert await network.get_refusal(invite_host(network, "harbour", "witness-1")) == "name_in_use"
-    await network.resolve_claims()
-    assert not network.founding_key_file.exists()
 
 
 async def test_withdrawing_the_invitations_of_a_witness_revokes_no_key(network):
     """Only a revocation checks the majority."""
-    reply = await recover_witness(network, "harbour")
-    await withdraw_on_another_machine(network, "witness-2")
-    await network.resolve_claims()
-    assert network.state.keys["witness"]["witness-2"] == {get_fingerprint(reply.witness)}
+    reply = await network.recover_witness("harbour")
+    network.store.add_revocation(["witness-2"])
+    await network.start_epoch()
+    assert get_witness_keys(network) == {get_fingerprint(reply.witness)}
 
 
-async def test_an_invited_name_is_refused_while_its_claim_is_only_on_another_machine(network):
-    """The ledger cannot tell whether that claim's invitation was withdrawn."""
-    key = get_fingerprint((await recover_witness(network, "harbour")).clinic)
-    network.state.apply_record(InvitationsWithdrawn(cutoffs_ms=CutoffStore(network.config).read_cutoffs()))
-    with pytest.raises(RefusalError, match="has not enrolled this key"):
-        network.state.check_key("clinic", "harbour", key)
-    await network.resolve_claims()
-    network.state.check_key("clinic", "harbour", key)
-
-
-@pytest.mark.parametrize("late_claim", ["valid", "withdrawn", "other key"])
-async def test_a_connected_founding_witness_is_enrolled_until_its_claim_arrives(
-    network, tmp_path, late_claim
-):
-    witnesses = {"witness-2": f"{PLACEHOLDER_PREFIX}2", "witness-3": "third", "witness-4": "fourth"}
-    network.state = create_state(msgspec.structs.replace(network.state.genesis, witnesses=witnesses))
-    network.restart_registrar()
+async def test_a_connected_founder_is_enrolled_although_its_join_was_lost(network, tmp_path):
     network.is_running, private_key = False, authority.generate_key()
-    await network.enrol_key(invite_host(network, "north"), None, private_key)
-    claimed_key = authority.compute_fingerprint(private_key.public_key())
-    key = "another key" if late_claim == "other key" else claimed_key
-    (claim_file,) = tmp_path.glob("witnesses/*.json")
-    moved_file = claim_file.rename(tmp_path / "claim")
-    network.restart_registrar()
-    network.is_running, network.connected_witnesses = True, witnesses | {"witness-2": key}
-    await network.resolve_claims()
-    assert network.registrar.renew_certificate(
-        Identity("witness-2", "witness", key), private_key.public_key()
-    )
-    assert await network.get_refusal(invite_host(network, "south")) == "name_in_use"
-
-    if late_claim == "withdrawn":
-        await withdraw_on_another_machine(network, "north")
-    moved_file.rename(claim_file)
-    network.restart_registrar()
-    network.has_majority = False
-    await network.resolve_claims()
-    assert network.state.get_enrolled_keys("witness", "witness-2") == {key}
-    assert key not in network.state.revoked_keys
-    network.has_majority = True
-    await network.resolve_claims()
-    expected_keys = set() if late_claim == "withdrawn" else {claimed_key}
-    assert network.state.get_enrolled_keys("witness", "witness-2") == expected_keys
-    assert (key in network.state.revoked_keys) == (late_claim != "valid")
+    reply = await network.enrol_key(network.create_token("north", "witness-1"), None, private_key)
+    shutil.rmtree(tmp_path / "state")
+    network.connected_keys = {"witness-1": (key := get_fingerprint(reply.witness))}
+    await network.start_epoch()
+    identity = Identity("witness-1", "witness", key)
+    assert network.registrar.renew_certificate(identity, private_key.public_key())
+    network.state.check_key("clinic", "north", get_fingerprint(reply.clinic))
+    assert await network.get_refusal(network.create_token("south", "witness-1")) == "name_in_use"
 
 
-async def test_a_withdrawal_that_is_read_from_another_machine_invalidates_a_local_claim(network):
-    # The ledger knows of the first host's invitation.
-    network.state.invitation_cutoffs_ms["witness-2"] = 1
-    token = invite_host(network, "harbour", is_recovery=True)
-    cutoff_ms = CutoffStore(network.config).read_cutoffs()["witness-2"] + 1
-    while time.time_ns() // 10**6 < cutoff_ms:
-        await asyncio.sleep(0.001)
-    network.is_running = False
-    key = get_fingerprint((await network.enrol_key(token)).witness)
-    network.registrar.check_claimed_key(network.state, "witness-2", key)
-    await network.registrar.add_remote_changes(OfflineChanges({"witness-2": cutoff_ms}, []))
-    with pytest.raises(RefusalError, match="has not enrolled this key"):
-        network.registrar.check_claimed_key(network.state, "witness-2", key)
+async def test_a_revocation_that_is_read_from_another_machine_invalidates_a_local_join(network):
+    key = get_fingerprint((await network.recover_witness("harbour")).witness)
+    network.registrar.check_witness_key(network.state, "witness-2", key)
+    (standby := network.create_standby()).store.add_revocation(["harbour"])
+    network.registrar.add_remote_changes(standby.store.read_changes())
+    with pytest.raises(RefusalError, match="is void"):
+        network.registrar.check_witness_key(network.state, "witness-2", key)
+
+
+@pytest.mark.parametrize("takes_over", [True, False])
+async def test_an_invitation_of_a_stopped_machine_does_not_outlive_a_later_one(network, takes_over):
+    standby = network.create_standby()
+    leaked_token, other_token = (standby.create_token(name) for name in ("north", "south"))
+    assert await network.get_refusal(other_token) == "unknown_invitation"
+    network.create_token("north")
+    standby.restart_registrar()
+    await (standby.start_epoch() if takes_over else standby.follow_leader(network))
+    assert await network.get_refusal(leaked_token) == "withdrawn_invitation"
+    assert await network.enrol_key(other_token)
+
+
+@pytest.mark.parametrize("has_copy", [True, False])
+async def test_an_offline_invitation_replaces_the_ledgers(network, monkeypatch, has_copy):
+    """Without a copy of the ledger, only the waiting process proves that it is the later one."""
+    old_token, network.is_running = network.create_token("north"), False
+    if has_copy:
+        monkeypatch.setattr(offline_store, "read_stored_state", lambda _: network.state)
+    new_token = network.create_token("north")
+    if has_copy:
+        network.restart_registrar()
+    await network.start_epoch()
+    assert await network.get_refusal(old_token) == "withdrawn_invitation"
+    assert await network.enrol_key(new_token)
+
+
+async def test_a_released_token_works_until_its_cutoff_or_any_later_change_of_its_name(network):
+    network.apply_records(InvitationsWithdrawn(cutoffs_ms={"north": 5}))
+    assert await network.get_refusal(network.create_released_token("north", 4)) == "withdrawn_invitation"
+    assert await network.enrol_key(network.create_released_token("north", 5))
+    network.create_token("east")
+    await network.revoke_name("west")
+    for name in ("east", "west"):
+        assert (
+            await network.get_refusal(network.create_released_token(name, 1 << 60)) == "withdrawn_invitation"
+        )
+
+
+async def test_a_former_host_is_accepted_without_the_ledger_once_its_witness_runs_elsewhere(network):
+    network.is_running, former_witness = False, ("witness-1", "former")
+    token = network.create_token("north", "witness-2", is_recovery=True)
+    for network.connected_keys in ({}, {"witness-1": "former"}):
+        assert await network.get_refusal(token, former_witness=former_witness) == "name_in_use"
+    network.connected_keys = {"witness-1": "present"}
+    assert await network.enrol_key(token, former_witness=former_witness)
+
+
+async def test_a_file_that_cannot_be_written_is_committed_once(network, monkeypatch):
+    await network.recover_witness("north")
+    network.is_running, network.commit_records = True, mock.AsyncMock()
+    monkeypatch.setattr("os.replace", mock.Mock(side_effect=OSError(errno.EROFS, "read-only")))
+    with pytest.raises(InputError, match="read-only"):
+        await network.registrar.flush_local_changes(None)
+    await network.registrar.flush_local_changes(None)
+    network.commit_records.assert_awaited_once()
+
+
+async def test_a_decided_join_that_is_still_in_the_file_does_not_block_a_recovery(network):
+    await network.recover_witness("north")
+    network.is_running = True
+    network.registrar.start_epoch()
+    reply = await (standby := network.create_standby()).recover_witness("south")
+    network.registrar.add_remote_changes(standby.store.read_changes())
+    await network.start_epoch()
+    assert get_witness_keys(network) == {get_fingerprint(reply.witness)}

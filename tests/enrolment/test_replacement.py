@@ -4,6 +4,7 @@ import shutil
 
 import pytest
 
+from tests.enrolment.test_credentials import list_keys, list_revoked_keys, wait_for_witnesses
 from tests.support.cluster import COORDINATOR
 from tests.support.commands import wait_until
 from tests.support.deployment import SMALL_MODEL, Deployment
@@ -80,3 +81,19 @@ def test_a_name_that_is_revoked_and_invited_again_can_contribute(tmp_path):
         shutil.rmtree(tmp_path / name)
         wait_until(lambda: any(item["expert"] == 0 for item in deployment.read_ledger("version_committed")))
         assert join_and_save(2e-3) == f"{name}:0:1"
+
+
+def test_a_replacement_in_the_same_directory_makes_new_keys(tmp_path):
+    with Deployment(tmp_path, "--witnesses", 3, *SMALL_MODEL, clinic_count=3) as deployment:
+        deployment.start_founders(3)
+        wait_for_witnesses(deployment)
+        old_keys = list_keys(tmp_path / (name := deployment.clinic_names[2]))
+        deployment.join_clinic(
+            name, deployment.invite_clinics("--replace", f"--witness=witness-3={name}")[name]
+        )
+        assert old_keys.isdisjoint(list_keys(tmp_path / name))
+        wait_until(lambda: list_revoked_keys(deployment) == old_keys)
+        deployment.stop_node(name)
+        deployment.start_node(name)
+        deployment.wait_for_ready(name)
+        wait_for_witnesses(deployment)

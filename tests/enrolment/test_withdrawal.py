@@ -1,12 +1,7 @@
 """Withdrawal of unused invitations, on real processes."""
 
-import sqlite3
-import sys
-from contextlib import closing
-
 from peermoe.enrolment.invitation import decode_token
-from peermoe.ledger.batch import replay_batches
-from peermoe.ledger.log import BatchLog
+from peermoe.ledger.stored_copy import read_stored_state
 from tests.support.cluster import COORDINATOR
 from tests.support.commands import wait_until
 from tests.support.deployment import SMALL_MODEL, STANDBY, Deployment
@@ -15,14 +10,6 @@ from tests.support.deployment import SMALL_MODEL, STANDBY, Deployment
 def assert_withdrawn(deployment, token):
     assert "(withdrawn_invitation)" in deployment.join_clinic("refused", token, expected_code=1).stderr
     assert not (deployment.directory / "refused").exists()
-
-
-def read_stored_cutoffs(ledger_file):
-    with closing(sqlite3.connect(ledger_file)) as database:
-        database.execute("BEGIN")
-        log = BatchLog(database)
-        tail = log.read_batches(log.get_position().snapshot_index, sys.maxsize)
-    return replay_batches(tail).invitation_cutoffs_ms if tail else {}
 
 
 def test_revoke_and_a_new_invitation_void_a_token_also_on_a_standby(tmp_path):
@@ -48,13 +35,12 @@ def test_revoke_and_a_new_invitation_void_a_token_also_on_a_standby(tmp_path):
         assert result.stdout == "Withdrew the unused invitations of revoked.\n"
         assert "named 'mistyped'" in result.stderr
 
-        # The standby's directory predates every invitation, so it has only the ledger's cutoffs.
+        # The standby's directory predates every invitation, so it has only the ledger's records.
         deployment.kill_node(COORDINATOR)
         deployment.start_coordinator(STANDBY)
         deployment.wait_for_ready(STANDBY)
         for name in ("north", "south", "revoked", "replaced"):
             assert_withdrawn(deployment, tokens[name])
-        wait_until((tmp_path / STANDBY / "invitation-cutoffs.json").exists)
         deployment.run_command(STANDBY, "revoke", "late")
         assert_withdrawn(deployment, tokens["late"])
 
@@ -71,7 +57,10 @@ def test_standby_refuses_withdrawn_witness_tokens_while_no_coordinator_is_active
         token = deployment.invite_clinics("--witness=witness-1=north")["north"]
         deployment.run_command(COORDINATOR, "revoke", "north", expected_code=1)
         deployment.start_coordinator(STANDBY)
-        assert "issued on another machine" in deployment.join_clinic("north", token, expected_code=1).stderr
+        assert (
+            "only on the machine that issued it"
+            in deployment.join_clinic("north", token, expected_code=1).stderr
+        )
         assert not list((tmp_path / "north").rglob("witness*.crt"))
         deployment.kill_node(STANDBY)
 
@@ -80,10 +69,13 @@ def test_standby_refuses_withdrawn_witness_tokens_while_no_coordinator_is_active
         tokens = deployment.invite_clinics("--witness=witness-1=south", "--recover", coordinator=STANDBY)
         deployment.invite_clinics("south")
         deployment.run_command(COORDINATOR, "revoke", "south")
-        # The first invitation has committed a cutoff too, which does not withdraw it.
-        issued_at_ms = decode_token(tokens["south"]).issued_at_ms
-        ledger_file = tmp_path / STANDBY / "state" / "ledger.sqlite"
-        wait_until(lambda: read_stored_cutoffs(ledger_file).get("south", 0) > issued_at_ms)
+        identifier = decode_token(tokens["south"]).identifier
+        wait_until(
+            lambda: (
+                (state := read_stored_state(tmp_path / STANDBY / "state"))
+                and identifier in state.invitations.withdrawn
+            )
+        )
         for name in [STANDBY, COORDINATOR, *deployment.clinic_names]:
             deployment.kill_node(name)
         deployment.start_coordinator(STANDBY)

@@ -6,8 +6,8 @@ import time
 import pytest
 
 from peermoe.coordinator.ledger_driver import _KEY_TURN_S
-from peermoe.transport.tls import load_identity
 from tests.enrolment.test_credentials import (
+    copy_offline_invitations,
     create_backup,
     create_token,
     deployment,  # noqa: F401
@@ -27,11 +27,14 @@ pytestmark = pytest.mark.long_fault
 
 
 def create_withdrawn_invitation(deployment):
-    """Return a token for witness-3, and a backup that lacks its withdrawal."""
+    """Return a token for witness-3, and a snapshot that lacks its withdrawal."""
     deployment.start_founders(3)
     wait_for_witnesses(deployment)
+    deployment.stop_node(COORDINATOR)
     invitation = deployment.invite_clinics("--witness=witness-3=north", "--recover")["north"]
-    backup = create_backup(deployment, "backup")
+    copy_offline_invitations(deployment, backup := create_backup(deployment, "backup"))
+    deployment.start_coordinator()
+    wait_for_witnesses(deployment)
     deployment.run_command(COORDINATOR, "revoke", "north")
     return invitation, backup
 
@@ -58,7 +61,7 @@ def test_a_withdrawn_witness_does_not_complete_a_recovery(deployment, tmp_path):
     deployment.join_clinic("north", invitation)
     for name in (lagging_host, wiped_host, "north"):
         deployment.start_node(name)
-    wait_until(lambda: is_active(deployment) or "no valid claim" in deployment.read_log(COORDINATOR))
+    wait_until(lambda: is_active(deployment) or "no valid `join`" in deployment.read_log(COORDINATOR))
     deployment.start_node(holder)
     deployment.wait_for_ready(COORDINATOR)
     assert get_token_status(deployment, COORDINATOR, token) == 401
@@ -104,10 +107,11 @@ def test_a_valid_claim_on_the_standby_starts_the_ledger_beside_the_preferred_coo
     wait_for_witnesses(deployment, STANDBY if active == COORDINATOR else COORDINATOR)
 
 
-def test_a_late_invalid_claim_keeps_the_witness_majority(deployment, tmp_path):
+def test_a_withdrawn_founder_never_joins_the_witness_majority(deployment, tmp_path):
     first, second, third = names = deployment.clinic_names[:3]
     tokens = deployment.invite_clinics(*(f"--witness=witness-{i}={name}" for i, name in enumerate(names, 1)))
     deployment.create_standby()
+    copy_offline_invitations(deployment, tmp_path / STANDBY)
     deployment.run_command(COORDINATOR, "revoke", third, expected_code=1)
     deployment.start_coordinator(STANDBY)
     deployment.join_clinic(third, tokens[third])
@@ -117,15 +121,13 @@ def test_a_late_invalid_claim_keeps_the_witness_majority(deployment, tmp_path):
         deployment.join_clinic(name, tokens[name])
     for name in names:
         deployment.start_node(name)
+    wait_until(lambda: "no valid `join`" in deployment.read_log(COORDINATOR))
+    assert not is_active(deployment)
+    deployment.join_clinic("north", deployment.invite_clinics("--witness=witness-3=north")["north"])
+    deployment.start_node("north")
     wait_for_witnesses(deployment)
-    wait_until(lambda: len(deployment.read_ledger("node_enrolled")) == 5)
     deployment.stop_node(second)
 
     start_standby(deployment, STANDBY)
-    assert wait_until(lambda: list_revoked_keys(deployment)) == {
-        load_identity(tmp_path / third / "clinic.crt").key
-    }
-    deployment.run_command(COORDINATOR, "pause")
-    deployment.start_node(second)
     wait_until(lambda: list_revoked_keys(deployment) == list_keys(tmp_path / third))
-    deployment.run_command(COORDINATOR, "resume")
+    deployment.run_command(COORDINATOR, "pause")

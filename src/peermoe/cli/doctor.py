@@ -259,8 +259,13 @@ def _check_membership(config: ClinicConfig, query: _CoordinatorQuery) -> str:
             f"{config.genesis_file} differs from the coordinator's ({difference}); copy that one"
         )
     if config.witness:
-        # It is refused if the witness's key is revoked.
-        _create_client(config, config.witness).fetch_network()
+        try:
+            _create_client(config, config.witness).fetch_network()
+        except RefusalError as error:
+            if error.code != "revoked":
+                raise
+            remedy = "unless this clinic is to host it again, delete the table [witness] from clinic.toml"
+            raise InputError(f"{error}; {remedy}") from error
     return f"member of {expected.network}"
 
 

@@ -17,8 +17,7 @@ from peermoe.cli.node_api import load_coordinator_config
 from peermoe.clinic.reconnect_record import ReconnectRecord, ReconnectRecordFile
 from peermoe.config import (
     ClinicConfig,
-    Credentials,
-    EnrolmentConfig,
+    CoordinatorConfig,
     LinkConfig,
     RoundConfig,
     format_address,
@@ -29,12 +28,13 @@ from peermoe.data.proposal import declare_columns
 from peermoe.data.table import iterate_rows
 from peermoe.enrolment.authority import check_clinic_name, load_authority
 from peermoe.enrolment.client import NoCoordinatorError
-from peermoe.enrolment.cutoffs import CutoffStore
 from peermoe.enrolment.founding import NetworkOptions, initialise_network
 from peermoe.enrolment.genesis import ModelSettings, compute_update_layout
-from peermoe.enrolment.invitation import create_invitation, encode_token, format_time
+from peermoe.enrolment.invitation import Invitation, create_invitation, encode_token, format_time
 from peermoe.enrolment.joining import SiteOptions, join_network
-from peermoe.enrolment.withdrawal import commit_withdrawal
+from peermoe.enrolment.messages import InvitationRequest
+from peermoe.enrolment.offline_store import OfflineStore
+from peermoe.enrolment.operator_client import commit_invitations
 from peermoe.errors import InputError
 from peermoe.ledger.records import NetworkCreated, load_genesis
 from peermoe.matching import create_matcher
@@ -217,29 +217,23 @@ def _parse_witness_hosts(assignments: Sequence[str], witness_names: Collection[s
     return hosts
 
 
-def _withdraw_earlier_tokens(
-    enrolment: EnrolmentConfig,
-    credentials: Credentials,
-    clinics: Collection[str],
-    witnesses: Collection[str],
-    is_recovery: bool,
-) -> int:
-    """Return the issue time of the new tokens."""
-    cutoffs, names = CutoffStore(enrolment), [*clinics, *witnesses]
+def _record_invitations(config: CoordinatorConfig, invitations: Sequence[Invitation]) -> None:
+    assert config.enrolment
+    issued = {invitation.identifier: invitation.names for invitation in invitations}
+    invited_names: Collection[str]
     try:
-        reply = commit_withdrawal(enrolment, credentials, names, is_revocation=False)
+        reply = commit_invitations(config.enrolment, config.credentials, InvitationRequest(issued))
     except NoCoordinatorError as error:
-        if error.has_standby and not is_recovery:
+        if error.has_standby and not invitations[0].is_recovery:
             raise
         # Founding and recovery tokens are what starts the ledger.
-        invited_names, cutoff_ms = list(cutoffs.read_cutoffs()), cutoffs.withdraw_invitations(names)
+        store = OfflineStore(config.state_directory, config.enrolment.ca_key_file)
+        invited_names = store.add_invitations(issued)
         outcome = "only this machine refuses until its coordinator reaches a running ledger"
     else:
-        invited_names, cutoff_ms, outcome = reply.invited_names, reply.cutoff_ms, "no longer works"
-        cutoffs.merge_cutoffs(dict.fromkeys(names, cutoff_ms))
-    if repeated_count := len(set(clinics).intersection(invited_names)):
+        invited_names, outcome = set(reply.invited_names), "no longer works"
+    if repeated_count := sum(invitation.clinic in invited_names for invitation in invitations):
         typer.echo(f"{repeated_count} of these clinics had an earlier token, which {outcome}.", err=True)
-    return cutoff_ms
 
 
 def invite_clinics(
@@ -289,26 +283,26 @@ def invite_clinics(
     authority = load_authority(coordinator.credentials.ca_file, enrolment.ca_key_file)
     for name in names:
         check_clinic_name(name)
-    issued_at_ms = _withdraw_earlier_tokens(
-        enrolment, coordinator.credentials, names, hosts.values(), recover
-    )
-    table = io.StringIO()
-    writer = csv.writer(table, lineterminator="\n")
-    writer.writerow(["clinic", "witness", "expires", "token"])
-    for name in names:
-        invitation = create_invitation(
+    invitations = [
+        create_invitation(
             authority,
             name,
             hosts.get(name),
             valid_days * 86400,
             enrolment.enrolment_addresses,
             is_recovery=recover,
-            issued_at_ms=issued_at_ms,
             is_replacement=replace,
         )
+        for name in names
+    ]
+    _record_invitations(coordinator, invitations)
+    table = io.StringIO()
+    writer = csv.writer(table, lineterminator="\n")
+    writer.writerow(["clinic", "witness", "expires", "token"])
+    for invitation in invitations:
         writer.writerow(
             [
-                name,
+                invitation.clinic,
                 invitation.witness,
                 format_time(invitation.expires_at),
                 encode_token(authority, invitation),

@@ -1,8 +1,6 @@
 """`peermoe revoke`: withdraw a name's unused invitations, and revoke its keys."""
 
 import time
-from collections.abc import Collection
-from pathlib import Path
 from typing import Annotated
 
 import typer
@@ -15,27 +13,10 @@ from peermoe.cli.node_api import (
     load_coordinator_config,
 )
 from peermoe.durations import POLL_S
-from peermoe.enrolment.cutoffs import CutoffStore
-from peermoe.enrolment.withdrawal import commit_withdrawal
+from peermoe.enrolment.messages import InvitationRequest
+from peermoe.enrolment.offline_store import OfflineStore
+from peermoe.enrolment.operator_client import commit_invitations
 from peermoe.errors import RefusalError
-
-
-def _withdraw_invitations(config: Path | None, names: Collection[str]) -> dict[str, int]:
-    """Return the new cutoff of each of `names` that was ever invited."""
-    if config is None or (enrolment := load_coordinator_config(config).enrolment) is None:
-        return {}
-    store = CutoffStore(enrolment)
-    invited_names = sorted(store.read_cutoffs().keys() & names)
-    return dict.fromkeys(invited_names, store.withdraw_invitations(invited_names))
-
-
-def _commit_withdrawal(config: Path | None, names: Collection[str]) -> list[str]:
-    """Return those of `names` that were ever invited."""
-    if config is None or (coordinator := load_coordinator_config(config)).enrolment is None:
-        return []
-    reply = commit_withdrawal(coordinator.enrolment, coordinator.credentials, names, is_revocation=True)
-    CutoffStore(coordinator.enrolment).merge_cutoffs(dict.fromkeys(reply.invited_names, reply.cutoff_ms))
-    return reply.invited_names
 
 
 def _revoke_keys(api: NodeApi, names: list[str], options: dict[str, bool]) -> list[str]:
@@ -79,20 +60,27 @@ def revoke_nodes(
     ] = False,
 ) -> None:
     """Refuse these nodes' keys and unused invitations permanently, and rebuild their replicas."""
-    api = find_coordinator(config, cluster)
+    api, coordinator = find_coordinator(config, cluster), load_coordinator_config(config) if config else None
     try:
         api.send_request("GET", "/v1/status")
     except RefusalError as error:
-        if withdrawn_names := ", ".join(_withdraw_invitations(config, names)):
-            typer.echo(f"Withdrew the unused invitations of {withdrawn_names}, on this machine only for now.")
+        if coordinator and coordinator.enrolment:
+            OfflineStore(coordinator.state_directory, coordinator.enrolment.ca_key_file).add_revocation(names)
+            typer.echo(
+                f"Withdrew the unused invitations of {', '.join(names)}, on this machine only for now."
+            )
         raise RefusalError(error.code, f"no key was revoked: {error}") from error
     # A witness's revocation can be refused, which must not keep a clinic's key valid.
     names = sorted(dict.fromkeys(names), key=lambda name: name.startswith("witness-"))
+    invited_names: list[str] = []
     try:
-        # The tokens go first, so that none enrols a key after the revocation.
-        invited_names = _commit_withdrawal(config, names)
+        if coordinator and coordinator.enrolment:
+            # The tokens go first, so that none enrols a key after the revocation.
+            request = InvitationRequest(revoked_names=tuple(names))
+            reply = commit_invitations(coordinator.enrolment, coordinator.credentials, request)
+            invited_names = reply.invited_names
     finally:
-        # A full disk on this machine must not keep a stolen key valid.
+        # A closed enrolment port must not keep a stolen key valid.
         options = {"keep_contributions": keeps_contributions, "discard_copies": discards_copies}
         keyless_names = _revoke_keys(api, names, options)
     if invited_names:

@@ -11,6 +11,7 @@ from peermoe.config import ApiConfig, ApiTlsConfig, ClinicConfig, NoteFormat, lo
 from peermoe.enrolment.config_file import check_config
 from peermoe.enrolment.founding import write_api_token
 from peermoe.errors import InputError
+from peermoe.http_api.confirmed_tokens import ConfirmedTokenStore
 from peermoe.model.registry import resolve_factory
 from peermoe.runtime.exit_codes import run_and_exit
 from peermoe.serving.offline import OfflineServer
@@ -69,4 +70,7 @@ def serve_model(
         server.check_bounds(clinic.state_directory, clinic.credentials.key_file)
     if not api.token_file.exists():
         write_api_token(api.token_file)
-    run_and_exit(lambda: server.serve_until_stopped(api))
+    tokens = (
+        ConfirmedTokenStore(api.token_file, clinic.state_directory) if clinic and not token_file else None
+    )
+    run_and_exit(lambda: server.serve_until_stopped(api, tokens))

@@ -8,8 +8,12 @@ import msgspec
 import typer
 
 from peermoe.cli.node_api import ConfigOption, NodeApi, create_api, load_node_config
+from peermoe.config import ClinicConfig
+from peermoe.durations import STALL_S
 from peermoe.errors import InputError, RefusalError
+from peermoe.http_api.confirmed_tokens import ConfirmedTokenStore
 from peermoe.http_api.tokens import Scope, TokenSet, TokenStore
+from peermoe.ledger.stored_copy import read_stored_state
 
 app = typer.Typer(help="Manage a node's scoped API tokens. Changes apply at once.", no_args_is_help=True)
 
@@ -19,7 +23,9 @@ NameArgument = Annotated[str, typer.Argument(help="The name that the access log 
 
 def _open_store(config: Path | None, token_file: Path | None) -> TokenStore:
     if config and not token_file:
-        return TokenStore(load_node_config(config).api.token_file)
+        if isinstance(node := load_node_config(config), ClinicConfig):
+            return ConfirmedTokenStore(node.api.token_file, node.state_directory)
+        return TokenStore(node.api.token_file)
     if token_file and not config:
         return TokenStore(token_file)
     raise InputError("name the node with either --config FILE or --token-file FILE")
@@ -41,8 +47,10 @@ def _fetch_ledger_tokens(api: NodeApi | None) -> TokenSet | None:
 
 
 def _revoke_clinic_token(store: TokenStore, api: NodeApi, name: str) -> None:
-    # A newer backup may have a token that was created after this file's cutoff.
-    store.revoke_token(name, missing_ok=name in store.read_token_set().cutoffs_ms)
+    if not ((token_set := store.read_token_set()).has_name(name) or token_set.has_revocation(name)):
+        raise InputError(f"this clinic has no token named {name!r}")
+    # The ledger may have a token of that name from a newer backup.
+    store.add_revocations(token_set.create_revocation(name, is_whole_name=True))
     try:
         api.send_request("POST", "/v1/tokens/imports")
     except RefusalError as error:
@@ -70,6 +78,10 @@ def create_token(
         except RefusalError:
             store.revoke_token(name)
             raise
+    elif config and not api:
+        # Otherwise the clinic records it within a minute of its next connection.
+        with contextlib.suppress(RefusalError):
+            create_api(load_node_config(config)).send_request("POST", "/v1/tokens/imports", None, STALL_S)
     typer.echo(secret)
 
 
@@ -91,17 +103,20 @@ def revoke_token(name: NameArgument, config: ConfigOption = None, token_file: To
     if api is None:
         _revoke_clinic_token(store, create_api(load_node_config(config)), name)
         return
-    is_decided, cutoff_ms = False, None
-    # The request may wait for a lease, and a later cutoff would revoke a token that is created meanwhile.
+    # The request may wait for a lease, and a token that is created meanwhile must stay valid.
+    state = read_stored_state(load_node_config(config).state_directory)
+    known = stored = state.api_tokens.create_set() if state else TokenSet()
     with contextlib.suppress(InputError):
-        cutoff_ms = store.read_token_set().compute_cutoff(name)
+        known = stored.merge_set(store.read_token_set())
     try:
         api.send_request("POST", "/v1/tokens/revocations", {"name": name})
-        is_decided = True
     except RefusalError as error:
-        if is_decided := error.code == "not_found":
+        if error.code == "not_found":
             raise InputError(str(error)) from error
-        raise RefusalError(error.code, f"the ledger has not confirmed the revocation: {error}") from error
-    finally:
+        # A standby's file may wait for months, and must not revoke the tokens that follow.
+        is_whole_name = error.code != "standby" and not stored.has_name(name)
         with contextlib.suppress(InputError):
-            store.revoke_token(name, missing_ok=not is_decided, cutoff_ms=cutoff_ms)
+            store.add_revocations(known.create_revocation(name, is_whole_name=is_whole_name))
+        raise RefusalError(error.code, f"the ledger has not confirmed the revocation: {error}") from error
+    with contextlib.suppress(InputError):
+        store.add_revocations(known.create_revocation(name))

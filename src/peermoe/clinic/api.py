@@ -78,7 +78,7 @@ class ClinicApi:
         prediction = PredictionApi(
             spec, self._predictor, node.latest.select_bundle, self._select_approved, node.config.notes
         )
-        revocations = TokenRevocations(node.context, node.config.api.token_file)
+        revocations = TokenRevocations(node.context, node.config)
         self.server = ApiServer(node.config, node.endpoint, self._get_metrics, revocations.store)
         self._process = child and PredictionProcess(node, self.server, child)
         self.server.check_ready = self._check_ready

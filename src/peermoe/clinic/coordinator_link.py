@@ -6,7 +6,7 @@ The clinic stays connected to the standbys too, so a takeover moves the session 
 import asyncio
 import logging
 import math
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Sequence
 from functools import partial
 from typing import TypeVar
 
@@ -15,8 +15,8 @@ import msgspec
 from peermoe.clinic.coordinator_dialer import SILENCE_TIMEOUT_S, CoordinatorDialer
 from peermoe.clinic.report_delay import ReportDelay
 from peermoe.clinic.request_limit import RequestLimit
-from peermoe.enrolment.cutoffs import select_later_cutoffs
 from peermoe.errors import RefusalError
+from peermoe.http_api.tokens import TokenSet
 from peermoe.protocol import link
 from peermoe.protocol.control import (
     ClinicMessage,
@@ -51,9 +51,9 @@ class CoordinatorLink:
         self.connection: Connection | None = None
         self.joined_sequence: int | None = None
         self.is_welcomed = False
-        # The ledger's revocations of this clinic's API tokens. Other threads read it, so it is only replaced.
-        self.token_cutoffs_ms: dict[str, int] | None = None
-        self.on_token_cutoffs: Callable[[], None] = lambda: None
+        # The ledger's record of this clinic's API tokens. Other threads read it, so it is only replaced.
+        self.api_tokens: TokenSet | None = None
+        self.on_api_tokens: Callable[[], None] = lambda: None
         self._report_delay = ReportDelay(_BATCH_DELAY_S)
         self.changed = dialer.changed
         self._addresses = addresses
@@ -112,9 +112,9 @@ class CoordinatorLink:
             for waiting in self._limit.add_tokens(message.byte_count):
                 self._queue_message(waiting, 0.0)
             self._request_tokens()
-        elif isinstance(message, link.ApiTokenCutoffs) and connection is self.connection:
+        elif isinstance(message, link.ApiTokens) and connection is self.connection:
             self._charge_frame(connection, body)
-            self.add_token_cutoffs(message.cutoffs_ms)
+            self.add_api_tokens(message.token_set)
         elif isinstance(message, link.LedgerOutage):
             self.dialer.record_outage(connection, message.duration_s)
         elif isinstance(message, link.ResetReconnectLimit) and (
@@ -129,15 +129,15 @@ class CoordinatorLink:
             self.changed.notify_waiters()
         return []
 
-    def add_token_cutoffs(self, cutoffs_ms: Mapping[str, int]) -> None:
-        known_ms = self.token_cutoffs_ms or {}
-        self.token_cutoffs_ms = known_ms | select_later_cutoffs(cutoffs_ms, known_ms)
-        if self.token_cutoffs_ms != known_ms:
-            self.on_token_cutoffs()
+    def add_api_tokens(self, token_set: TokenSet) -> None:
+        known = self.api_tokens or TokenSet()
+        self.api_tokens = known.merge_set(token_set)
+        if self.api_tokens != known:
+            self.on_api_tokens()
 
     def handle_welcome(self, welcome: Welcome) -> None:
         assert self.connection
-        self.add_token_cutoffs({})  # Any `ApiTokenCutoffs` precedes the Welcome.
+        self.add_api_tokens(TokenSet())  # Any `ApiTokens` precedes the Welcome.
         self.joined_sequence, self.is_welcomed = welcome.joined_sequence, True
         self._report_delay = ReportDelay(max(welcome.report_delay_s, _BATCH_DELAY_S))
         self.dialer.probe_interval_s = self.dialer.idle_probe_s = welcome.probe_interval_s

@@ -21,6 +21,7 @@ from peermoe.clinic.state_owner import (
 )
 from peermoe.config import ClinicConfig, load_config
 from peermoe.enrolment.authority import get_issue_time, load_certificate, verify_certificate
+from peermoe.enrolment.former_witness import record_revocation, remove_revoked_witness
 from peermoe.environment import HOST_ENVIRONMENT
 from peermoe.errors import RefusalError
 from peermoe.ledger.records import load_genesis
@@ -48,7 +49,7 @@ def _adopt_legacy_state(node: ClinicNode, owner: StateOwner, is_foreign: bool) -
 
 def run_clinic(config_path: Path, api_port: int | None = None) -> None:
     """Run until SIGTERM or SIGINT. Raises InputError."""
-    config = load_config(config_path, ClinicConfig)
+    config = remove_revoked_witness(load_config(config_path, ClinicConfig))
     if api_port:
         api = msgspec.structs.replace(config.api, port=api_port, tls=None)
         config = msgspec.structs.replace(config, api=api)
@@ -79,6 +80,8 @@ def run_clinic(config_path: Path, api_port: int | None = None) -> None:
             node.adopt_state = partial(_adopt_legacy_state, node, owner)
         elif not has_owner:
             record_state_owner(config.state_directory, owner)
+        if config.witness:
+            tasks.start_service(record_revocation(config.witness, lambda: node.endpoint.revoked_keys))
         await ClinicApi(node, child).server.start_serving(tasks, has_own_thread=True)
 
     run_node(config, start_node)

@@ -49,7 +49,7 @@ class Slot(IntEnum):
     # False without an approved model, else its promotion and its manifest.
     APPROVED = 3
     # The ledger's revocations of the clinic's API tokens.
-    TOKEN_CUTOFFS = 4
+    API_TOKENS = 4
 
 
 def _get_expert_slot(expert: int) -> int:
@@ -68,13 +68,13 @@ class ModelPublisher:
         self._staged_digests: dict[int, str] = {}
         node.latest.mirror = self
         node.approved.guard_switch = lambda *approval: self._guard_slot(Slot.APPROVED, pack_value(approval))
-        context.link.on_token_cutoffs = self._publish_token_cutoffs
+        context.link.on_api_tokens = self._publish_api_tokens
         approved = node.approved.served
         self.slots.write_packed(Slot.LATEST, _pack_bundle(node.latest.bundle))
         self.slots.write_value(
             Slot.APPROVED, approved is not None and (approved.promotion, node.approved.served_manifest)
         )
-        self._publish_token_cutoffs()
+        self._publish_api_tokens()
 
     async def stage_bundle(self, bundle: Bundle) -> None:
         """Write its packages. Until the switch, the clinic answers what needs a replaced, uncached one."""
@@ -98,8 +98,8 @@ class ModelPublisher:
                     )
                     self._staged_digests[expert] = served.digest
 
-    def _publish_token_cutoffs(self) -> None:
-        self.slots.write_value(Slot.TOKEN_CUTOFFS, self._node.context.link.token_cutoffs_ms)
+    def _publish_api_tokens(self) -> None:
+        self.slots.write_value(Slot.API_TOKENS, self._node.context.link.api_tokens)
 
 
 def _pack_bundle(bundle: Bundle | None) -> PackedValue:

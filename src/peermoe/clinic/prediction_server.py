@@ -16,6 +16,7 @@ from peermoe.environment import HOST_ENVIRONMENT
 from peermoe.errors import InputError
 from peermoe.http_api.proxy import ApiProxy
 from peermoe.http_api.server import HttpServer
+from peermoe.http_api.tokens import TokenSet
 from peermoe.ledger.records import NetworkCreated
 from peermoe.runtime.child import ParentState, receive_message, run_as_child
 from peermoe.runtime.process import run_process
@@ -80,9 +81,9 @@ def _create_server(
         slots.write_value(Slot.COUNTS, (predictor.note_count, server.api_bytes))
         return response
 
-    cutoffs = SlotReader(slots, Slot.TOKEN_CUTOFFS, dict[str, int])
+    ledger_tokens = SlotReader(slots, Slot.API_TOKENS, TokenSet.select_revocations)
     server = HttpServer(
-        config.api, get_no_metrics, ClinicTokenStore(config.api.token_file, cutoffs.read_value)
+        config.api, get_no_metrics, ClinicTokenStore(config.api.token_file, ledger_tokens.read_value)
     )
     predictor.note_count, server.api_bytes = slots.read_value(Slot.COUNTS)[1] or (0, 0)
     server.application.middlewares.insert(0, dispatch_request)

@@ -1,21 +1,22 @@
-"""A clinic's scoped tokens. Their revocations are in the ledger, because a backup's file is stale."""
+"""A clinic's scoped tokens. They are also in the ledger, because a backup's file is stale."""
 
 import asyncio
 import contextlib
 import logging
-from collections.abc import Callable, Mapping
+from collections.abc import Callable
 from pathlib import Path
 
 from aiohttp import web
 
 from peermoe.clinic.context import ClinicContext
+from peermoe.config import ClinicConfig
 from peermoe.durations import HTTP_TIMEOUT_S
-from peermoe.enrolment.cutoffs import select_later_cutoffs
 from peermoe.errors import InputError, RefusalError
+from peermoe.http_api.confirmed_tokens import ConfirmedTokenStore
 from peermoe.http_api.content import create_json_response
 from peermoe.http_api.operations import Operation
-from peermoe.http_api.tokens import ADMIN_TOKEN, Token, TokenStore
-from peermoe.protocol.link import ApiTokenCutoffs, RevokeApiTokens
+from peermoe.http_api.tokens import ADMIN_TOKEN, Token, TokenSet, TokenStore
+from peermoe.protocol.link import ApiTokens, ImportApiTokens
 from peermoe.runtime.timeouts import limit_running_time
 
 logger = logging.getLogger(__name__)
@@ -25,24 +26,25 @@ _CALL_BYTES, _RECORD_BYTES = 4000, 1000
 
 
 class ClinicTokenStore(TokenStore):
-    def __init__(self, admin_token_file: Path, get_cutoffs: Callable[[], Mapping[str, int] | None]) -> None:
-        """`get_cutoffs` returns the ledger's, or None while they are unknown. Any thread may call it."""
+    def __init__(self, admin_token_file: Path, get_ledger_set: Callable[[], TokenSet | None]) -> None:
+        """`get_ledger_set` returns None while the set is unknown. Any thread may call it."""
         super().__init__(admin_token_file)
-        self._get_cutoffs = get_cutoffs
+        self._get_ledger_set = get_ledger_set
 
     def find_token(self, secret: bytes) -> Token | None:
         if (token := super().find_token(secret)) is None or token is ADMIN_TOKEN:
             return token
-        if (cutoffs_ms := self._get_cutoffs()) is None:
+        if (ledger_set := self._get_ledger_set()) is None:
             raise RefusalError("catching_up", "this clinic has not read its revoked tokens from the ledger")
-        return token if token.created_at_ms >= cutoffs_ms.get(token.name, 0) else None
+        return None if ledger_set.is_revoked(token) else token
 
 
 class TokenRevocations:
-    """Copies later cutoffs from the file to the ledger, and from the ledger to the file."""
+    """Copies the file's tokens and revocations to the ledger, and the ledger's revocations to the file."""
 
-    def __init__(self, context: ClinicContext, admin_token_file: Path) -> None:
-        self.store = ClinicTokenStore(admin_token_file, self._require_cutoffs)
+    def __init__(self, context: ClinicContext, config: ClinicConfig) -> None:
+        self.store = ClinicTokenStore(config.api.token_file, self._require_ledger_set)
+        self._file = ConfirmedTokenStore(config.api.token_file, config.state_directory)
         self._link = context.link
         self._run_function = context.environment.create_worker("tokens").run_function
         self._lock = asyncio.Lock()
@@ -51,53 +53,57 @@ class TokenRevocations:
     def list_routes(self) -> list[web.RouteDef]:
         return [web.post("/v1/tokens/imports", self._import_revocations)]
 
-    def _require_cutoffs(self) -> Mapping[str, int]:
-        if (cutoffs_ms := self._link.token_cutoffs_ms) is None:
+    def _require_ledger_set(self) -> TokenSet:
+        if (ledger_set := self._link.api_tokens) is None:
             raise RefusalError(
                 "revoked" if self._link.is_revoked else "catching_up",
                 "this clinic has not joined yet, so it cannot check a scoped token against the ledger",
             )
-        return cutoffs_ms
+        return ledger_set
 
     async def _keep_synchronised(self) -> None:
         while True:
             await self._link.changed.wait_until(lambda: self._link.is_welcomed)
             with contextlib.suppress(RefusalError):
-                await self._synchronise_cutoffs()
+                await self._synchronise_tokens()
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(HTTP_TIMEOUT_S):
                     await self._link.changed.wait_until(lambda: not self._link.is_welcomed)
 
-    async def _synchronise_cutoffs(self) -> None:
-        """Raises RefusalError unless the ledger has every revocation of the file."""
+    async def _synchronise_tokens(self) -> None:
+        """Raises RefusalError unless the ledger has all that the file has."""
         async with self._lock:
-            ledger_ms = self._require_cutoffs()
+            ledger_set = self._require_ledger_set()
             try:
-                local_ms = (await self._run_function(self.store.read_token_set)).cutoffs_ms
+                file_set = await self._run_function(self._file.read_token_set)
             except InputError as error:
                 raise RefusalError("corrupt_file", str(error)) from error
-            # `token list` and `peermoe serve` read only the file.
-            if later_ms := select_later_cutoffs(ledger_ms, local_ms):
-                try:
-                    await self._run_function(self.store.merge_cutoffs, later_ms)
-                except InputError as error:
-                    logger.error("cannot store the ledger's revocations of API tokens: %s", error)
-            if later_ms := select_later_cutoffs(local_ms, ledger_ms):
-                await self._commit_cutoffs(later_ms)
+            try:
+                if ledger_set.import_file(file_set) != ledger_set:
+                    await self._commit_file(file_set)
+            finally:
+                await self._update_file()
 
-    async def _commit_cutoffs(self, cutoffs_ms: dict[str, int]) -> None:
+    async def _update_file(self) -> None:
+        """`token list` and `peermoe serve` read only the file."""
+        try:
+            await self._run_function(self._file.confirm_tokens, self._require_ledger_set())
+        except InputError as error:
+            logger.error("cannot store the ledger's revocations of API tokens: %s", error)
+
+    async def _commit_file(self, file_set: TokenSet) -> None:
         if not self._link.is_welcomed:
             raise RefusalError("coordinator_unreachable", self._link.describe_wait())
-        byte_count = _CALL_BYTES + _RECORD_BYTES * len(cutoffs_ms)
+        byte_count = _CALL_BYTES + _RECORD_BYTES * (1 + len(file_set.tokens))
         try:
             async with limit_running_time(HTTP_TIMEOUT_S / 2):
-                await self._link.call_coordinator(RevokeApiTokens(cutoffs_ms), ApiTokenCutoffs, byte_count)
+                answer = await self._link.call_coordinator(ImportApiTokens(file_set), ApiTokens, byte_count)
         except OSError as error:
             message = f"the coordinator does not answer: {str(error) or type(error).__name__}"
             raise RefusalError("coordinator_unreachable", message) from error
-        self._link.add_token_cutoffs(cutoffs_ms)
+        self._link.add_api_tokens(answer.token_set)
 
-    @Operation("Record the token revocations of this clinic's file in the ledger")
+    @Operation("Record the tokens and revocations of this clinic's file in the ledger")
     async def _import_revocations(self, _: web.Request) -> web.Response:
-        await self._synchronise_cutoffs()
+        await self._synchronise_tokens()
         return create_json_response({})

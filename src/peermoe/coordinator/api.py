@@ -17,7 +17,6 @@ from peermoe.coordinator.release_api import ReleaseApi
 from peermoe.coordinator.service import UNCONFIRMED_EPOCH, CoordinatorService
 from peermoe.coordinator.token_api import LedgerTokenStore
 from peermoe.durations import HTTP_TIMEOUT_S, POLL_S
-from peermoe.enrolment.claims import create_claim_withdrawal
 from peermoe.errors import RefusalError
 from peermoe.http_api.content import create_json_response, decode_body, decode_query
 from peermoe.http_api.operations import Operation
@@ -217,18 +216,6 @@ class CoordinatorApi:
         body = await decode_body(request, _Revocation)
         self._service.get_core()
         await self._service.ledger.check_majority_without(body.name)
-        try:
-            record = await self._record_revocation(body)
-        except RefusalError as error:
-            if error.code == "unknown_node":
-                self._withdraw_claims(body.name)
-            raise
-        self._withdraw_claims(body.name)
+        record = await self._record_revocation(body)
         await self._service.wait_for_commit()
         return create_json_response(record)
-
-    def _withdraw_claims(self, name: str) -> None:
-        core = self._service.get_core()
-        if name in core.view.state.invitation_cutoffs_ms:
-            core.send_event(events.EnrolmentDecided((create_claim_withdrawal(core.view.state, name),)))
-            self._service.ledger.disconnect_witness(name)

@@ -21,6 +21,7 @@ from peermoe.ledger.delta_history import list_lookup_keys
 from peermoe.ledger.log import LOG_SCHEMA, SCRUB_PERIOD_S, BatchLog, check_log_tail
 from peermoe.ledger.records import ContributionSaved, EpochStarted, Record, VersionCommitted
 from peermoe.ledger.recovery import PAGE_BYTES
+from peermoe.ledger.stored_copy import ARCHIVE_NAME
 from peermoe.runtime.tasks import Signal, TaskOwner, discard_futures
 from peermoe.runtime.timeouts import Timer
 from peermoe.storage.database import DATABASE_ERRORS, is_corruption, rename_corrupt_database
@@ -45,7 +46,7 @@ class Archive:
     def __init__(
         self, directory: Path, genesis: Batch, tasks: TaskOwner, environment: Environment = HOST_ENVIRONMENT
     ) -> None:
-        self._path = directory / "ledger.sqlite"
+        self._path = directory / ARCHIVE_NAME
         self._environment = environment
         self._genesis = genesis
         self._open_database()

@@ -5,7 +5,6 @@ import contextlib
 import logging
 import time
 from collections import defaultdict
-from collections.abc import Awaitable, Callable, Collection
 from datetime import UTC, datetime
 from typing import Final
 
@@ -21,6 +20,7 @@ from peermoe.coordinator.standby_feed import ReadClaims
 from peermoe.durations import HTTP_TIMEOUT_S, MAX_SLEEP_S, OPERATION_TIMEOUT_S, POLL_S
 from peermoe.enrolment import authority, messages
 from peermoe.enrolment.client import EnrolmentClient, create_node_context
+from peermoe.enrolment.offline_store import OfflineChanges, OfflineStore
 from peermoe.enrolment.registrar import Registrar
 from peermoe.errors import InputError, RefusalError
 from peermoe.http_api.content import create_json_response, decode_body
@@ -43,7 +43,6 @@ logger = logging.getLogger(__name__)
 _MAX_CONNECTION_COUNT: Final = 256
 # A coordinator's request may name a whole roster.
 _MAX_OPERATOR_BYTES: Final = 16 << 20
-_CLAIMS_PATH: Final = "/v1/claims"
 _STATUS_BY_CODE: Final = {
     "bad_request": 400,
     "request_too_large": 413,
@@ -81,11 +80,8 @@ class _ServiceLedger:
     async def check_majority_without(self, name: str) -> None:
         await self._service.ledger.check_majority_without(name)
 
-    def list_connected_witnesses(self) -> Collection[str]:
-        return self._service.ledger.connections
-
-    def get_connected_key(self, witness: str) -> str:
-        return self._service.ledger.connections[witness].identity.key
+    def map_connected_keys(self) -> dict[str, str]:
+        return {name: item.identity.key for name, item in self._service.ledger.connections.items()}
 
     def apply_records(self, *records: Record) -> None:
         self._service.get_core().send_event(EnrolmentDecided(records))
@@ -112,13 +108,13 @@ class EnrolmentListener:
         # address -> the witness keys for which its claims have been read
         self._fetched_keys: dict[str, set[str]] = defaultdict(set)
         self._authority = authority.load_authority(config.credentials.ca_file, self._config.ca_key_file)
-        self._registrar = Registrar(
-            self._config, self._authority, self._genesis.witnesses, _ServiceLedger(service)
-        )
-        self._ledger.check_claimed_key = self._registrar.check_claimed_key
+        store = OfflineStore(config.state_directory, self._config.ca_key_file)
+        lifetime_days = self._config.certificate_lifetime_days
+        self._registrar = Registrar(self._authority, lifetime_days, store, _ServiceLedger(service))
+        self._ledger.check_claimed_key = self._registrar.check_witness_key
         self._ledger.fetch_claims = self._fetch_claims
         service.standby_feed.read_claims = self._registrar.read_local_changes
-        self._ledger.on_epoch_start = self._registrar.apply_local_changes
+        self._ledger.on_epoch_start = self._registrar.start_epoch
         self._connections = ConnectionLimit(_MAX_CONNECTION_COUNT)
         try:
             self._renew_own_certificate()
@@ -134,81 +130,66 @@ class EnrolmentListener:
         application.router.add_post("/v1/enrolments", self._enrol_clinic)
         application.router.add_post("/v1/renewals", self._renew_certificate)
         application.router.add_post("/v1/probes", self._probe_port)
-        application.router.add_post("/v1/withdrawals", self._withdraw_invitations)
+        application.router.add_post("/v1/invitations", self._change_invitations)
         application.router.add_post("/v1/offline-changes", self._commit_offline_changes)
-        application.router.add_post(_CLAIMS_PATH, self._list_claims)
         runner = await create_runner(application)
         self._endpoint.serve_http = lambda *accepted: tasks.start_task(self._serve_stream(runner, *accepted))
         if self._config.listen_address != self._coordinator_address:
             self._endpoint.start_listening(self._config.listen_address, self._meter)
         tasks.start_service(self._keep_own_certificate_renewed())
-        tasks.start_service(self._registrar.resolve_claims())
-        tasks.start_service(self._registrar.synchronise_cutoffs())
-        tasks.start_service(self._forward_offline_changes())
+        tasks.start_service(self._flush_offline_changes())
 
-    async def _forward_offline_changes(self) -> None:
-        """As a standby, have the active coordinator decide what this machine accepted without the ledger."""
+    async def _flush_offline_changes(self) -> None:
+        """Have the active coordinator decide what this machine accepted without the ledger."""
         delay_s = POLL_S
         while True:
             await asyncio.sleep(POLL_S)
-            if not (leader := self._ledger.find_leader()):
-                continue
+            leader = self._ledger.find_leader()
             try:
-                if not (changes := await self._registrar.find_offline_changes()):
-                    delay_s = POLL_S
-                    continue
-                client = EnrolmentClient(
-                    self._config.enrolment_addresses, create_node_context(self._credentials)
-                )
-                await asyncio.to_thread(client.send_request, "/v1/offline-changes", changes, dict)
+                if not leader:
+                    self._registrar.enrol_founders()
+                await self._registrar.flush_local_changes(self._forward_changes if leader else None)
+                delay_s = POLL_S
             except (InputError, RefusalError) as error:
-                logger.warning("cannot send this machine's claims and withdrawals to the ledger: %s", error)
-            # Also after a success: this copy of the ledger may lag, and each attempt costs server bytes.
-            delay_s = min(4 * delay_s, MAX_SLEEP_S)
-            await self._ledger.changed.wait_until(lambda: self._ledger.find_leader() != leader, delay_s)
+                if leader or isinstance(error, InputError):
+                    logger.warning("cannot pass this machine's invitations to the ledger: %s", error)
+                    delay_s = min(4 * delay_s, MAX_SLEEP_S)
+                    await self._wait_for_other_leader(leader, delay_s)
+
+    async def _wait_for_other_leader(self, leader: str | None, timeout_s: float) -> None:
+        await self._ledger.changed.wait_until(lambda: self._ledger.find_leader() != leader, timeout_s)
+
+    async def _forward_changes(self, changes: OfflineChanges) -> None:
+        client = EnrolmentClient(self._config.enrolment_addresses, create_node_context(self._credentials))
+        await asyncio.to_thread(client.send_request, "/v1/offline-changes", changes, dict)
 
     async def _fetch_claims(self, keys: set[str]) -> None:
-        """A recovery may need several replacements whose `join` different machines accepted."""
+        """Ask on the port on which a standby follows the ledger, which is the only one that must be open."""
 
-        async def fetch_once(address: str, read: Callable[[str], Awaitable[messages.OfflineChanges]]) -> bool:
-            # A claim is stored before its key is certified, so one answer for each key suffices.
-            if not keys <= self._fetched_keys[address]:
-                try:
-                    await self._registrar.add_remote_changes(await read(address))
-                except (InputError, OSError, RefusalError) as error:
-                    logger.warning("cannot read the claims of the coordinator at %s: %s", address, error)
-                    return False
-                self._fetched_keys[address] |= keys
-            return True
-
-        if len(addresses := set(self._config.enrolment_addresses)) == 1:
-            return
-        addresses -= {self._config.listen_address}
-        if not all(await asyncio.gather(*(fetch_once(item, self._request_claims) for item in addresses))):
-            addresses = set(self._config.coordinator_addresses) - {self._coordinator_address}
-            await asyncio.gather(*(fetch_once(item, self._call_for_claims) for item in addresses))
-
-    async def _request_claims(self, enrolment_address: str) -> messages.OfflineChanges:
-        client = EnrolmentClient([enrolment_address], create_node_context(self._credentials))
-        return await asyncio.to_thread(client.send_request, _CLAIMS_PATH, {}, messages.OfflineChanges)
-
-    async def _call_for_claims(self, coordinator_address: str) -> messages.OfflineChanges:
-        """Use the port on which a standby follows the ledger, which is the only one that must be open."""
-        async with limit_running_time(OPERATION_TIMEOUT_S / 2):
+        async def fetch_once(address: str) -> None:
             try:
-                with contextlib.ExitStack() as cleanup:
-                    connection = await self._endpoint.dial_node(coordinator_address)
-                    cleanup.callback(connection.abort)
-                    return await connection.call_peer(ReadClaims(), messages.OfflineChanges, is_watched=False)
-            except RefusalError:
-                # Release 0.2.0 lacks this call, and each repeat would cost a handshake.
-                return messages.OfflineChanges({}, [])
+                async with limit_running_time(OPERATION_TIMEOUT_S / 2):
+                    with contextlib.ExitStack() as cleanup:
+                        connection = await self._endpoint.dial_node(address)
+                        cleanup.callback(connection.abort)
+                        changes = await connection.call_peer(ReadClaims(), OfflineChanges, is_watched=False)
+            except (OSError, RefusalError) as error:
+                logger.warning("cannot read the enrolments of the coordinator at %s: %s", address, error)
+            else:
+                self._registrar.add_remote_changes(changes)
+                # An entry is stored before its key is certified, so one answer for each key suffices.
+                self._fetched_keys[address] |= keys
+
+        if len(addresses := set(self._config.coordinator_addresses)) > 1:
+            addresses.discard(self._coordinator_address)
+            await asyncio.gather(
+                *(fetch_once(item) for item in addresses if not keys <= self._fetched_keys[item])
+            )
 
     @web.middleware
     async def _refuse_as_standby(self, request: web.Request, handler: Handler) -> web.StreamResponse:
         """Only the active coordinator knows for certain which invitations and keys are still valid."""
-        # A candidate already holds the lease when it reads the claims.
-        if self._ledger.find_leader() and request.path != _CLAIMS_PATH:
+        if self._ledger.find_leader():
             raise RefusalError("standby", self._ledger.describe_wait())
         return await handler(request)
 
@@ -266,21 +247,15 @@ class EnrolmentListener:
         if self._authenticate_node(request)[0].role != tls.COORDINATOR_ROLE:
             raise RefusalError("forbidden", f"{request.path} needs a coordinator's certificate")
 
-    async def _withdraw_invitations(self, request: web.Request) -> web.Response:
+    async def _change_invitations(self, request: web.Request) -> web.Response:
         self._authenticate_coordinator(request)
-        body = await decode_body(request, messages.WithdrawalRequest, _MAX_OPERATOR_BYTES)
-        return create_json_response(await self._registrar.withdraw_invitations(body))
+        body = await decode_body(request, messages.InvitationRequest, _MAX_OPERATOR_BYTES)
+        return create_json_response(await self._registrar.change_invitations(body))
 
     async def _commit_offline_changes(self, request: web.Request) -> web.Response:
         self._authenticate_coordinator(request)
-        body = await decode_body(request, messages.OfflineChanges, _MAX_OPERATOR_BYTES)
-        await self._registrar.commit_offline_changes(body)
+        await self._registrar.commit_changes(await decode_body(request, OfflineChanges, _MAX_OPERATOR_BYTES))
         return create_json_response({})
-
-    async def _list_claims(self, request: web.Request) -> web.Response:
-        self._authenticate_coordinator(request)
-        await decode_body(request, dict)
-        return create_json_response(await self._registrar.read_local_changes())
 
     async def _describe_network(self, request: web.Request) -> web.Response:
         query = await decode_body(request, messages.NetworkQuery)

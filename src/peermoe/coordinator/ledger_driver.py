@@ -64,13 +64,13 @@ _KEY_TURN_S = 15.0
 
 def _is_other_key(state: LedgerState, name: str, key: str) -> bool:
     """Return whether the witness `name` may have voted with another key, which is or was enrolled."""
-    keys = state.keys.get("witness", {}).get(name, ())
-    return bool(state.epoch and (keys or name in state.claim_cutoffs_ms)) and key not in keys
+    keys = state.get_keys("witness", name)
+    return bool(state.epoch and (keys or state.has_had_host(name))) and key not in keys
 
 
 def _describe_missing_claim(name: str) -> str:
     return (
-        f"the ledger has not enrolled the key of {name}, and this coordinator has no valid claim for it; "
+        f"the ledger has not enrolled the key of {name}, and this coordinator knows no valid `join` of it; "
         "start the coordinator that accepted its `join` and open its port to this one, or `join` with a new "
         "token from `invite --recover`"
     )
@@ -98,7 +98,7 @@ class LedgerDriver:
         self.limit_append: Callable[[str, Append, bool], Append | None] = lambda _, request, __: request
         # Returns the bytes that the token bucket has for a snapshot, given whether that is overdue.
         self.count_spare_bytes: Callable[[bool], float] = lambda _: math.inf
-        # Raises RefusalError for a witness's name and key that neither a state nor a valid claim has.
+        # Raises RefusalError for a witness's name and key that neither a state nor a stored `join` has.
         self.check_claimed_key: Callable[[LedgerState, str, str], None] = lambda state, name, key: (
             state.check_key("witness", name, key)
         )
@@ -204,11 +204,6 @@ class LedgerDriver:
                 f"without the key of {name}, only {len(voters)} of the {majority} required witnesses would "
                 f"vote; first {', '.join(steps)}, and wait until `status` lists each as connected",
             )
-
-    def disconnect_witness(self, name: str) -> None:
-        """A revocation names no key whose claim is only on another machine, so that one is closed here."""
-        if connection := self.connections.get(name):
-            connection.abort()
 
     def probe_leader(self) -> None:
         for connection in self.connections.values() if self.find_leader() else ():
@@ -346,7 +341,7 @@ class LedgerDriver:
             unarchived, state = replica.adopt_log(recovery.adopted), replica.state
             self._endpoint.revoke_keys(state.revoked_keys)
             last_batch = recovery.adopted[-1]
-            adopted_log = (state, (last_batch.epoch, last_batch.index)) if state.epoch else None
+            adopted_log = state, (last_batch.epoch, last_batch.index)
             self._adopted_log = adopted_log
             if keys := {key for name, key in self._recovery_witnesses if self._lacks_valid_claim(name, key)}:
                 await self.fetch_claims(keys)

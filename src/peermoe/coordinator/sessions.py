@@ -29,7 +29,7 @@ from peermoe.transport.liveness import TICK_S
 
 _MESSAGES_DECODER = msgspec.msgpack.Decoder(list[control.ClinicMessage])
 _REQUEST_DECODER = msgspec.msgpack.Decoder(
-    Fetch | control.ListSharedHeads | control.DescribeRelease | link.RevokeApiTokens
+    Fetch | control.ListSharedHeads | control.DescribeRelease | link.ImportApiTokens
 )
 # A session that has been silent this long is closed, which frees the messages queued for it.
 _SESSION_TIMEOUT_S = 120.0
@@ -97,13 +97,16 @@ class Sessions:
         request = _REQUEST_DECODER.decode(body)
         if self.connections.get(connection.identity.name) is not connection:
             raise RefusalError("catching_up", "the clinic has no session")
+        if connection.identity.name in self._core.view.state.excluded_clinics:
+            raise RefusalError("forbidden", "the clinic is being revoked")
         if isinstance(request, Fetch):
             return self._exchange.serve_fetch(connection, msgspec.structs.replace(request, upstream=None))
-        if isinstance(request, link.RevokeApiTokens):
-            index = self._core.view.state.api_tokens
-            records = index.list_missing_revocations(connection.identity.name, request.cutoffs_ms)
-            self._core.send_event(events.EnrolmentDecided(records))
-            return self._answer_after_commit(link.ApiTokenCutoffs(request.cutoffs_ms))
+        if isinstance(request, link.ImportApiTokens):
+            index, clinic = self._core.view.state.api_tokens, connection.identity.name
+            self._core.send_event(
+                events.EnrolmentDecided(index.list_missing_records(request.token_set, clinic))
+            )
+            return self._answer_after_commit(link.ApiTokens(index.create_set(clinic)))
         if isinstance(request, control.DescribeRelease):
             return self._describe_release(connection, request)
         return self._answer_after_commit(self._core.view.list_shared_heads(connection.identity.name))
@@ -149,10 +152,10 @@ class Sessions:
         if not messages:
             return
         # A clinic sends revocations only after its Welcome, so these are committed.
-        if type(messages[0]) is control.Welcome and (
-            cutoffs_ms := self._core.view.state.api_tokens.clinic_cutoffs_ms.get(connection.identity.name)
-        ):
-            connection.send_notification(link.ApiTokenCutoffs(cutoffs_ms))
+        if type(messages[0]) is control.Welcome:
+            token_set = self._core.view.state.api_tokens.create_set(connection.identity.name)
+            if token_set.tokens or token_set.revoked or token_set.cutoffs_ms:
+                connection.send_notification(link.ApiTokens(token_set))
         if all(map(_is_deferrable, messages)):
             due_at = self._loop.time() + control.MAX_RECEIPT_DELAY_S
             self._deferred_messages.setdefault(connection, (due_at, []))[1].extend(messages)

@@ -1,13 +1,13 @@
 """The connection handler for the coordinator role: it sends batches to standbys, and claims to candidates."""
 
-from collections.abc import Awaitable, Callable
+from collections.abc import Callable
 
 import msgspec
 
 from peermoe.coordinator.history_copier import HistoryCopier
 from peermoe.coordinator.ledger_driver import LedgerDriver
 from peermoe.coordinator.replica import Follow, Followed
-from peermoe.enrolment.messages import OfflineChanges
+from peermoe.enrolment.offline_store import OfflineChanges
 from peermoe.errors import RefusalError
 from peermoe.ledger.batch import Batch
 from peermoe.transport.connection import Connection
@@ -17,7 +17,7 @@ _KEEPALIVE_S = 100.0
 
 
 class ReadClaims(msgspec.Struct, frozen=True, array_like=True, tag=True):
-    """A candidate's call if POST /v1/claims has failed, with the same answer."""
+    """A candidate's call, answered with the machine's `OfflineChanges`."""
 
 
 class StandbyFeed:
@@ -30,7 +30,7 @@ class StandbyFeed:
         get_min_probe_s: Callable[[], float],
         limit_backlog: Callable[[list[Batch]], list[Batch]],
     ) -> None:
-        self.read_claims: Callable[[], Awaitable[OfflineChanges]] | None = None
+        self.read_claims: Callable[[], OfflineChanges] | None = None
         self._get_min_probe_s = get_min_probe_s
         self._limit_backlog = limit_backlog
         self._ledger = ledger
@@ -38,7 +38,7 @@ class StandbyFeed:
 
     async def handle_request(self, connection: Connection, body: bytes) -> Followed | OfflineChanges:
         if self.read_claims and body == msgspec.msgpack.encode(ReadClaims()):
-            return await self.read_claims()
+            return self.read_claims()
         request = msgspec.msgpack.decode(body, type=Follow)
         while True:
             connection.watch_liveness(max(_KEEPALIVE_S, self._get_min_probe_s()))

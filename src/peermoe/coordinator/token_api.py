@@ -15,40 +15,12 @@ from peermoe.durations import POLL_S
 from peermoe.errors import InputError, RefusalError
 from peermoe.http_api.content import create_json_response, decode_body
 from peermoe.http_api.operations import Operation
-from peermoe.http_api.tokens import ADMIN_TOKEN, Scope, Token, TokenSet, TokenStore
-from peermoe.ledger.api_tokens import TokenIndex
-from peermoe.ledger.records import Record, TokenCreated, TokenRevoked
+from peermoe.http_api.tokens import ADMIN_TOKEN, Token, TokenSet, TokenStore
 from peermoe.transport.tls import COORDINATOR_ROLE
 
 
 class _TokenRevocation(msgspec.Struct):
     name: str
-
-
-def _convert_index(index: TokenIndex) -> TokenSet:
-    tokens = {
-        digest: Token(record.name, frozenset(map(Scope, record.scopes)), record.created_at_ms)
-        for digest, record in index.by_digest.items()
-    }
-    return TokenSet(tokens=tokens, cutoffs_ms=dict(index.cutoffs_ms))
-
-
-def _list_missing_records(index: TokenIndex, merged: TokenSet) -> list[Record]:
-    revocations: list[Record] = [
-        TokenRevoked(name=name, cutoff_ms=cutoff_ms)
-        for name, cutoff_ms in merged.cutoffs_ms.items()
-        if cutoff_ms > index.cutoffs_ms.get(name, 0)
-    ]
-    return revocations + [
-        TokenCreated(
-            name=token.name,
-            digest=digest,
-            scopes=tuple(sorted(map(str, token.scopes))),
-            created_at_ms=token.created_at_ms,
-        )
-        for digest, token in merged.tokens.items()
-        if digest not in index.by_digest
-    ]
 
 
 class LedgerTokenStore(TokenStore):
@@ -80,11 +52,11 @@ class LedgerTokenStore(TokenStore):
         if token is ADMIN_TOKEN:
             return
         if self._service.ledger.find_leader():
-            cutoff_ms = await self._standby_checks.fetch_cutoff(token.name)
+            ledger_set = await self._standby_checks.fetch_revocations(token.name)
         else:
             await self._get_lease().renew_lease()
-            cutoff_ms = self._service.get_core().view.state.api_tokens.cutoffs_ms.get(token.name, 0)
-        if token.created_at_ms < cutoff_ms:
+            ledger_set = self._service.get_core().view.state.api_tokens.create_set()
+        if ledger_set.is_revoked(token):
             raise RefusalError("unauthorized", f"the token {token.name!r} is revoked")
 
     def _get_lease(self) -> TokenLease:
@@ -97,15 +69,14 @@ class LedgerTokenStore(TokenStore):
         state = self._service.ledger.get_known_state()
         if not state.epoch:
             raise RefusalError("catching_up", "this coordinator has no copy of the ledger to check the token")
-        return _convert_index(state.api_tokens).merge_set(self.read_token_set()).tokens
+        return state.api_tokens.create_set().import_file(self.read_token_set()).tokens
 
     def _append_records(self, token_set: TokenSet) -> TokenSet:
         """Return the ledger's tokens after the merge."""
         core = self._service.get_core()
-        merged = _convert_index(core.view.state.api_tokens).merge_set(token_set)
-        if records := _list_missing_records(core.view.state.api_tokens, merged):
-            core.send_event(EnrolmentDecided(tuple(records)))
-        return merged
+        if records := core.view.state.api_tokens.list_missing_records(token_set):
+            core.send_event(EnrolmentDecided(records))
+        return core.view.state.api_tokens.create_set()
 
     @Operation("The scoped tokens in the ledger", answer=TokenSet)
     async def _get_tokens(self, _: web.Request) -> web.Response:
@@ -130,10 +101,9 @@ class LedgerTokenStore(TokenStore):
             token_set = self.read_token_set()
         token_set = self._append_records(token_set)
         if has_token := token_set.has_name(name):
-            token_set.revoke_name(name)
-            self._append_records(token_set)
+            token_set = self._append_records(token_set.create_revocation(name))
         # The revocation of an interrupted or offline command may not be in force everywhere yet.
-        if name in token_set.cutoffs_ms:
+        if token_set.has_revocation(name):
             await self._service.wait_for_commit()
             await self._get_lease().wait_for_earlier_leases(name)
         if not has_token:

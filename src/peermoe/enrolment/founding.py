@@ -106,5 +106,7 @@ def initialise_network(
     }
     write_genesis(config.genesis_file, msgspec.structs.replace(genesis, witnesses=witnesses))
     write_api_token(config.api.token_file)
+    # Otherwise an early `invite` as root would create it for root alone.
+    config.state_directory.mkdir(mode=0o700, exist_ok=True)
     write_config(config_file, config)
     return config_file

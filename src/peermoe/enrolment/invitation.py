@@ -1,4 +1,4 @@
-"""Invitation tokens. They are authenticated, not stored, so a standby accepts them too."""
+"""Invitation tokens. The authority's key authenticates them, and the ledger has their identifiers."""
 
 import base64
 import hmac
@@ -29,10 +29,16 @@ class Invitation(msgspec.Struct, frozen=True, array_like=True):
     ca_certificate: bytes
     # The witness is lost: its replacement may join while the ledger is down, and revokes its key.
     is_recovery: bool = False
-    # Unix time. The invitation is void if the cutoff of its clinic or its witness is later.
+    # Releases up to 0.2 withdrew invitations by this Unix time.
     issued_at_ms: int = 0
     # The clinic's machine is lost: joining revokes its keys, and its saved contributions stay valid.
     is_replacement: bool = False
+    # False from those releases, which did not record `identifier` until its use.
+    is_recorded: bool = False
+
+    @property
+    def names(self) -> tuple[str, ...]:
+        return (self.clinic, self.witness) if self.witness else (self.clinic,)
 
 
 def format_time(unix_time: float) -> str:
@@ -47,7 +53,6 @@ def create_invitation(
     addresses: list[str],
     *,
     is_recovery: bool = False,
-    issued_at_ms: int = 0,
     is_replacement: bool = False,
 ) -> Invitation:
     ca_certificate = authority.certificate.public_bytes(Encoding.DER)
@@ -59,8 +64,8 @@ def create_invitation(
         addresses,
         ca_certificate,
         is_recovery,
-        issued_at_ms,
-        is_replacement,
+        is_replacement=is_replacement,
+        is_recorded=True,
     )
 
 

@@ -15,10 +15,11 @@ from peermoe.data.schema import bind_columns, expand_explicit_columns
 from peermoe.enrolment import authority
 from peermoe.enrolment.client import EnrolmentClient, create_pinned_context
 from peermoe.enrolment.config_file import append_table, check_config, write_config
+from peermoe.enrolment.former_witness import is_witness_revoked
 from peermoe.enrolment.founding import create_credentials, write_api_token
 from peermoe.enrolment.genesis import write_genesis
 from peermoe.enrolment.invitation import Invitation, decode_token
-from peermoe.enrolment.messages import EnrolmentReply, EnrolmentRequest, NetworkDescription
+from peermoe.enrolment.messages import EnrolmentReply, EnrolmentRequest, IssuedCertificate, NetworkDescription
 from peermoe.enrolment.restoration import check_initial_model
 from peermoe.errors import InputError, RefusalError
 from peermoe.ledger.witness import create_founding_witness, mark_key_change
@@ -107,7 +108,7 @@ def _check_directory(config: ClinicConfig, invitation: Invitation, ca_certificat
 
 
 def _find_former_witness(witness: Credentials, invitation: Invitation) -> tuple[str, str] | None:
-    if not (invitation.witness and witness.certificate_file.exists()):
+    if not (invitation.witness and witness.certificate_file.exists()) or is_witness_revoked(witness):
         return None
     identity = load_identity(witness.certificate_file)
     return None if identity.name == invitation.witness else (identity.name, identity.key)
@@ -123,45 +124,58 @@ def _create_request(key_file: Path) -> bytes:
 def _enrol_keys(
     client: EnrolmentClient, token: str, invitation: Invitation, config: ClinicConfig, witness: Credentials
 ) -> None:
+    """A new key waits in a `.new` file, so that the old one stays in use if the enrolment is refused."""
     clinic, former_witness = config.credentials, _find_former_witness(witness, invitation)
     is_member = clinic.certificate_file.exists() and clinic.key_file.exists()
+    # `ca_file` is written after the enrolment, so an interrupted first `join` repeats with its keys.
+    replaces_keys = invitation.is_replacement and clinic.ca_file.exists()
+    new_clinic_file, new_witness_file = (item.key_file.with_suffix(".new") for item in (clinic, witness))
+    clinic_key_file = new_clinic_file if replaces_keys else clinic.key_file
 
     def request_certificates(witness_key_file: Path | None) -> None:
         witness_request = _create_request(witness_key_file) if witness_key_file else None
         request = EnrolmentRequest(
-            token, _create_request(clinic.key_file), witness_request, is_member, former_witness
+            token, _create_request(clinic_key_file), witness_request, is_member, former_witness
         )
         reply = client.send_request("/v1/enrolments", request, EnrolmentReply)
-        replace_file(clinic.certificate_file, reply.clinic.certificate, 0o644)
+        _install_credentials(clinic, clinic_key_file, reply.clinic)
         if reply.witness and witness_key_file:
             if witness_key_file != witness.key_file or not witness.certificate_file.exists():
                 mark_key_change(config.state_directory)
             if reply.is_founding:
                 create_founding_witness(config.state_directory)
-            replace_file(witness.key_file, read_file(witness_key_file))
-            replace_file(witness.certificate_file, reply.witness.certificate, 0o644)
+            _install_credentials(witness, witness_key_file, reply.witness)
 
-    if not invitation.witness:
-        return request_certificates(None)
-    if witness.key_file.exists() and not (invitation.is_recovery or former_witness):
+    needs_new_witness_key = (
+        invitation.is_recovery or replaces_keys or former_witness or is_witness_revoked(witness)
+    )
+    if invitation.witness and witness.key_file.exists() and not needs_new_witness_key:
         # A witness whose certificate expired keeps its key, unless that key was revoked.
         try:
             return request_certificates(witness.key_file)
         except RefusalError as error:
             if error.code not in ("revoked", "used_invitation"):
                 raise
-    # A replacement witness needs a new key, but its old one stays in use if the enrolment is refused.
-    new_key_file = witness.key_file.with_suffix(".new")
-    is_repeated = new_key_file.exists()
+    witness_key_file = new_witness_file if invitation.witness else None
+    new_files = [new_clinic_file] * replaces_keys + [new_witness_file] * bool(invitation.witness)
+    earlier_files = [path for path in new_files if path.exists()]
     try:
-        request_certificates(new_key_file)
+        request_certificates(witness_key_file)
     except RefusalError as error:
-        if not (is_repeated and error.code == "revoked"):
+        if not (earlier_files and error.code == "revoked"):
             raise
-        # A `join` whose answer was lost enrolled that key, and it has been revoked since.
-        new_key_file.unlink()
-        request_certificates(new_key_file)
-    new_key_file.unlink()
+        # A `join` whose answer was lost enrolled those keys, and they have been revoked since.
+        for path in earlier_files:
+            path.unlink()
+        request_certificates(witness_key_file)
+    for path in new_files:
+        path.unlink()
+
+
+def _install_credentials(credentials: Credentials, key_file: Path, issued: IssuedCertificate) -> None:
+    if key_file != credentials.key_file:
+        replace_file(credentials.key_file, read_file(key_file))
+    replace_file(credentials.certificate_file, issued.certificate, 0o644)
 
 
 def join_network(directory: Path, token: str, site: SiteOptions) -> JoinResult:

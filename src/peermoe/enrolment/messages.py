@@ -5,7 +5,6 @@ from typing import Annotated
 import msgspec
 
 from peermoe.config import Address, NonNegative
-from peermoe.enrolment.claims import Claim
 from peermoe.ledger.records import NetworkCreated
 
 
@@ -52,28 +51,16 @@ class EnrolmentReply(msgspec.Struct):
     is_founding: bool = False
 
 
-class WithdrawalRequest(msgspec.Struct):
-    """POST /v1/withdrawals, with a coordinator's certificate."""
+class InvitationRequest(msgspec.Struct):
+    """POST /v1/invitations, with a coordinator's certificate. See `InvitationsChanged`."""
 
-    # name -> its cutoff in the caller's file, or 0
-    local_cutoffs_ms: dict[str, int]
-    # Also voids the claims that the ledger lacks, and skips names that were never invited.
-    is_revocation: bool
+    issued: dict[str, tuple[str, ...]] = {}
+    revoked_names: tuple[str, ...] = ()
 
 
-class WithdrawalReply(msgspec.Struct):
-    cutoff_ms: int
+class InvitationReply(msgspec.Struct):
+    # Those of the request's names that had an earlier invitation.
     invited_names: list[str]
-
-
-class OfflineChanges(msgspec.Struct):
-    """POST /v1/offline-changes, with a coordinator's certificate: what only the caller's files have.
-
-    Also the reply to a coordinator's POST /v1/claims, with all that the answering machine's files have.
-    """
-
-    cutoffs_ms: dict[str, int]
-    claims: list[Claim]
 
 
 class ProbeRequest(msgspec.Struct):

@@ -83,7 +83,19 @@ class ClinicExcluded(_Record, frozen=True, kw_only=True, tag="clinic_excluded"):
     keeps_contributions: bool
 
 
+class InvitationsChanged(_Record, frozen=True, kw_only=True, tag="invitations_changed"):
+    # identifier -> the names of its clinic, and of its witness if it has one
+    issued: dict[str, tuple[str, ...]] = {}
+    # Identifiers.
+    withdrawn: tuple[str, ...] = ()
+    # The unused invitations of both are withdrawn too.
+    withdrawn_names: tuple[str, ...] = ()
+    revoked_names: tuple[str, ...] = ()
+
+
 class InvitationsWithdrawn(_Record, frozen=True, kw_only=True, tag="invitations_withdrawn"):
+    """Concerns only the invitations of releases up to 0.2, as does `ClaimsWithdrawn`."""
+
     # clinic or witness name -> the Unix time before which its invitations are void
     cutoffs_ms: dict[str, int]
 
@@ -96,20 +108,23 @@ class ClaimsWithdrawn(_Record, frozen=True, kw_only=True, tag="claims_withdrawn"
 
 
 class TokenCreated(_Record, frozen=True, kw_only=True, tag="token_created"):
-    """A scoped token of the coordinator's API. `digest` is the SHA-256 of its secret."""
+    """A scoped API token. `digest` is the SHA-256 of its secret."""
 
     name: str
     digest: str
     scopes: tuple[str, ...]
-    created_at_ms: int
+    # A token of release 0.2 or older has only the time.
+    identifier: str = ""
+    created_at_ms: int = 0
+    # None for a token of the coordinator's API.
+    clinic: str | None = None
 
 
 class TokenRevoked(_Record, frozen=True, kw_only=True, tag="token_revoked"):
-    """Revokes the tokens of `name` that were created before the Unix time `cutoff_ms`."""
-
     name: str
-    cutoff_ms: int
-    # None for a token of the coordinator's API.
+    identifiers: tuple[str, ...] = ()
+    # From release 0.2 or older: the Unix time before which the name's tokens of those releases are revoked.
+    cutoff_ms: int = 0
     clinic: str | None = None
 
 
@@ -363,6 +378,7 @@ Record = (
     | EpochStarted
     | NodeEnrolled
     | NodeRevoked
+    | InvitationsChanged
     | InvitationsWithdrawn
     | ClinicJoined
     | ClinicExcluded

@@ -3,7 +3,7 @@
 import bisect
 import math
 from collections.abc import Collection, Iterator, Sequence
-from typing import NoReturn
+from typing import ClassVar, NoReturn
 
 import msgspec
 
@@ -13,6 +13,7 @@ from peermoe.ledger import records
 from peermoe.ledger.api_tokens import TokenIndex
 from peermoe.ledger.deltas import DeltaIndex
 from peermoe.ledger.example_counts import ExampleCountIndex
+from peermoe.ledger.invitations import InvitationIndex
 from peermoe.ledger.legacy import LegacyIndex
 from peermoe.ledger.pending import Pending
 from peermoe.ledger.promotions import Adoption, Promotion, PromotionIndex
@@ -72,6 +73,15 @@ class Lineage(msgspec.Struct, kw_only=True):
 class LedgerState(msgspec.Struct, kw_only=True):
     """Lineages 0 to expert_count - 1, and SHARED, are the roots of the experts with the same index."""
 
+    CREDENTIAL_FIELDS: ClassVar = (
+        "keys",
+        "revoked_keys",
+        "used_invitations",
+        "invitations",
+        "invitation_cutoffs_ms",
+        "claim_cutoffs_ms",
+    )
+
     genesis: records.NetworkCreated
     sequence: int = 1
     epoch: int = 0
@@ -82,11 +92,10 @@ class LedgerState(msgspec.Struct, kw_only=True):
     keys: dict[str, dict[str, set[str]]] = {}
     revoked_keys: set[str] = set()
     used_invitations: set[str] = set()
+    invitations: InvitationIndex = msgspec.field(default_factory=InvitationIndex)
+    # name -> the issue time before which an invitation of release 0.2 or older is void, unused or used
     invitation_cutoffs_ms: dict[str, int] = {}
-    # name -> the issue time before which an invitation's claim is void
     claim_cutoffs_ms: dict[str, int] = {}
-    # Of clinics that have joined with a certificate whose claim has not reached the ledger.
-    unenrolled_keys: set[str] = set()
     api_tokens: TokenIndex = msgspec.field(default_factory=TokenIndex)
     joined_sequences: dict[str, int] = {}
     # clinic that awaits its revocation -> whether that keeps its contributions
@@ -138,15 +147,32 @@ class LedgerState(msgspec.Struct, kw_only=True):
     def round_number(self) -> int:
         return self.round.round if self.round else 0
 
-    def get_enrolled_keys(self, role: str, name: str) -> set[str]:
-        return self.keys.get(role, {}).get(name, set()) - self.unenrolled_keys
+    def get_keys(self, role: str, name: str) -> set[str]:
+        return self.keys.get(role, {}).get(name, set())
+
+    def has_had_host(self, witness: str) -> bool:
+        """A key in the genesis record shows no host until it is revoked."""
+        genesis_key = self.genesis.witnesses[witness]
+        initial_keys = set() if genesis_key.startswith(records.PLACEHOLDER_PREFIX) else {genesis_key}
+        was_revoked = witness in self.invitations.revoked_witnesses or witness in self.claim_cutoffs_ms
+        return was_revoked or self.get_keys("witness", witness) != initial_keys
+
+    def is_unclaimed_witness(self, name: str) -> bool:
+        """Whether the ledger knows of neither a key nor an invitation for it."""
+        return not (
+            self.get_keys("witness", name) or self.has_had_host(name) or name in self.invitations.sequences
+        )
 
     def check_key(self, role: str, name: str, key: str) -> None:
         """Raise RefusalError for a key that was certified without the ledger, which may have withdrawn it."""
-        keys = self.keys.get(role, {}).get(name, ())
-        # The ledger needs the founding witnesses even if the machine that has their claims is lost.
-        is_invited = name in self.invitation_cutoffs_ms and (bool(keys) or role == "clinic")
-        if key not in keys and (is_invited or name in self.claim_cutoffs_ms):
+        # A local cluster has no invitations, and neither has a founding whose coordinator lost its state.
+        has_invitations = self.invitations.sequences or self.invitation_cutoffs_ms
+        accepts_any_key = not has_invitations
+        if role == "witness":
+            accepts_any_key = self.is_unclaimed_witness(name) or not (
+                has_invitations or self.has_had_host(name)
+            )
+        if not (accepts_any_key or key in self.get_keys(role, name)):
             remedy = "start the coordinator that accepted its `join`, or `invite` and `join` again"
             raise RefusalError("forbidden", f"the ledger has not enrolled this key of {name}; {remedy}")
 
@@ -305,10 +331,7 @@ class LedgerState(msgspec.Struct, kw_only=True):
                 self._check_holders(record.holders, None, record)
                 self.releases.versions[record.expert][record.digest].holders = record.holders
             case records.ClinicJoined():
-                is_new = record.key not in self.keys.get("clinic", {}).get(record.clinic, ())
                 self._add_key("clinic", record.clinic, record.key)
-                if is_new and self.invitation_cutoffs_ms:
-                    self.unenrolled_keys.add(record.key)
                 self.joined_sequences[record.clinic] = self.sequence + 1
             case records.ClinicExcluded():
                 _check_rule(record.clinic in self.joined_sequences, "not a member", record)
@@ -323,7 +346,11 @@ class LedgerState(msgspec.Struct, kw_only=True):
                 _check_rule(record.invitation not in self.used_invitations, "the invitation is used", record)
                 self._add_key(record.role, record.name, record.key)
                 self.used_invitations.add(record.invitation)
-                self.unenrolled_keys.discard(record.key)
+                self.invitations.unused.pop(record.invitation.partition("/")[0], None)
+            case records.InvitationsChanged():
+                is_new = self.invitations.withdrawn.isdisjoint(record.issued)
+                _check_rule(is_new, "an invitation was withdrawn", record)
+                self.invitations.add_record(self.sequence + 1, record)
             case records.ClaimsWithdrawn():
                 for name in record.names:
                     self.claim_cutoffs_ms[name] = max(record.cutoff_ms, self.claim_cutoffs_ms.get(name, 0))
@@ -379,7 +406,7 @@ class LedgerState(msgspec.Struct, kw_only=True):
     def _revoke_node(self, record: records.NodeRevoked) -> None:
         self.keys.get(record.role, {}).pop(record.name, None)
         self.revoked_keys.update(record.keys)
-        self.unenrolled_keys.difference_update(record.keys)
+        self.invitations.add_revocation(self.sequence + 1, record)
         if record.role == "clinic":
             self.joined_sequences.pop(record.name, None)
             self.excluded_clinics.pop(record.name, None)

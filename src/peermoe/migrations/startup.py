@@ -4,6 +4,7 @@ from collections.abc import Callable
 
 from peermoe.config import ClinicConfig, CoordinatorConfig
 from peermoe.ledger.records import NetworkCreated
+from peermoe.migrations.enrolment_files import migrate_enrolment_files
 from peermoe.migrations.served_bundle import migrate_served_files
 from peermoe.migrations.unowned_state import mark_unowned_state
 
@@ -19,7 +20,7 @@ _CLINIC_MIGRATIONS: list[Callable[[ClinicConfig, NetworkCreated], None]] = [
     migrate_served_files,
 ]
 
-_COORDINATOR_MIGRATIONS: list[Callable[[CoordinatorConfig, NetworkCreated], None]] = []
+_COORDINATOR_MIGRATIONS: list[Callable[[CoordinatorConfig, NetworkCreated], None]] = [migrate_enrolment_files]
 
 
 def migrate_clinic_state(config: ClinicConfig, genesis: NetworkCreated) -> None:

@@ -8,6 +8,8 @@ from typing import Annotated
 import msgspec
 import zstandard
 
+from peermoe.http_api.tokens import TokenSet
+
 
 class _LinkMessage(msgspec.Struct, frozen=True, tag=True):
     pass
@@ -70,24 +72,21 @@ class LedgerOutage(_LinkMessage, frozen=True):
     duration_s: Annotated[float, msgspec.Meta(ge=0)]
 
 
-class ApiTokenCutoffs(_LinkMessage, frozen=True):
-    """The ledger's revocations of the clinic's API tokens. If there are any, this precedes each Welcome."""
+class ApiTokens(_LinkMessage, frozen=True):
+    """The ledger's record of the clinic's API tokens. Unless it is empty, this precedes each Welcome."""
 
-    # name -> the Unix time before which its tokens are revoked
-    cutoffs_ms: dict[str, int]
+    token_set: TokenSet
 
 
-class RevokeApiTokens(msgspec.Struct, frozen=True, array_like=True, tag=True):
-    """A clinic's call, answered with the same `ApiTokenCutoffs` once they are committed."""
+class ImportApiTokens(msgspec.Struct, frozen=True, array_like=True, tag=True):
+    """A clinic's call with its file, answered with `ApiTokens` once that is committed."""
 
-    cutoffs_ms: dict[str, int]
+    token_set: TokenSet
 
 
 WitnessLinkMessage = ReportReconnects | ResetReconnectLimit
 ClinicLinkMessage = Connected | OpenSession | CompressedFrame | RequestTokens | WitnessLinkMessage
-CoordinatorLinkMessage = (
-    Active | CompressedFrame | Tokens | ResetReconnectLimit | LedgerOutage | ApiTokenCutoffs
-)
+CoordinatorLinkMessage = Active | CompressedFrame | Tokens | ResetReconnectLimit | LedgerOutage | ApiTokens
 
 
 def is_link_message(body: bytes) -> bool:

@@ -14,7 +14,7 @@ from peermoe.errors import InputError, RefusalError
 from peermoe.http_api.content import create_json_response
 from peermoe.http_api.operations import Operation
 from peermoe.http_api.server import HttpServer
-from peermoe.http_api.tokens import Scope
+from peermoe.http_api.tokens import Scope, TokenStore
 from peermoe.ledger.promotions import Promotion
 from peermoe.ledger.records import format_expert
 from peermoe.model.export import OfflineModel
@@ -113,11 +113,11 @@ class OfflineServer:
             record_replacement, state_directory, key_file, model.versions, approved_version
         )
 
-    def serve_until_stopped(self, config: ApiConfig) -> None:
+    def serve_until_stopped(self, config: ApiConfig, tokens: TokenStore | None = None) -> None:
         """Run until SIGTERM or SIGINT. Raises InputError."""
 
         async def start_server(tasks: TaskOwner) -> None:
-            server = HttpServer(config, self._get_metrics)
+            server = HttpServer(config, self._get_metrics, tokens)
             prediction = PredictionApi(
                 self._model.spec,
                 self._predictor,

@@ -1,4 +1,4 @@
-"""A restored coordinator refuses a `--recover` join on a host whose former witness is revoked."""
+"""A host whose witness was moved away is told the remedy, and can recover another witness."""
 
 import shutil
 
@@ -6,11 +6,9 @@ import pytest
 
 from tests.support.cluster import COORDINATOR
 from tests.support.deployment import SMALL_MODEL, Deployment
-from tests.support.known_bugs import expect_known_bug, mark_known_bug
 
 
 @pytest.mark.long_fault
-@mark_known_bug("A restored coordinator refuses a former witness host")
 def test_former_host_recovers_another_witness(tmp_path):
     with Deployment(
         tmp_path, *SMALL_MODEL, "--witnesses", 3, "--round-interval", 2, clinic_count=4
@@ -26,23 +24,16 @@ def test_former_host_recovers_another_witness(tmp_path):
         deployment.start_founders(3)
         deployment.run_command(COORDINATOR, "revoke", "witness-3")
         join_witness("witness-3", new_host)
-        for name in (COORDINATOR, lost_host, former_host):
+        assert (
+            "delete the table [witness]"
+            in deployment.run_command(former_host, "doctor", expected_code=1).stdout
+        )
+        for name in (COORDINATOR, lost_host, former_host, new_host):
             deployment.stop_node(name)
         shutil.rmtree(tmp_path / COORDINATOR / "state")
         deployment.start_coordinator()
         token = deployment.invite_clinics(f"--witness=witness-1={former_host}", "--recover")[former_host]
-        try:
-            deployment.join_clinic(former_host, token)
-        except AssertionError as error:
-            refusal = str(error)
-        else:
-            return
-
-        assert "delete witness.crt and witness.key" in refusal
-        for file_name in ("witness.crt", "witness.key"):
-            (tmp_path / former_host / file_name).unlink()
         deployment.join_clinic(former_host, token)
-        deployment.start_node(former_host)
+        for name in (former_host, new_host):
+            deployment.start_node(name)
         deployment.wait_for_json(COORDINATOR, "/v1/status", lambda s: "witness-1" in s["connected_witnesses"])
-        with expect_known_bug():
-            assert not refusal

@@ -12,7 +12,6 @@ from tests.enrolment.test_credentials import create_token, deployment, get_token
 from tests.support.cluster import COORDINATOR
 from tests.support.commands import PEERMOE, wait_until
 from tests.support.deployment import STANDBY
-from tests.support.known_bugs import expect_known_bug, mark_known_bug
 
 pytestmark = pytest.mark.long_fault
 
@@ -22,7 +21,6 @@ def stop_nodes(network):
         network.stop_node(name)
 
 
-@mark_known_bug("A withdrawn witness invitation works while the ledger is down")
 def test_standby_without_the_ledger_refuses_a_withdrawn_invitation(deployment):  # noqa: F811
     deployment.start_founders(3)
     token = deployment.invite_clinics("--witness=witness-3=north", "--recover")["north"]
@@ -41,11 +39,9 @@ def test_standby_without_the_ledger_refuses_a_withdrawn_invitation(deployment): 
         return "accepted"
 
     outcome = wait_until(get_outcome)
-    with expect_known_bug():
-        assert outcome == "refused"
+    assert outcome == "refused"
 
 
-@mark_known_bug("`serve` accepts a backup's revoked API token")
 def test_serve_refuses_a_revoked_token_after_a_restore(deployment, tmp_path):  # noqa: F811
     deployment.start_founders(3)
     name, model_file = deployment.clinic_names[0], tmp_path / "model.safetensors"
@@ -64,6 +60,4 @@ def test_serve_refuses_a_revoked_token_after_a_restore(deployment, tmp_path):  #
             status = get_token_status(deployment, name, token, "/v1/status")
         finally:
             server.terminate()
-    assert status in (200, 401)
-    with expect_known_bug():
-        assert status == 401
+    assert status == 401

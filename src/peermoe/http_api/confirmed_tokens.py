@@ -1,0 +1,77 @@
+"""Lets `peermoe serve`, which has no ledger to ask, refuse the revoked tokens of a restored backup."""
+
+import logging
+from collections.abc import Mapping
+from pathlib import Path
+from typing import Literal
+
+import msgspec
+
+from peermoe.errors import InputError, RefusalError
+from peermoe.http_api.tokens import ADMIN_TOKEN, Token, TokenSet, TokenStore
+from peermoe.storage.files import lock_path, replace_file
+from peermoe.storage.json_files import encode_json_file, read_json_file
+
+logger = logging.getLogger(__name__)
+
+
+class _ConfirmedTokens(msgspec.Struct, kw_only=True):
+    format_version: Literal[1] = 1
+    digests: list[str]
+
+
+class ConfirmedTokenStore(TokenStore):
+    """A clinic's tokens. Its state directory, which no backup has, lists those that were created since that
+    directory exists, or that the clinic has checked against the ledger."""
+
+    def __init__(self, admin_token_file: Path, state_directory: Path) -> None:
+        super().__init__(admin_token_file)
+        self._confirmed_file = state_directory / "confirmed-tokens.json"
+
+    def find_token(self, secret: bytes) -> Token | None:
+        token = super().find_token(secret)
+        if (
+            token
+            and token is not ADMIN_TOKEN
+            and token not in self._select_confirmed(self._read_tokens()).values()
+        ):
+            raise RefusalError(
+                "unauthorized",
+                f"the token {token.name!r} is from a backup, and may have been revoked since; let the clinic "
+                "join once, replace the token, or check `token list` and give `serve` the --token-file",
+            )
+        return token
+
+    def confirm_tokens(self, ledger_set: TokenSet) -> None:
+        self.add_revocations(ledger_set)
+        with lock_path(self._path.parent):
+            tokens = self.read_token_set().merge_set(ledger_set.select_revocations()).tokens
+            if self._path.exists() and tokens.keys() != self._read_digests():
+                self._write_digests(tokens)
+
+    def _write_tokens(self, previous: TokenSet, token_set: TokenSet) -> None:
+        super()._write_tokens(previous, token_set)
+        unconfirmed = previous.tokens.keys() - self._select_confirmed(previous.tokens).keys()
+        self._write_digests({key: item for key, item in token_set.tokens.items() if key not in unconfirmed})
+
+    def _select_confirmed(self, tokens: Mapping[str, Token]) -> dict[str, Token]:
+        if not self._confirmed_file.exists() and any(self._confirmed_file.parent.glob("checkpoints/*")):
+            # A clinic of release 0.2 or older has joined with this state, and so has updated its file.
+            return {digest: token for digest, token in tokens.items() if not token.identifier}
+        digests = self._read_digests() or set()
+        return {digest: token for digest, token in tokens.items() if digest in digests}
+
+    def _read_digests(self) -> set[str] | None:
+        try:
+            return set(read_json_file(self._confirmed_file, _ConfirmedTokens, "").digests)
+        except InputError:
+            return None
+
+    def _write_digests(self, tokens: Mapping[str, Token]) -> None:
+        try:
+            self._confirmed_file.parent.mkdir(mode=0o700, exist_ok=True)
+            replace_file(
+                self._confirmed_file, encode_json_file(_ConfirmedTokens(digests=sorted(tokens))), 0o644
+            )
+        except (InputError, OSError) as error:
+            logger.error("`peermoe serve` may refuse this clinic's new scoped tokens: %s", error)
