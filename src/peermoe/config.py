@@ -134,7 +134,7 @@ class ClinicConfig(NodeConfig, frozen=True, kw_only=True):
     model_factory: str | None = None
     # A file of words that this clinic keeps besides the network's, or "none" to turn its filter off.
     vocabulary: Path | None = None
-    # The neural model's encoder, for a clinic without access to the model hub.
+    # The model's encoder, for a clinic without access to the model hub.
     encoder_directory: Path | None = None
     # The export that the network was created from, at a clinic that supplies its version 0.
     initial_model_file: Path | None = None

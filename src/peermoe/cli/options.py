@@ -49,7 +49,7 @@ def check_output_file(path: Path | None) -> Path | None:
 ModelOption = Annotated[
     str | None,
     typer.Option(
-        help="builtin, neural, synthetic, package.module:function or file.py:function.",
+        help="builtin, neural, transformer, synthetic, package.module:function or file.py:function.",
         show_default="builtin",
     ),
 ]
@@ -64,7 +64,7 @@ ExpertSizeOption = Annotated[
 ]
 EncoderOption = Annotated[
     Path | None,
-    typer.Option(help="A local copy of the neural model's encoder.", show_default="the model hub"),
+    typer.Option(help="A local copy of the model's encoder.", show_default="the model hub"),
 ]
 VocabularyOption = Annotated[
     str | None,

@@ -25,7 +25,7 @@ _COMMENTS: Final = {
     "train": "With false, the node holds replicas and answers predictions, but does not train.",
     "model_factory": "The local code of a custom model: package.module:function or file.py:function.",
     "vocabulary": 'A file of words to keep besides the network\'s. With "none", names reach the model.',
-    "encoder_directory": "A local copy of the neural model's encoder, which then needs no model hub.",
+    "encoder_directory": "A local copy of the model's encoder, which then needs no model hub.",
     "initial_model_file": "The export that the network was created from. Needed until its first round.",
     "upload_slots": "The most peers that are sent large blobs at a time.",
     "disk_limit_mb": "Above this size of stored blobs the node refuses new replicas.",

@@ -15,7 +15,7 @@ from peermoe.columns.declaration import Column
 from peermoe.columns.migration import resolve_column
 from peermoe.config import ClinicConfig
 from peermoe.errors import InputError
-from peermoe.model import builtin, neural, synthetic
+from peermoe.model import builtin, neural, synthetic, transformer
 from peermoe.model.filtering import FilteredModel
 from peermoe.model.fingerprint import describe_code_mismatch
 from peermoe.model.frozen import InlineModel, inline_frozen_shapes
@@ -27,7 +27,7 @@ from peermoe.text.vocabulary import WORD_PATTERN, find_word_kind, fold_word
 
 BUILTIN_MODEL: Final = "builtin"
 SYNTHETIC_MODEL: Final = synthetic.MODEL_NAME
-PACKAGED_MODELS: Final = (BUILTIN_MODEL, neural.MODEL_NAME, SYNTHETIC_MODEL)
+PACKAGED_MODELS: Final = (BUILTIN_MODEL, neural.MODEL_NAME, transformer.MODEL_NAME, SYNTHETIC_MODEL)
 # An export of the first release does not list the columns that were appended to its texts. These are the
 # usual names that are not words.
 _FIRST_RELEASE_COLUMNS: Final = (
@@ -71,6 +71,8 @@ def _create_undeclared_spec(
         return builtin.create_spec(labels, expert_bytes, seed, options, columns)
     if model == neural.MODEL_NAME:
         return neural.create_spec(labels, expert_bytes, seed, options, columns)
+    if model == transformer.MODEL_NAME:
+        return transformer.create_spec(labels, expert_bytes, seed, options, columns)
     if model == SYNTHETIC_MODEL:
         spec = synthetic.create_spec(labels, expert_bytes, seed, options)
     elif expert_bytes is not None or options:
@@ -94,7 +96,7 @@ def load_model(
     """`factory` runs code, so it must come from local configuration and never from a message or a spec.
 
     `vocabulary` is a file of further words, or `none`. The returned model's spec includes it. The two
-    directories are the neural model's: a local copy of its encoder, and where it caches embeddings.
+    directories are a local copy of the model's encoder, and where the neural model caches embeddings.
     """
     factory = None if factory in PACKAGED_MODELS else factory
     if spec.name == BUILTIN_MODEL and "word_frequencies" not in spec.shared_shapes:
@@ -104,6 +106,8 @@ def load_model(
         spec = msgspec.structs.replace(spec, vocabulary=overridden)
     if spec.name == neural.MODEL_NAME and not factory:
         return FilteredModel(neural.NeuralModel(spec, encoder_directory, cache_directory), spec)
+    if spec.name == transformer.MODEL_NAME and not factory:
+        return FilteredModel(transformer.TransformerModel(spec, encoder_directory), spec)
     return FilteredModel(_create_model(spec, factory), spec)
 
 
@@ -155,6 +159,8 @@ def create_aggregator(spec: ModelSpec) -> SharedAggregator:
     """Needs no custom code, so a coordinator never imports a model's framework."""
     if spec.name == neural.MODEL_NAME:
         return neural.NeuralAggregator(spec)
+    if spec.name == transformer.MODEL_NAME:
+        return transformer.TransformerAggregator(spec)
     return builtin.create_aggregator(spec) if spec.name == BUILTIN_MODEL else MeanAggregator(spec)
 
 

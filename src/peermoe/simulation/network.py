@@ -2,8 +2,10 @@
 
 from collections import Counter, defaultdict
 from collections.abc import Callable, Mapping, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
-from typing import Final
+from itertools import chain
+from typing import Any, Final
 
 import msgspec
 import numpy as np
@@ -49,12 +51,14 @@ from peermoe.model.protocol import (
     Trainer,
     Vector,
 )
+from peermoe.simulation import exact
 
 _HOLDER_COUNT: Final = 2
 
 
 @dataclass(frozen=True)
 class Settings:
+    # A network's encoding, or `exact.ENCODING`.
     encoding: str = DEFAULT_ENCODING
     seed: int = 0
     # Not a mode of the product, because it applies a contribution again. The FedAvg baseline uses it,
@@ -64,6 +68,8 @@ class Settings:
     paused_fraction: float = 0.0
     # clinic -> factor on its deltas, to test the merge rule
     delta_scales: Mapping[str, float] = field(default_factory=dict)
+    # How many clinics train at once. It helps a model that releases the GIL, and changes no weight.
+    thread_count: int = 1
     merge_rule: Callable[[Sequence[MergeInput], NormContext], list[Coefficient]] = compute_coefficients
 
 
@@ -81,7 +87,7 @@ class _Version:
 @dataclass(frozen=True)
 class _Contribution:
     clinic: str
-    blob: Buffer
+    blob: Buffer | exact.Delta
     example_count: int
     round_number: int
 
@@ -102,13 +108,18 @@ class SimulatedNetwork:
         self.peer_bytes = 0
         self.server_bytes = 0
         self._layout = ModelLayout(model.spec)
-        self._codec = UpdateCodec(model.spec, self.settings.encoding)
+        self._is_exact = self.settings.encoding == exact.ENCODING
+        self._codec = UpdateCodec(model.spec, DEFAULT_ENCODING if self._is_exact else self.settings.encoding)
+        thread_count = self.settings.thread_count
+        self._map_clinics: Callable[..., Any] = (
+            ThreadPoolExecutor(thread_count).map if thread_count > 1 else map
+        )
         self._generator = np.random.default_rng(self.settings.seed)
         self.shared = self._create_version(SHARED).tensors
         experts = range(model.spec.expert_count)
         self.lineages = {expert: {expert: 0} for expert in experts}
         self._heads = {expert: self._create_version(expert) for expert in experts}
-        initial = dict(self._heads) if model.spec.seeded else {}
+        initial = dict(self._heads) if model.spec.seeded and not self._is_exact else {}
         digests = {expert: compute_digest(version.package) for expert, version in initial.items()}
         self._packages = PackageCodec(self._codec, digests, lambda expert: initial[expert].tensors)
         self._served: dict[str, dict[int, _Version]] = {}
@@ -127,7 +138,8 @@ class SimulatedNetwork:
         self.assignments.setdefault(clinic, {})
         self._served.setdefault(clinic, {})
 
-    def run_round(self, is_last: bool = False) -> None:
+    def run_round(self, is_last: bool = False, fits_personal_parts: bool = True) -> None:
+        """With a stateless fit, only rounds that are scored or that confirm a split need personal parts."""
         self.round_number += 1
         draws = dict(zip(self.trainers, self._generator.random(len(self.trainers)), strict=True))
         live = [clinic for clinic, draw in draws.items() if draw >= self.settings.paused_fraction]
@@ -147,11 +159,13 @@ class SimulatedNetwork:
                 continue
             for expert in self.lineages:
                 self._refresh_expert(clinic, expert)
-            self.trainers[clinic].personalise_model(
-                self.round_number, self.shared, self._create_loader(clinic)
-            )
+            request = requests.get(clinic, MatchRequest())
+            if fits_personal_parts or request.candidates:
+                self.trainers[clinic].personalise_model(
+                    self.round_number, self.shared, self._create_loader(clinic)
+                )
             if clinic in usage:
-                reports[clinic] = self._create_report(clinic, requests.get(clinic, MatchRequest()))
+                reports[clinic] = self._create_report(clinic, request)
         for change in self.matcher.decide_changes(self.round_number, self.cohorts, reports):
             self._apply_change(change)
 
@@ -205,23 +219,29 @@ class SimulatedNetwork:
     def _train_experts(
         self, clinics: Sequence[str], carried: Mapping[int, list[_Contribution]]
     ) -> dict[int, list[_Contribution]]:
-        contributions = defaultdict(list, carried)
-        for clinic in clinics:
-            trainer = self.trainers[clinic]
-            experts = sorted(trainer.select_experts(self.round_number, self.shared))
+        selections = {
+            c: sorted(self.trainers[c].select_experts(self.round_number, self.shared)) for c in clinics
+        }
+        for clinic, experts in selections.items():
             for expert in experts:
                 self._refresh_expert(clinic, expert)
-            loader = self._create_loader(clinic)
-            for update in trainer.train_experts(self.round_number, self.shared, experts, loader):
-                blob = self._codec.encode_delta(update.delta)
-                if scale := self.settings.delta_scales.get(clinic):
-                    vector = self._codec.decode_update(blob) * np.float32(scale)
-                    blob = self._codec.encode_delta(self._layout.expert.split_vector(vector))
+
+        def train_clinic(clinic: str) -> list[tuple[int, _Contribution]]:
+            trainer, loader, results = self.trainers[clinic], self._create_loader(clinic), []
+            for update in trainer.train_experts(self.round_number, self.shared, selections[clinic], loader):
+                delta = exact.scale_delta(update.delta, self.settings.delta_scales.get(clinic))
+                blob = delta if self._is_exact else self._codec.encode_delta(delta)
                 lineage = self.assignments[clinic].get(update.expert, update.expert)
-                contributions[lineage].append(
-                    _Contribution(clinic, blob, update.example_count, self.round_number)
+                results.append(
+                    (lineage, _Contribution(clinic, blob, update.example_count, self.round_number))
                 )
-                self.peer_bytes += _HOLDER_COUNT * len(blob)
+            return results
+
+        contributions = defaultdict(list, carried)
+        for lineage, entry in chain.from_iterable(self._map_clinics(train_clinic, clinics)):
+            contributions[lineage].append(entry)
+            size = exact.count_bytes(entry.blob) if isinstance(entry.blob, Mapping) else len(entry.blob)
+            self.peer_bytes += _HOLDER_COUNT * size
         return contributions
 
     def _update_shared(self, live: Sequence[str]) -> None:
@@ -250,17 +270,25 @@ class SimulatedNetwork:
             MergeInput(
                 entry.clinic,
                 entry.example_count,
-                codec.measure_norm(entry.blob),
+                exact.measure_norm(entry.blob)
+                if isinstance(entry.blob, Mapping)
+                else codec.measure_norm(entry.blob),
                 self.round_number - entry.round_number,
             )
             for entry in entries
         ]
         network_history = summarise_histories(head.norm_history for head in self._heads.values())
         context = NormContext(parent.norm_history, network_history, codec.layout.element_count)
-        terms = []
+        terms: list[tuple[Any, float]] = []
         for entry, coefficient in zip(entries, self.settings.merge_rule(inputs, context), strict=True):
             terms.append((entry.blob, coefficient.value))
             self.clip_counts[entry.clinic] += coefficient.clip_factor < 1
+        history = advance_history(inputs, context)
+        if self._is_exact:
+            file = exact.add_deltas(codec.layout, parent.package, terms)
+            tensors = codec.layout.view_tensors(file)
+            self._heads[lineage] = _Version(file, tensors, (), (), parent.merge_count + 1, history)
+            return
         codec.add_contributions(total := codec.create_sum(), terms)
         if momentum := self.settings.expert_momentum:
             self._velocities[lineage] = (
@@ -292,7 +320,7 @@ class SimulatedNetwork:
             tuple(remainders),
             tuple(tails),
             parent.merge_count + 1,
-            advance_history(inputs, context),
+            history,
         )
 
     def _create_report(self, clinic: str, request: MatchRequest) -> MatchReport:

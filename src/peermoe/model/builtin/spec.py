@@ -61,7 +61,7 @@ class Options(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=T
     personalise: bool = True
 
 
-OptionsT = TypeVar("OptionsT", bound=Options)
+OptionsT = TypeVar("OptionsT", bound=msgspec.Struct)
 
 
 def parse_options(values: Mapping[str, object], options_type: type[OptionsT]) -> OptionsT:

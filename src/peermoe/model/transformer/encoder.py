@@ -1,0 +1,239 @@
+"""Runs a Hugging Face encoder in two halves: the frozen lower layers, and the upper ones with other weights.
+
+Both halves call the whole model, with the other half's layers bypassed. Masks, position biases and a final
+normalisation are therefore the model's own, whatever its architecture.
+"""
+
+import copy
+import threading
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from functools import partial
+from itertools import chain
+from typing import Any, Final, NamedTuple
+
+import torch
+import transformers
+from torch import Tensor, nn
+
+from peermoe.errors import InputError
+from peermoe.model.protocol import Shapes
+from peermoe.model.transformer.files import EncoderFiles
+from peermoe.model.transformer.options import LAYER_PREFIX
+
+# A note is read in windows of this many tokens, and its features are the mean over all of them.
+_WINDOW_LENGTH: Final = 128
+_MAX_WINDOW_COUNT: Final = 8
+# No windows of a vocabulary's words are longer, so the tokenizer need not read the rest.
+_MAX_TEXT_LENGTH: Final = 16 * _WINDOW_LENGTH * _MAX_WINDOW_COUNT
+# With padding. Larger batches are no faster, and their activations take more memory.
+_MAX_BATCH_TOKEN_COUNT: Final = 768
+_PROBE_TEXTS: Final = ("fever", "fell from a ladder, and has pain in the left wrist")
+
+# The token ids of each window of a note.
+Windows = list[list[int]]
+# The lower layers' output for each window of a note, of shape (tokens, width).
+States = list[Tensor]
+
+
+class LayerWeights(NamedTuple):
+    """The upper layers' weights, by the names of an expert's tensors."""
+
+    parameters: Mapping[str, Tensor]
+    # The `left` and `right` of each product that is added to a matrix.
+    factors: Mapping[str, Sequence[tuple[Tensor, Tensor]]]
+    uses_bfloat16: bool
+
+
+def has_bfloat16_instructions() -> bool:
+    return any(torch.cpu.get_capabilities().get(name) for name in ("avx512_bf16", "amx_bf16"))
+
+
+class _Runner:
+    """One thread's copy of the modules, which shares their parameters."""
+
+    def __init__(self, model: nn.Module, layers_path: str, returns_tuple: bool) -> None:
+        shared_tensors = {id(tensor): tensor for tensor in chain(model.parameters(), model.buffers())}
+        self._model = copy.deepcopy(model, shared_tensors)
+        self._layers_path, self._returns_tuple = layers_path, returns_tuple
+        self._active_layers = range(0)
+        self._states: Tensor | None = None
+        self._factors: Mapping[str, Sequence[tuple[Tensor, Tensor]]] = {}
+        layers = self._model.get_submodule(layers_path)
+        for index, layer in enumerate(layers.children()):
+            layer.forward = partial(self._run_layer, index, layer.forward)
+        for name, module in layers.named_modules():
+            if isinstance(module, nn.Linear):
+                module.register_forward_hook(partial(self._add_factors, f"{LAYER_PREFIX}{name}.weight"))
+
+    def _run_layer(
+        self, index: int, forward: Callable[..., Any], states: Tensor, *arguments: Any, **keywords: Any
+    ) -> Any:
+        if index in self._active_layers:
+            return forward(states, *arguments, **keywords)
+        if index >= self._active_layers.stop:
+            self._states = states
+        return (self._states, None) if self._returns_tuple else self._states
+
+    def _add_factors(self, name: str, _: nn.Module, inputs: tuple[Tensor], output: Tensor) -> Tensor:
+        for left, right in self._factors.get(name, ()):
+            output = output + inputs[0] @ right.T @ left.T
+        return output
+
+    def run_layers(
+        self, layers: range, token_ids: Tensor, mask: Tensor, states: Tensor | None, weights: LayerWeights
+    ) -> Tensor:
+        """Return the output of the last of `layers`. `states` is the input of the first, unless that is 0."""
+        self._active_layers, self._states, self._factors = layers, states, weights.factors
+        parameters = {
+            f"{self._layers_path}.{name.removeprefix(LAYER_PREFIX)}": tensor
+            for name, tensor in weights.parameters.items()
+        }
+        inputs = {"input_ids": token_ids, "attention_mask": mask}
+        with torch.autocast("cpu", torch.bfloat16, weights.uses_bfloat16, cache_enabled=False):
+            output = torch.func.functional_call(self._model, parameters, (), inputs, tie_weights=False)
+        captured, self._states, self._factors = self._states, None, {}
+        return output.last_hidden_state if captured is states else captured  # type: ignore[return-value]
+
+
+class Encoder:
+    """Thread-safe."""
+
+    def __init__(self, files: EncoderFiles, select_layer_count: Callable[[int], int]) -> None:
+        """`select_layer_count` gets a layer's size in bytes, and returns how many layers an expert has.
+
+        Raises InputError unless the files are a bidirectional encoder with a list of equal layers.
+        """
+        # A round has one core, and a clinic's other threads need the rest.
+        torch.set_num_threads(1)
+        self._runners = threading.local()
+        self._tokenizer_lock = threading.Lock()
+        try:
+            self._load_model(files)
+            layers = list(self._model.get_submodule(self._layers_path).children())
+            count = select_layer_count(4 * sum(tensor.numel() for tensor in layers[-1].parameters()))
+            # The cached states enter through a bypassed layer, so the first one is always frozen.
+            self._upper_layers = range(1, len(layers))[-count:]
+            self.parameters = {
+                f"{LAYER_PREFIX}{index}.{name}": tensor.data
+                for index in self._upper_layers
+                for name, tensor in layers[index].named_parameters()
+            }
+            self.matrix_names = [
+                f"{LAYER_PREFIX}{index}.{name}.weight"
+                for index in self._upper_layers
+                for name, module in layers[index].named_modules()
+                if isinstance(module, nn.Linear)
+            ]
+            self.width = self._check_halves(layers[-1])
+        except InputError:
+            raise
+        except Exception as error:
+            cause = str(error).strip().partition("\n")[0]
+            raise InputError(
+                f"cannot use {files.directory} as a BERT-like encoder: {type(error).__name__}: {cause}"
+            ) from error
+
+    @property
+    def shapes(self) -> Shapes:
+        return {name: tuple(tensor.shape) for name, tensor in self.parameters.items()}
+
+    def _load_model(self, files: EncoderFiles) -> None:
+        transformers.logging.set_verbosity_error()  # type: ignore[no-untyped-call]
+        transformers.logging.disable_progress_bar()  # type: ignore[no-untyped-call]
+        settings: dict[str, Any] = {"local_files_only": True, "trust_remote_code": False}
+        with files.link_files() as directory:
+            self._tokenizer = transformers.AutoTokenizer.from_pretrained(directory, **settings)
+            model, report = transformers.AutoModel.from_pretrained(
+                directory,
+                dtype=torch.float32,
+                attn_implementation="eager",
+                output_loading_info=True,
+                **settings,
+            )
+        # Each clinic would initialise these at random.
+        if missing := sorted(name for name in report["missing_keys"] if not name.startswith("pooler.")):
+            raise ValueError(f"its weights lack {len(missing)} tensors, such as {missing[0]}")
+        if len(self._tokenizer) > model.config.vocab_size:
+            raise ValueError(
+                f"its tokenizer has {len(self._tokenizer)} tokens, and its model {model.config.vocab_size}"
+            )
+        paths = [
+            name
+            for name, module in model.named_modules()
+            if isinstance(module, nn.ModuleList) and len(module) == model.config.num_hidden_layers
+        ]
+        if not paths or model.config.is_encoder_decoder or self._tokenizer.pad_token_id is None:
+            raise ValueError(
+                f"{type(model).__name__} is not an encoder with a list of layers and a pad token"
+            )
+        self._model: nn.Module = model.eval().requires_grad_(False)
+        self._layers_path = paths[0]
+
+    def _check_halves(self, layer: nn.Module) -> int:
+        """Return the width of the features. Raises ValueError unless the halves compute the whole model."""
+        notes, outputs = self.tokenize_texts(_PROBE_TEXTS), []
+        with layer.register_forward_hook(lambda _module, _inputs, output: outputs.append(output)):
+            expected = [self._model(torch.tensor(note)).last_hidden_state[0].mean(0) for note in notes]
+        self._returns_tuple = isinstance(outputs[0], tuple)
+        weights = LayerWeights(self.parameters, {}, False)
+        features = self.compute_features(self.compute_states(notes, False), weights)
+        if not (self.matrix_names and torch.allclose(features, torch.stack(expected), 1e-3, 1e-3)):
+            raise ValueError("its upper layers cannot be run apart from the lower ones")
+        return features.shape[1]
+
+    def tokenize_texts(self, texts: Sequence[str]) -> list[Windows]:
+        if not texts:
+            return []
+        with self._tokenizer_lock:
+            encoded = self._tokenizer(
+                [text[:_MAX_TEXT_LENGTH].encode(errors="replace").decode() for text in texts],
+                max_length=min(_WINDOW_LENGTH, self._tokenizer.model_max_length),
+                truncation=True,
+                return_overflowing_tokens=True,
+            )
+        notes: list[Windows] = [[] for _ in texts]
+        for row, token_ids in zip(encoded["overflow_to_sample_mapping"], encoded["input_ids"], strict=True):
+            notes[row].append(token_ids)
+        return [windows[:_MAX_WINDOW_COUNT] for windows in notes]
+
+    def compute_states(self, notes: Sequence[Windows], uses_bfloat16: bool) -> list[States]:
+        windows = [torch.tensor(token_ids) for note in notes for token_ids in note]
+        layers, weights = range(self._upper_layers.start), LayerWeights({}, {}, uses_bfloat16)
+        states: dict[int, Tensor] = {}
+        for indices, token_ids, mask in _iterate_batches(windows, self._tokenizer.pad_token_id):
+            output = self._get_runner().run_layers(layers, token_ids, mask, None, weights)
+            states |= {index: row[: len(windows[index])] for index, row in zip(indices, output, strict=True)}
+        ordered = (states[index] for index in range(len(windows)))
+        return [[next(ordered) for _ in note] for note in notes]
+
+    def compute_features(self, notes: Sequence[States], weights: LayerWeights) -> Tensor:
+        """Return each note's mean output, of shape (notes, width). `notes` must not be empty."""
+        windows = list(chain.from_iterable(notes))
+        rows = torch.tensor([row for row, note in enumerate(notes) for _ in note])
+        sums = torch.zeros(len(notes), 1)
+        for indices, states, mask in _iterate_batches(windows, 0):
+            token_ids = torch.zeros_like(mask)
+            output = self._get_runner().run_layers(
+                self._upper_layers, token_ids, mask, states.float(), weights
+            )
+            window_sums = (output.float() * mask[:, :, None]).sum(1)
+            sums = sums.expand(-1, output.shape[2]).index_add(0, rows[indices], window_sums)
+        return sums / torch.tensor([[sum(map(len, note))] for note in notes])
+
+    def _get_runner(self) -> _Runner:
+        if not hasattr(self._runners, "runner"):
+            self._runners.runner = _Runner(self._model, self._layers_path, self._returns_tuple)
+        runner: _Runner = self._runners.runner
+        return runner
+
+
+def _iterate_batches(windows: Sequence[Tensor], padding: int) -> Iterator[tuple[list[int], Tensor, Tensor]]:
+    """Yield the indices of windows of similar length, their padded values and their attention mask."""
+    order = sorted(range(len(windows)), key=lambda index: -len(windows[index]))
+    while order:
+        length = len(windows[order[0]])
+        count = _MAX_BATCH_TOKEN_COUNT // length
+        indices, order = order[:count], order[count:]
+        batch = [windows[index] for index in indices]
+        mask = torch.arange(length) < torch.tensor(list(map(len, batch)))[:, None]
+        yield indices, nn.utils.rnn.pad_sequence(batch, batch_first=True, padding_value=padding), mask.long()

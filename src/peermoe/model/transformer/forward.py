@@ -1,0 +1,58 @@
+"""The forward pass: the mean of the encoder's and the term model's logits, plus the routed expert's head."""
+
+from collections.abc import Sequence
+from typing import Final
+
+import numpy as np
+import torch
+
+from peermoe.model.builtin.features import Indices
+from peermoe.model.builtin.spec import GENERAL_EXPERT
+from peermoe.model.protocol import ExpertLoader, Vector
+from peermoe.model.transformer.encoder import States
+from peermoe.model.transformer.options import HEAD_BIAS, HEAD_WEIGHT, TERM_WEIGHTS
+from peermoe.model.transformer.terms import TermDesign
+from peermoe.model.transformer.weights import Expert, WeightComposer
+
+# Both models are fitted to the labels alone, and so make different errors.
+_ENCODER_SHARE: Final = np.float32(0.6)
+_TERM_SHARE: Final = np.float32(0.45)
+
+
+def compute_encoder_offsets(design: TermDesign, general: Expert) -> Vector:
+    """The encoder reads no numbers or codes of columns, so its logits include their terms."""
+    logits = design.select_terms(design.is_column_term).multiply_weights(general[TERM_WEIGHTS])
+    return np.asarray(logits + general[HEAD_BIAS][:, None], np.float32)
+
+
+def compose_head(design: TermDesign, general: Expert, routed: Expert | None) -> tuple[Vector, Vector]:
+    """Return the weights of the features, and the rest of the logits, of shape (labels, notes)."""
+    head = _ENCODER_SHARE * general[HEAD_WEIGHT]
+    offsets = _ENCODER_SHARE * compute_encoder_offsets(design, general)
+    offsets += _TERM_SHARE * design.multiply_weights(general[TERM_WEIGHTS])
+    return (head + routed[HEAD_WEIGHT], offsets + routed[HEAD_BIAS][:, None]) if routed else (head, offsets)
+
+
+def compute_logits(
+    composer: WeightComposer,
+    states: Sequence[States],
+    design: TermDesign,
+    routes: Indices,
+    load_expert: ExpertLoader,
+    uses_bfloat16: bool,
+) -> tuple[Vector, Vector]:
+    """Return the logits without personal parts, of shape (labels, notes), and the features."""
+    general = load_expert(GENERAL_EXPERT)
+    head, logits = compose_head(design, general, None)
+    features = np.empty((len(routes), composer.encoder.width), np.float32)
+    for expert in np.unique(routes).tolist():
+        rows = np.flatnonzero(routes == expert)
+        routed = None if expert == GENERAL_EXPERT else load_expert(expert)
+        weights = composer.compose_weights(general, routed, uses_bfloat16)
+        with torch.no_grad():
+            features[rows] = composer.encoder.compute_features(
+                [states[row] for row in rows.tolist()], weights
+            ).numpy()
+        if routed:
+            logits[:, rows] += routed[HEAD_WEIGHT] @ features[rows].T + routed[HEAD_BIAS][:, None]
+    return logits + head @ features.T, features

@@ -1,0 +1,124 @@
+"""A round's delta of the general expert, and of a routed one."""
+
+from collections.abc import Mapping
+from typing import Final, NamedTuple
+
+import numpy as np
+
+from peermoe.model.basis import create_basis
+from peermoe.model.builtin.spec import GENERAL_EXPERT
+from peermoe.model.factors import Factors, Matrix
+from peermoe.model.protocol import ModelSpec, Tensors, Vector
+from peermoe.model.transformer.fine_tuning import Examples, fine_tune_coordinates, project_expert
+from peermoe.model.transformer.options import HEAD_BIAS, HEAD_WEIGHT, read_options
+from peermoe.model.transformer.weights import Expert, WeightComposer
+
+Delta = dict[str, Vector | Factors]
+
+# The learning rate falls linearly between these counts of shared updates, to this share. The count starts
+# again when the network's notes have grown fourfold, and falls back when they have a new topic.
+_ANNEALING_UPDATE_COUNTS: Final = (20, 40)
+_FINAL_RATE_SHARE: Final = 0.1
+# A merge of four or more contributions doubles their mean.
+_MERGE_SCALE: Final = np.float32(2)
+_MOMENTUM: Final = np.float32(0.8)
+# A routed expert's share of the learning rate, and the share of its change that each contribution removes.
+# What several clinics' gradients do not keep confirming therefore returns to zero.
+_ROUTED_RATE_SHARE: Final = 0.25
+_ROUTED_DECAY: Final = np.float32(0.1)
+
+
+class _Base(NamedTuple):
+    round_number: int
+    update_count: float
+    coordinates: Tensors
+
+
+class LocalTraining:
+    def __init__(self, spec: ModelSpec, composer: WeightComposer, uses_bfloat16: bool) -> None:
+        self._spec = spec
+        self._options = read_options(spec)
+        self._composer = composer
+        self._uses_bfloat16 = uses_bfloat16
+        self._previous_base: _Base | None = None
+
+    def train_general(
+        self,
+        round_number: int,
+        shared: Tensors,
+        general: Expert,
+        examples: Examples,
+        generator: np.random.Generator,
+    ) -> Delta:
+        """Nesterov momentum without state in the merge: each author adds the last step, which is public."""
+        bases = self._create_bases(GENERAL_EXPERT, self._options.general_rank)
+        base = _Base(round_number, float(shared["update_count"][0]), project_expert(general, bases))
+        previous, self._previous_base = self._previous_base, base
+        # After a rollback, which lowers `update_count`, the difference is no step and must not be continued.
+        if (
+            not previous
+            or previous.round_number != round_number - 1
+            or previous.update_count >= base.update_count
+        ):
+            previous = base
+        start = {
+            name: _MOMENTUM * (now - previous.coordinates[name]) for name, now in base.coordinates.items()
+        }
+        changes = fine_tune_coordinates(
+            self._composer.encoder,
+            self._composer.compose_weights(general, None, self._uses_bfloat16),
+            general[HEAD_WEIGHT],
+            bases,
+            start,
+            examples,
+            self._options.learning_rate * _compute_rate_share(shared),
+            generator,
+        )
+        return self._expand_coordinates(
+            {name: (start[name] + changes[name]) / _MERGE_SCALE for name in start}, bases
+        )
+
+    def train_routed(
+        self,
+        expert: int,
+        general: Expert,
+        routed: Expert,
+        head: Vector,
+        examples: Examples,
+        generator: np.random.Generator,
+    ) -> Delta:
+        """`head` and `examples.offsets` are the whole model's, so the expert fits what the others leave."""
+        bases = self._create_bases(expert, self._options.routed_rank)
+        coordinates = project_expert(routed, bases)
+        names = *bases, HEAD_WEIGHT, HEAD_BIAS
+        start = {name: np.multiply(coordinates[name], -_ROUTED_DECAY, dtype=np.float32) for name in names}
+        changes = fine_tune_coordinates(
+            self._composer.encoder,
+            self._composer.compose_weights(general, routed, self._uses_bfloat16),
+            head,
+            bases,
+            start,
+            examples,
+            self._options.learning_rate * _ROUTED_RATE_SHARE,
+            generator,
+        )
+        return self._expand_coordinates(
+            {name: (start[name] + changes[name]) / _MERGE_SCALE for name in start}, bases
+        )
+
+    def _create_bases(self, expert: int, rank: int) -> dict[str, Matrix]:
+        shapes, seed = self._spec.expert_shapes, self._spec.seed
+        return {
+            name: create_basis(rank, shapes[name][1], seed, expert, name)
+            for name in self._composer.encoder.matrix_names
+        }
+
+    def _expand_coordinates(self, coordinates: Tensors, bases: Mapping[str, Matrix]) -> Delta:
+        delta: Delta = dict(coordinates)
+        delta |= {name: Factors(coordinates[name], basis) for name, basis in bases.items()}
+        shapes = self._spec.expert_shapes
+        return delta | {name: np.zeros(shapes[name], np.float32) for name in shapes.keys() - delta.keys()}
+
+
+def _compute_rate_share(shared: Tensors) -> float:
+    return float(np.interp(shared["update_count"][0], _ANNEALING_UPDATE_COUNTS, (1, _FINAL_RATE_SHARE)))

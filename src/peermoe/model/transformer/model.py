@@ -1,0 +1,115 @@
+"""The transformer's spec, its initial weights and its trainers."""
+
+from collections.abc import Mapping, Sequence
+from functools import cached_property
+from pathlib import Path
+from typing import TYPE_CHECKING, Any, Final
+
+import msgspec
+import numpy as np
+
+from peermoe.errors import InputError
+from peermoe.model.builtin import spec as builtin
+from peermoe.model.factors import FactoredMatrix
+from peermoe.model.protocol import SHARED, ModelSpec, Tensors, Trainer
+from peermoe.model.transformer.files import find_encoder_files
+from peermoe.model.transformer.options import (
+    HEAD_BIAS,
+    HEAD_WEIGHT,
+    LAYER_PREFIX,
+    MODEL_NAME,
+    TERM_WEIGHTS,
+    parse_options,
+    read_options,
+)
+from peermoe.model.transformer.terms import compute_bucket_count
+
+if TYPE_CHECKING:
+    from peermoe.model.transformer.weights import WeightComposer
+
+_DEFAULT_EXPERT_BYTES: Final = 20_000_000
+_MAX_EXPERT_BYTES: Final = 256 << 20
+
+
+def create_spec(
+    labels: Sequence[str],
+    expert_bytes: int | None = None,
+    seed: int = 0,
+    options: Mapping[str, object] | None = None,
+    columns: Sequence[str] = (),
+) -> ModelSpec:
+    """Needs the encoder, to pin its digest. An expert has the number of layers nearest `expert_bytes`."""
+    expert_bytes = _DEFAULT_EXPERT_BYTES if expert_bytes is None else expert_bytes
+    if expert_bytes > _MAX_EXPERT_BYTES:
+        raise InputError(f"the expert size must be at most {_MAX_EXPERT_BYTES} bytes, got {expert_bytes}")
+    parsed = parse_options(dict(options or {}))
+    spec = builtin.create_spec(labels, None, seed, None, columns)
+    files = find_encoder_files(parsed.encoder, parsed.encoder_revision, parsed.encoder_digest)
+    source = parsed.encoder if files.revision else str(files.directory.resolve())
+    parsed = msgspec.structs.replace(
+        parsed, encoder=source, encoder_revision=files.revision, encoder_digest=files.digest
+    )
+
+    from peermoe.model.transformer.encoder import Encoder
+
+    encoder = Encoder(files, lambda layer_bytes: max(1, round(expert_bytes / layer_bytes)))
+    label_count, bucket_count = len(labels), compute_bucket_count(len(labels))
+    shared_shapes = builtin.compute_shared_shapes(
+        label_count, parsed.create_input_options(), bucket_count, columns
+    )
+    head_shapes = {HEAD_WEIGHT: (label_count, encoder.width), HEAD_BIAS: (label_count,)}
+    return msgspec.structs.replace(
+        spec,
+        name=MODEL_NAME,
+        expert_shapes=encoder.shapes | head_shapes | {TERM_WEIGHTS: (label_count * bucket_count,)},
+        # The gate reads only the label count from the built-in model's classifier.
+        shared_shapes=shared_shapes | {"linear": (label_count, 1)},
+        update_rank=max(parsed.general_rank, parsed.routed_rank),
+        experts_per_round=1 + parsed.routed_experts_per_round,
+        options=msgspec.structs.asdict(parsed),
+    )
+
+
+class TransformerModel:
+    reads_records = True
+
+    def __init__(self, spec: ModelSpec, encoder_directory: Path | None = None) -> None:
+        """`encoder_directory` replaces the source in `spec`. Raises InputError if its digest differs."""
+        self.spec = spec
+        options = read_options(spec)
+        source = str(encoder_directory.absolute()) if encoder_directory else options.encoder
+        self._files = find_encoder_files(source, options.encoder_revision, options.encoder_digest)
+
+    @cached_property
+    def _composer(self) -> "WeightComposer":
+        from peermoe.model.transformer.encoder import Encoder
+        from peermoe.model.transformer.weights import WeightComposer
+
+        indices = {name.split(".")[1] for name in self.spec.expert_shapes if name.startswith(LAYER_PREFIX)}
+        return WeightComposer(Encoder(self._files, lambda _: len(indices)))
+
+    def create_initial_weights(self, expert: int) -> Tensors:
+        shapes = self.spec.shared_shapes if expert == SHARED else self.spec.expert_shapes
+        tensors = {name: np.zeros(shape, np.float32) for name, shape in shapes.items()}
+        if expert != SHARED:
+            # An equal bias for all labels changes no prediction, but gives each expert its own digest.
+            tensors[HEAD_BIAS] += np.float32(expert * builtin.INITIAL_SCALE)
+        return tensors
+
+    def view_initial_weights(self, expert: int) -> dict[str, Any]:
+        """Return version 0 with each layer's matrices as a FactoredMatrix, which the trainer accepts."""
+        return {
+            name: _view_zeros(tensor.shape) if name.startswith(LAYER_PREFIX) and tensor.ndim == 2 else tensor
+            for name, tensor in self.create_initial_weights(expert).items()
+        }
+
+    def create_trainer(self, clinic: str) -> Trainer:
+        from peermoe.model.transformer.trainer import TransformerTrainer
+
+        return TransformerTrainer(self.spec, clinic, self._composer)
+
+
+def _view_zeros(shape: tuple[int, ...]) -> FactoredMatrix:
+    return FactoredMatrix(
+        shape, lambda start, stop: np.zeros((stop - start, shape[1]), np.int8), np.float32(1)
+    )

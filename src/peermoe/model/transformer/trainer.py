@@ -1,0 +1,350 @@
+"""One clinic's side of the transformer."""
+
+import copy
+from collections.abc import Iterator, Mapping, Sequence
+from dataclasses import dataclass
+from typing import Final, NamedTuple
+
+import numpy as np
+
+from peermoe.columns import Note, join_words
+from peermoe.errors import InputError
+from peermoe.model.acuity import find_urgent_indices
+from peermoe.model.builtin import gate, selection
+from peermoe.model.builtin.familiarity import FamiliarityTest
+from peermoe.model.builtin.features import Indices
+from peermoe.model.builtin.label_order import compute_scaled_basis, is_ordered
+from peermoe.model.builtin.measurements import IgnoredCells
+from peermoe.model.builtin.notes import Notes, RoutedNotes, count_routes
+from peermoe.model.builtin.randomness import create_generator
+from peermoe.model.builtin.solver import compute_losses, compute_probabilities, compute_residuals
+from peermoe.model.builtin.spec import GENERAL_EXPERT
+from peermoe.model.builtin.statistics import GATE_UPDATE_COUNT, build_update, detect_uninformative_labels
+from peermoe.model.builtin.trainer import BuiltinTrainer
+from peermoe.model.ignored import UntrainedWords
+from peermoe.model.prediction import UNTRAINED_MODEL
+from peermoe.model.protocol import (
+    ExpertLoader,
+    ExpertUpdate,
+    HeldOutScore,
+    ModelSpec,
+    RoutedBatch,
+    SharedUpdate,
+    Signature,
+    Tensors,
+    Vector,
+)
+from peermoe.model.sampling import NoteSample, SamplingTrainer, draw_sample
+from peermoe.model.transformer import forward, personal
+from peermoe.model.transformer.activations import ActivationCache
+from peermoe.model.transformer.encoder import States, has_bfloat16_instructions
+from peermoe.model.transformer.fine_tuning import Examples
+from peermoe.model.transformer.local_update import LocalTraining
+from peermoe.model.transformer.options import HEAD_WEIGHT, TERM_WEIGHTS, read_options
+from peermoe.model.transformer.terms import compute_term_delta, create_design
+from peermoe.model.transformer.weights import Expert, WeightComposer
+from peermoe.progress import ProgressCallback, ignore_progress
+
+# The general expert makes a pass over a clinic's notes in this many rounds, unless they are very few or many.
+_ROUNDS_PER_PASS: Final = 8
+_MIN_GENERAL_NOTE_COUNT: Final = 16
+_MAX_ROUTED_NOTE_COUNT: Final = 16
+_MAX_PERSONAL_NOTE_COUNT: Final = 256
+# For the term model, the signatures and the shared update, none of which runs the encoder.
+_MAX_TERM_NOTE_COUNT: Final = 1024
+# The encoder's time grows with the length of the notes, so it gets fewer of those above this mean.
+_MAX_MEAN_CHARACTER_COUNT: Final = 300
+# The weight, in merges, of a clinic whose labels look unrelated to its notes.
+_UNINFORMATIVE_LABEL_WEIGHT: Final = 0.03
+# Notes per step of `precompute_round` and of a prediction.
+_STEP_LENGTH: Final = 64
+
+
+class TrainingNotes(NamedTuple):
+    parsed: Notes
+    # What the encoder reads.
+    texts: Sequence[str]
+
+    def limit_rows(self, rows: Indices, max_count: int, min_count: int) -> Indices:
+        """Return the first `max_count` of `rows`, or as few as `min_count` if they are long notes."""
+        lengths = np.cumsum([len(self.texts[row]) for row in rows[:max_count]])
+        return rows[: max(np.count_nonzero(lengths <= max_count * _MAX_MEAN_CHARACTER_COUNT), min_count)]
+
+
+@dataclass(frozen=True)
+class _Batch:
+    routed: RoutedNotes
+    texts: Sequence[str]
+
+    @property
+    def experts(self) -> Sequence[Sequence[int]]:
+        return self.routed.experts
+
+    @property
+    def ignored_cells(self) -> IgnoredCells:
+        return self.routed.ignored_cells
+
+
+class TransformerTrainer(SamplingTrainer):
+    def __init__(self, spec: ModelSpec, clinic: str, composer: WeightComposer) -> None:
+        self._spec, self._clinic, self._composer = spec, clinic, composer
+        self._options = options = read_options(spec)
+        self._input_options = options.create_input_options()
+        # It parses, routes and checks notes as in the other shipped models. It never trains or predicts.
+        self._reader = BuiltinTrainer(spec, clinic, self._input_options)
+        self._uses_bfloat16 = options.bfloat16 and has_bfloat16_instructions()
+        self._activations = ActivationCache(composer.encoder, self._uses_bfloat16)
+        self._training = LocalTraining(spec, composer, self._uses_bfloat16)
+        self._personal = personal.create_zero_parts(*spec.expert_shapes[HEAD_WEIGHT])
+        self._familiarity: tuple[Tensors, FamiliarityTest] | None = None
+        # As at the last `personalise_model`, for `score_expert`.
+        self._general: Expert | None = None
+        self.batch_length = _MAX_TERM_NOTE_COUNT
+        self.set_notes([], [])
+
+    # Notes
+
+    def set_notes(self, texts: Sequence[Note], label_indices: Sequence[int]) -> None:
+        sample = draw_sample(texts, label_indices, self.batch_length)
+        self.adopt_sample(self.prepare_sample(sample, ignore_progress))
+
+    def prepare_sample(self, sample: NoteSample, on_progress: ProgressCallback) -> TrainingNotes:
+        return TrainingNotes(
+            self._reader.prepare_sample(sample, on_progress), list(map(join_words, sample.texts))
+        )
+
+    def precompute_round(
+        self, notes: TrainingNotes, round_number: int, shared: Tensors, load_expert: ExpertLoader
+    ) -> Iterator[None]:
+        for rows in (
+            *self._select_rows(notes, round_number, shared).values(),
+            self._select_personal_rows(notes),
+        ):
+            for start in range(0, len(rows), _STEP_LENGTH):
+                self._load_states(notes, rows[start : start + _STEP_LENGTH])
+                yield
+
+    def adopt_sample(self, notes: TrainingNotes) -> None:
+        self._reader.adopt_sample(notes.parsed)
+        self._notes = notes
+
+    def copy_trainer(self) -> "TransformerTrainer":
+        """A fit replaces the attributes of the trainer, and changes none in place."""
+        trainer = copy.copy(self)
+        trainer._reader = self._reader.copy_trainer()
+        trainer.adopt_sample(self._notes._replace(parsed=self._notes.parsed.copy_notes()))
+        return trainer
+
+    def count_usage(self, shared: Tensors) -> dict[int, int]:
+        return self._reader.count_usage(shared)
+
+    def list_incompatible_columns(self, shared: Tensors) -> list[str]:
+        return self._reader.list_incompatible_columns(shared)
+
+    def _load_states(self, notes: TrainingNotes, rows: Indices) -> list[States]:
+        return self._activations.load_states([notes.texts[row] for row in rows])
+
+    def _create_generator(self, *key: object) -> np.random.Generator:
+        return create_generator(self._spec.seed, self._clinic, *key)
+
+    def _select_rows(self, notes: TrainingNotes, round_number: int, shared: Tensors) -> dict[int, Indices]:
+        """Return the notes on which each expert's layers train in this round."""
+        parsed, options, min_count = notes.parsed, self._options, self._options.min_note_count
+        rows = self._create_generator("order").permutation(np.flatnonzero(parsed.is_uniform))
+        if len(rows) < min_count:
+            return {}
+        count = min(
+            max(len(rows) // _ROUNDS_PER_PASS, _MIN_GENERAL_NOTE_COUNT), options.max_training_note_count
+        )
+        count = len(notes.limit_rows(rows, count, min_count))
+        selected = {GENERAL_EXPERT: np.roll(rows, -round_number * count)[:count]}
+        if shared["update_count"][0] < GATE_UPDATE_COUNT or not options.routed_experts_per_round:
+            return selected
+        rows = self._create_generator(round_number, "routed").permutation(rows[~parsed.is_held_out[rows]])
+        routes = parsed.get_routed(shared).routes[rows]
+        probabilities = selection.compute_inclusion_probabilities(
+            count_routes(routes), shared["note_counts"], min_count, self._spec.experts_per_round
+        )
+        phase = self._create_generator("experts").random()
+        for expert in selection.sample_experts(probabilities, phase, round_number):
+            selected.setdefault(
+                expert, notes.limit_rows(rows[routes == expert], _MAX_ROUTED_NOTE_COUNT, min_count)
+            )
+        return selected
+
+    def _select_term_rows(self, round_number: int) -> Indices:
+        parsed = self._notes.parsed
+        rows = self._create_generator(round_number, "terms").permutation(np.flatnonzero(parsed.is_uniform))
+        return np.sort(parsed.limit_batch(rows, _MAX_TERM_NOTE_COUNT))
+
+    def _select_personal_rows(self, notes: TrainingNotes) -> Indices:
+        """Return the latest notes, unless the export is sorted by label."""
+        rows = np.arange(notes.parsed.count)[::-1]
+        rows = rows if notes.parsed.is_chronological else self._create_generator("personal").permutation(rows)
+        return notes.limit_rows(rows, _MAX_PERSONAL_NOTE_COUNT, self._options.min_note_count)
+
+    # Training
+
+    def select_experts(self, round_number: int, shared: Tensors) -> dict[int, int]:
+        return {e: len(rows) for e, rows in self._select_rows(self._notes, round_number, shared).items()}
+
+    def train_experts(
+        self, round_number: int, shared: Tensors, experts: Sequence[int], load_expert: ExpertLoader
+    ) -> Iterator[ExpertUpdate]:
+        notes, labels = self._notes, self._notes.parsed.labels
+        selected = self._select_rows(notes, round_number, shared)
+        # The notes may have changed since `select_experts`.
+        if not (experts := [expert for expert in experts if expert in selected]):
+            return
+        general, routed_notes = load_expert(GENERAL_EXPERT), notes.parsed.get_routed(shared)
+        term_rows = self._select_term_rows(round_number)
+        term_design = create_design(routed_notes, term_rows, shared)
+        term_logits = term_design.multiply_weights(general[TERM_WEIGHTS])
+        weight = (
+            _UNINFORMATIVE_LABEL_WEIGHT if detect_uninformative_labels(term_logits, labels[term_rows]) else 1
+        )
+        bias = personal.fit_bias(term_logits, labels[term_rows])
+        for expert in experts:
+            rows, generator = selected[expert], self._create_generator(round_number, expert)
+            states, design = self._load_states(notes, rows), create_design(routed_notes, rows, shared)
+            if expert == GENERAL_EXPERT:
+                examples = Examples(
+                    states, labels[rows], forward.compute_encoder_offsets(design, general) + bias
+                )
+                delta = self._training.train_general(round_number, shared, general, examples, generator)
+                delta[TERM_WEIGHTS] = compute_term_delta(
+                    term_design, labels[term_rows], general[TERM_WEIGHTS], bias, shared
+                )
+            else:
+                head, offsets = forward.compose_head(design, general, routed := load_expert(expert))
+                examples = Examples(states, labels[rows], offsets + bias)
+                delta = self._training.train_routed(expert, general, routed, head, examples, generator)
+            yield ExpertUpdate(expert, delta, max(1, round(weight * len(rows))))
+
+    def train_shared(
+        self, round_number: int, shared: Tensors, load_expert: ExpertLoader
+    ) -> SharedUpdate | None:
+        parsed, rows = self._notes.parsed, self._select_term_rows(round_number)
+        if len(rows) < self._options.min_note_count:
+            return None
+        tensors = build_update(parsed, rows, shared, shared["linear"], 1.0, self._input_options)
+        tensors.pop("linear", None)
+        return SharedUpdate(tensors, parsed.total_count, {"row_count": len(rows)})
+
+    def personalise_model(self, round_number: int, shared: Tensors, load_expert: ExpertLoader) -> None:
+        self._general = load_expert(GENERAL_EXPERT)
+        self._reader.list_incompatible_columns(shared)
+        if self._options.personalise and len(rows := self._select_personal_rows(self._notes)):
+            parsed = self._notes.parsed
+            logits, features = self._compute_training_logits(rows, shared, load_expert)
+            routes = parsed.get_routed(shared).routes[rows]
+            self._personal = personal.fit_parts(
+                logits, features, routes, parsed.labels[rows], is_ordered(shared)
+            )
+
+    def _compute_training_logits(
+        self, rows: Indices, shared: Tensors, load_expert: ExpertLoader
+    ) -> tuple[Vector, Vector]:
+        routed, states = self._notes.parsed.get_routed(shared), self._load_states(self._notes, rows)
+        design = create_design(routed, rows, shared)
+        return forward.compute_logits(
+            self._composer, states, design, routed.routes[rows], load_expert, self._uses_bfloat16
+        )
+
+    # Matching
+
+    def compute_signatures(self, shared: Tensors, load_expert: ExpertLoader) -> dict[int, Signature]:
+        """Residuals are the term model's, which needs no encoder and is the same in every cohort.
+
+        The general expert has no signature and is never split, so that an export has no cohort's bias.
+        """
+        parsed, rows = self._notes.parsed, self._select_term_rows(0)
+        if not len(rows := rows[~parsed.is_held_out[rows]]):
+            return {}
+        routed = parsed.get_routed(shared)
+        logits = create_design(routed, rows, shared).multiply_weights(
+            load_expert(GENERAL_EXPERT)[TERM_WEIGHTS]
+        )
+        residuals = compute_residuals(compute_probabilities(logits), parsed.labels[rows]).T
+        inputs = gate.compute_gate_inputs(parsed.features.words.select_rows(rows), shared)
+        routes = routed.routes[rows]
+        sums = [
+            gate.sum_by_route(values, routes) for values in (inputs, residuals @ compute_scaled_basis(shared))
+        ]
+        return {
+            expert: Signature(count, *((total[expert] / count).astype("<f2").tobytes() for total in sums))
+            for expert, count in enumerate(count_routes(routes).tolist())
+            if count and expert != GENERAL_EXPERT
+        }
+
+    def score_expert(self, expert: int, shared: Tensors, weights: Tensors) -> HeldOutScore:
+        """Without an earlier `personalise_model`, no note is scored."""
+        parsed, general = self._notes.parsed, self._general
+        rows = np.flatnonzero(parsed.is_held_out & (parsed.get_routed(shared).routes == expert))
+        if general is None or not len(rows):
+            return HeldOutScore(0, 0.0)
+        experts = {GENERAL_EXPERT: general, expert: weights}
+        logits, _ = self._compute_training_logits(rows, shared, experts.__getitem__)
+        return HeldOutScore(len(rows), float(compute_losses(logits, parsed.labels[rows]).sum()))
+
+    # Prediction
+
+    def route_texts(self, texts: Sequence[Note], shared: Tensors) -> RoutedBatch:
+        return _Batch(self._reader.route_texts(texts, shared), list(map(join_words, texts)))
+
+    def predict_batch(self, batch: RoutedBatch, shared: Tensors, experts: Mapping[int, Tensors]) -> Vector:
+        assert isinstance(batch, _Batch)
+        encoder, parts, routes = self._composer.encoder, self._personal, batch.routed.routes
+        probabilities = np.empty((len(routes), len(self._spec.labels)), np.float32)
+        order = np.argsort(routes, kind="stable")
+        for start in range(0, len(order), _STEP_LENGTH):
+            rows = order[start : start + _STEP_LENGTH]
+            states = encoder.compute_states(encoder.tokenize_texts([batch.texts[row] for row in rows]), False)
+            design = create_design(batch.routed, rows, shared)
+            logits, features = forward.compute_logits(
+                self._composer, states, design, routes[rows], experts.__getitem__, False
+            )
+            probabilities[rows] = compute_probabilities(
+                parts.correct_logits(logits, features, routes[rows])
+            ).T
+        return probabilities
+
+    def find_abstain_reasons(
+        self, batch: RoutedBatch, shared: Tensors, experts: Mapping[int, Tensors]
+    ) -> Sequence[str | None]:
+        assert isinstance(batch, _Batch)
+        if batch.texts and not experts[GENERAL_EXPERT][HEAD_WEIGHT].any():
+            return [UNTRAINED_MODEL] * len(batch.texts)
+        if not shared["linear_frequencies"].any():
+            return [None] * len(batch.texts)
+        return self._reader.find_abstain_reasons(batch.routed, shared, experts)
+
+    def find_untrained_words(
+        self, batch: RoutedBatch, texts: Sequence[Note], shared: Tensors
+    ) -> UntrainedWords:
+        """The pretrained encoder reads every word, but only training shows that one is an emergency."""
+        assert isinstance(batch, _Batch)
+        if not (batch.texts and shared["linear_frequencies"].any()):
+            return UntrainedWords()
+        if (cached := self._familiarity) is None or cached[0] is not shared:
+            is_acuity = bool(find_urgent_indices(self._spec.labels))
+            cached = self._familiarity = shared, FamiliarityTest(shared, self._input_options, is_acuity)
+        return cached[1].find_rare_emergencies(batch.routed.features)
+
+    def select_trained_words(self, words: Sequence[str], shared: Tensors) -> set[str]:
+        return self._reader.select_trained_words(words, shared)
+
+    def export_personal(self) -> Tensors:
+        return {**self._reader.export_personal(), **self._personal._asdict()}
+
+    def import_personal(self, tensors: Tensors) -> None:
+        zeros = personal.create_zero_parts(*self._personal.head.shape)
+        offsets, head = (
+            np.array(tensors.get(name, value), np.float32) for name, value in zeros._asdict().items()
+        )
+        if head.shape != zeros.head.shape:
+            raise InputError(
+                f"the personal tensor 'head' has shape {head.shape}, expected {zeros.head.shape}"
+            )
+        self._reader.import_personal({name: tensor for name, tensor in tensors.items() if name != "head"})
+        self._personal = personal.PersonalParts(offsets, head)

@@ -1,0 +1,28 @@
+"""Downloads the default encoder from the model hub, once."""
+
+import importlib.util
+import json
+import subprocess
+
+import pytest
+
+from tests.support.cluster import LocalCluster
+from tests.support.commands import PEERMOE
+
+pytestmark = pytest.mark.skipif(not importlib.util.find_spec("transformers"), reason="needs transformers")
+
+TEXT = "45yo F c/o chest pain. with diaphoresis. HR 120"
+
+
+def test_cluster_trains_the_default_encoder_and_exports(tmp_path):
+    arguments = ("--model", "transformer", "--expert-size", "7MB", "--rounds", 6, "--keep-running")
+    with LocalCluster(tmp_path, *arguments, clinic_count=3, note_limit=120) as cluster:
+        assert [entry["inclusion_rate"] for entry in cluster.wait_for_report()["rounds"]] == [1] * 6
+        name, path = cluster.clinic_names[0], tmp_path / "model.safetensors"
+        (served,) = cluster.post_json(name, "/v1/predict", {"texts": [TEXT]})["predictions"]
+        assert any(cluster.get_json(name, f"/v1/experts/{expert}")["version"] for expert in range(1, 64))
+        path.write_bytes(cluster.send_request(name, "GET", "/v1/model?scope=personal").body)
+    offline = json.loads(subprocess.check_output([*PEERMOE, "predict", "--model-file", path, TEXT]))
+    assert served["label"] is not None
+    assert served["experts"][0] == {"expert": 0, "version": 6}
+    assert offline["probabilities"] == pytest.approx(served["probabilities"], abs=1e-4)

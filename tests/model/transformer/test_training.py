@@ -1,0 +1,218 @@
+import itertools
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+import pytest
+
+from peermoe.blobs.update_codec import UpdateCodec
+from peermoe.columns import create_record
+from peermoe.errors import InputError
+from peermoe.matching import DEFAULT_STRATEGY, create_matcher
+from peermoe.model import registry
+from peermoe.model.basis import create_basis
+from peermoe.model.export import load_offline_model, write_model_file
+from peermoe.model.factors import FactoredMatrix, Factors
+from peermoe.simulation import exact
+from peermoe.simulation.network import Settings, SimulatedNetwork
+from tests.support.tiny_encoder import write_tiny_encoder
+
+TOPICS = {
+    "breathing": ("short of breath", "difficulty breathing", "wheezing"),
+    "skin": ("itchy rash", "red spots on skin", "eczema flare"),
+    "limb": ("twisted ankle", "sprained wrist", "broken foot"),
+}
+ASIDES = ("since morning", "for two days", "after work", "overnight", "getting worse", "at home")
+NOTES = [
+    (f"{wording}. {aside}", label)
+    for aside in ASIDES
+    for label, wordings in enumerate(TOPICS.values())
+    for wording in wordings
+]
+TEXTS = [wordings[0] for wordings in TOPICS.values()]
+CLINIC = "clinic-0"
+MATRIX = "layers.2.output.dense.weight"
+
+
+@pytest.fixture(scope="module")
+def encoder_directory(tmp_path_factory):
+    words = sorted({word for text, _ in NOTES for word in text.replace(".", "").split()})
+    return write_tiny_encoder(tmp_path_factory.mktemp("encoder"), words)
+
+
+def train_network(directory, notes=NOTES, round_count=7, labels=TOPICS, columns=(), **options):
+    spec = registry.create_spec(
+        "transformer",
+        list(labels),
+        1,
+        0,
+        {"encoder": str(directory), **options},
+        columns,
+    )
+    matcher = create_matcher(DEFAULT_STRATEGY, spec)
+    network = SimulatedNetwork(
+        registry.load_model(spec), registry.create_aggregator(spec), matcher, Settings(exact.ENCODING)
+    )
+    for index in range(3):
+        network.add_clinic(f"clinic-{index}", *zip(*notes[index:], *notes[:index], strict=True))
+    for round_number in range(1, round_count + 1):
+        network.run_round(fits_personal_parts=round_number == round_count)
+    return network
+
+
+@pytest.fixture(scope="module")
+def network(encoder_directory):
+    return train_network(encoder_directory)
+
+
+def create_trainer(network, notes=NOTES):
+    trainer = network.model.create_trainer("other")
+    trainer.set_notes(*zip(*notes, strict=True))
+    return trainer
+
+
+def train_round(trainer, round_number, shared, experts):
+    selected = sorted(trainer.select_experts(round_number, shared))
+    return {u.expert: u.delta for u in trainer.train_experts(round_number, shared, selected, experts.get)}
+
+
+def predict_texts(trainer, texts, shared, experts):
+    return trainer.predict_batch(trainer.route_texts(texts, shared), shared, experts)
+
+
+def test_network_learns_and_abstains_without_a_basis_for_an_answer(network):
+    predictions = network.answer_texts(
+        CLINIC, [*TEXTS, "", "the quarterly invoice lists seven green tractors"]
+    )
+    assert predictions.label_indices[:3].tolist() == [0, 1, 2]
+    assert predictions.abstain_reasons[3:] == ["empty_text", "unfamiliar_text"]
+
+
+def test_untrained_network_abstains(encoder_directory):
+    answers = train_network(encoder_directory, round_count=0).answer_texts(CLINIC, TEXTS)
+    assert set(answers.abstain_reasons) == {"untrained_model"}
+
+
+def test_encoder_learns_without_the_term_model(encoder_directory):
+    network = train_network(encoder_directory, round_count=24, routed_experts_per_round=0)
+    experts = network.export_experts()
+    experts[0] = {**experts[0], "terms": np.zeros_like(experts[0]["terms"])}
+    probabilities = predict_texts(
+        create_trainer(network), [text for text, _ in NOTES], network.shared, experts
+    )
+    assert np.mean(probabilities.argmax(axis=1) == [label for _, label in NOTES]) > 0.8
+
+
+def test_contributions_are_coordinates_on_each_experts_public_basis(network):
+    deltas = train_round(create_trainer(network, NOTES * 5), 9, network.shared, network.export_experts())
+    assert len(deltas) == 5
+    for expert, delta in deltas.items():
+        assert np.array_equal(delta[MATRIX].right, create_basis(2 if expert else 16, 64, 0, expert, MATRIX))
+        assert delta[MATRIX].left.any()
+        assert delta["terms"].any() == (expert == 0)
+        UpdateCodec(network.model.spec, "lowrank").encode_delta(delta)
+
+
+def test_general_expert_does_not_depend_on_the_routed_ones(network, encoder_directory):
+    experts = train_network(encoder_directory, routed_experts_per_round=0).export_experts()
+    assert np.array_equal(experts[0][MATRIX], network.export_experts()[0][MATRIX])
+    assert [expert for expert, tensors in experts.items() if tensors[MATRIX].any()] == [0]
+
+
+def test_word_of_one_note_does_not_enter_the_term_weights(network):
+    experts = network.export_experts()
+    experts[0] = {**experts[0], "terms": np.zeros_like(experts[0]["terms"])}
+
+    def find_trained_terms(*texts):
+        trainer = create_trainer(network, [*NOTES, *((text, 1) for text in texts)])
+        return np.flatnonzero(train_round(trainer, 9, network.shared, experts)[0]["terms"]).tolist()
+
+    assert find_trained_terms("psoriasis") == find_trained_terms() != find_trained_terms(*["psoriasis"] * 2)
+
+
+@pytest.mark.parametrize(
+    ("round_number", "update_count", "has_momentum"), [(10, 8, True), (11, 9, False), (10, 3, False)]
+)
+def test_last_step_is_continued_except_after_a_gap_or_a_rollback(
+    network, round_number, update_count, has_momentum
+):
+    experts, trainer = network.export_experts(), create_trainer(network)
+    train_round(trainer, 9, network.shared, experts)
+    shared = {**network.shared, "update_count": np.array([update_count], np.float32)}
+    experts[0] = {**experts[0], "output_bias": experts[0]["output_bias"] + np.float32(1)}
+    delta = train_round(trainer, round_number, shared, experts)[0]["output_bias"]
+    assert delta == pytest.approx([0.4 * has_momentum] * 3, abs=0.01)
+
+
+def test_factored_and_dense_experts_give_the_same_answers(network):
+    generator, dense, factored = np.random.default_rng(0), {}, {}
+    for expert, tensors in network.export_experts().items():
+        factors = Factors(*(generator.normal(0, 0.3, s).astype(np.float32) for s in ((32, 2), (2, 64))))
+        dense[expert] = {**tensors, MATRIX: factors.left @ factors.right}
+        factored[expert] = {**tensors, MATRIX: FactoredMatrix((32, 64), None, 1, lambda f=factors: f)}
+    first, second, unchanged = (
+        predict_texts(network.trainers[CLINIC], TEXTS, network.shared, experts)
+        for experts in (dense, factored, network.export_experts())
+    )
+    assert np.abs(first - second).max() < 1e-5 < np.abs(first - unchanged).max()
+
+
+def test_prediction_depends_on_neither_the_batch_nor_concurrent_training(network):
+    texts, trainer, experts = (
+        [text for text, _ in NOTES] * 2,
+        create_trainer(network),
+        network.export_experts(),
+    )
+    expected = np.concatenate([predict_texts(trainer, [text], network.shared, experts) for text in texts[:9]])
+    with ThreadPoolExecutor() as pool:
+        training = pool.submit(lambda: [train_round(trainer, n, network.shared, experts) for n in range(5)])
+        for _ in range(3):
+            assert predict_texts(trainer, texts, network.shared, experts)[:9] == pytest.approx(
+                expected, abs=1e-5
+            )
+        training.result()
+
+
+def test_personal_fit_follows_the_clinics_labels_and_leaves_a_copy_unchanged(network):
+    trainer, experts = (
+        create_trainer(network, [(t, (i + 1) % 3) for t, i in NOTES] * 3),
+        network.export_experts(),
+    )
+    unfitted = trainer.copy_trainer()
+    trainer.personalise_model(1, network.shared, experts.get)
+    assert predict_texts(trainer, TEXTS, network.shared, experts).argmax(axis=1).tolist() == [1, 2, 0]
+    assert predict_texts(unfitted, TEXTS, network.shared, experts).argmax(axis=1).tolist() == [0, 1, 2]
+
+
+def test_signatures_and_scores_serve_the_matcher(network):
+    trainer, experts = create_trainer(network, NOTES * 10), network.export_experts()
+    trainer.personalise_model(1, network.shared, experts.get)
+    signatures = trainer.compute_signatures(network.shared, experts.get)
+    assert signatures.keys() == trainer.count_usage(network.shared).keys() - {0}
+    assert all(item.proxy and item.residual for item in signatures.values())
+    expert = next(e for e in signatures if trainer.score_expert(e, network.shared, experts[e]).note_count)
+    wrong = {**experts[expert], "output_weight": -20 * experts[0]["output_weight"]}
+    own, other = (trainer.score_expert(expert, network.shared, w).loss_sum for w in (experts[expert], wrong))
+    assert own < other
+
+
+def test_measurement_in_a_column_decides_the_label(encoder_directory):
+    columns = ("text", "heartrate")
+    rates = itertools.cycle((62, 135, 75, 150, 84, 142, 70))
+    notes = [
+        (create_record(columns, (t, str(r))), int(r > 120)) for (t, _), r in zip(NOTES, rates, strict=False)
+    ]
+    network = train_network(encoder_directory, notes, labels=("normal", "fast"), columns=columns)
+    records = [create_record(columns, ("wheezing", rate)) for rate in ("72", "145", "9999")]
+    answers = network.answer_texts(CLINIC, records)
+    assert answers.label_indices.tolist() == [0, 1, -1]
+    assert answers.ignored[2] == [("heartrate", "implausible_value")]
+
+
+def test_export_predicts_with_a_copy_of_the_encoder_only(network, encoder_directory, tmp_path):
+    personal, path = network.trainers[CLINIC].export_personal(), tmp_path / "model.safetensors"
+    path.write_bytes(write_model_file(network.model.spec, network.shared, network.export_experts(), personal))
+    (tmp_path / "copy").symlink_to(encoder_directory)
+    model = load_offline_model(path, encoder_directory=tmp_path / "copy")
+    assert np.array_equal(model.predict_probabilities(TEXTS), network.predict_texts(CLINIC, TEXTS))
+    with pytest.raises(InputError, match="has the digest"):
+        load_offline_model(path, encoder_directory=write_tiny_encoder(tmp_path / "other", seed=1))
