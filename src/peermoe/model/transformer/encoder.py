@@ -5,6 +5,7 @@ normalisation are therefore the model's own, whatever its architecture.
 """
 
 import copy
+import os
 import threading
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from functools import partial
@@ -19,6 +20,11 @@ from peermoe.errors import InputError
 from peermoe.model.protocol import Shapes
 from peermoe.model.transformer.files import EncoderFiles
 from peermoe.model.transformer.options import LAYER_PREFIX
+
+# oneDNN, and PyTorch's wrapper of it, cache a kernel for each shape of a bfloat16 product. Only the layers
+# of one batch repeat a shape, and the default of 1,024 entries takes 500 MB. They read these at first use.
+for _name in ("ONEDNN_PRIMITIVE_CACHE_CAPACITY", "LRU_CACHE_CAPACITY"):
+    os.environ.setdefault(_name, "64")
 
 # A note is read in windows of this many tokens, and its features are the mean over all of them.
 _WINDOW_LENGTH: Final = 128

@@ -12,7 +12,7 @@ from peermoe.model.neural.dense import DenseDesign
 from peermoe.model.protocol import Vector
 
 # Of the Gaussian priors. The head's is for centred features whose mean squared length is 1.
-_BIAS_PRECISION: Final = 4.0
+_BIAS_PRECISION: Final = 2.0
 _HEAD_PRECISION: Final = 2.0
 # Per note. It leaves the experts enough of the residual to learn the network's label counts.
 _TRAINING_BIAS_PRECISION: Final = 0.01
