@@ -131,12 +131,11 @@ async def test_restart_without_notes_never_joins_the_stored_fit_with_newer_weigh
 
 
 @pytest.mark.parametrize("is_training", [True, False])
-async def test_offline_export_without_notes_has_the_served_parts(network, tmp_path, monkeypatch, is_training):
+async def test_offline_export_without_notes_has_the_served_parts(network, tmp_path, is_training):
     async with start_clinic(network, tmp_path, NOTES, is_training) as clinic:
         expected = clinic.latest.bundle.personal
-    monkeypatch.setattr(offline_export, "stream_dense_model", lambda *arguments: arguments[-1])
     storage = Mock(open_weights=lambda _: network.open_store(tmp_path / "checkpoints"))
-    personal = offline_export._export_latest_model(clinic.config, storage, network.genesis, False)
+    personal = offline_export.open_stored_model(clinic.config, network.genesis, storage, None, 0).personal
     assert expected["offsets"].any() == is_training
     assert {name: item.tolist() for name, item in personal.items()} == {
         name: item.tolist() for name, item in expected.items()

@@ -13,6 +13,7 @@ from peermoe.clinic.core.author import RecordedRefusalError
 from peermoe.clinic.export import export_model
 from peermoe.clinic.node import ClinicNode
 from peermoe.clinic.prediction_process import PredictionProcess, is_small_builtin_model
+from peermoe.clinic.stale import StaleBundles
 from peermoe.clinic.token_api import TokenRevocations
 from peermoe.errors import RefusalError
 from peermoe.http_api.content import create_json_response, decode_query, read_body
@@ -78,6 +79,7 @@ class ClinicApi:
         prediction = PredictionApi(
             spec, self._predictor, node.latest.select_bundle, self._select_approved, node.config.notes
         )
+        prediction.select_stale = StaleBundles(node).select_bundle
         revocations = TokenRevocations(node.context, node.config)
         self.server = ApiServer(node.config, node.endpoint, self._get_metrics, revocations.store)
         self._process = child and PredictionProcess(node, self.server, child)

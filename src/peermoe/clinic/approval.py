@@ -37,7 +37,7 @@ _SCRUB_PERIOD_COUNT = 5
 
 
 class ApprovedChannel:
-    """Only `select_bundle` may be called from another thread."""
+    """Only `select_bundle` and `get_default_channel` may be called from another thread."""
 
     def __init__(
         self, context: ClinicContext, loader: ReleaseLoader, training: Training, bounds: BoundsRecorder
@@ -84,6 +84,12 @@ class ApprovedChannel:
     def is_default_determined(self) -> bool:
         """Whether, from now on, this is the default channel exactly if `served` is set."""
         return self._has_joined and (self.served is not None or not self._was_default)
+
+    def get_default_channel(self) -> Channel | None:
+        """Return None until the clinic has joined."""
+        if not self._has_joined:
+            return None
+        return "approved" if self.served or self._was_default else "latest"
 
     def handle_approval(self, approval: Approval | None) -> None:
         if not self._has_joined:

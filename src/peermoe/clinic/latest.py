@@ -108,6 +108,11 @@ class LatestChannel:
 
     # Readers
 
+    @property
+    def has_stored_bundle(self) -> bool:
+        """False once a rollback has withdrawn it."""
+        return self._stored is not None
+
     def get_bundle(self) -> Bundle:
         """Raises RefusalError."""
         if bundle := self.bundle:
@@ -118,7 +123,7 @@ class LatestChannel:
 
     async def select_bundle(self, min_versions: Mapping[int, int]) -> Bundle:
         """For a prediction, which waits only if the served bundle cannot answer it. Raises RefusalError."""
-        if (bundle := self.bundle) and _find_missing_expert(bundle.versions, min_versions) is None:
+        if (bundle := self.bundle) and bundle.has_versions(min_versions):
             return bundle
         is_rolling_back = self.is_caught_up and bundle is None
         timeout_s = OPERATION_TIMEOUT_S if is_rolling_back else POLL_S
@@ -172,11 +177,14 @@ class LatestChannel:
         """Any thread may call it. An expert that is being downloaded again keeps its last version."""
         return {**self.versions, **self._weights.list_versions()}
 
+    def _is_complete(self, versions: Versions) -> bool:
+        return self._model.is_readable and len(versions) == len(self._model.experts)
+
     def _is_outdated(self) -> bool:
         if not _are_equal(self._list_next_versions(), self.versions):
             return True
         fit = self._training.find_fit(self.versions)
-        return self._model.is_readable and (fit is None or fit is not self._fit)
+        return self._is_complete(self.versions) and (fit is None or fit is not self._fit)
 
     def _is_urgent(self) -> bool:
         """A fit that nobody waits for would be outdated by the next download, and would delay its fit."""
@@ -225,12 +233,12 @@ class LatestChannel:
 
     async def _build_bundle(self) -> None:
         model, training = self._model, self._training
-        report, rollback_count, is_readable = model.report, model.get_rollback_count(), model.is_readable
-        versions, bundle = self._list_next_versions(), None
+        report, rollback_count = model.report, model.get_rollback_count()
+        is_complete = self._is_complete(versions := self._list_next_versions())
         if self.bundle is None:
             await self._bounds.record_versions(versions)
             self._switch_bundle(None, versions)
-        if is_readable:
+        if is_complete:
             if FROZEN in versions:
                 versions = await self._context.worker.run_function(model.add_frozen_tensors, versions)
             # After a restart, the stored fit answers while it is repeated on the current notes.

@@ -173,4 +173,5 @@ class MirroredModel:
         # A damaged blob is read again by each request, until the clinic has repaired it.
         with contextlib.suppress(RefusalError):
             weights.preload_experts()
-        return self._storage.create_bundle(self._name, weights, manifest)._replace(promotion=promotion)
+        bundle = self._storage.create_bundle(self._name, weights.open_versions(), manifest.load_personal())
+        return bundle._replace(promotion=promotion)

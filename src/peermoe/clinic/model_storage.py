@@ -19,8 +19,9 @@ from peermoe.protocol.control import ReleaseBlob
 from peermoe.serving.bundle import Bundle, find_initial_experts
 from peermoe.serving.factored import create_factored_reader
 from peermoe.serving.prediction import redact_trainer_errors
-from peermoe.serving.release_store import Manifest, ReleaseStore
+from peermoe.serving.release_store import ReleaseStore
 from peermoe.serving.release_weights import ReleaseWeights
+from peermoe.serving.versions import ServedVersion
 from peermoe.serving.weights import WeightStore
 from peermoe.storage.cache import CacheDirectory
 
@@ -61,9 +62,8 @@ class ModelStorage:
     def open_release(self, store: ReleaseStore, blobs: Mapping[int, ReleaseBlob]) -> ReleaseWeights:
         return ReleaseWeights(store, self.layout, self.packages, self.read_tensors, blobs, self.channel_bytes)
 
-    def create_bundle(self, clinic: str, weights: ReleaseWeights, manifest: Manifest) -> Bundle:
-        """Return a release's bundle, without a promotion. Raises RefusalError."""
-        versions, personal = weights.open_versions(), manifest.load_personal()
+    def create_bundle(self, clinic: str, versions: Mapping[int, ServedVersion], personal: Tensors) -> Bundle:
+        """Return one with a new trainer, and without a promotion. Raises RefusalError."""
         with redact_trainer_errors():
             trainer = self.definition.create_trainer(clinic)
             if personal:

@@ -88,7 +88,7 @@ class ClinicNode:
         )
         if self.endpoint.identity.role != tls.CLINIC_ROLE:
             raise InputError(f"{config.credentials.certificate_file} is not a clinic's certificate")
-        self._storage = storage = storage or ModelStorage(config, genesis)
+        self.storage = storage = storage or ModelStorage(config, genesis)
         name, layout, codec = self.endpoint.identity.name, storage.layout, storage.packages.codec
         self.spec, packages = storage.definition.spec, storage.packages
         self._initial_experts = {digest: expert for expert, digest in genesis.initial_digests.items()}
@@ -328,7 +328,7 @@ class ClinicNode:
     async def _read_public_blob(self, digest: str) -> bytes | memoryview | None:
         data = await self.model.read_blob(digest) or await self._releases.read_blob(digest)
         if data is None and (expert := self._initial_experts.get(digest)) is not None:
-            return await self.context.worker.run_function(self._storage.create_initial_weights, expert)
+            return await self.context.worker.run_function(self.storage.create_initial_weights, expert)
         return data
 
 

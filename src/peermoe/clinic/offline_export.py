@@ -1,6 +1,7 @@
 """Assembles a clinic's own model from its state directory, without any process or network."""
 
 import time
+from typing import NamedTuple
 
 import safetensors.numpy
 
@@ -10,7 +11,7 @@ from peermoe.data.exports import check_exports
 from peermoe.data.schema import bind_columns
 from peermoe.environment import HOST_ENVIRONMENT
 from peermoe.errors import InputError, RefusalError
-from peermoe.ledger.promotions import Adoption
+from peermoe.ledger.promotions import Adoption, Promotion
 from peermoe.ledger.records import NetworkCreated, format_expert, load_genesis
 from peermoe.migrations.served_bundle import convert_served_files
 from peermoe.model.personalisation import fit_personal_parts
@@ -22,7 +23,7 @@ from peermoe.serving.prediction import redact_trainer_errors
 from peermoe.serving.release_store import RELEASE_DIRECTORY_NAME, ReleaseStore
 from peermoe.serving.stored_bundle import StoredBundle, read_stored_bundle
 from peermoe.serving.version_bounds import BOUNDS_DIRECTORY_NAME, read_bounds
-from peermoe.serving.versions import list_digests
+from peermoe.serving.versions import ServedVersion, list_digests
 from peermoe.storage.cache import CacheDirectory
 
 # How long a running clinic may take to store the weights of a rollback.
@@ -39,17 +40,35 @@ class _ReadOnlyDirectory(CacheDirectory):
         pass
 
 
+class StoredModel(NamedTuple):
+    versions: dict[int, ServedVersion]
+    personal: Tensors
+    promotion: Promotion | None = None
+
+
 def export_stored_model(config: ClinicConfig, channel: Channel | None) -> FileContent:
     """Raises InputError or RefusalError."""
     genesis = load_genesis(config.genesis_file)
     storage = ModelStorage(config, genesis)
+    model = open_stored_model(config, genesis, storage, channel, _ROLLBACK_TIMEOUT_S)
+    return stream_dense_model(storage.definition.spec, genesis.initial_digests, *model)
+
+
+def open_stored_model(
+    config: ClinicConfig,
+    genesis: NetworkCreated,
+    storage: ModelStorage,
+    channel: Channel | None,
+    timeout_s: float,
+) -> StoredModel:
+    """Return the verified model that the channel stored last. Raises InputError or RefusalError."""
     path = config.state_directory / RELEASE_DIRECTORY_NAME
     releases = ReleaseStore(path, _ReadOnlyDirectory(path))
     bounds = read_bounds(config.state_directory)
     if channel != "latest":
         adoption = releases.read_adoption()
         if adoption and adoption.promotion.version >= (bounds.approved_version or 0):
-            return _export_approved_model(storage, releases, adoption)
+            return _open_approved_model(storage, releases, adoption)
         if bounds.approved_version is not None:
             raise InputError(
                 f"{path} lacks the release that is promoted for this clinic; start the clinic to fetch it, "
@@ -57,10 +76,10 @@ def export_stored_model(config: ClinicConfig, channel: Channel | None) -> FileCo
             )
     if channel == "approved":
         raise InputError(f"{path} has no approved model")
-    return _export_latest_model(config, storage, genesis, has_served=bool(bounds.max_versions))
+    return _open_latest_model(config, storage, genesis, timeout_s if bounds.max_versions else 0.0)
 
 
-def _export_approved_model(storage: ModelStorage, releases: ReleaseStore, adoption: Adoption) -> FileContent:
+def _open_approved_model(storage: ModelStorage, releases: ReleaseStore, adoption: Adoption) -> StoredModel:
     if (manifest := releases.find_manifest(digest=adoption.model_digest)) is None:
         message = f"the personal parts of release {adoption.promotion.release} are missing or damaged"
         raise RefusalError("corrupt_blob", message)
@@ -68,20 +87,14 @@ def _export_approved_model(storage: ModelStorage, releases: ReleaseStore, adopti
         if releases.read_blob(blob.blob_digest) is None:
             raise _create_damage_error(expert)
     versions = storage.open_release(releases, manifest.blobs).open_versions()
-    return stream_dense_model(
-        storage.definition.spec,
-        storage.initial_digests,
-        versions,
-        manifest.load_personal(),
-        adoption.promotion,
-    )
+    return StoredModel(versions, manifest.load_personal(), adoption.promotion)
 
 
-def _export_latest_model(
-    config: ClinicConfig, storage: ModelStorage, genesis: NetworkCreated, has_served: bool
-) -> FileContent:
+def _open_latest_model(
+    config: ClinicConfig, storage: ModelStorage, genesis: NetworkCreated, timeout_s: float
+) -> StoredModel:
     """A running clinic deletes its stored bundle in a rollback, and replaces it after each merge."""
-    deadline = time.monotonic() + _ROLLBACK_TIMEOUT_S * has_served
+    deadline = time.monotonic() + timeout_s
     while not (stored := _read_bundle(config, genesis)):
         if time.monotonic() >= deadline:
             raise RefusalError(
@@ -96,14 +109,14 @@ def _export_latest_model(
         store.verify_expert(expert)
         if store.get_served(expert) is None:
             if _read_bundle(config, genesis) != stored:
-                return _export_latest_model(config, storage, genesis, has_served)
+                return _open_latest_model(config, storage, genesis, timeout_s)
             raise _create_damage_error(expert)
     versions = store.list_versions()
     if stored.fitted_digests is not None and stored.fitted_digests.items() <= list_digests(versions).items():
         personal: Tensors = safetensors.numpy.load(stored.personal)
     else:
         personal = _fit_personal_parts(config, storage, {e: item.tensors for e, item in versions.items()})
-    return stream_dense_model(storage.definition.spec, genesis.initial_digests, versions, personal)
+    return StoredModel(versions, personal)
 
 
 def _read_bundle(config: ClinicConfig, genesis: NetworkCreated) -> StoredBundle | None:

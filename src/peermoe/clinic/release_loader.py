@@ -25,6 +25,7 @@ from peermoe.runtime.timeouts import limit_running_time
 from peermoe.serving.bundle import Bundle
 from peermoe.serving.prediction import redact_trainer_errors
 from peermoe.serving.release_store import RELEASE_DIRECTORY_NAME, Manifest, ReleaseStore, create_manifest
+from peermoe.serving.release_weights import ReleaseWeights
 from peermoe.serving.versions import Snapshot
 from peermoe.transport.endpoint import Peer
 
@@ -161,16 +162,14 @@ class ReleaseLoader:
         weights = self._storage.open_release(self.store, manifest.blobs)
         weights.on_damage = on_damage
         await self.worker.run_function(weights.preload_experts)
-        return await self.worker.run_function(
-            self._storage.create_bundle, self._context.name, weights, manifest
-        )
+        return await self.worker.run_function(self._create_bundle, manifest, weights)
 
     async def score_manifest(
         self, manifest: Manifest, notes: Notes, urgent_indices: Sequence[int]
     ) -> OutcomeCounts:
         def score_notes() -> OutcomeCounts:
             weights = self._storage.open_release(self.store, manifest.blobs)
-            bundle = self._storage.create_bundle(self._context.name, weights, manifest)
+            bundle = self._create_bundle(manifest, weights)
             with redact_trainer_errors():
                 parts = [
                     bundle.predict_notes(notes.texts[start : start + _EVALUATION_BATCH_LENGTH])[1]
@@ -181,3 +180,8 @@ class ReleaseLoader:
             return count_outcomes(predictions, notes.label_indices, urgent_indices)
 
         return await self.worker.run_function(score_notes)
+
+    def _create_bundle(self, manifest: Manifest, weights: ReleaseWeights) -> Bundle:
+        return self._storage.create_bundle(
+            self._context.name, weights.open_versions(), manifest.load_personal()
+        )

@@ -36,6 +36,8 @@ class Predictions(msgspec.Struct, frozen=True):
     channel: Channel = "latest"
     # Set in the channel `approved`.
     release: str | None = None
+    # Set if the request has `allow_stale`.
+    is_stale: bool | None = None
 
 
 class ServedExpert(msgspec.Struct, frozen=True):

@@ -55,6 +55,8 @@ class _PredictFields(msgspec.Struct):
     channel: Channel | None = None
     # If set, `min_versions` apply only if this channel answers.
     min_versions_channel: Channel | None = None
+    # Accepts the last stored model from a clinic that has not caught up since its start.
+    allow_stale: bool = False
 
 
 class _PredictBody(_PredictFields):
@@ -145,6 +147,8 @@ class PredictionApi:
         self.predictor = predictor
         # Returns another process's answer to a body for which this one lacks a part of the model.
         self.delegate_request: Callable[[web.Request, bytearray], Awaitable[bytes]] | None = None
+        # Returns a channel's stored bundle, while the channel has no other.
+        self.select_stale: Callable[[Channel | None], Awaitable[Bundle | None]] | None = None
         self._spec = spec
         self._note_format = bind_columns(note_format or NoteFormat(), spec.get_columns())
         self._select_latest = select_latest
@@ -181,24 +185,30 @@ class PredictionApi:
         body = decode_json(content, _LazyPredictBody)
         texts = await self._collect_texts(body)
         try:
-            return await self.predictor.predict_texts(texts, await self._select_bundle(body))
+            bundle, is_stale = await self._select_bundle(body)
+            return await self.predictor.predict_texts(texts, bundle, is_stale if body.allow_stale else None)
         except RefusalError as error:
             if not (self.delegate_request and error.code == "catching_up"):
                 raise
         return [await self.delegate_request(request, content)]
 
-    async def _select_bundle(self, body: _PredictFields) -> Bundle:
-        min_versions = {parse_expert(self._spec, key): version for key, version in body.min_versions.items()}
-        approved = await self._select_approved(body.channel)
-        if body.min_versions_channel == ("latest" if approved else "approved"):
-            min_versions = {}
-        if approved is None:
-            return await self._select_latest(min_versions)
-        version, min_version = approved.get_version(SHARED), max(min_versions.values(), default=0)
-        if version < min_version:
+    async def _select_bundle(self, body: _PredictFields) -> tuple[Bundle, bool]:
+        """Also return whether it is stale."""
+        requested = {parse_expert(self._spec, key): version for key, version in body.min_versions.items()}
+
+        def get_min_versions(channel: Channel) -> Mapping[int, int]:
+            return requested if body.min_versions_channel in (None, channel) else {}
+
+        stale = await self.select_stale(body.channel) if body.allow_stale and self.select_stale else None
+        if stale and stale.has_versions(get_min_versions(stale.channel)):
+            return stale, True
+        if (approved := await self._select_approved(body.channel)) is None:
+            return await self._select_latest(get_min_versions("latest")), False
+        if not approved.has_versions(get_min_versions("approved")):
+            version, min_version = approved.get_version(SHARED), max(requested.values())
             message = f"the approved model is at version {version} here, below {min_version}"
             raise RefusalError("catching_up", message)
-        return approved
+        return approved, False
 
     async def _collect_texts(self, body: _LazyPredictBody) -> Sequence[Note]:
         if body.records is None and body.texts is not None:

@@ -10,6 +10,7 @@ from peermoe.model.layout import ModelLayout
 from peermoe.model.prediction import Predictions, compute_predictions
 from peermoe.model.protocol import SHARED, ModelSpec, RoutedBatch, Tensors, Trainer
 from peermoe.model.tensor_file import FileContent
+from peermoe.protocol.answers import Channel
 from peermoe.serving.versions import LazyTensors, ServedVersion
 
 
@@ -25,6 +26,13 @@ class Bundle(NamedTuple):
     initial_experts: Collection[int]
     # None in the channel `latest`.
     promotion: Promotion | None = None
+
+    @property
+    def channel(self) -> Channel:
+        return "approved" if self.promotion else "latest"
+
+    def has_versions(self, min_versions: Mapping[int, int]) -> bool:
+        return all(self.get_version(expert) >= version for expert, version in min_versions.items())
 
     def get_version(self, expert: int) -> int:
         """Return the number that the expert has in the bundle's channel."""

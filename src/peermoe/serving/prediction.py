@@ -56,8 +56,10 @@ class Predictor:
             ),
         ]
 
-    async def predict_texts(self, texts: Sequence[Note], bundle: Bundle) -> list[bytes]:
-        """Return the JSON answer in parts."""
+    async def predict_texts(
+        self, texts: Sequence[Note], bundle: Bundle, is_stale: bool | None = None
+    ) -> list[bytes]:
+        """Return the JSON answer in parts. It omits an `is_stale` of None."""
         parts = [b'{"predictions":[']
         for batch, cost in _split_batches(texts):
             worker = self._workers[bisect_left(_COST_LIMITS, cost) if len(batch) == len(texts) else -1]
@@ -66,9 +68,11 @@ class Predictor:
             rows = predict() if is_inline else await worker.run_function(predict)
             parts += [b",", rows] if len(parts) > 1 else [rows]
             self.note_count += len(batch)
-        fields: dict[str, object] = {"shared_version": bundle.get_version(SHARED), "channel": "latest"}
+        fields: dict[str, object] = {"shared_version": bundle.get_version(SHARED), "channel": bundle.channel}
         if bundle.promotion:
-            fields |= {"channel": "approved", "release": bundle.promotion.release}
+            fields["release"] = bundle.promotion.release
+        if is_stale is not None:
+            fields["is_stale"] = is_stale
         return [*parts, b"]," + msgspec.json.encode(fields)[1:]]
 
     def _predict_batch(self, texts: Sequence[Note], bundle: Bundle) -> bytes:
