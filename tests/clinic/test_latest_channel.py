@@ -12,12 +12,13 @@ import pytest
 from peermoe.clinic.export import export_model
 from peermoe.clinic.ingestion import LoadedNotes
 from peermoe.errors import RefusalError
+from peermoe.model.personalisation import create_predictor
 from peermoe.model.protocol import SHARED
 from peermoe.serving.stored_bundle import read_stored_bundle
 from peermoe.serving.version_bounds import BOUNDS_DIRECTORY_NAME, read_bounds
 from peermoe.storage.cache import CacheDirectory
 from tests.serving.chains import Chains
-from tests.support.latest import commit_shared_version, open_clinic
+from tests.support.latest import BiasTrainer, commit_shared_version, open_clinic
 
 
 @pytest.fixture
@@ -111,6 +112,14 @@ async def test_only_weights_that_the_fit_has_read_and_new_notes_cause_another(cl
     assert await count_fits() == 2
     await clinic.training.adopt_notes(LoadedNotes(Mock(), None))
     assert await count_fits() == 3
+
+
+def test_predictor_of_a_wrapped_trainer_keeps_the_wrapper():
+    class Wrapper:
+        def __getattr__(self, name):
+            return getattr(Mock(), name)
+
+    assert isinstance(create_predictor(Wrapper(), Wrapper, BiasTrainer().export_personal()), Wrapper)
 
 
 async def test_personal_export_has_the_fit_of_its_weights(clinic, monkeypatch):

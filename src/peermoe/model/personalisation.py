@@ -56,8 +56,9 @@ def has_stateless_fit(trainer: Trainer) -> bool:
 
 def copy_trainer(trainer: Trainer) -> Trainer | None:
     """Return a trainer that predicts as `trainer` does now, whatever that fits or imports later, or None."""
-    create_copy = getattr(trainer, "copy_trainer", None)
-    return create_copy() if create_copy else None
+    # A wrapper that forwards unknown attributes would return a copy without the wrapper.
+    create_copy = getattr(type(trainer), "copy_trainer", None)
+    return create_copy(trainer) if create_copy else None
 
 
 def create_predictor(trainer: Trainer, create_trainer: Callable[[], Trainer], personal: Tensors) -> Trainer:
