@@ -80,3 +80,46 @@ refused notes were urgent and would have got acuity 3.
 
 **Limits.** An untrained emergency outside the list (`volvulus`) can still get acuity 3 to 5 in a small network: 3 to 15 of 15 such probes did.
 A trained term can be outweighed by mild ones, as in `sore throat, cough, unresponsive`.
+
+## Ordinary notes
+
+**Problem.** The safety rules above were calibrated on synthetic notes. On real injury narratives (NEISS, in capitals), the built-in model abstained on 4%, and the filter changed 12%.
+Settings were chosen on a fifth of the training notes, 7,075, after 6 rounds. The test year was read once at the end.
+
+| Change, each on top of the previous | Abstentions on the diagnosis task |
+|---|---|
+| Before | 4.49% |
+| Capitals mark no name; rare words, abbreviations, derivations and infant ages pass | 2.60% |
+| A removed word counts as trained elsewhere only above the collision bound of its own two buckets. Its stem is usually trained, so 18% passed by chance. | 2.45% |
+| Without acuity labels, an emergency term is untrained only if its estimate, an upper bound, is under 4 notes. The collision bound was 92 notes, and hid even `unresponsive`. | about 1.0 less, from the counts by reason |
+| Compounds pass; a misspelt everyday word hides no finding | about 0.25 less, likewise |
+| Without acuity labels, another reading must move a quarter of the probability | 1.00% with the previous two |
+| 143 more clinical words | 0.95% |
+
+| Test notes, 12 rounds, one run | Before | After | BANKING77 refused: before, after |
+|---|---|---|---|
+| NEISS diagnosis, 14,726 notes | 3.95% | 0.86% | 85.3%, 85.8% |
+| NEISS disposition | 3.61% | 0.53% | the same |
+| Both generators, four scenarios, 24 clinics | 0.31 to 1.04% | 0.26 to 0.92% | over 97% |
+| Both generators, 5 and 8 clinics | 0.6 to 3.3% | 0.6 to 2.7% | over 97% |
+| MIMIC-IV-ED demo, four folds | 6 of 207 | 6 of 207 | 99.5% |
+
+**Missed.** Networks of a few hundred or thousand notes stay above 1%. Most of their abstentions are emergencies that they have hardly seen: four of the demo's six are such notes,
+with acuity 1 or 2, that would get acuity 3. Answering them would bring back the wrong answer.
+
+**Tried, and dropped.**
+
+- A higher assumed share of unknown words: 0.22 saved 0.2 points, but only 75% of BANKING77 was then refused.
+- The margin of probability for acuities too: no gain on five generated networks.
+- Trusting a pair of words that the notes only ever negate: a gain in two of eleven generated networks, and twice the passes by collision.
+- SCOWL's size 80 in full: it has surnames such as `quarrington`, and shadows misspellings. Only its long words with a technical ending are used.
+- Keeping every rare word: names that are rare words leaked up to a point more often. They now count as a part of a name beside one, or after a label.
+
+A rare word used to be removed, which withheld a mild label. It now passes, so the built-in model withholds that label itself while the word is untrained.
+The abbreviations and a dozen everyday words were added after reading the training notes' removed words; the other changes list no word.
+
+**Names.** Of 14,000 random full names in four forms, as many pass as before, within 2. A lone surname in capitals passes in 10.2% of cases instead of 9.9%.
+
+**Limits that remain.** No rule can remove `stone` from `with stone` as a surname and keep it as a finding: the two notes have the same bytes. And any table of fixed size gives some unknown words
+a trained bucket. An exact count for each vocabulary word would add 139,000 masked values to every shared update, about twice its size, and cannot exist with `--vocabulary none`,
+where nonsense gets through.

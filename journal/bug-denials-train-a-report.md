@@ -6,12 +6,15 @@
 
 **Cause.** An ambiguous word is affirmed, so its notes made the emergency term count as trained.
 
-**Partial fix.** Such a word has a further term, whose frequency the network already knows. For a plain report, that frequency is now subtracted.
+**Fix for emergency terms.** Such a word has a further term, whose frequency the network already knows. For a plain report, that frequency is now subtracted.
 Features and weights are unchanged. With an export that 0.2.1 trained, `seizure` abstains and `no daytime seizure` keeps acuity 5. None of 10,213 answers
 on three generated data sets changed.
 
-**Still open.** `never had a seizure`, `free of seizure` and `Seizure No` have no further term, so stored weights do not tell them from reports.
-A finding that is no emergency term, such as `syncope`, is not checked either.
+`never had a seizure`, `free of seizure` and `Seizure No` had no further term. An emergency term now gets one wherever a prediction would doubt its polarity, which needs no new rule.
+Weights that earlier releases trained gain the protection with further rounds.
+
+**Still open.** A finding that is no emergency term, such as `syncope`, is not checked. Without its denials it would be an untrained word, on which a small network does not abstain either:
+that refused 15 to 29% of real complaints.
 
 **Rejected, not run.** Negating or omitting these words in the features: existing weights would change their meaning, a refit would not reproduce an approval,
 and the clinics of a mixed network would train opposite readings.

@@ -15,4 +15,4 @@
 **Open.** Any other section title after an unquoted note equals a note's second line, so the visit stays invalid: undoing the rule would truncate notes silently.
 psql's `old-ascii` style and some unaligned output still split a note; no fix was tried.
 
-**Test.** `tests/data/test_split_values.py`
+**Test.** `tests/data/test_row_boundaries.py`

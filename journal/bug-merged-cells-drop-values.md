@@ -11,4 +11,4 @@ cluster both visits get acuity 1.
 
 **Cost.** Another pass over the sheet: 53 to 63 microseconds a row, against 50 to 66.
 
-**Test.** `tests/data/test_split_values.py`
+**Test.** `tests/data/test_row_boundaries.py`

@@ -11,6 +11,7 @@ from peermoe.data.notes import parse_notes, read_notes
 from peermoe.data.table import TableParser, iterate_rows
 from peermoe.data.workbook import read_table_text
 from peermoe.errors import InputError
+from tests.support.known_bugs import expect_known_bug, mark_known_bug
 
 
 def read_texts(content):
@@ -184,3 +185,17 @@ def test_merged_summary_caption_is_no_note(tmp_path):
 def test_section_title_continues_no_note_once_the_file_has_quoted_a_line_break():
     content = 'id,text\n16,"rash\nitch"\n17,cough\n\nNight shift\n18,rash\n'
     assert read_texts(content) == ["rash\nitch", "cough", "", "rash"]
+
+
+@mark_known_bug("A report's own line can invalidate the preceding visit")
+def test_section_title_after_an_unquoted_note_is_skipped():
+    texts = read_texts("id,text\n17,cough\n\nNight shift\n18,rash\n")
+    with expect_known_bug():
+        assert texts[0] == "cough"
+
+
+@mark_known_bug("An unquoted note that looks like valid rows is truncated")
+def test_note_whose_parts_are_complete_rows_is_not_truncated():
+    texts = read_texts("name,text\nNg,cough\nlimp,pale\n")
+    with expect_known_bug():
+        assert texts[0] != "cough"

@@ -48,7 +48,7 @@ def test_column_that_may_not_identify_a_visit_replaces_nothing(tmp_path, column)
     assert len(visits) == 2
 
 
-@pytest.mark.parametrize("cell", ["", "NULL", "0", "1.23E+15"])
+@pytest.mark.parametrize("cell", ["", "NULL", "UNKNOWN", "0", "1.23E+15", "1234567890123450000"])
 def test_cell_without_an_identifier_replaces_nothing(tmp_path, cell):
     visits, _ = read_visits(tmp_path, "visit_id", {"train.csv": f"{cell},cough,5;{cell},cough,4"})
     assert len(visits) == 2
@@ -140,3 +140,17 @@ def test_every_entry_that_is_not_read_is_reported(tmp_path):
         names = [notice.split(" is not read")[0].removeprefix(f"{tmp_path}/") for notice in snapshot.notices]
         assert (names, snapshot.errors) == (["archive", "export", "link.csv", "notes.mdb"], [])
     assert exports.poll_notes() is None
+
+
+def test_identifiers_that_differ_in_letter_case_are_two_visits(tmp_path):
+    assert len(read_visits(tmp_path, "visit_id", {"train.csv": "aB3x,cough,5;Ab3X,cough,4"})[0]) == 2
+
+
+def test_correction_that_is_appended_to_a_newest_first_file_is_the_newest(tmp_path):
+    rows = "9,2026-03-03,rash,4;7,2026-03-02,cough,5;8,2026-03-01,fall,3;7,2026-03-02,cough,2"
+    assert ("cough", "2") in read_visits(tmp_path, "visit_id,visit_date", {"train.csv": rows})[0]
+
+
+def test_undeclared_identifier_of_two_dates_and_unrelated_notes_is_two_visits(tmp_path):
+    files = {"a.csv": "7,2025-03-02,cough,5", "b.csv": "7,2026-03-02,fall,3"}
+    assert len(read_visits(tmp_path, "visit_id,visit_date", files)[0]) == 2

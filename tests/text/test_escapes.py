@@ -18,6 +18,8 @@ RTF_NOTE = RTF_HEADER + "no fi\\'e8vre\\par\r\n{\\b chest} pain & rash\\par\r\n}
         RTF_HEADER + r"no fi\u232?vre}" + RTF_HEADER + r"chest pain & rash\par}",
         RTF_HEADER + r"no fi\u232?vre\par}chest pain & rash",
         RTF_HEADER + r"no fi\u232?vre\line chest pain & rash",
+        RTF_HEADER + r"no fi\'e8vre\par {\deleted\revauthdel1 no {\b new} }chest pain & {\v John }rash}",
+        RTF_HEADER + r"no fi\'e8vre\par\strike no \strike0 chest \striked1 wall \plain pain & rash}",
         "no fi\u00e8vre\n" + RTF_HEADER + "chest pain & rash}",
         "no fi\\XC3A8\\vre\\.br\\\\H\\chest\\N\\ pain \\T\\ rash",
         "no fi\u00e8vre\\.sp 2\\\\.in+4\\chest pain \\T\\ rash\\X0D\\",

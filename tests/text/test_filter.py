@@ -171,7 +171,17 @@ def test_clinical_word_in_capitals_is_kept_beside_an_unknown_word(text, expected
 
 @pytest.mark.parametrize(
     "name",
-    ["JOHN HEAD", "MARK STONE", "STONE, MARK", "APRIL BROWN", "HELEN MAY", "XQZV BIRD", "TOM HAWTHORN"],
+    [
+        "JOHN HEAD",
+        "MARK STONE",
+        "STONE, MARK",
+        "APRIL BROWN",
+        "HELEN MAY",
+        "XQZV BIRD",
+        "TOM HAWTHORN",
+        "SIENNA SMITH",
+        "TURNER, KAURI",
+    ],
 )
 def test_name_inside_a_sentence_in_capitals_is_removed(name):
     assert filter_text(f"FELL AT HOME WITH {name} AND HIT HEAD") == "FELL AT HOME WITH AND HIT HEAD"

@@ -34,7 +34,7 @@ _DATE_NAME_PATTERN = re.compile(r"dat[eau]|time|fecha")
 # `05/01/26` to `28/01/26` are not the years 2005 to 2028.
 _MAX_SPAN_DAYS = 15 * 365
 # Columns such as arrival and triage date the same visit.
-_MAX_VISIT_DAYS = 2
+MAX_VISIT_DAYS = 2
 _MIN_PARSED_FRACTION = 0.9
 _PROGRESS_ROW_COUNT = 512
 _DATE_LIKE_PATTERN = re.compile(r"\w[-/. ]+\w+[-/., ]+\d\d|(?<!\d)20\d\d[-/. ]")
@@ -159,7 +159,7 @@ class DateColumns:
         first, *others = columns.values()
         do_agree = all(
             any(
-                np.median(abs(left - right)) <= _MAX_VISIT_DAYS
+                np.median(abs(left - right)) <= MAX_VISIT_DAYS
                 for left in first.values()
                 for right in other.values()
             )
@@ -181,10 +181,12 @@ def _count_steps(days: NDArray[np.float64]) -> tuple[int, int]:
     return int((steps > 0).sum()), int((steps < 0).sum())
 
 
-def sort_rows(days: NDArray[np.float64]) -> NDArray[np.intp]:
+def sort_rows(days: NDArray[np.float64], has_corrections: bool) -> NDArray[np.intp]:
     """Return one file's row indices, oldest first. In a newest-first file, equal dates are reversed too."""
     increase_count, decrease_count = _count_steps(days)
-    indices = np.arange(len(days))[:: -1 if decrease_count > increase_count else 1]
+    # A correction that is appended to a newest-first file must still follow its visit's earlier row.
+    is_newest_first = decrease_count > increase_count and not (has_corrections and increase_count)
+    indices = np.arange(len(days))[:: -1 if is_newest_first else 1]
     return indices[np.argsort(days[indices], kind="stable")]
 
 

@@ -171,7 +171,10 @@ class _NoteSelection:
         # The selected rows of each file, oldest first.
         self.rows: dict[Path, NDArray[np.intp]] = {}
         for path, notes in files.items():
-            self.rows[path] = sort_rows(days[path]) if path in days else np.arange(len(notes.texts))
+            has_corrections = len(np.unique(notes.visit_ids)) < len(notes.visit_ids)
+            self.rows[path] = (
+                sort_rows(days[path], has_corrections) if path in days else np.arange(len(notes.texts))
+            )
             if days and path not in days and notes.texts:
                 notices.append(f"{path} has no visit dates, so its notes count as older than the dated ones")
         try:

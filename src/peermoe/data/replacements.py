@@ -8,6 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from peermoe.columns import get_text
+from peermoe.data.chronology import MAX_VISIT_DAYS
 from peermoe.data.dates import FIELD_ORDERS, parse_timestamp, search_date
 from peermoe.data.duplicates import Mask
 from peermoe.data.notes import Notes
@@ -18,7 +19,7 @@ from peermoe.errors import InputError
 Indices = NDArray[np.intp]
 
 _MAX_COMPARED_PAIR_COUNT = 200
-# Fewer unrelated notes may have been rewritten.
+# Without different dates, fewer unrelated notes may have been rewritten.
 _MIN_UNRELATED_PAIR_COUNT = 3
 
 
@@ -75,6 +76,20 @@ class VisitIndex:
     def _get_text(self, index: int) -> str:
         return get_text(self._files[self._paths[self._file_indices[index]]].texts[self._rows[index]])
 
+    def _have_distant_dates(self, first_index: int, second_index: int) -> bool:
+        """Under every field order that fits both files."""
+        first, second = (
+            {
+                order: days[self._rows[index]]
+                for order, days in notes.timestamps.items()
+                if notes.has_visit_dates
+            }
+            for index in (first_index, second_index)
+            for notes in [self._files[self._paths[self._file_indices[index]]]]
+        )
+        distances = [abs(first[order] - second[order]) for order in first.keys() & second.keys()]
+        return bool(min(distances, default=0) > MAX_VISIT_DAYS)
+
     def find_replaced_rows(self, is_declared: bool) -> dict[Path, Mask]:
         """Raises ReusedIdentifierError unless `is_declared`."""
         is_replaced = self._newest != np.arange(len(self._newest))
@@ -85,8 +100,12 @@ class VisitIndex:
     def _check_pairs(self, indices: Indices) -> None:
         """Some exports number their visits anew, and the visits of all but one would be lost."""
         indices = indices[:: len(indices) // _MAX_COMPARED_PAIR_COUNT + 1]
-        unrelated = [i for i in indices if _are_unrelated(self._get_text(i), self._get_text(self._newest[i]))]
-        if len(unrelated) >= _MIN_UNRELATED_PAIR_COUNT and 2 * len(unrelated) > len(indices):
+        texts = {index: (self._get_text(index), self._get_text(self._newest[index])) for index in indices}
+        distant = {
+            i for i in indices if len(set(texts[i])) > 1 and self._have_distant_dates(i, self._newest[i])
+        }
+        unrelated = [index for index in indices if index in distant or _are_unrelated(*texts[index])]
+        if (distant or len(unrelated) >= _MIN_UNRELATED_PAIR_COUNT) and 2 * len(unrelated) > len(indices):
             path = self._paths[self._file_indices[unrelated[0]]]
             raise ReusedIdentifierError(
                 f"{path}: column {self._files[path].id_column!r} has equal values for unrelated notes, so "

@@ -7,6 +7,7 @@ from collections.abc import Sequence
 import numpy as np
 
 from peermoe.columns import is_missing
+from peermoe.columns.cells import is_unrecorded
 from peermoe.data.duplicates import Keys
 from peermoe.data.table import normalise_name
 
@@ -25,6 +26,8 @@ _VISIT_ID_PATTERNS = [
         r"(?:patenc|encounter)?csn(?:id)?",
     )
 ]
+# A spreadsheet keeps 15 digits.
+_ROUNDED_PATTERN = re.compile(r"\d(?:[.,]\d+)?[Ee]\+\d+|\d{15}000+")
 # The hash of a cell that identifies nothing.
 NO_IDENTIFIER = 0
 
@@ -39,8 +42,9 @@ def is_visit_identifier(column: str) -> bool:
 
 def _normalise_identifier(cell: str) -> str:
     """A spreadsheet drops leading zeros, and rounds a long number to one such as `1.23E+15`."""
-    cell = cell.strip().upper()
-    return "" if "E+" in cell or is_missing(cell) else cell.removesuffix(".0").lstrip("0")
+    cell = cell.strip()
+    is_placeholder = not cell[-1:].isdigit() and (is_missing(cell) or is_unrecorded(cell))
+    return "" if is_placeholder or _ROUNDED_PATTERN.fullmatch(cell) else cell.removesuffix(".0").lstrip("0")
 
 
 class VisitIdColumn:

@@ -5,6 +5,7 @@ from collections.abc import Iterator, Sequence
 from typing import Final
 
 from peermoe.text.spans import find_candidate_spans, is_after_label, is_before_identifier, is_before_verb
+from peermoe.text.spelling import MIN_DISTINCTIVE_LENGTH
 from peermoe.text.tokens import UNCORRECTED_CLASSES
 from peermoe.text.vocabulary import find_word_kind, fold_word, is_given_name, is_listed_name
 
@@ -64,8 +65,11 @@ def find_ordinary_words(classes: str, tokens: Sequence[str]) -> Iterator[int]:
             yield stop
         if _has_name_evidence(uncorrected, tokens, start, stop):
             continue
-        # An unknown word without a correction may be a given name that no list has.
-        has_unknown_word = "N" in classes[start:stop]
+        # An unknown word may be a given name that no list has, unless it is long and has a correction.
+        has_unknown_word = any(
+            name == "N" or (name == "C" and len(token) < MIN_DISTINCTIVE_LENGTH)
+            for name, token in zip(classes[start:stop], tokens[start:stop], strict=True)
+        )
         for index in range(start, stop):
             if classes[index] in "ABi" and (not has_unknown_word or _is_clinical_word(tokens[index])):
                 yield index

@@ -16,6 +16,10 @@ _HL7_PATTERN: Final = re.compile(
 )
 # A database's export may have doubled the backslashes.
 _RTF_PATTERN: Final = re.compile(r"\{(\\\\?)rtf\d")
+# An escaped character, a brace, or a control word that hides, strikes out or restores the text after it.
+_RTF_VISIBILITY_PATTERN: Final = re.compile(
+    r"\\[\\{}]|(?P<brace>[{}])|\\(?P<property>deleted|striked?|v|plain)(?P<value>\d*)(?![a-z]) ?"
+)
 _DATABASE_ESCAPES: Final = {"\\": "\\", "n": "\n", "r": "\r", "t": "\t"}
 # The first alternatives are no escapes: an escaped backslash, and an abbreviation such as `r\t`.
 _ESCAPE_PATTERN: Final = re.compile(
@@ -48,9 +52,32 @@ def _replace_hl7_escape(match: re.Match[str], has_highlight: bool) -> str:
     return _HL7_CHARACTERS[match["name"]] if match["name"] else "\n" if match["line"] else " "
 
 
+def _remove_retracted_text(document: str) -> str:
+    """The library keeps deleted, struck and hidden text, so a deleted `no` would negate a finding."""
+    parts, stack, position = [], [frozenset[str]()], 0
+    for match in _RTF_VISIBILITY_PATTERN.finditer(document):
+        if not (match["brace"] or match["property"]):
+            continue
+        # The empty group ends a preceding control word.
+        parts += ["" if stack[-1] else document[position : match.start()], match["brace"] or "{}"]
+        position = match.end()
+        if match["brace"] == "{":
+            stack.append(stack[-1])
+        elif match["brace"]:
+            del stack[max(len(stack) - 1, 1) :]
+        elif match["property"] == "plain":
+            stack[-1] = frozenset()
+        else:
+            stack[-1] = (
+                stack[-1] - {match["property"]} if match["value"] == "0" else stack[-1] | {match["property"]}
+            )
+    return "".join(parts) + ("" if stack[-1] else document[position:])
+
+
 def _decode_rtf(text: str, has_doubled_backslashes: bool) -> str:
     if has_doubled_backslashes:
         text = re.sub(r"\\([\\nrt])", lambda match: _DATABASE_ESCAPES[match[1]], text)
+    text = _remove_retracted_text(text)
     try:
         # The library drops what follows the outermost group, such as an addendum.
         return rtf_to_text("{" + _RTF_PATTERN.sub(r"\\par\g<0>", text) + "}", errors="replace")

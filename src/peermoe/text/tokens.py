@@ -53,7 +53,7 @@ _CASE_CLASSES: Final = {
     WordKind.GENERAL: "wAw",
     WordKind.GENERAL_RARE_NAME: "wNA",
     WordKind.GENERAL_COMMON_NAME: "bNB",
-    WordKind.RARE: "bNA",
+    WordKind.RARE: "bNB",
     None: "uNN",
 }
 _ALPHANUMERIC: Final = rf"(?:{LETTER}|\d)"
