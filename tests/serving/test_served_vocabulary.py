@@ -52,7 +52,7 @@ def load_served_model(config, monkeypatch):
     models = []
     monkeypatch.setattr(serve, "load_config", lambda *_: config)
     monkeypatch.setattr(serve, "run_and_exit", lambda run: run())
-    monkeypatch.setattr(OfflineServer, "serve_until_stopped", lambda server, _: models.append(server._model))
+    monkeypatch.setattr(OfflineServer, "serve_until_stopped", lambda server, *_: models.append(server._model))
 
     def load_served_model(path):
         serve.serve_model(path, path.with_name("clinic.toml"))

@@ -77,9 +77,13 @@ class ClinicApi:
         is_inline = is_small_builtin_model(node.config, spec)
         self._predictor = Predictor(spec.labels, node.context.environment, is_inline)
         prediction = PredictionApi(
-            spec, self._predictor, node.latest.select_bundle, self._select_approved, node.config.notes
+            spec,
+            self._predictor,
+            node.latest.select_bundle,
+            self._select_approved,
+            node.config.notes,
+            StaleBundles(node).select_bundle,
         )
-        prediction.select_stale = StaleBundles(node).select_bundle
         revocations = TokenRevocations(node.context, node.config)
         self.server = ApiServer(node.config, node.endpoint, self._get_metrics, revocations.store)
         self._process = child and PredictionProcess(node, self.server, child)

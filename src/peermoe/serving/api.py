@@ -139,16 +139,17 @@ class PredictionApi:
         select_latest: Callable[[Mapping[int, int]], Awaitable[Bundle]],
         select_approved: Callable[[Channel | None], Awaitable[Bundle | None]],
         note_format: NoteFormat | None = None,
+        select_stale: Callable[[Channel | None], Awaitable[Bundle | None]] | None = None,
     ) -> None:
         """`select_latest` raises RefusalError unless its bundle is at the given minimum versions.
 
-        `select_approved` returns None for the channel `latest`.
+        `select_approved` returns None for the channel `latest`. `select_stale` returns a channel's stored
+        bundle, while the channel has no other.
         """
         self.predictor = predictor
         # Returns another process's answer to a body for which this one lacks a part of the model.
         self.delegate_request: Callable[[web.Request, bytearray], Awaitable[bytes]] | None = None
-        # Returns a channel's stored bundle, while the channel has no other.
-        self.select_stale: Callable[[Channel | None], Awaitable[Bundle | None]] | None = None
+        self._select_stale = select_stale
         self._spec = spec
         self._note_format = bind_columns(note_format or NoteFormat(), spec.get_columns())
         self._select_latest = select_latest
@@ -199,7 +200,7 @@ class PredictionApi:
         def get_min_versions(channel: Channel) -> Mapping[int, int]:
             return requested if body.min_versions_channel in (None, channel) else {}
 
-        stale = await self.select_stale(body.channel) if body.allow_stale and self.select_stale else None
+        stale = await self._select_stale(body.channel) if body.allow_stale and self._select_stale else None
         if stale and stale.has_versions(get_min_versions(stale.channel)):
             return stale, True
         if (approved := await self._select_approved(body.channel)) is None:
